@@ -38,6 +38,12 @@ def get_replicate_directory(experiment_directory: Path, index: int) -> Path:
     return experiment_directory / REPLICATES_DIRECTORY / str(index)
 
 
+def get_pair_paths(index: int) -> tuple[str, str]:
+    """Return the advised run and the control of a replicate pair, relative to its experiment."""
+    control_path = f"{REPLICATES_DIRECTORY}/{index}"
+    return f"{control_path}-{ADVISED_DIRECTORY}", control_path
+
+
 def get_archive_path(run_directory: Path) -> Path:
     """Return the compact trace of all nodes."""
     return run_directory / TRACE_DIRECTORY / "nodes.trace"

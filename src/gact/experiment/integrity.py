@@ -31,7 +31,7 @@ def _list_arm_mismatches(run_directory: Path, name: str, stored: Verdict | None)
     if mismatches := list_run_mismatches(run_directory):
         return mismatches
     manifest = read_manifest(run_directory)
-    if name != ADVISED_DIRECTORY and (kind := manifest.spec.advisor.kind) != "none":
+    if not name.endswith(ADVISED_DIRECTORY) and (kind := manifest.spec.advisor.kind) != "none":
         return [f'{run_directory} is not a control: advisor.kind = {kind!r}; expected "none"']
     if stored is None:
         return []

@@ -20,7 +20,9 @@ from gact.evidence.manifest import Manifest
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import Assessment, assess_arms
+from gact.verdict.comparison import get_max_replicate_count
 from gact.verdict.document import build_verdict
+from gact.verdict.pairs import PairRequest
 from gact.verdict.results import Verdict
 from gact.verdict.summary import ArmSummary, compute_summary, load_summary
 
@@ -52,6 +54,16 @@ def find_next_replicate(directory: Path) -> ExperimentSpec | None:
     if not assessment.needs_replicate:
         return None
     return replace(assessment.controls[0].manifest.spec, replicate=len(assessment.controls))
+
+
+def request_pairs(directory: Path) -> PairRequest | None:
+    """Return the replicate pairs that the verdict still needs, or None if it is decided."""
+    assessment = assess_directory(directory, load_summary)
+    if not assessment.needs_replicate:
+        return None
+    manifest = assessment.advised.manifest
+    max_count = get_max_replicate_count(assessment.thresholds, manifest.runtime)
+    return PairRequest(len(assessment.controls), max_count, manifest.spec.duration_s)
 
 
 def assess_directory(
@@ -91,6 +103,6 @@ def _find_differing_key(advised: Manifest, control: Manifest, replicate_index: i
     if control.spec.advisor.kind != "none":
         return "advisor"
     expected, actual = (asdict(build_control_spec(item.spec)) for item in (advised, control))
-    expected["replicate"] = replicate_index or advised.spec.replicate
-    keys = (key for key in expected if key not in ("verdict", "live", "simulator"))
+    ignored_keys = ("verdict", "live", "simulator", *["replicate"] * bool(replicate_index))
+    keys = (key for key in expected if key not in ignored_keys)
     return next((key for key in keys if expected[key] != actual[key]), None)
