@@ -2,10 +2,8 @@ import json
 import os
 import resource
 import shutil
-import signal
 import socket
 import subprocess
-import sys
 import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
@@ -16,44 +14,26 @@ from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.launcher.standing_directory import read_settings
 from gact.transport.membership import ClusterDirectory
 from tests.runtime.launcher.processes import list_processes, wait_until
+from tests.support.standing import (
+    GACT,
+    SHORT_ROUNDS,
+    assign_free_ports,
+    kill_nodes,
+    query_rows,
+    read_rows_by_node,
+    read_statuses,
+    run_command,
+    stop_on_exit,
+)
 
 pytestmark = pytest.mark.live
-GACT = str(Path(sys.executable).with_name("gact"))
-SHORT_ROUNDS = [
-    "--set",
-    "cluster.min_round_interval_ms=100",
-    "--set",
-    "cluster.base_timeout_ms=600",
-]
 
 
 @pytest.fixture
 def directory(tmp_path):
-    path = tmp_path / "clüster one"
-    yield path
-    if (path / "cluster.json").exists():
-        run_command(path, "cluster", "down")
+    with stop_on_exit(tmp_path / "clüster one") as path:
+        yield path
     wait_until(lambda: not list_processes(tmp_path))
-
-
-def run_command(directory, *arguments, expected_status=0, **options):
-    index = 2 if arguments[0] == "cluster" else 1
-    command = [GACT, *arguments[:index], "--directory", str(directory), *arguments[index:]]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=150, **options)
-    assert result.returncode == expected_status, result.stderr
-    assert "Traceback" not in result.stderr
-    return result.stderr if expected_status else result.stdout
-
-
-def read_statuses(directory, *arguments):
-    return json.loads(run_command(directory, "cluster", "status", "--json", *arguments))
-
-
-def kill_nodes(directory, nodes):
-    statuses = read_statuses(directory)
-    for node in nodes:
-        os.kill(statuses[node]["pid"], signal.SIGKILL)
-    wait_until(lambda: not any(s["pid"] for s in read_statuses(directory) if s["node"] in nodes))
 
 
 def test_value_survives_sigkill_of_every_node(directory):
@@ -85,16 +65,6 @@ def test_restored_data_directory_is_detected_and_bad_signing_records_are_rebuilt
     assert all("rebuilt the signing record" in log for log in logs[1:])
 
 
-def read_rows_by_node(text):
-    rows = list(map(json.loads, text.splitlines()))
-    return [[row for row in rows if row["node"] == node] for node in range(4)]
-
-
-def query_rows(directory, command):
-    arguments = [GACT, command, directory, "--format", "jsonl"]
-    return read_rows_by_node(subprocess.run(arguments, capture_output=True, check=True).stdout)
-
-
 def test_cluster_of_the_first_release_restarts_with_its_data_and_its_trace(directory, tmp_path):
     """Commit 99cec7e wrote the fixture, and its own output of `gact trace` and `gact log`."""
     archive_path = Path(__file__).parent / "fixtures/standing-cluster-v1.tar.xz"
@@ -107,10 +77,7 @@ def test_cluster_of_the_first_release_restarts_with_its_data_and_its_trace(direc
         for rows, expected_rows in zip(rows_by_node, expected, strict=True):
             assert [{name: row[name] for name in names} for row in rows] == expected_rows
     with ExitStack() as stack:
-        membership = json.loads((directory / "cluster.json").read_text())
-        ports = reserve_ports("127.0.0.1", None, 4, stack)
-        membership["endpoints"] = [{"host": "127.0.0.1", "port": port} for port in ports]
-        (directory / "cluster.json").write_text(json.dumps(membership))
+        assign_free_ports(directory, stack)
         run_command(directory, "cluster", "up")
     assert run_command(directory, "client", "get", "early").strip() == "in a snapshot"
     assert run_command(directory, "client", "get", "late").strip() == "in the log"

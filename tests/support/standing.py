@@ -1,0 +1,78 @@
+"""Operates a standing cluster through the command line."""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+import gact
+from gact.runtime.launcher.ports import reserve_ports
+from tests.runtime.launcher.processes import list_processes, wait_until
+
+GACT = str(Path(sys.executable).with_name("gact"))
+SHORT_ROUNDS = ["--set=cluster.min_round_interval_ms=100", "--set=cluster.base_timeout_ms=600"]
+
+
+@contextmanager
+def stop_on_exit(directory):
+    try:
+        yield directory
+    finally:
+        if (directory / "cluster.json").exists():
+            run_command(directory, "cluster", "down")
+        wait_until(lambda: not list_processes(directory))
+
+
+def run_process(directory, *arguments, expected_status=0, **options):
+    index = 2 if arguments[0] == "cluster" else 1
+    command = [GACT, *arguments[:index], "--directory", str(directory), *arguments[index:]]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=150, **options)
+    assert result.returncode == expected_status, result.stderr
+    assert "Traceback" not in result.stderr
+    return result
+
+
+def run_command(directory, *arguments, expected_status=0, **options):
+    result = run_process(directory, *arguments, expected_status=expected_status, **options)
+    return result.stderr if expected_status else result.stdout
+
+
+def read_statuses(directory, *arguments):
+    return json.loads(run_command(directory, "cluster", "status", "--json", *arguments))
+
+
+def kill_nodes(directory, nodes):
+    for status in read_statuses(directory):
+        if status["node"] in nodes:
+            os.kill(status["pid"], signal.SIGKILL)
+    wait_until(lambda: not any(s["pid"] for s in read_statuses(directory) if s["node"] in nodes))
+
+
+def read_values(directory, keys):
+    async def get_all():
+        async with gact.AsyncClient(directory) as client:
+            return await asyncio.gather(*map(client.get, keys))
+
+    return dict(zip(keys, asyncio.run(get_all()), strict=True))
+
+
+def read_rows_by_node(text):
+    rows = list(map(json.loads, text.splitlines()))
+    return [[row for row in rows if row["node"] == node] for node in range(4)]
+
+
+def query_rows(directory, command):
+    arguments = [GACT, command, directory, "--format", "jsonl"]
+    return read_rows_by_node(subprocess.run(arguments, capture_output=True, check=True).stdout)
+
+
+def assign_free_ports(directory, stack):
+    """Move a stored cluster to ports that stay reserved until `stack` closes."""
+    membership = json.loads((directory / "cluster.json").read_text())
+    ports = reserve_ports("127.0.0.1", None, len(membership["endpoints"]), stack)
+    membership["endpoints"] = [{"host": "127.0.0.1", "port": port} for port in ports]
+    (directory / "cluster.json").write_text(json.dumps(membership))
