@@ -1,4 +1,3 @@
-from itertools import groupby
 from unittest.mock import Mock
 
 import pytest
@@ -9,24 +8,16 @@ from gact.checks.validity import check_validity
 from gact.consensus.effects import Commit
 from gact.consensus.messages import ReadResults
 from gact.evidence.clients import EvidenceWriter, get_evidence_path
-from gact.evidence.entries import CommittedBlock, RequestSpan
+from gact.evidence.entries import CommittedBlock
+from gact.trace.conversion import merge_requests
 from tests.support.client_network import LoadNetwork, run_load_with_expiry
 
 
 def list_blocks(network):
-    blocks = []
-    for commit in network.list_effects(Commit, 0):
-        spans = []
-        for session, group in groupby(commit.proposal.requests, lambda request: request.session):
-            requests = list(group)
-            count = sum(request.command_count for request in requests)
-            spans.append(
-                RequestSpan(
-                    session, requests[0].sequence, requests[-1].sequence, count, requests[-1].digest
-                )
-            )
-        blocks.append(CommittedBlock(commit.proposal.header, tuple(spans), b"", b""))
-    return blocks
+    return [
+        CommittedBlock(commit.proposal.header, merge_requests(commit.proposal.requests), b"", b"")
+        for commit in network.list_effects(Commit, 0)
+    ]
 
 
 def run_load(run_directory, duration_s=3, **load):
@@ -58,6 +49,7 @@ def test_results_that_nodes_truncated_pass(tmp_path):
         (lambda span: (), "repeat or skip a request"),
         (lambda span: (replace(span, last_digest=bytes(32)),), "differ from those that the client"),
         (lambda span: (replace(span, command_count=1),), "differ from those that the client"),
+        (lambda span: (replace(span, mean_stamp=span.mean_stamp + 1),), "have other stamps"),
         (lambda span: (replace(span, last_sequence=10**9),), "never sent"),
         (lambda span: (span, replace(span, session=2)), "belong to no client"),
     ],

@@ -16,7 +16,7 @@ SCHEME = TokenScheme(1, CONFIG.node_count)
 def sign_requests(count):
     session = Session(0, CONFIG.cluster_id, SCHEME.get_signer(CONFIG.node_count), 0)
     for _ in range(count):
-        session.append_request(build_commands([(b"key", b"value")]), False)
+        session.append_request(build_commands([(b"key", b"value")]), False, 0)
     return session.requests
 
 

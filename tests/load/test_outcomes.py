@@ -25,13 +25,14 @@ def test_advised_run_and_control_are_offered_identical_commands_at_identical_tim
     handle_timer = LoadGenerator.handle_timer
 
     def run_arm(arm_spec, run_directory):
-        signing_times_us = {}  # by request digest, which covers the commands
+        signing_times_us = {}  # by commands: a digest also covers the stamp
 
         def record_signed_requests(generator, now_us):
             submissions = handle_timer(generator, now_us)
             for session in generator._sessions:
                 for request in session.requests:
-                    signing_times_us.setdefault(request.digest, now_us)
+                    key = (request.session, request.sequence, request.commands)
+                    signing_times_us.setdefault(key, now_us)
             return submissions
 
         monkeypatch.setattr(LoadGenerator, "handle_timer", record_signed_requests)

@@ -8,8 +8,10 @@ from typing import Self
 
 from gact.client.command_queue import CommandQueue, PendingCommand
 from gact.client.network import NetworkDriver
+from gact.client.pacing import compute_committable_bytes
 from gact.client.session import Session
 from gact.consensus.shared import SharedWork
+from gact.core.config import ClusterConfig
 from gact.errors import InputError, RunError
 from gact.state.columns import MAX_KEY_BYTES
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
@@ -75,12 +77,7 @@ class AsyncClient:
     async def _execute_command(self, key: bytes, value: bytes | None) -> bytes | None:
         _check_bytes("key", key, MAX_KEY_BYTES)
         command = PendingCommand(key, value, asyncio.get_running_loop().create_future())
-        max_bytes = self._directory.config.max_run_bytes - REQUEST_OVERHEAD_BYTES
-        if command.size_bytes > max_bytes:
-            raise InputError(
-                f"the key and value have {command.size_bytes - COMMAND_OVERHEAD_BYTES} bytes: "
-                f"cluster.max_run_bytes allows at most {max_bytes - COMMAND_OVERHEAD_BYTES}"
-            )
+        _check_command_size(self._directory.config, command.size_bytes - COMMAND_OVERHEAD_BYTES)
         driver = self._get_driver()
         self._open_commands.add(command)
         self._queue.add_command(command)
@@ -127,6 +124,21 @@ class AsyncClient:
         for command in self._open_commands:
             if not command.future.done():
                 command.future.set_exception(failure)
+
+
+def _check_command_size(config: ClusterConfig, size_bytes: int) -> None:
+    for limit_bytes, cause in (
+        (config.max_run_bytes, "cluster.max_run_bytes allows"),
+        (
+            compute_committable_bytes(config),
+            "network.bandwidth_mbit_per_s and cluster.base_timeout_ms allow",
+        ),
+    ):
+        max_bytes = limit_bytes - REQUEST_OVERHEAD_BYTES - COMMAND_OVERHEAD_BYTES
+        if size_bytes > max_bytes:
+            raise InputError(
+                f"the key and value have {size_bytes} bytes: {cause} at most {max_bytes}"
+            )
 
 
 def _check_bytes(name: str, data: object, max_bytes: int) -> None:

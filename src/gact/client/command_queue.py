@@ -6,6 +6,7 @@ from itertools import islice
 
 from msgspec import Struct
 
+from gact.client.pacing import compute_batch_bytes
 from gact.client.router import Router, Submission
 from gact.client.session import Session
 from gact.consensus.messages import Reply
@@ -42,6 +43,7 @@ class CommandQueue:
         self.deadline_us = NEVER
         self._config = shared.config
         self._session = session
+        self._batch_bytes = compute_batch_bytes(shared.config)
         retry_interval_us = max(RETRY_ROUND_COUNT * shared.config.round_interval_us, 250_000)
         self._router = Router(shared, [session], self, retry_interval_us)
         self._unsigned: OrderedDict[PendingCommand, None] = OrderedDict()
@@ -61,7 +63,7 @@ class CommandQueue:
     def handle_timer(self, now_us: int) -> list[Submission]:
         if now_us >= self._next_cut_us:
             while self._may_cut_request():
-                self._cut_request()
+                self._cut_request(now_us)
                 self._next_cut_us = now_us + REQUEST_INTERVAL_US
         submissions = self._router.take_submissions(now_us)
         self._update_deadline()
@@ -102,16 +104,19 @@ class CommandQueue:
     def _may_cut_request(self) -> bool:
         return bool(self._unsigned) and self._session.size_bytes < self._config.max_run_bytes // 2
 
-    def _cut_request(self) -> None:
-        commands, size_bytes = [], REQUEST_OVERHEAD_BYTES
-        for command in list(islice(self._unsigned, self._config.max_run_command_count)):
+    def _cut_request(self, now_us: int) -> None:
+        commands: list[PendingCommand] = []
+        size_bytes = REQUEST_OVERHEAD_BYTES
+        for command in islice(self._unsigned, self._config.max_run_command_count):
             size_bytes += command.size_bytes
-            if size_bytes > self._config.max_run_bytes:
+            if size_bytes > self._batch_bytes and commands:
                 break
             commands.append(command)
+        for command in commands:
             del self._unsigned[command]
         self._signed.append(commands)
         self._router.append_request(
+            now_us,
             self._session.index,
             build_commands([(command.key, command.value) for command in commands]),
             has_gets=any(command.value is None for command in commands),

@@ -1,5 +1,6 @@
 """What the sessions of one process know about the leader, and which nodes they ask."""
 
+from gact.client.round_clock import RoundClock
 from gact.consensus.messages import Certificates
 from gact.consensus.schedule import get_entered_round
 from gact.consensus.shared import SharedWork
@@ -13,13 +14,13 @@ class LeaderTracker:
         self._shared = shared
         self.view = 1
         self.leader = shared.schedule.get_baseline_leader(1)
-        self.certified_round = 0  # of the highest verified QC
+        self.clock = RoundClock(shared.config.round_interval_us)
         self.progress_round = 0  # the highest that is known to have committed a block
         self._watched_view = 0
         self._renewal_us = 0
         self._rotation = 0
 
-    def adopt_certificates(self, certificates: Certificates) -> bool:
+    def adopt_certificates(self, now_us: int, certificates: Certificates) -> bool:
         """Return whether `certificates` are valid and enter a higher view."""
         if get_view(get_entered_round(certificates)) <= self.view:
             return False
@@ -27,9 +28,9 @@ class LeaderTracker:
         if entry is None:
             return False
         self.view, self.leader = entry.view, entry.leader
-        self.certified_round = max(self.certified_round, entry.high_qc.round)
+        self.clock.record_certificate(now_us, entry.high_qc.round)
         if entry.round == entry.high_qc.round + 1:  # the previous view ended without a timeout
-            self.progress_round = self.certified_round
+            self.progress_round = self.clock.certified_round
         return True
 
     def get_fallback_leader(self) -> int:

@@ -8,6 +8,10 @@ from gact.state.commands import Request
 MAX_SUBMIT_BYTES = 128 << 10
 """A leader can propose the first requests of a backlog while the others are still in transit."""
 
+MIN_BATCH_BYTES = 2 << 10
+MAX_BATCH_BYTES = 32 << 10
+"""A signed request cannot be split, and the links may be slower than declared."""
+
 MIN_LIMIT_BYTES = 2 << 20
 """The send limits of all sessions never fall below equal parts of this."""
 
@@ -16,6 +20,25 @@ LIMIT_BLOCK_COUNT = 6
 
 RETRY_BYTES_PER_S = 512 << 10
 MAX_WITNESS_BYTES = 2 << 20
+
+
+def compute_batch_bytes(config: ClusterConfig) -> int:
+    """Return the size up to which commands share a request: several such fit into a fast round."""
+    size_bytes = max(_count_relayed_bytes(config, config.base_timeout_us // 16), MIN_BATCH_BYTES)
+    return min(size_bytes, MAX_BATCH_BYTES, config.max_run_bytes)
+
+
+def compute_committable_bytes(config: ClusterConfig) -> int:
+    """Return the size of the largest request whose block is certified after one backoff.
+
+    Every leader proposes a larger one and times out, which blocks all other sessions too.
+    """
+    return max(_count_relayed_bytes(config, 2 * config.base_timeout_us), MIN_BATCH_BYTES)
+
+
+def _count_relayed_bytes(config: ClusterConfig, duration_us: int) -> int:
+    """Return the payload that crosses both levels of the relay tree in `duration_us`."""
+    return config.egress_bytes_per_s * duration_us // (2_000_000 * config.fan_out)
 
 
 class SendLimit:

@@ -90,9 +90,12 @@ class Router:
         sessions = (route.session for route in self._routes.values())
         return not any(session.requests or session.awaited_results for session in sessions)
 
-    def append_request(self, session: int, commands: Commands, has_gets: bool) -> None:
+    def append_request(self, now_us: int, session: int, commands: Commands, has_gets: bool) -> int:
+        """Return the request's stamp."""
         route = self._unsent[session] = self._routes[session]
-        route.session.append_request(commands, has_gets)
+        stamp = self._tracker.clock.compute_stamp(now_us)
+        route.session.append_request(commands, has_gets, stamp)
+        return stamp
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""
@@ -104,7 +107,7 @@ class Router:
         elif type(reply) is ReadResults:
             self._handle_results(now_us, route, reply)
         elif type(reply) is Redirect:
-            if self._tracker.adopt_certificates(reply.certificates):
+            if self._tracker.adopt_certificates(now_us, reply.certificates):
                 # The acknowledgements of the other sessions are just behind the first redirect.
                 for route in self._routes.values():
                     route.refused_sequence = NEVER
@@ -135,7 +138,7 @@ class Router:
             return
         if not verify_acknowledgement(self._verifier, reply):
             return
-        self._tracker.certified_round = max(self._tracker.certified_round, reply.child.round)
+        self._tracker.clock.record_certificate(now_us, reply.child.round)
         self._tracker.progress_round = max(self._tracker.progress_round, reply.child.round)
         backlog_bytes = session.size_bytes
         count = session.advance_head(reply.head)
@@ -256,8 +259,8 @@ class Router:
             return
         if route.result_query_count == 0:
             route.overdue_sequence, route.result_retry_round = session.head.sequence, -1
-        route.result_query_count += tracker.certified_round > route.result_retry_round
-        route.result_retry_round = tracker.certified_round
+        route.result_query_count += tracker.clock.certified_round > route.result_retry_round
+        route.result_retry_round = tracker.clock.certified_round
         route.result_retry_us = self._schedule_retry(now_us)
         for node in dict.fromkeys([tracker.leader, *tracker.take_rotating_nodes(1)]):
             self._submit_requests(route, node, (), next(iter(awaited)))

@@ -32,8 +32,8 @@ class Session:
         self._owner_nonce = owner_nonce
         self._is_head_own = False
 
-    def append_request(self, commands: Commands, has_gets: bool) -> None:
-        size_bytes = self._extend_chain(commands).size_bytes
+    def append_request(self, commands: Commands, has_gets: bool, stamp: int) -> None:
+        size_bytes = self._extend_chain(commands, stamp).size_bytes
         self._details.append((size_bytes, has_gets))
         self.size_bytes += size_bytes
 
@@ -64,10 +64,10 @@ class Session:
             )
         obsolete_requests, self.requests, self.head = self.requests, [], head
         for request in obsolete_requests:
-            self._extend_chain(request.commands)
+            self._extend_chain(request.commands, request.stamp)
         return 0
 
-    def _extend_chain(self, commands: Commands) -> Request:
+    def _extend_chain(self, commands: Commands, stamp: int) -> Request:
         requests = self.requests
         fields = (
             self.index,
@@ -76,10 +76,9 @@ class Session:
             self._owner_nonce,
             commands,
         )
-        digest = hash_request(*fields)
-        request = Request(
-            *fields, self._signer.sign(build_request_statement(self._cluster_id, digest))
-        )
+        digest = hash_request(*fields, stamp)
+        signature = self._signer.sign(build_request_statement(self._cluster_id, digest))
+        request = Request(*fields, signature, stamp)
         request.__dict__["digest"] = digest  # fills the cached property, which saves a second hash
         requests.append(request)
         return request

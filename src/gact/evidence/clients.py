@@ -9,18 +9,23 @@ from blake3 import blake3
 from msgspec import Struct, msgpack
 
 from gact.arrays import IntArray
+from gact.core.stamps import NO_STAMP
 from gact.errors import VersionError
 from gact.evidence.frames import CompressedFrameWriter, DamagedTraceError, FrameReader
 from gact.state.results import ResultEntry
 
-FORMAT_VERSION = 1
-"""Covers the generated workload too: change it when a specification yields other commands."""
+FORMAT_VERSION = 2
+"""Covers the generated workload too: change it when a specification yields other commands.
+
+Version 1, which is read too, has no stamps.
+"""
 
 # Each table is a list of int64 rows whose first column is the session.
 ACKNOWLEDGEMENT_COLUMNS = ("session", "sequence", "height", "time_us")
 RESULT_COLUMNS = ("session", "first_sequence", "last_sequence", "digest", "time_us")
 # The request with `sequence`, if one was signed, is the offered request `request_index`.
 EXPIRY_COLUMNS = ("session", "sequence", "request_index")
+STAMP_COLUMNS = ("session", "stamp")  # one row for each signed request
 
 _FRAME_ROW_COUNT = 4_096
 
@@ -33,6 +38,7 @@ class _Frame(Struct, frozen=True):
     expiries: bytes
     signed_counts: list[int] | None  # by session, in the last frame only
     acknowledged_digests: list[bytes] | None = None  # likewise, and optional
+    stamps: bytes = b""
 
 
 class SessionEvidence(Struct, frozen=True):
@@ -41,7 +47,12 @@ class SessionEvidence(Struct, frozen=True):
     expiries: Table
     signed_count: int
     # `Session.acknowledged_digest`: it covers the signed request of each row of `acknowledgements`.
-    acknowledged_digest: bytes = b""
+    acknowledged_digest: bytes
+    stamps: IntArray  # by sequence - 1
+
+    def get_stamps(self, sequences: range) -> list[int]:
+        stamps: list[int] = self.stamps[sequences.start - 1 : sequences.stop - 1].tolist()
+        return stamps + [NO_STAMP] * (len(sequences) - len(stamps))
 
     def compute_request_indexes(self, sequences: IntArray) -> IntArray:
         """Return the offered request that each sequence carries; expired requests have none."""
@@ -72,6 +83,7 @@ class EvidenceWriter:
         self._acknowledgements: list[int] = []
         self._results: list[int] = []
         self._expiries: list[int] = []
+        self._stamps: list[int] = []
 
     def handle_acknowledgement(
         self, now_us: int, session: int, sequences: range, height: int
@@ -86,6 +98,9 @@ class EvidenceWriter:
 
     def handle_lost_results(self, session: int, sequence: int) -> None:
         """Record nothing: a request without a result row counts as unanswered."""
+
+    def record_stamp(self, session: int, stamp: int) -> None:
+        self._stamps += session, stamp
 
     def record_expiry(self, session: int, sequence: int, request_index: int) -> None:
         self._expiries += session, sequence, request_index
@@ -113,8 +128,9 @@ class EvidenceWriter:
             _encode_table(self._expiries, EXPIRY_COLUMNS),
             signed_counts,
             acknowledged_digests,
+            _encode_table(self._stamps, STAMP_COLUMNS),
         )
-        self._acknowledgements, self._results, self._expiries = [], [], []
+        self._acknowledgements, self._results, self._expiries, self._stamps = [], [], [], []
         self._file.append_frame(bytes([FORMAT_VERSION]) + msgpack.encode(frame))
 
 
@@ -122,17 +138,20 @@ def read_client_evidence(run_directory: Path, session_count: int) -> ClientEvide
     """Return the intact prefix of the evidence."""
     frames = _read_frames(get_evidence_path(run_directory))
     signed_counts = frames[-1].signed_counts if frames else None
-    acknowledgements, results, expiries = (
+    acknowledgements, results, expiries, stamp_tables = (
         _decode_table(parts, columns, session_count)
         for parts, columns in (
             ([frame.acknowledgements for frame in frames], ACKNOWLEDGEMENT_COLUMNS),
             ([frame.results for frame in frames], RESULT_COLUMNS),
             ([frame.expiries for frame in frames], EXPIRY_COLUMNS),
+            ([frame.stamps for frame in frames], STAMP_COLUMNS),
         )
     )
     counts = signed_counts or [int(table["sequence"].max(initial=0)) for table in acknowledgements]
     digests = (frames and frames[-1].acknowledged_digests) or [b""] * session_count
-    sessions = list(map(SessionEvidence, acknowledgements, results, expiries, counts, digests))
+    stamps = [table["stamp"] for table in stamp_tables]
+    columns = acknowledgements, results, expiries, counts, digests, stamps
+    sessions = list(map(SessionEvidence, *columns))
     return ClientEvidence(sessions, is_complete=signed_counts is not None)
 
 
@@ -140,10 +159,10 @@ def _read_frames(path: Path) -> list[_Frame]:
     frames = []
     with suppress(DamagedTraceError):  # the last frame is then absent, which `is_complete` reports
         for payload in FrameReader(path).iterate_payloads():
-            if payload[0] != FORMAT_VERSION:
+            if not 1 <= payload[0] <= FORMAT_VERSION:
                 raise VersionError(
                     f"{path}: the client evidence format version is {payload[0]}, "
-                    f"expected {FORMAT_VERSION}"
+                    f"expected 1 to {FORMAT_VERSION}"
                 )
             frames.append(msgpack.decode(payload[1:], type=_Frame))
     return frames

@@ -10,6 +10,8 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct, msgpack
 
+from gact.core.stamps import NO_STAMP
+
 Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 HintStatus = Literal["applied", "rejected", "shadow_accepted", "superseded"]
 NO_WINDOW_BYTES = 1 << 40
@@ -109,6 +111,7 @@ class RequestSpan(Stored, frozen=True):
     last_sequence: Integer
     command_count: Integer
     last_digest: bytes
+    mean_stamp: Integer = NO_STAMP  # `compute_mean_stamp` of the requests
 
 
 class CommittedBlock(Stored, frozen=True, tag=4):

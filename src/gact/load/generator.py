@@ -136,7 +136,8 @@ class LoadGenerator:
                 sequence = session.head.sequence + len(session.requests) + 1
                 self._evidence.record_expiry(index, sequence, offered.request_index)
             else:
-                self._router.append_request(index, *offered.pop_request())
+                stamp = self._router.append_request(now_us, index, *offered.pop_request())
+                self._evidence.record_stamp(index, stamp)
         self._blocked_sessions.discard(index)
         if offered.due_us < self._next_due_us:
             self._next_due_us = offered.due_us

@@ -5,6 +5,7 @@ from typing import ClassVar
 
 from msgspec import Struct
 
+from gact.core.stamps import NO_STAMP
 from gact.crypto.hashing import ZERO_DIGEST, hash_fields
 
 NO_VALUE = 0xFFFFFFFF
@@ -30,6 +31,7 @@ class Request(Struct, frozen=True, array_like=True, dict=True):
     owner_nonce: int  # differs for each process that owns the session
     commands: Commands
     signature: bytes  # over build_request_statement(cluster_id, digest)
+    stamp: int = NO_STAMP  # when the client made it; see gact.core.stamps
 
     # Derived attributes of each instance. ClassVar excludes them from the encoded fields.
     command_count: ClassVar[int]
@@ -44,9 +46,8 @@ class Request(Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def digest(self) -> bytes:
-        return hash_request(
-            self.session, self.sequence, self.previous_digest, self.owner_nonce, self.commands
-        )
+        link = self.session, self.sequence, self.previous_digest
+        return hash_request(*link, self.owner_nonce, self.commands, self.stamp)
 
 
 class SessionHead(Struct, frozen=True, array_like=True, gc=False):
@@ -57,9 +58,16 @@ class SessionHead(Struct, frozen=True, array_like=True, gc=False):
 
 
 def hash_request(
-    session: int, sequence: int, previous_digest: bytes, owner_nonce: int, commands: Commands
+    session: int,
+    sequence: int,
+    previous_digest: bytes,
+    owner_nonce: int,
+    commands: Commands,
+    stamp: int,
 ) -> bytes:
-    return hash_fields("run", session, sequence, previous_digest, owner_nonce, commands)
+    """NO_STAMP is not hashed: stored blocks hold requests that were signed without the field."""
+    stamps = () if stamp == NO_STAMP else (stamp,)
+    return hash_fields("run", session, sequence, previous_digest, owner_nonce, commands, *stamps)
 
 
 @lru_cache(128)  # the proposer, the validator and the client hash the same head

@@ -10,6 +10,7 @@ from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
 from gact.consensus.records import LogRecord, RecoveredState, SafetyRecord
 from gact.consensus.schedule import get_entered_round
 from gact.core.config import NO_NODE
+from gact.core.stamps import compute_mean_stamp
 from gact.crypto.bitmaps import count_nodes
 from gact.evidence.entries import (
     FREQUENT_MILESTONE_KINDS,
@@ -155,20 +156,26 @@ def convert_recovered_state(recovered: RecoveredState) -> Start:
 
 def merge_requests(requests: Iterable[Request]) -> tuple[RequestSpan, ...]:
     """Start a new span at each request that does not extend its predecessor's hash chain."""
-    spans: list[RequestSpan] = []
+    chains: list[list[Request]] = []
     expected_link = None
     for request in requests:
-        first_sequence, command_count = request.sequence, request.command_count
-        if (request.session, request.sequence, request.previous_digest) == expected_link:
-            span = spans.pop()
-            first_sequence, command_count = span.first_sequence, span.command_count + command_count
-        spans.append(
-            RequestSpan(
-                request.session, first_sequence, request.sequence, command_count, request.digest
-            )
-        )
+        if (request.session, request.sequence, request.previous_digest) != expected_link:
+            chains.append([])
+        chains[-1].append(request)
         expected_link = (request.session, request.sequence + 1, request.digest)
-    return tuple(spans)
+    return tuple(map(_convert_chain, chains))
+
+
+def _convert_chain(requests: list[Request]) -> RequestSpan:
+    last = requests[-1]
+    return RequestSpan(
+        last.session,
+        requests[0].sequence,
+        last.sequence,
+        sum([request.command_count for request in requests]),
+        last.digest,
+        compute_mean_stamp([(request.stamp, request.command_count) for request in requests]),
+    )
 
 
 def _convert_header(proposal: Proposal) -> BlockHeader:
