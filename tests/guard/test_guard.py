@@ -1,3 +1,4 @@
+import copy
 import pickle
 
 import pytest
@@ -137,8 +138,9 @@ def test_million_future_rounds_take_bounded_memory():
     driver = GuardDriver().earn_streak()
     for round_number in range(100, 1_000_100):
         driver.send_line(b'{"observed_round":%d}' % round_number)
-    environment = driver.guard.environment
-    contents = (driver.guard.state, dict(environment), vars(environment) | {"_scheme": None})
+    environment = copy.copy(driver.guard.environment)
+    environment._scheme = None
+    contents = (driver.guard.state, environment)
     assert len(pickle.dumps(contents)) < 4096
     outcome = driver.evaluate()
     assert {item.rules for item in outcome.hint_decisions} == {("future-round", "rate")}
