@@ -65,7 +65,8 @@ class BudgetChecker:
         segment = decisions.segment
         rows = segment.find_rows(Start)
         is_lost = [
-            bool(self._rollbacks.record_start(node, time_us)) or start.disk_status != "intact"
+            bool(self._rollbacks.record_start(node, start, time_us))
+            or start.disk_status != "intact"
             for node, start, time_us in segment.iterate_records(rows)
         ]
         rows = np.sort(np.append(rows[np.array(is_lost, np.bool_)], segment.find_rows(LostTail)))

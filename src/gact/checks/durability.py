@@ -7,7 +7,7 @@ from operator import attrgetter
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.checks.faults import RollbackTracker
+from gact.checks.faults import RollbackTracker, is_undetectable
 from gact.checks.findings import Findings
 from gact.checks.node_rows import NodeRows
 from gact.evidence.entries import TAGS, BlockHeader, CommittedBlock, LogSync, SentVote, Start
@@ -35,6 +35,7 @@ class _Disk:
 class DurabilityChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         cluster = manifest.spec.cluster
+        self._manifest = manifest
         self._findings = findings
         self._byzantine_nodes = set(manifest.spec.list_byzantine_nodes())
         self._required_count = 2 * cluster.get_f() + 1
@@ -136,7 +137,15 @@ class DurabilityChecker:
             min_count = self._required_count - unobserved_count
             certified = (item for item, count in self._copy_counts.items() if count >= min_count)
             top_height = max((header.height for header in certified), default=0)
-            is_missing &= (claimed_heights <= log_height) | (claimed_heights >= top_height)
+            is_unchecked = (
+                is_missing & (log_height < claimed_heights) & (claimed_heights < top_height)
+            )
+            is_missing &= ~is_unchecked
+            if count := outcomes.command_count[rows[is_unchecked]].sum():
+                self._findings.note = (
+                    f"{count:,} acknowledged commands are not checked: a quorum synced their "
+                    "block, but the run ended before a correct node committed it"
+                )
         for row in rows[is_missing]:
             self._findings.add_violation(
                 f"request {outcomes.sequence[row]} of session {outcomes.session[row]} was "
@@ -161,7 +170,18 @@ class DurabilityChecker:
 
     def _check_recovery(self, node: int, start: Start, time_us: int) -> None:
         disk = self._disks[node]
-        was_rolled_back = bool(self._rollbacks.record_start(node, time_us))
+        is_intact = start.disk_status == "intact"
+        was_rolled_back = any(
+            not is_intact or is_undetectable(self._manifest, fault)
+            for fault in self._rollbacks.record_start(node, start, time_us)
+        )
+        # A disk stays lost until the node rejoins, which precedes its next vote.
+        if disk.voted and not is_intact and not was_rolled_back:
+            self._findings.add_violation(
+                f'node {node} restarted with disk_status = "{start.disk_status}", but no fault '
+                "changed its disk",
+                time_us,
+            )
         disk.synced_round = start.voted_round
         last_round = sys.maxsize if was_rolled_back else start.voted_round
         disk.untraced_rounds.append(disk.get_later_rounds(last_round))

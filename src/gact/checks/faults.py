@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
+from gact.evidence.entries import Start
 from gact.evidence.manifest import FaultRecord, Manifest
 from gact.spec.experiment import ExperimentSpec
 from gact.units import convert_to_us
@@ -54,14 +55,21 @@ class RollbackTracker:
             for node in fault.nodes:
                 self._pending[node].append(fault)
 
-    def record_start(self, node: int, time_us: int) -> list[FaultRecord]:
-        """Return the rollbacks of the node since its previous start."""
+    def record_start(self, node: int, start: Start, time_us: int) -> list[FaultRecord]:
+        """Return the rollbacks of the node since its previous start.
+
+        A live fault's record begins before the kill, so an intact start early in it may precede
+        the rollback. Only then does the fault apply to the next start too.
+        """
         pending, faults = self._pending[node], []
         while pending and pending[0].start_us <= time_us:
             faults.append(pending.popleft())
-        pending.extendleft(
-            fault for fault in reversed(faults) if fault.end_us is None or fault.end_us >= time_us
-        )
+        if start.disk_status == "intact":
+            pending.extendleft(
+                fault
+                for fault in reversed(faults)
+                if fault.end_us is None or 2 * time_us < fault.start_us + fault.end_us
+            )
         return faults
 
 

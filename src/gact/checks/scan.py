@@ -12,6 +12,7 @@ from gact.checks.choices import ChoiceChecker
 from gact.checks.decisions import Decisions, DecisionState
 from gact.checks.deliveries import DeliveryChecker
 from gact.checks.durability import DurabilityChecker
+from gact.checks.elections import ElectionChecker
 from gact.checks.envelope import EnvelopeChecker
 from gact.checks.fallback import FallbackChecker
 from gact.checks.faults import (
@@ -28,6 +29,7 @@ from gact.checks.progress import ProgressChecker
 from gact.checks.proposals import ProposalChecker
 from gact.checks.quorums import QuorumChecker
 from gact.checks.recovery import RecoveryTracker
+from gact.checks.restarts import RestartChecker
 from gact.checks.syncs import SyncChecker
 from gact.checks.timers import TimerChecker
 from gact.checks.trace import TraceChecker
@@ -64,10 +66,14 @@ class TraceScan:
         self._rollbacks = RollbackTracker(manifest)
         self._undetected_rollbacks: list[FaultRecord] = []
         self._quorums = QuorumChecker(manifest, findings["agreement"])
+        self._restarts = RestartChecker(manifest, findings["agreement"])
+        self._elections = ElectionChecker(manifest, findings["envelope"])
         self._proposals = ProposalChecker(manifest, findings["trace"])
         self._segment_checks = [
             VotingChecker(manifest, findings["agreement"]).check_segment,
             self._quorums.check_segment,
+            self._restarts.check_segment,
+            self._elections.check_segment,
             self.durability.check_segment,
             SyncChecker(SentProposal, node_count, findings["durability"]).check_segment,
             SyncChecker(SentTimeout, node_count, findings["durability"]).check_segment,
@@ -113,7 +119,7 @@ class TraceScan:
         for node, start, time_us in segment.iterate_records(segment.find_rows(Start)):
             self._undetected_rollbacks += [
                 replace(fault, nodes=(node,))
-                for fault in self._rollbacks.record_start(node, time_us)
+                for fault in self._rollbacks.record_start(node, start, time_us)
                 if start.disk_status == "intact" and is_undetectable(self._manifest, fault)
             ]
         height_changes = HeightRows(segment)
@@ -129,7 +135,10 @@ class TraceScan:
         """Call this after the last segment of an undamaged trace."""
         durability, lost_tail_nodes = self.durability, self.lost_tail_nodes
         durability.check_log(log, lost_tail_nodes)
-        self._quorums.check_log(log, partial(durability.count_unobserved_nodes, lost_tail_nodes))
+        count_unobserved = partial(durability.count_unobserved_nodes, lost_tail_nodes)
+        self._quorums.check_log(log, count_unobserved)
+        self._restarts.check_log(log, self.agreement.first_commit_us)
+        self._elections.check_elections(count_unobserved)
         self._proposals.check_full_blocks(int(outcomes.command_count.max(initial=0)))
 
     def count_untrusted_nodes(self) -> int:

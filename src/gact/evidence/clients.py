@@ -65,6 +65,9 @@ class ClientEvidence(Struct, frozen=True):
     sessions: list[SessionEvidence]
     is_complete: bool  # False if the load generator was killed, or its file is damaged
 
+    def find_acknowledged_height(self) -> int:
+        return max(int(item.acknowledgements["height"].max(initial=0)) for item in self.sessions)
+
 
 def get_evidence_path(run_directory: Path) -> Path:
     return run_directory / "clients" / "outcomes.trace"
@@ -79,6 +82,7 @@ class EvidenceWriter:
     """An `OutcomeListener` that appends to the evidence file of a run directory."""
 
     def __init__(self, run_directory: Path) -> None:
+        self.acknowledged_height = 0
         self._file = CompressedFrameWriter(get_evidence_path(run_directory))
         self._acknowledgements: list[int] = []
         self._results: list[int] = []
@@ -89,6 +93,7 @@ class EvidenceWriter:
         self, now_us: int, session: int, sequences: range, height: int
     ) -> None:
         self._acknowledgements += session, sequences[-1], height, now_us
+        self.acknowledged_height = max(self.acknowledged_height, height)
         if len(self._acknowledgements) >= _FRAME_ROW_COUNT * len(ACKNOWLEDGEMENT_COLUMNS):
             self._write_frame()
 

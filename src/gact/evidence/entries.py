@@ -121,6 +121,7 @@ class CommittedBlock(Stored, frozen=True, tag=4):
     spans: tuple[RequestSpan, ...]
     state_digest: bytes
     results_root: bytes
+    snapshot_digest: bytes = b""  # of the latest snapshot that the node took or installed
 
 
 class LogSync(Stored, frozen=True, tag=5):

@@ -100,6 +100,10 @@ class LoadGenerator:
         """Whether the load has ended and every command has its answer or has expired."""
         return self._next_due_us == NEVER and not self._blocked_sessions and self._router.is_idle
 
+    @property
+    def acknowledged_height(self) -> int:
+        return self._evidence.acknowledged_height
+
     def handle_timer(self, now_us: int) -> list[Submission]:
         if now_us >= self._next_due_us:
             self._next_due_us = NEVER

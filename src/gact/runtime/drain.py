@@ -20,7 +20,13 @@ def get_stop_time_us(spec: ExperimentSpec) -> int:
     return convert_to_us(spec.duration_s) + convert_to_us(spec.drain_timeout_s)
 
 
-def are_caught_up(nodes: Sequence[NodeProgress]) -> bool:
-    """Compare the heights too: a node that was just resumed or reconnected has not seen its lag."""
-    min_height = max((node.committed_height for node in nodes), default=0) - 1
-    return all(node.is_caught_up and node.committed_height >= min_height for node in nodes)
+def are_caught_up(nodes: Sequence[NodeProgress], acknowledged_height: int) -> bool:
+    """Return whether the correct `nodes` are up to date, and hold every acknowledged command.
+
+    A Byzantine leader may acknowledge a block that no correct node has committed yet. A node that
+    was just resumed or reconnected has not seen its lag, so the heights are compared too.
+    """
+    height = max((node.committed_height for node in nodes), default=acknowledged_height)
+    return height >= acknowledged_height and all(
+        node.is_caught_up and node.committed_height >= height - 1 for node in nodes
+    )

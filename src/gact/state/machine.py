@@ -5,9 +5,10 @@ from itertools import groupby
 from operator import attrgetter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.core.config import MAX_RESULT_BYTES, Preload
-from gact.crypto.hashing import hash_fields
+from gact.crypto.hashing import hash_bytes, hash_fields
 from gact.crypto.merkle import MerkleTree
 from gact.state.commands import Request
 from gact.state.digests import ExecutionDigests, Snapshot, hash_snapshot
@@ -152,7 +153,11 @@ def create_genesis_state(
 
 
 def restore_state(snapshot: Snapshot) -> State:
-    """Return the state at `snapshot.height`. Its keys are decoded when a block needs them."""
+    """Return the state at `snapshot.height`. Its keys are decoded when a block needs them.
+
+    The digests come from the chunks, so a corrupt state cannot pass as the certified one.
+    """
+    snapshot = replace(snapshot, chunk_digests=tuple(map(hash_bytes, snapshot.chunks)))
     metadata = decode_metadata(snapshot)
     digests = _build_digests(snapshot, metadata)
     return State(digests, snapshot, metadata.policy, _Results(metadata.windows))

@@ -104,6 +104,7 @@ def convert_commit(commit: Commit) -> CommittedBlock:
         spans=merge_requests(commit.proposal.requests),
         state_digest=commit.execution.state_digest,
         results_root=commit.execution.results_root,
+        snapshot_digest=commit.execution.snapshot_digest,
     )
 
 

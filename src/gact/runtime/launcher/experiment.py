@@ -79,7 +79,7 @@ def run_live(
         timeline.sleep_until(0)
         if advisor is not None:
             advisor.start_clock()
-        end_us = timeline.run_until_drained(load, report_progress)
+        end_us = timeline.run_until_drained(load, run_directory, report_progress)
         resources["load_cpu_s"] = load.exits[0].cpu_s + load.get_server_cpu_s()
         resources["advisor_cpu_s"] = advisor.get_cpu_s() if advisor is not None else 0.0
         reports = hosts.stop_nodes()

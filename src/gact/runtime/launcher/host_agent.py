@@ -121,10 +121,10 @@ class HostAgent:
             sample = self._monitor.take_sample(now_us, self._select_sample(), node_cpu_s)
             self._report.samples.append(sample)
 
-    def are_nodes_caught_up(self) -> bool:
+    def are_nodes_caught_up(self, acknowledged_height: int) -> bool:
         affected = (fault.nodes for fault in self._conditions.faults)
         nodes = self._correct_nodes.difference(self._failures, *affected)
-        return are_caught_up(inspect_nodes(self._cluster, nodes))
+        return are_caught_up(inspect_nodes(self._cluster, nodes), acknowledged_height)
 
     def stop_nodes(self) -> list[HostReport]:
         self._stopped_nodes.update(self._nodes)

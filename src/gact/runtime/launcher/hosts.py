@@ -44,7 +44,7 @@ class Hosts(Protocol):
     def poll_nodes(self) -> None:
         """Notice exits and sample resources. Call this several times a second."""
 
-    def are_nodes_caught_up(self) -> bool:
+    def are_nodes_caught_up(self, acknowledged_height: int) -> bool:
         """Consider only the running, correct nodes that no fault affects."""
 
     def stop_nodes(self) -> list[HostReport]:

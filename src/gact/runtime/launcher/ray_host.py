@@ -45,6 +45,7 @@ class RayHost:
     ) -> None:
         self.address = address
         self.nodes = nodes
+        self.acknowledged_height: int | None = None  # None until the load has ended
         self.are_nodes_caught_up = False
         self._spec = spec
         self._run_directory = run_directory
@@ -121,8 +122,8 @@ class RayHost:
                 self._conditions = self._pending.popleft().conditions
             self.call_agent("poll_nodes")
             self._contact_us = max(0, clock.get_time_us())
-            if self._contact_us >= self._spec.duration_s * 1e6:
-                self.are_nodes_caught_up = self.call_agent("are_nodes_caught_up")
+            if (height := self.acknowledged_height) is not None:
+                self.are_nodes_caught_up = self.call_agent("are_nodes_caught_up", height)
             if self._contact_us >= next_report_us:
                 next_report_us = self._contact_us + _REPORT_INTERVAL_US
                 self._reports[-1] = self.call_agent("get_report")

@@ -87,7 +87,9 @@ class RayHosts:
             if supervisor.done():
                 supervisor.result()  # only an error ends it early
 
-    def are_nodes_caught_up(self) -> bool:
+    def are_nodes_caught_up(self, acknowledged_height: int) -> bool:
+        for host in self._hosts:
+            host.acknowledged_height = acknowledged_height
         return all(host.are_nodes_caught_up for host in self._hosts)
 
     def stop_nodes(self) -> list[HostReport]:

@@ -2,10 +2,12 @@
 
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
 from gact.errors import RunError
+from gact.evidence.clients import read_client_evidence
 from gact.faults.log import FaultLog
 from gact.faults.schedule import FaultSchedule
 from gact.runtime.drain import get_stop_time_us
@@ -30,10 +32,14 @@ class Timeline:
         self._schedule = FaultSchedule(spec.faults, spec.resolve_nodes)
 
     def run_until_drained(
-        self, load: ProcessGroup, report_progress: Callable[[float], None] | None
+        self,
+        load: ProcessGroup,
+        run_directory: Path,
+        report_progress: Callable[[float], None] | None,
     ) -> int:
         """Return the time at which the load had ended and every restarted node had caught up."""
         duration_us = self._spec.duration_s * 1e6
+        acknowledged_height = None
         while (now_us := self._clock.get_time_us()) < get_stop_time_us(self._spec):
             next_time_us = self._schedule.next_time_us
             if next_time_us is not None and next_time_us <= now_us + _POLL_INTERVAL_US:
@@ -46,8 +52,12 @@ class Timeline:
             load.raise_on_failure()
             if report_progress is not None:
                 report_progress(min(1.0, now_us / duration_us))
-            if now_us >= duration_us and not load.running and self._hosts.are_nodes_caught_up():
-                break
+            if now_us >= duration_us and not load.running:
+                if acknowledged_height is None:
+                    evidence = read_client_evidence(run_directory, self._spec.load.session_count)
+                    acknowledged_height = evidence.find_acknowledged_height()
+                if self._hosts.are_nodes_caught_up(acknowledged_height):
+                    break
         if not load.wait_until(lambda: not load.running, STOP_TIMEOUT_S):
             raise RunError(f"the load process did not stop within {STOP_TIMEOUT_S:g} s")
         load.raise_on_failure()

@@ -271,7 +271,7 @@ class Simulation:
             return False
         faulty_nodes = {node for fault in self._conditions.faults for node in fault.nodes}
         statuses = [item for node, item in self.get_statuses().items() if node not in faulty_nodes]
-        return are_caught_up(statuses)
+        return are_caught_up(statuses, self.generator.acknowledged_height)
 
     def _find_leader(self) -> int:
         first = (0, self._shared.schedule.get_baseline_leader(1))
