@@ -181,7 +181,7 @@ def test_vote_after_a_timeout_in_the_same_view_fails_agreement(evidence):
 
 def test_vote_before_rejoining_fails_agreement(evidence):
     evidence.change_entry(RESTARTED_NODE, Start, disk_status="empty")
-    evidence.assert_failures(durability="no fault changed its disk")
+    evidence.assert_failures(durability="no fault changed its disk", agreement="it rejoined")
     evidence.manifest.faults = (replace(evidence.manifest.faults[0], restart_disk="empty"),)
     index = evidence.find_index(
         RESTARTED_NODE, ReachedMilestone, lambda item: item.kind == "rejoined"
@@ -229,7 +229,9 @@ def test_loss_of_synced_data_fails_durability_unless_it_was_injected(evidence, c
     evidence.assert_failures(durability=message)
     evidence.manifest.faults = (replace(evidence.manifest.faults[0], restart_disk="old"),)
     evidence.assert_failures(durability=message)  # the signing record must reveal the old disk
-    evidence.change_entry(RESTARTED_NODE, Start, disk_status="damaged")
+    spec = evidence.manifest.spec
+    fault = replace(spec.faults[0], restart_disk="old", rollback_signing_record=True)
+    evidence.manifest.spec = replace(spec, faults=(fault,))
     evidence.assert_failures()
 
 
