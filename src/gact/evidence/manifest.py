@@ -28,6 +28,7 @@ _DEPENDENCIES = (
     "py_arkworks_bls12381",
     "pyblst",
     "PyNaCl",
+    "xxhash",
     "zstandard",
 )
 
