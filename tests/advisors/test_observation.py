@@ -39,7 +39,7 @@ def list_cluster_fields(directory, faulty_nodes, value):
     scheduler = CallScheduler(spec, build_cluster_config(spec), None)
     template, observations = GuardDriver().decision, []
     events = [(round_number, node, False) for round_number in (1, 2) for node in NODES]
-    for round_number, node, is_timeout in (*events, (2, 3, True)):
+    for round_number, node, is_timeout in (*events, *[(2, node, True) for node in (3, 4, 5)]):
         report = replace(
             template.observation,
             node=node,

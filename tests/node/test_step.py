@@ -12,6 +12,7 @@ from tests.support.scripted_network import Disk, ScriptedNetwork
 def copy_environment(environment):
     """Copy the runtime's containers, and share the values in them, which must be immutable."""
     result = copy(environment)
+    result.registers = environment.registers.copy()
     result._slots = environment._slots.copy()
     tables = {table: values.copy() for table, values in environment._tables.items()}
     result._tables = defaultdict(dict, tables)
@@ -25,7 +26,7 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
         def step(self, state, event, environment):
             arguments = (state, event, copy_environment(environment))
             state, effects = super().step(state, event, environment)
-            steps.append((arguments, (state, list(effects)), dict(environment)))
+            steps.append((arguments, (state, list(effects)), environment.registers.copy()))
             return state, effects
 
     network = ScriptedNetwork(
@@ -55,7 +56,7 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
     logic = CorrectLogic(network.shared, policy)
     for arguments, expected, expected_registers in reversed(steps):
         assert logic.step(*arguments) == expected
-        assert dict(arguments[2]) == expected_registers
+        assert arguments[2].registers == expected_registers
 
 
 def test_working_copy_ends_with_the_fields_of_the_state_in_their_order():

@@ -73,12 +73,15 @@ class Signer(Protocol):
         """Return a share of an aggregate signature (BLS). Only nodes have this key."""
 
 
-class Environment(dict[Register, int], ABC):
+class Environment(ABC):
     """One node's view of its runtime during one step. `environment[register]` reads and writes.
 
     Each integer that it returns is *local*: see `gact.core.local`. A local integer may be stored in
     a register or a table, and be a destination. It must not enter the state or a message.
+    Storing a value outside 64 bits raises OverflowError, and an index outside a table IndexError.
     """
+
+    __iter__ = None  # otherwise `in` and `for` would call `__getitem__` with 0, 1 and so on
 
     node_id: int
     now_us: int  # on the node's own monotonic clock
@@ -86,6 +89,12 @@ class Environment(dict[Register, int], ABC):
     deadline_us: int  # the earliest timer before this step
     # Signs a share and its attribution. The result is valid only in this node's own messages.
     share_signer: Signer
+
+    @abstractmethod
+    def __getitem__(self, register: Register) -> int: ...
+
+    @abstractmethod
+    def __setitem__(self, register: Register, value: int) -> None: ...
 
     @abstractmethod
     def get_signer(self) -> Signer:

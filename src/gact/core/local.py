@@ -1,45 +1,84 @@
 """Operations on *local* integers: those that differ between nodes in equal states.
 
-A live node's local integers are plain ones. The simulator passes stand-ins that record what a step
-does with them, and repeats that step for each node whose comparisons have the same results. So any
-use is correct, and only the simulator's speed depends on it:
+A live node's local integers are plain ones. The simulator passes symbols that record what a step
+does with them, and repeats that step for each node whose comparisons have the same results. Each
+operator, method and conversion of `int` gives the same result on both, at any magnitude. Only the
+simulator's speed depends on the choice:
 
-- Arithmetic and the functions `get_minimum`, `get_maximum` and `look_up` tell no nodes apart.
+- `+`, `-`, `*`, `//`, `%`, `abs`, `get_minimum`, `get_maximum` and `look_up` tell no nodes apart
+  while their results fit 64 bits.
 - A comparison, `bool(x)` or `int(x)` is a *query*: each answer takes a separate step.
-- `read_exact` makes the step specific to one node.
+- `read_exact` and any other operation make the step specific to one node.
+
+Only `type(x)` and `is` tell a symbol from an integer. Step code must not use them on one, or keep
+anything outside its state and its environment; tests/test_purity.py checks that.
 """
 
-from typing import Protocol
+import operator
+
+from msgspec import Struct
+
+MIN_INTEGER, MAX_INTEGER = -(1 << 63), (1 << 63) - 1
 
 
-class _StandIn(Protocol):
-    def get_minimum(self, other: "int | _StandIn") -> int: ...
-    def get_maximum(self, other: "int | _StandIn") -> int: ...
-    def look_up(self, values: tuple[int, ...]) -> int: ...
-    def read_exact(self) -> int: ...
+class LocalSymbol(Struct, eq=False, gc=False):
+    """What the simulator's symbols implement besides the interface of `int`."""
+
+    def get_minimum(self, other: "int | LocalSymbol") -> int:
+        raise NotImplementedError
+
+    def get_maximum(self, other: "int | LocalSymbol") -> int:
+        raise NotImplementedError
+
+    def look_up(self, values: tuple[int, ...]) -> int:
+        raise NotImplementedError
+
+    def read_exact(self) -> int:
+        raise NotImplementedError
 
 
-def get_minimum(left: int | _StandIn, right: int | _StandIn) -> int:
-    if not isinstance(left, int):
+# Below, `type(x) is not int` only saves the time of `isinstance`.
+
+
+def get_minimum(left: int | LocalSymbol, right: int | LocalSymbol) -> int:
+    if type(left) is not int and isinstance(left, LocalSymbol):
         return left.get_minimum(right)
-    if not isinstance(right, int):
+    if type(right) is not int and isinstance(right, LocalSymbol):
         return right.get_minimum(left)
     return left if left < right else right
 
 
-def get_maximum(left: int | _StandIn, right: int | _StandIn) -> int:
-    if not isinstance(left, int):
+def get_maximum(left: int | LocalSymbol, right: int | LocalSymbol) -> int:
+    if type(left) is not int and isinstance(left, LocalSymbol):
         return left.get_maximum(right)
-    if not isinstance(right, int):
+    if type(right) is not int and isinstance(right, LocalSymbol):
         return right.get_maximum(left)
     return left if left > right else right
 
 
-def look_up(values: tuple[int, ...], index: int | _StandIn) -> int:
-    """Return `values[index]` for 0 <= `index` < len(`values`)."""
-    return values[index] if isinstance(index, int) else index.look_up(values)
+def look_up(values: tuple[int, ...], index: int | LocalSymbol) -> int:
+    """Return `values[index]`. Raise IndexError unless 0 <= `index` < len(`values`)."""
+    if type(index) is not int and isinstance(index, LocalSymbol):
+        return index.look_up(values)
+    return values[check_index(index, len(values))]
 
 
-def read_exact(value: int | _StandIn) -> int:
+def read_exact(value: int | LocalSymbol) -> int:
     """Return a plain integer, which may enter the state or a message."""
-    return value if isinstance(value, int) else value.read_exact()
+    if type(value) is not int and isinstance(value, LocalSymbol):
+        return value.read_exact()
+    return value
+
+
+def check_index(index: int, length: int) -> int:
+    """Return the plain integer `index`, if it is from 0 and below `length`."""
+    if not 0 <= index < length:
+        raise IndexError(f"index {index} is outside a table of length {length}")
+    return operator.index(index)
+
+
+def check_integer(value: int) -> int:
+    """Return the plain integer `value`, if a register or a table can store it."""
+    if not MIN_INTEGER <= value <= MAX_INTEGER:
+        raise OverflowError(f"the local integer {value} cannot be stored in 64 bits")
+    return operator.index(value)

@@ -22,6 +22,7 @@ from gact.core.environment import (
     Table,
     Timer,
 )
+from gact.core.local import check_index, check_integer
 from gact.guard.hints import ReceivedHint
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.interface import NodeStatus
@@ -35,6 +36,7 @@ class NodeEnvironment(Environment):
         self.node_id, self.now_us, self.sender, self.deadline_us = node_id, 0, NO_NODE, NEVER
         self.share_signer = signer
         self.event: Input | None = None
+        self.registers: dict[Register, int] = {}  # those that were written
         self._scheme, self._node_count = logic.shared.scheme, logic.shared.config.node_count
         self._tables: defaultdict[Table, dict[int, Any]] = defaultdict(dict)
         self._slots: dict[Slot[Any], Any] = {}
@@ -43,8 +45,11 @@ class NodeEnvironment(Environment):
         self._arrivals_us: tuple[int, ...] = ()
         self._excess_count = 0
 
-    def __missing__(self, register: Register) -> int:
-        return register.initial
+    def __getitem__(self, register: Register) -> int:
+        return self.registers.get(register, register.initial)
+
+    def __setitem__(self, register: Register, value: int) -> None:
+        self.registers[register] = check_integer(value)
 
     def get_signer(self) -> Signer:
         return self.share_signer
@@ -56,10 +61,11 @@ class NodeEnvironment(Environment):
         self._slots[slot] = value
 
     def load_value(self, table: Table, index: int) -> Any:
-        return self._tables[table].get(index, 0)
+        return self._tables[table].get(check_index(index, table.size or self._node_count), 0)
 
     def store_value(self, table: Table, index: int, value: int) -> None:
-        self._tables[table][index] = value
+        index = check_index(index, table.size or self._node_count)
+        self._tables[table][index] = check_integer(value)
 
     def clear_table(self, table: Table) -> None:
         self._tables[table].clear()
@@ -70,6 +76,7 @@ class NodeEnvironment(Environment):
         return values
 
     def retain_message(self, table: MessageTable, index: int) -> None:
+        index = check_index(index, table.size or self._node_count)
         self._tables[table][index] = table.select_retained(self.event)
 
     def read_share(self, table: MessageTable, index: int) -> tuple[bytes, bytes]:
@@ -137,10 +144,11 @@ class Node:
         environment.now_us, environment.sender, environment.event = now_us, sender, event
         self.state, effects = self.logic.step(self.state, event, environment)
         environment.event = None
-        if len(environment) != self._register_count:
-            self._register_count = len(environment)
-            self._timers = [register for register in environment if isinstance(register, Timer)]
-        deadline_us = min(map(environment.__getitem__, self._timers), default=NEVER)
+        registers = environment.registers
+        if len(registers) != self._register_count:
+            self._register_count = len(registers)
+            self._timers = [register for register in registers if isinstance(register, Timer)]
+        deadline_us = min((NEVER, *map(registers.__getitem__, self._timers)))
         self.deadline_us = environment.deadline_us = deadline_us
         return [item for item in map(self._resolve_effect, effects) if item is not None]
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gact.advisors.answers import read_answers
-from gact.advisors.calls.report_kernels import REPORT_DECISION
+from gact.advisors.calls.report_layout import REPORT_DECISION
 from gact.advisors.calls.reports import encode_report
 from tests.advisors.builders import NODES, GuardGroup, observe_and_answer, read_status
 from tests.guard.builders import GuardDriver
@@ -30,6 +30,23 @@ def test_dead_leader_causes_no_miss_even_on_a_node_whose_timer_did_not_fire(tmp_
         assert group.evaluate_node(node, 2_400_000 + node * 5000, trigger="timeout").is_success
     group.round = 5
     assert all(group.evaluate_node(node, 2_430_000, trigger="tc").is_success for node in NODES)
+
+
+@pytest.mark.parametrize(("faulty_count", "expected_mode"), [(2, "advised"), (3, "baseline")])
+def test_false_timeouts_of_f_nodes_do_not_occupy_the_advisor(
+    tmp_path, monkeypatch, faulty_count, expected_mode
+):
+    monkeypatch.setattr(
+        "gact.advisors.hosting.latency.LatencyModel.draw_latency_us", lambda self: 250_000
+    )
+    group = GuardGroup(tmp_path, kind="neutral")
+    for _ in range(60):
+        outcomes = group.run_round()
+        for node in range(faulty_count):
+            group.evaluate_node(node, group.round * 400_000 + 390_000, trigger="timeout")
+    group.advisor.close()
+    assert {outcome.mode for outcome in outcomes[3:]} == {expected_mode}
+    assert (read_status(tmp_path)["call_count"] == 60) == (faulty_count == 2)
 
 
 def test_one_node_cannot_cause_calls_or_growth_with_future_rounds(tmp_path):

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
-from gact.advisors.calls.report_kernels import REPORT_DECISION
+from gact.advisors.calls.report_layout import REPORT_DECISION
 from gact.advisors.calls.reports import LatestReports, encode_report
 from gact.advisors.hosting.encoding import encode_observation
 from gact.core.parameters import NO_DELAY, LeaderOutcome, decode_peer_delays, encode_peer_delay

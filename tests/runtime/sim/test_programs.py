@@ -1,62 +1,100 @@
 """A recorded program computes, for other nodes, what the step function does on plain integers."""
 
+import math
 import operator
+import struct
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gact.core.environment import NEVER, Register, Table
-from gact.core.local import get_maximum, get_minimum, look_up, read_exact
+from gact.core.local import MAX_INTEGER, MIN_INTEGER, get_maximum, get_minimum, look_up, read_exact
 from gact.node.inputs import Start
 from gact.node.node import Node
 from tests.runtime.sim.stubs import NODE_COUNT, TIMER, StubLogic
 
 REGISTERS = [Register(f"r{index}") for index in range(3)]
 TABLE = Table("test", 3)
-MODULUS = 1_000_003
 COMPARISONS = [operator.lt, operator.le, operator.gt, operator.ge, operator.eq, operator.ne]
-FUNCTIONS = [
+KERNEL_OPERATIONS = [
     *COMPARISONS,
-    operator.add,
-    operator.sub,
+    *(operator.add, operator.sub, operator.mul, operator.floordiv, operator.mod),
     get_minimum,
     get_maximum,
-    lambda left, right: left % MODULUS * (right % -MODULUS),
+    lambda left, right: -left,
+    lambda left, right: abs(left),
+    lambda left, right: left or right,
+    lambda left, right: int(left % 3),
+    lambda left, right: look_up((5, -7, 11), left),
+    lambda left, right: left * left * right // 10**17,
+    lambda left, right: (left + right) // 2,
+    lambda left, right: (left - right) // 2,
+]
+OTHER_OPERATIONS = [
+    *(operator.and_, operator.or_, operator.xor, operator.rshift),
+    lambda left, right: left << right % 80,
+    lambda left, right: 1 << left % 80,
+    lambda left, right: left ** (right % 4),
+    lambda left, right: 3 ** (left % 50),
+    lambda left, right: ~left,
+    lambda left, right: +left,
+    lambda left, right: sum(divmod(left, right)),
+    lambda left, right: round(left / right),
+    lambda left, right: round(left, -2),
+    lambda left, right: math.ceil(left) - math.floor(right) + math.trunc(left),
+    lambda left, right: int(float(left) * 0.5 - right),
     lambda left, right: left * 2**70 // (2**69 + 1),
     lambda left, right: left < 2**70,
     lambda left, right: bool(left < np.int64(1)),
-    lambda left, right: -left,
-    lambda left, right: left or right,
-    lambda left, right: int(left % 3),
-    lambda left, right: look_up((5, -7, 11), left % 3),
+    lambda left, right: left + True,
+    lambda left, right: left.bit_length() + right.bit_count() + left.numerator,
+    lambda left, right: sum(left.to_bytes(8, signed=True) + struct.pack("q", right)),
+    lambda left, right: isinstance(left, int) + 2 * isinstance(left, float),
+    lambda left, right: sum(f"{left} {right:+x} {left!r} {right!s}".encode()),
+    lambda left, right: {0: 7, 1: 8, left: 9}[right if right in {0, 1} else left],
+    lambda left, right: (5, 6, 7)[left] + len(range(right % 9)),
+    lambda left, right: min(left, right) + max(left, 0),
     lambda left, right: read_exact(left) if left > right else right,
 ]
-DIVISIONS = [operator.floordiv, operator.mod]
-VALUES = st.integers(-3, 3) | st.integers(-(2**40), 2**40)
+TABLE_OPERATIONS = ["load", "store", "clear"]
+EDGES = [
+    value
+    for exponent in (31, 32, 62, 63)
+    for magnitude in (2**exponent - 1, 2**exponent, math.isqrt(2**exponent) + 1)
+    for value in (magnitude, -magnitude)
+    if value <= MAX_INTEGER
+]
+VALUES = st.integers(-1, 3) | st.sampled_from(EDGES) | st.integers(MIN_INTEGER, MAX_INTEGER)
 OPERANDS = st.sampled_from(REGISTERS) | st.sampled_from(REGISTERS[::-1]) | VALUES
-INSTRUCTIONS = st.tuples(
-    st.sampled_from([*FUNCTIONS, "load", "load", "store", "store", "clear"]), OPERANDS, OPERANDS
-) | st.tuples(st.sampled_from(DIVISIONS), st.sampled_from(REGISTERS), OPERANDS)
-PROGRAMS = st.lists(st.tuples(st.sampled_from(REGISTERS), INSTRUCTIONS), min_size=1, max_size=8)
+OPERATIONS = st.one_of(
+    map(st.sampled_from, (KERNEL_OPERATIONS, KERNEL_OPERATIONS[::-1], TABLE_OPERATIONS))
+) | st.sampled_from(OTHER_OPERATIONS)
+INSTRUCTIONS = st.tuples(OPERATIONS, OPERANDS, OPERANDS)
+PROGRAMS = st.lists(st.tuples(st.sampled_from(REGISTERS), INSTRUCTIONS), min_size=1, max_size=6)
 INPUTS = st.lists(st.tuples(VALUES, VALUES, VALUES), min_size=NODE_COUNT, max_size=NODE_COUNT)
+ERRORS = [OverflowError, ZeroDivisionError, IndexError, ValueError]
 
 
 class ProgramLogic(StubLogic):
     """Loads the registers at time 0, runs `program` at 10 and 20, and reads the results at 30."""
 
     def __init__(self, program, inputs):
-        super().__init__()
+        super().__init__(node_count=len(inputs))
         self.program, self.inputs, self.results = program, inputs, {}
 
     def step(self, state, event, environment):
         environment[TIMER] = environment.now_us + 10
         if isinstance(event, Start):
-            environment.update(zip(REGISTERS, self.inputs[environment.node_id], strict=True))
+            for register, value in zip(REGISTERS, self.inputs[environment.node_id], strict=True):
+                environment[register] = value
         elif environment.now_us < 30:
-            for target, instruction in self.program:
-                environment[target] = execute_instruction(environment, *instruction)
-            state = (environment[REGISTERS[0]] > 0,)
+            for index, (target, instruction) in enumerate(self.program):
+                try:
+                    environment[target] = execute_instruction(environment, *instruction)
+                except tuple(ERRORS) as error:
+                    state += (index, type(error))
         else:
             environment[TIMER] = NEVER
             values = [read_exact(environment[register]) for register in REGISTERS]
@@ -68,38 +106,88 @@ class ProgramLogic(StubLogic):
 def execute_instruction(environment, operation, *operands):
     left, right = (environment[item] if item in REGISTERS else item for item in operands)
     if operation == "load":
-        return environment.load_value(TABLE, left % TABLE.size)
+        return environment.load_value(TABLE, left % 5 - 1)
     if operation == "store":
-        environment.store_value(TABLE, left % TABLE.size, right)
+        environment.store_value(TABLE, left % 5 - 1, right + right)
     elif operation == "clear":
         environment.clear_table(TABLE)
     else:
-        return operation(left, (right or 1) if operation in DIVISIONS else right)
+        return operation(left, right)
     return left
 
 
 def compare_with_plain_integers(program, inputs):
     """Return how often the simulator has executed `program` in Python."""
     simulated, plain = ProgramLogic(program, inputs), ProgramLogic(program, inputs)
-    for node_id in range(NODE_COUNT):
+    for node_id in range(len(inputs)):
         node = Node(node_id, plain, None)
         node.start(0, None, None)
         while node.deadline_us != NEVER:
             node.handle_timer(node.deadline_us)
     simulation = simulated.run_until(100)
     assert simulated.results == plain.results != {}
-    return simulation.steps.executed_count - 2 * NODE_COUNT
+    return simulation.steps.executed_count - 2 * len(inputs)
 
 
-@settings(max_examples=400)
+@settings(max_examples=600)
 @given(PROGRAMS, INPUTS)
 def test_program_computes_what_plain_integers_do(program, inputs):
     compare_with_plain_integers(program, inputs)
 
 
+@pytest.mark.parametrize("operation", [*KERNEL_OPERATIONS, *OTHER_OPERATIONS, *TABLE_OPERATIONS])
+def test_each_operation_is_exact_for_all_pairs_of_edge_values(operation):
+    """The first node has small values, so the kernel gets a program for the others."""
+    values = [2, 1, 0, -1, *EDGES]
+    inputs = [(left, right, 0) for left in values for right in values]
+    left, right, target = REGISTERS
+    compare_with_plain_integers([(target, (operation, left, right))], inputs)
+    for constant in (-1, 3, MIN_INTEGER):
+        for operands in ((left, constant), (constant, left)):
+            program = [(target, (operation, *operands))]
+            compare_with_plain_integers(program, inputs[:: len(values)])
+
+
+def test_only_the_node_with_an_overflow_leaves_the_kernel():
+    program = [(REGISTERS[2], (lambda left, right: left * left * left // right, *REGISTERS[:2]))]
+    inputs = [(400_000 + node, 10**17, 0) for node in range(NODE_COUNT - 1)] + [(10**7, 10**17, 0)]
+    assert compare_with_plain_integers(program, inputs) == 1 + 2
+
+
+@pytest.mark.parametrize(
+    "access",
+    [
+        lambda environment: environment.get(TIMER, 0),
+        lambda environment: environment.items(),
+        lambda environment: TIMER in environment,
+        len,
+    ],
+)
+def test_environment_has_no_methods_of_a_dictionary(access):
+    class AccessingLogic(StubLogic):
+        def step(self, state, event, environment):
+            access(environment)
+            return state, []
+
+    with pytest.raises((AttributeError, TypeError)):
+        AccessingLogic().run_until(1)
+    with pytest.raises((AttributeError, TypeError)):
+        Node(0, AccessingLogic(), None).start(0, None, None)
+
+
+def test_local_integer_in_the_state_is_an_error():
+    class LeakingLogic(StubLogic):
+        def step(self, state, event, environment):
+            environment[TIMER] = environment.now_us + 10
+            return (environment.now_us,), []
+
+    with pytest.raises(TypeError, match="has entered a state"):
+        LeakingLogic().run_until(100)
+
+
 def test_nodes_with_equal_answers_share_one_execution():
     program = [(REGISTERS[0], (operator.add, *REGISTERS[:2]))]
-    assert compare_with_plain_integers(program, [(1, node, 0) for node in range(NODE_COUNT)]) == 2
+    assert compare_with_plain_integers(program, [(1, node, 0) for node in range(NODE_COUNT)]) == 1
 
 
 def test_step_with_more_values_than_the_kernel_holds_runs_for_each_node():

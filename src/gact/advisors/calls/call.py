@@ -8,7 +8,14 @@ import numpy as np
 from msgspec import Struct
 
 from gact.advisors.calls import call_kernels
-from gact.advisors.calls.call_kernels import FIELD_COUNT, OMITTED_COUNT, Queues
+from gact.advisors.calls.call_kernels import (
+    FIELD_COUNT,
+    FIRST_REPORT_TIME,
+    OMITTED_COUNT,
+    REPORTER_COUNT,
+    TOTAL_COUNT,
+    Queues,
+)
 from gact.arrays import IntArray
 from gact.core.environment import NEVER
 from gact.guard.hints import ReceivedHint, decode_hint, encode_omission
@@ -31,24 +38,19 @@ class Deliveries(Struct, frozen=True):
 
 
 class Call:
-    """It is due when `due_count` nodes have reported. A timeout's call has an `expiry_us`."""
+    """It is due when `due_count` nodes have reported, and takes reports until `expiry_us`."""
 
     def __init__(
-        self,
-        node_count: int,
-        round_number: int,
-        first_report_us: int,
-        due_count: int,
-        expiry_us: int = NEVER,
+        self, node_count: int, round_number: int, due_count: int, is_timeout: bool
     ) -> None:
         self.round = round_number
-        self.first_report_us = first_report_us
-        self.expiry_us = expiry_us
+        self.is_timeout = is_timeout
+        self.expiry_us = NEVER
         self.due_us: int | None = None  # the time of its observation
         self.ready_us = 0  # when the answer is available
         self._node_count = node_count
         self._due_count = due_count
-        self._table = np.zeros(FIELD_COUNT * node_count + 1, np.int64)
+        self._table = np.zeros(FIELD_COUNT * node_count + TOTAL_COUNT, np.int64)
         self._queues: Queues = np.empty((2, node_count), np.int32)
         self._max_length = 0  # no node's queue is longer
         self._hints: list[ReceivedHint] = []
@@ -60,24 +62,25 @@ class Call:
         That is a row of another call, one that follows the row that makes this call due, or a
         node's second one since `take_deliveries`. Timeouts outside `due_round` are skipped.
         """
-        row_count, width = reports.shape
         end: int = _KERNELS.add_reporters(
             self._table,
             self._node_count,
             self._due_count,
             reports,
-            width,
             start,
-            row_count,
+            len(reports),
             self.round,
-            self.expiry_us != NEVER,
+            self.is_timeout,
             self.expiry_us,
             due_round,
         )
         return end
 
-    def has_become_due(self) -> bool:
-        return self.due_us is None and self._table.item(-1) >= self._due_count
+    def count_missing_reports(self) -> int:
+        return self._due_count - self._table.item(REPORTER_COUNT - TOTAL_COUNT)
+
+    def get_first_report_us(self) -> int:
+        return self._table.item(FIRST_REPORT_TIME - TOTAL_COUNT)
 
     def add_hint(self, hint: ReceivedHint, copy_count: int, targets: IntArray, limit: int) -> int:
         """Queue copies up to `limit` hints per node. Return how many reach at least one node."""

@@ -1,18 +1,28 @@
 """The compiled loops over the nodes of one call. See `gact.native`.
 
-`table` has one row per field and one column per node, and then the number of nodes that have
-reported. `queues` has one column per node too, with the indexes of its hints.
+`table` has one row per field and one column per node, and then the call's totals. `queues` has one
+column per node too, with the indexes of its hints.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
+from gact.advisors.calls.report_layout import (
+    EARLY_REPORT,
+    REPORT_KIND,
+    REPORT_NODE,
+    REPORT_ROUND,
+    REPORT_TIME,
+    REPORT_WIDTH,
+    TIMEOUT_REPORT,
+)
 from gact.arrays import IntArray
 
 Queues = NDArray[np.int32]
 
-_HAS_REPORTED, _QUEUED_COUNT, _SENT_COUNT, _REPORT_TIME, OMITTED_COUNT, FIELD_COUNT = range(6)
-_NODE, _TIME, _ROUND, _IS_TIMEOUT = 0, 2, 3, 4  # the columns of a report
+_HAS_REPORTED, _IS_COUNTED, _QUEUED_COUNT, _SENT_COUNT, _REPORT_TIME, OMITTED_COUNT = range(6)
+FIELD_COUNT = 6
+REPORTER_COUNT, FIRST_REPORT_TIME, TOTAL_COUNT = range(3)
 
 
 def add_reporters(
@@ -20,7 +30,6 @@ def add_reporters(
     node_count: int,
     due_count: int,
     reports: IntArray,
-    report_width: int,
     start: int,
     end: int,
     round_number: int,
@@ -29,28 +38,33 @@ def add_reporters(
     due_round: int,
 ) -> int:
     """Return the first row from `start` on that was not added. See `Call.add_reporters`."""
+    totals = FIELD_COUNT * node_count
     for row in range(start, end):
-        report = row * report_width
-        node, time_us = reports[report + _NODE], reports[report + _TIME]
-        if reports[report + _IS_TIMEOUT] and reports[report + _ROUND] != due_round:
+        report = row * REPORT_WIDTH
+        node, time_us = reports[report + REPORT_NODE], reports[report + REPORT_TIME]
+        kind = reports[report + REPORT_KIND]
+        if kind == TIMEOUT_REPORT and reports[report + REPORT_ROUND] != due_round:
             continue
         has_reported = table[_HAS_REPORTED * node_count + node]
         queued_count = table[_QUEUED_COUNT * node_count + node]
         awaits_hints = has_reported and table[_SENT_COUNT * node_count + node] < queued_count
         if (
-            reports[report + _ROUND] != round_number
-            or reports[report + _IS_TIMEOUT] != is_timeout
+            reports[report + REPORT_ROUND] != round_number
+            or (kind == TIMEOUT_REPORT) != is_timeout
             or time_us > expiry_us
             or (row > start and awaits_hints)
         ):
             return row
-        if queued_count:
+        if not has_reported or time_us > table[_REPORT_TIME * node_count + node]:
+            table[_HAS_REPORTED * node_count + node] = 1
             table[_SENT_COUNT * node_count + node] = 0
             table[_REPORT_TIME * node_count + node] = time_us
-        if not has_reported:
-            table[_HAS_REPORTED * node_count + node] = 1
-            table[FIELD_COUNT * node_count] += 1
-            if table[FIELD_COUNT * node_count] == due_count:
+        if kind != EARLY_REPORT and not table[_IS_COUNTED * node_count + node]:
+            table[_IS_COUNTED * node_count + node] = 1
+            if not table[totals + REPORTER_COUNT]:
+                table[totals + FIRST_REPORT_TIME] = time_us
+            table[totals + REPORTER_COUNT] += 1
+            if table[totals + REPORTER_COUNT] == due_count:
                 return row + 1
     return end
 

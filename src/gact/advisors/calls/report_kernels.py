@@ -7,6 +7,20 @@ from typing import Annotated
 
 import numpy as np
 
+from gact.advisors.calls.report_layout import (
+    EARLY_REPORT,
+    ENTRY_REPORT,
+    REPORT_BACKLOG,
+    REPORT_DECISION,
+    REPORT_DELAYS,
+    REPORT_KIND,
+    REPORT_NODE,
+    REPORT_PENDING_AGE,
+    REPORT_ROUND,
+    REPORT_ROUND_TIME,
+    REPORT_VIEW_DURATION,
+    REPORT_WIDTH,
+)
 from gact.arrays import ByteArray, IntArray
 
 VIEW_COUNT = 8
@@ -15,12 +29,7 @@ MAX_VALUE = 1 << 53
 """A faulty node can report any integer, so magnitudes are clipped to what a float holds exactly."""
 ABSENT = -(1 << 62)
 
-# The columns of a report, as the simulator's kernel writes them.
-REPORT_NODE, REPORT_DECISION, REPORT_TIME, REPORT_ROUND, REPORT_IS_TIMEOUT = range(5)
-_REPORT_ROUND_TIME, _REPORT_PENDING_AGE, _REPORT_VIEW_DURATION, _REPORT_DELAYS = 6, 7, 9, 10
-_REPORT_BACKLOG = 5
-REPORT_WIDTH = 14
-_DELAY_COUNT = REPORT_WIDTH - _REPORT_DELAYS
+_DELAY_COUNT = REPORT_WIDTH - REPORT_DELAYS
 
 # The fields of `table`. Those before ROUND come from a summary; the first five are codes of values.
 (
@@ -83,17 +92,19 @@ def store_reports(
     """`summaries` has each decision of `reports`, in the order of their ids."""
     for row in range(report_count):
         report = row * REPORT_WIDTH
+        if reports[report + REPORT_KIND] == EARLY_REPORT:
+            continue
         node = reports[report + REPORT_NODE]
         summary = _find_summary(summaries, summary_count, reports[report + REPORT_DECISION])
         for field in range(ROUND):
-            if field != ENTRY_TRIGGER or not reports[report + REPORT_IS_TIMEOUT]:
+            if field != ENTRY_TRIGGER or reports[report + REPORT_KIND] == ENTRY_REPORT:
                 table[field * node_count + node] = _clip_value(summaries[summary + field])
         table[ROUND * node_count + node] = reports[report + REPORT_ROUND]
-        table[BACKLOG * node_count + node] = reports[report + _REPORT_BACKLOG]
-        table[ROUND_TIME * node_count + node] = reports[report + _REPORT_ROUND_TIME]
-        table[PENDING_AGE * node_count + node] = reports[report + _REPORT_PENDING_AGE]
+        table[BACKLOG * node_count + node] = reports[report + REPORT_BACKLOG]
+        table[ROUND_TIME * node_count + node] = reports[report + REPORT_ROUND_TIME]
+        table[PENDING_AGE * node_count + node] = reports[report + REPORT_PENDING_AGE]
         for index in range(_DELAY_COUNT):
-            delay = reports[report + _REPORT_DELAYS + index]
+            delay = reports[report + REPORT_DELAYS + index]
             table[(PEER_DELAYS + index) * node_count + node] = delay
         if summaries[summary + _IS_START]:
             for field in range(VIEWS, FIELD_COUNT):
@@ -108,7 +119,7 @@ def store_reports(
             outcome |= int(summaries[summary + _VIEW_FLAGS])
             table[VIEWS * node_count + newest] = view
             table[VIEW_OUTCOMES * node_count + newest] = outcome
-            table[VIEW_DURATIONS * node_count + newest] = reports[report + _REPORT_VIEW_DURATION]
+            table[VIEW_DURATIONS * node_count + newest] = reports[report + REPORT_VIEW_DURATION]
     return 0
 
 

@@ -8,6 +8,7 @@ import numpy as np
 
 from gact.advisors.calls import report_kernels as fields
 from gact.advisors.calls.report_kernels import ABSENT, MAX_VALUE
+from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
 from gact.advisors.observation import NodeReports, Observation, ViewOutcome
 from gact.arrays import IntArray
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, LeaderOutcome
@@ -22,8 +23,9 @@ _NO_OUTCOME = LeaderOutcome(-1, 0, False, False, 0)
 def encode_report(time_us: int, decision: Decision) -> IntArray:
     """Return a matrix with one report, which refers to the decision at index 0."""
     report = decision.observation
+    kind = TIMEOUT_REPORT if report.trigger == "timeout" else ENTRY_REPORT
     row = (
-        *(report.node, 0, time_us, report.round, report.trigger == "timeout", report.backlog_count),
+        *(report.node, 0, time_us, report.round, kind, report.backlog_count),
         *(report.previous_round_us, report.oldest_pending_age_us, report.payload_delay_us),
         (report.leader_outcome or _NO_OUTCOME).duration_us,
         *(report.peer_delays + (NO_DELAY,) * PEER_DELAY_COUNT)[:PEER_DELAY_COUNT],

@@ -8,7 +8,7 @@ import numpy as np
 from gact.advisors.answers import count_repeats
 from gact.advisors.calls import call_kernels, report_kernels
 from gact.advisors.calls.call import Call
-from gact.advisors.calls.report_kernels import REPORT_IS_TIMEOUT, REPORT_TIME
+from gact.advisors.calls.report_layout import REPORT_KIND, REPORT_TIME, TIMEOUT_REPORT
 from gact.advisors.calls.reports import LatestReports
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
@@ -45,7 +45,10 @@ class CallQueue:
 
 
 class CallScheduler:
-    """A round's call is due when most nodes have entered it; a timeout's, at its first report."""
+    """A round's call is due when most nodes have entered it; a timeout's, at f + 1 reports.
+
+    So f nodes cannot cause a call, which would keep the advisor busy when the next one is due.
+    """
 
     def __init__(
         self,
@@ -59,6 +62,7 @@ class CallScheduler:
             load_kernels(module.__name__)
         self.latest = LatestReports(config.node_count, config.f)
         self._majority_count = (reporter_count or config.node_count) // 2 + 1
+        self._timeout_count = min(config.f + 1, self._majority_count)
         self._tracker = tracker
         self._deadline_us = spec.guard.advice_deadline_ms * 1000
         self._node_count = config.node_count
@@ -67,7 +71,7 @@ class CallScheduler:
         self._max_hint_count = 2 * spec.guard.max_hint_count
         self._calls: dict[int, Call] = {}
         self._due_rounds = deque([0], maxlen=_LIVE_ROUND_COUNT)
-        self._timeout_call = Call(config.node_count, -1, 0, due_count=1, expiry_us=0)
+        self._timeout_call = Call(config.node_count, -1, self._timeout_count, is_timeout=True)
         self._resolve_nodes = spec.resolve_nodes
         self._node_sets: dict[str, IntArray] = {}
 
@@ -76,36 +80,41 @@ class CallScheduler:
     ) -> Iterator[tuple[Call, Observation | None]]:
         """Yield the reports' calls in order, each with its observation if it has just become due.
 
-        `reports` has the columns of `report_kernels`, one of which indexes `decisions`. The caller
-        takes a call's deliveries before it continues.
+        `reports` has the columns of `report_layout`, one of which indexes `decisions`. All but the
+        early ones are in time order. The caller takes a call's deliveries before it continues.
         """
         summaries = self.latest.summarize_decisions(reports, decisions)
         end = stored_count = 0
         while end < len(reports):
-            now_us, round_number, is_timeout = reports[end].tolist()[
-                REPORT_TIME : REPORT_IS_TIMEOUT + 1
-            ]
-            if is_timeout:
+            now_us, round_number, kind = reports[end].tolist()[REPORT_TIME : REPORT_KIND + 1]
+            if kind == TIMEOUT_REPORT:
                 call = self._open_timeout_call(now_us, round_number)
             else:
-                call = self._calls.get(round_number) or self._create_call(now_us, round_number)
+                call = self._calls.get(round_number) or self._create_call(round_number)
             end, observation = call.add_reporters(reports, end, self._due_rounds[-1]), None
-            is_due = call.has_become_due()
+            is_due = call.due_us is None and call.count_missing_reports() <= 0
             if is_due or end == len(reports):
                 self.latest.store_reports(reports[stored_count:end], summaries)
                 stored_count = end
             if is_due:
-                if not is_timeout:
-                    self._due_rounds.append(round_number)
                 call.due_us = due_us = reports.item(end - 1, REPORT_TIME)
+                if call.is_timeout:
+                    call.expiry_us = due_us + self._round_interval_us
+                else:
+                    self._due_rounds.append(call.round)
                 observation = self.latest.build_observation(
-                    due_us, round_number, min(self._due_rounds), is_timeout
+                    due_us, call.round, min(self._due_rounds), call.is_timeout
                 )
             yield call, observation
 
     def get_timeout_rule(self) -> tuple[int, int, int]:
-        """Return the round whose timeouts count; the last such call's round; and its expiry."""
-        return self._due_rounds[-1], self._timeout_call.round, self._timeout_call.expiry_us
+        """Return the round whose timeouts count, after which time, and how many a call needs."""
+        call, due_round = self._timeout_call, self._due_rounds[-1]
+        if call.round != due_round:
+            return due_round, -1, self._timeout_count
+        if call.due_us is None:
+            return due_round, -1, call.count_missing_reports()
+        return due_round, call.expiry_us, self._timeout_count
 
     def add_lines(self, call: Call, lines: Iterable[bytes], ready_us: int) -> None:
         """Add lines to the answer, as hints that `call.take_deliveries` returns."""
@@ -126,17 +135,17 @@ class CallScheduler:
     def _compute_delay_ms(self, call: Call, received: ReceivedHint) -> int:
         """Return how long the first reporter waited for the call, if that risks a `late` verdict.
 
-        The wait for a majority of reports is not the advisor's response time.
+        The wait for the other reports is not the advisor's response time.
         """
         if (
             call.due_us is None
             or received.hint is None
             or received.hint.observed_round != call.round
             or call.ready_us - call.due_us > self._deadline_us
-            or call.ready_us - call.first_report_us <= self._deadline_us * 3 // 4
+            or call.ready_us - call.get_first_report_us() <= self._deadline_us * 3 // 4
         ):
             return 0
-        return -((call.first_report_us - call.due_us) // 1000)
+        return -((call.get_first_report_us() - call.due_us) // 1000)
 
     def _list_targets(self, received: ReceivedHint) -> IntArray:
         """All nodes get a malformed hint."""
@@ -157,14 +166,13 @@ class CallScheduler:
         call = self._timeout_call
         is_new = round_number != call.round or now_us > call.expiry_us
         if is_new and round_number == self._due_rounds[-1]:
-            expiry_us = now_us + self._round_interval_us
-            self._timeout_call = Call(self._node_count, round_number, now_us, 1, expiry_us)
+            self._timeout_call = Call(self._node_count, round_number, self._timeout_count, True)
         return self._timeout_call
 
-    def _create_call(self, now_us: int, round_number: int) -> Call:
+    def _create_call(self, round_number: int) -> Call:
         calls, due_round = self._calls, self._due_rounds[-1]
         if len(calls) >= _RETAINED_CALL_COUNT:
             lowest, highest = min(calls), max(calls)
             del calls[lowest if due_round - lowest >= highest - due_round else highest]
-        calls[round_number] = Call(self._node_count, round_number, now_us, self._majority_count)
+        calls[round_number] = Call(self._node_count, round_number, self._majority_count, False)
         return calls[round_number]

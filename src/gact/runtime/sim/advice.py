@@ -49,7 +49,8 @@ class AdviceDriver:
             if deliveries is not None:
                 self._deliver_hints(deliveries)
         run["report_count"] = run["needs_advisor"] = kernel.arrays.processes["has_report"] = 0
-        run["due_round"], run["timeout_round"], run["timeout_due_us"] = advisor.get_timeout_rule()
+        rule = advisor.get_timeout_rule()
+        run["due_round"], run["timeout_expiry_us"], run["missing_timeout_count"] = rule
 
     def start_waiting_call(self, now_us: int) -> None:
         self.wakeup_us = NEVER

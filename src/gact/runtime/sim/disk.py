@@ -47,7 +47,7 @@ def build_files(history: DiskHistory) -> tuple[MemoryDirectory, MemoryRegister]:
     directory, register, store, _ = _open_store(history.files)
     pending_writes: dict[int, Callable[[], None]] = {}
     for kind, item in history.operations:
-        if kind <= layout.SAFETY_APPENDED:
+        if kind in (layout.PROPOSAL_APPENDED, layout.SAFETY_APPENDED):
             store.append(item)
         elif kind == layout.LOG_SYNCED:
             store.sync_log()

@@ -8,7 +8,7 @@ from msgspec import Struct
 
 from gact.arrays import IntArray
 from gact.core.environment import Environment, MessageTable, Register, Signer, Slot, Table, Timer
-from gact.core.local import read_exact
+from gact.core.local import check_index, check_integer, read_exact
 from gact.crypto.tokens import TokenScheme
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import ADDRESS_BITS
@@ -44,28 +44,33 @@ class SimEnvironment(Environment):
             values = [Symbol(tape, slot, value) for slot, value in enumerate(values)]
         self.node_id, self.now_us, self.sender, self.deadline_us, self._input = values
         self._exact_now_us = event[5]
-        self._loaded: dict[Register, int] = {}
+        self._values: dict[Register, Any] = {}
+        self._stores: dict[Register, Any] = {}
         self._writes: dict[Table, list[tuple[int, int]]] = {}
         self._cleared: tuple[Table, ...] = ()
         self._taken_hints: tuple[int, ...] = ()
 
-    def __missing__(self, register: Register) -> int:
-        column = self._get_column(register)
-        value: int = self._kernel.arrays.registers.item(self._node, column)
-        if self._tape is not None:
-            value = self._tape.add_load(layout.LOAD_REGISTER, column, 0, value)
-        self[register] = self._loaded[register] = value
+    def __getitem__(self, register: Register) -> int:
+        value = self._values.get(register)
+        if value is None:
+            column = self._get_column(register)
+            value = self._kernel.arrays.registers.item(self._node, column)
+            if self._tape is not None:
+                value = self._tape.add_load(layout.LOAD_REGISTER, column, 0, value)
+            self._values[register] = value
         return value
+
+    def __setitem__(self, register: Register, value: Any) -> None:
+        if type(value) is not Symbol:
+            value = check_integer(value)
+        self._values[register] = self._stores[register] = value
 
     def finish_step(self) -> list[int]:
         """End the step. Store its registers, or record that; return the other writes as effects."""
-        words, loaded, tape = [*self._taken_hints], self._loaded, self._tape
-        value: Any
-        for register, value in self.items():
-            if value is loaded.get(register):
-                continue
+        words, tape = [*self._taken_hints], self._tape
+        for register, value in self._stores.items():
             column, is_symbol = self._get_column(register), type(value) is Symbol
-            if type(register) is Timer:
+            if isinstance(register, Timer):
                 words += (layout.SET_TIMER, column, value, 0)
             elif tape is None or tape.specific_position is not None:
                 self._kernel.arrays.registers[self._node, column] = (
@@ -93,6 +98,7 @@ class SimEnvironment(Environment):
         self._runtime.slots[read_exact(self.node_id)][slot] = value
 
     def load_value(self, table: Table, index: Any) -> int:
+        exact_index = self._check_index(table, index)
         for written_index, value in reversed(self._writes.get(table, ())):
             if written_index is index or written_index == index:
                 return value
@@ -100,14 +106,15 @@ class SimEnvironment(Environment):
             return 0
         column, arrays = self._get_column(table), self._kernel.arrays
         offset = arrays.registers.item(self._node, column)
-        value = offset and arrays.arena.item(
-            offset + (index.value if type(index) is Symbol else index)
-        )
+        value = offset and arrays.arena.item(offset + exact_index)
         if self._tape is not None:
             value = self._tape.add_load(layout.LOAD_TABLE, column, index, value)
         return value
 
-    def store_value(self, table: Table, index: int, value: int) -> None:
+    def store_value(self, table: Table, index: int, value: Any) -> None:
+        self._check_index(table, index)
+        if type(value) is not Symbol:
+            value = check_integer(value)
         self._writes.setdefault(table, []).append((index, value))
 
     def clear_table(self, table: Table) -> None:
@@ -163,6 +170,10 @@ class SimEnvironment(Environment):
         if self._tape is not None:
             value = self._tape.add_load(layout.LOAD_MAILBOX, field, index, value)
         return value
+
+    def _check_index(self, table: Table, index: int) -> int:
+        check = check_index if self._tape is None else self._tape.check_index
+        return check(index, table.size or self._kernel.node_count)
 
     def _get_column(self, item: Register | Table) -> int:
         column = self._kernel.columns.get(item)

@@ -49,6 +49,8 @@ class StepExecutor:
         self.executed_count += 1
         meter.elapsed_us = 0
         node, effects = state.logic.step(state.node, item, environment)
+        if tape is not None:
+            tape.is_closed = True
         translator.translate_effects(environment, effects, state.unsynced)
         if tape is not None:
             # A retained decision has symbols, and the collector cannot see a cycle through them.

@@ -1,23 +1,20 @@
-"""The stand-ins for local integers, which record a step as a program for the kernel."""
+"""The symbols for local integers, which record a step as a program for the kernel."""
 
 import operator
 from collections.abc import Callable
-from typing import Any
+from typing import Any, ClassVar
 
-from msgspec import Struct
-
+from gact.core.local import MAX_INTEGER, MIN_INTEGER, LocalSymbol, check_index, read_exact
 from gact.runtime.sim.kernel import layout
-from gact.runtime.sim.kernel.layout import IMMEDIATE, NONE
+from gact.runtime.sim.kernel.layout import EQUAL, GREATER, IMMEDIATE, LESS, NONE, QUERY
 from gact.runtime.sim.objects import ObjectTable
-
-_MAX_FACTOR = 1 << 20
-_MAX_OPERAND = 1 << 62
 
 
 class Tape:
     """The instructions of one step, as rows of four words."""
 
     __slots__ = (
+        "is_closed",
         "objects",
         "query_positions",
         "specific_position",
@@ -28,6 +25,7 @@ class Tape:
 
     def __init__(self, objects: ObjectTable) -> None:
         self.objects = objects
+        self.is_closed = False  # the step function has returned
         self.words: list[int] = []
         self.stores: list[int] = []  # they follow the last query
         self.query_positions: list[int] = []
@@ -46,85 +44,114 @@ class Tape:
             self.words += (operation | IMMEDIATE, slot, source, index)
         return Symbol(self, slot, value)
 
+    def check_index(self, index: Any, length: int) -> int:
+        """Return the value of `index`. The kernel repeats the check for other nodes."""
+        if type(index) is not Symbol:
+            return check_index(index, length)
+        self.words += (layout.CHECK_INDEX, NONE, length, index.slot)
+        if not 0 <= index.value < length:
+            self.mark_specific()  # the step may catch the error
+        return check_index(index.value, length)
+
     def mark_specific(self) -> None:
         if self.specific_position is None:
             self.specific_position = len(self.words)
 
 
 def _define_arithmetic(
-    operation: int, compute: Callable[[Any, Any], Any], limit: int = _MAX_OPERAND
+    operation: int, compute: Callable[[Any, Any], Any]
 ) -> Callable[["Symbol", Any], Any]:
-    """An operand beyond `limit` could overflow in the kernel, so it makes the step specific."""
+    """An operand or a result that the kernel cannot hold makes the step specific."""
     immediate = operation | IMMEDIATE
+    is_division = operation in (layout.DIVIDE, layout.MODULO)
 
     def apply_operation(self: "Symbol", other: Any) -> Any:
         tape = self.tape
-        if tape.specific_position is not None:
-            return compute(self.value, other.value if type(other) is Symbol else other)
+        if type(other) is Symbol:
+            code, operand, value = operation, other.slot, other.value
+        elif type(other) is int and MIN_INTEGER <= other <= MAX_INTEGER:
+            code, operand, value = immediate, other, other
+        else:
+            return compute(self.read_exact(), other)
+        if is_division and not value:
+            tape.mark_specific()  # the step may catch the error
+        result = compute(self.value, value)
+        if tape.specific_position is not None or not MIN_INTEGER <= result <= MAX_INTEGER:
+            tape.mark_specific()
+            return result
         slot = tape.value_count
         tape.value_count = slot + 1
-        if type(other) is Symbol:
-            tape.words += (operation, slot, self.slot, other.slot)
-            return Symbol(tape, slot, compute(self.value, other.value))
-        if isinstance(other, int) and -limit <= other <= limit:
-            tape.words += (immediate, slot, self.slot, other)
-            return Symbol(tape, slot, compute(self.value, other))
-        return compute(self.read_exact(), other)
+        tape.words += (code, slot, self.slot, operand)
+        return Symbol(tape, slot, result)
 
     return apply_operation
 
 
 def _define_comparison(
-    operation: int, opposite: int, compute: Callable[[Any, Any], bool]
+    results: int, compute: Callable[[Any, Any], bool]
 ) -> Callable[["Symbol", Any], bool]:
+    """`compute` is true for `results`, a union of LESS, EQUAL and GREATER."""
+    if_true, if_false = QUERY | results, QUERY | (LESS | EQUAL | GREATER) - results
+
     def compare_values(self: "Symbol", other: Any) -> bool:
         if type(other) is Symbol:
             result, mode, operand = compute(self.value, other.value), 0, other.slot
-        elif isinstance(other, int) and -_MAX_OPERAND <= other <= _MAX_OPERAND:
+        elif type(other) is int and MIN_INTEGER <= other <= MAX_INTEGER:
             result, mode, operand = compute(self.value, other), IMMEDIATE, other
         else:
-            return bool(compute(self.read_exact(), other))
+            return compute(self.read_exact(), other)
         tape = self.tape
         tape.query_positions.append(len(tape.words))
-        tape.words += ((operation if result else opposite) | mode, NONE, self.slot, operand)
+        tape.words += ((if_true if result else if_false) | mode, NONE, self.slot, operand)
         return result
 
     return compare_values
 
 
-class Symbol(Struct, eq=False, gc=False):
-    """An integer with the slot in which the kernel computes it for another node."""
+class Symbol(LocalSymbol, eq=False, gc=False):
+    """A 64-bit integer with the slot in which the kernel computes it for another node.
+
+    It is no subclass of `int`, whose value C code would read without a record.
+    """
 
     tape: Tape
     slot: int
     value: int
 
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """Makes `isinstance(symbol, int)` true."""
+        return int
+
     __add__ = __radd__ = _define_arithmetic(layout.ADD, operator.add)
     __sub__ = _define_arithmetic(layout.SUBTRACT, operator.sub)
     __rsub__ = _define_arithmetic(layout.SUBTRACT_FROM, lambda left, right: right - left)
-    __mul__ = __rmul__ = _define_arithmetic(layout.MULTIPLY, operator.mul, _MAX_FACTOR)
+    __mul__ = __rmul__ = _define_arithmetic(layout.MULTIPLY, operator.mul)
     __floordiv__ = _define_arithmetic(layout.DIVIDE, operator.floordiv)
     __mod__ = _define_arithmetic(layout.MODULO, operator.mod)
-    get_minimum = _define_arithmetic(layout.MINIMUM, lambda a, b: a if a < b else b)
-    get_maximum = _define_arithmetic(layout.MAXIMUM, lambda a, b: a if a > b else b)
-    __lt__ = _define_comparison(layout.IS_LESS, layout.IS_AT_LEAST, operator.lt)
-    __ge__ = _define_comparison(layout.IS_AT_LEAST, layout.IS_LESS, operator.ge)
-    __gt__ = _define_comparison(layout.IS_GREATER, layout.IS_AT_MOST, operator.gt)
-    __le__ = _define_comparison(layout.IS_AT_MOST, layout.IS_GREATER, operator.le)
-    __eq__ = _define_comparison(layout.IS_EQUAL, layout.IS_UNEQUAL, operator.eq)
-    __ne__ = _define_comparison(layout.IS_UNEQUAL, layout.IS_EQUAL, operator.ne)
+    get_minimum: ClassVar[Any] = _define_arithmetic(
+        layout.MINIMUM, lambda left, right: left if left < right else right
+    )
+    get_maximum: ClassVar[Any] = _define_arithmetic(
+        layout.MAXIMUM, lambda left, right: left if left > right else right
+    )
+    __lt__ = _define_comparison(LESS, operator.lt)
+    __le__ = _define_comparison(LESS | EQUAL, operator.le)
+    __gt__ = _define_comparison(GREATER, operator.gt)
+    __ge__ = _define_comparison(GREATER | EQUAL, operator.ge)
+    __eq__ = _define_comparison(EQUAL, operator.eq)
+    __ne__ = _define_comparison(LESS | GREATER, operator.ne)
 
     def __hash__(self) -> int:
-        raise TypeError(f"the local integer {self.value} has entered a state, a message or a key")
-
-    def __rfloordiv__(self, other: int) -> Any:
-        return other // self.read_exact()
-
-    def __rmod__(self, other: int) -> Any:
-        return other % self.read_exact()
+        if self.tape.is_closed:
+            raise TypeError(f"the local integer {self.value} has entered a state or a message")
+        return hash(self.read_exact())
 
     def __neg__(self) -> Any:
         return 0 - self
+
+    def __abs__(self) -> Any:
+        return self.get_maximum(-self)
 
     def __bool__(self) -> bool:
         return self != 0
@@ -132,13 +159,44 @@ class Symbol(Struct, eq=False, gc=False):
     def __index__(self) -> int:
         tape = self.tape
         tape.query_positions.append(len(tape.words))
-        tape.words += (layout.IS_EQUAL | IMMEDIATE, NONE, self.slot, self.value)
+        tape.words += (QUERY | EQUAL | IMMEDIATE, NONE, self.slot, self.value)
         return self.value
 
+    __int__ = __index__
+
     def look_up(self, values: tuple[int, ...]) -> Any:
-        offset = self.tape.objects.get_offset(values)
-        return self.tape.add_load(layout.LOOK_UP, offset, self, values[self.value])
+        tape = self.tape
+        value = values[tape.check_index(self, len(values))]
+        return tape.add_load(layout.LOOK_UP, tape.objects.get_offset(values), self, value)
 
     def read_exact(self) -> int:
         self.tape.mark_specific()
         return self.value
+
+
+def _delegate_operator(compute: Callable[..., Any], is_reflected: bool) -> Callable[..., Any]:
+    def apply_exactly(*operands: Any) -> Any:
+        values = [*map(read_exact, operands)]
+        return compute(*(values[::-1] if is_reflected else values))
+
+    return apply_exactly
+
+
+def _delegate_attribute(name: str) -> property:
+    return property(lambda self: getattr(self.read_exact(), name))
+
+
+def _complete_interface() -> None:
+    """Give `Symbol` the rest of the interface of `int`, on its exact value."""
+    binary = "truediv floordiv mod lshift rshift and or xor".split()  # noqa: SIM905
+    functions: dict[str, Any] = {name: getattr(operator, f"__{name}__") for name in binary}
+    for name, compute in (functions | {"pow": pow, "divmod": divmod}).items():
+        for prefix in ("", "r"):
+            if f"__{prefix}{name}__" not in vars(Symbol):
+                setattr(Symbol, f"__{prefix}{name}__", _delegate_operator(compute, bool(prefix)))
+    conversions = {"__repr__", "__str__", "__format__"}
+    for name in conversions | {*dir(int)} - {*dir(Symbol), "__getnewargs__"}:
+        setattr(Symbol, name, _delegate_attribute(name))
+
+
+_complete_interface()

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
+from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
 from gact.consensus import effects
 from gact.consensus.messages import ChunkResponse, Message, Proposal, Reply
 from gact.core.effects import SaveCounters
@@ -135,13 +136,13 @@ class Translator:
     def _add_checkpoint(self, effect: effects.SaveCheckpoint) -> None:
         operation, snapshot = self._objects.add_object(effect), effect.checkpoint.snapshot
         size_bytes = sum(map(len, snapshot.chunks))
-        self.words += (layout.WRITE_DISK, operation, layout.CHECKPOINT_BEGUN, 0)
+        self.words += (layout.WRITE_DISK, operation, layout.CHECKPOINT_BEGUN, snapshot.height)
         self.disk_operation_count += 2
         if effect.sync:
             self.words += (layout.BEGIN_SYNC, NO_OBJECT, size_bytes, 0)
-            self.words += (layout.END_CHECKPOINT, operation, snapshot.height, 0)
+            self.words += (layout.END_CHECKPOINT, operation, 0, 0)
         else:
-            self.words += (layout.DEFER_CHECKPOINT, operation, snapshot.height, size_bytes)
+            self.words += (layout.DEFER_CHECKPOINT, operation, size_bytes, 0)
 
     def _add_rejoin(self, effect: effects.MarkRejoined) -> None:
         self.words += (layout.WRITE_DISK, self._objects.add_object(effect), layout.REJOINED, 0)
@@ -171,8 +172,9 @@ class Translator:
         words += (layout.WORK, self._costs.round_entry_us, 0, 0)
         self.decision_count += 1
         if self._has_advisor:
-            is_timeout, outcome = observation.trigger == "timeout", observation.leader_outcome
-            words += (layout.REPORT, objects.add_object(decision), observation.round, is_timeout)
+            kind = TIMEOUT_REPORT if observation.trigger == "timeout" else ENTRY_REPORT
+            outcome = observation.leader_outcome
+            words += (layout.REPORT, objects.add_object(decision), observation.round, kind)
             words += (
                 layout.REPORT_VALUES,
                 observation.backlog_count,

@@ -23,6 +23,7 @@ from gact.runtime.sim.kernel import (
     programs,
     propagation,
     randomness,
+    reports,
     resources,
 )
 from gact.transport import link_time
@@ -45,6 +46,7 @@ _MODULES = (
     programs,
     propagation,
     randomness,
+    reports,
     resources,
 )
 # The last axis of any other array with several has a constant length.

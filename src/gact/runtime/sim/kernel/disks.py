@@ -6,42 +6,48 @@ from gact.runtime.sim.kernel.randomness import draw_fsync_us
 from gact.runtime.sim.kernel.resources import reserve_server
 
 
-def log_operation(k: Arrays, node: int, operation: int, kind: int, height: int) -> None:
-    run, process, logs = k.run[0], k.processes[node], k.disk_logs
+def log_operation(arrays: Arrays, node: int, operation: int, kind: int, height: int) -> None:
+    run, process, logs = arrays.run[0], arrays.processes[node], arrays.disk_logs
     row = process.disk_count
     logs[node, row, 0], logs[node, row, 1], logs[node, row, 2] = operation, kind, height
     process.disk_count = row + 1
     run.max_disk_count = max(run.max_disk_count, row + 1)
 
 
-def draw_sync_us(k: Arrays, node: int, size_bytes: int) -> tuple[int, int]:
+def draw_sync_us(arrays: Arrays, node: int, size_bytes: int) -> tuple[int, int]:
     """Return the latency and the transfer time of a sync on the node's own disk."""
-    return draw_fsync_us(k, node), int(size_bytes / k.processes[node].disk_bytes_per_us)
+    return draw_fsync_us(arrays, node), int(size_bytes / arrays.processes[node].disk_bytes_per_us)
 
 
-def wait_for_sync(k: Arrays, node: int, size_bytes: int) -> None:
-    process = k.processes[node]
-    latency_us, transfer_us = draw_sync_us(k, node, size_bytes)
+def wait_for_sync(arrays: Arrays, node: int, size_bytes: int) -> None:
+    process = arrays.processes[node]
+    latency_us, transfer_us = draw_sync_us(arrays, node, size_bytes)
     process.clock_us += transfer_us
-    if k.run[0].host_count:
-        start_us = reserve_server(k, node, layout.FSYNCS, latency_us)
-        process.clock_us = max(process.clock_us, start_us, reserve_transfer(k, node, size_bytes))
+    if arrays.run[0].host_count:
+        start_us = reserve_server(arrays, node, layout.FSYNCS, latency_us)
+        process.clock_us = max(
+            process.clock_us, start_us, reserve_transfer(arrays, node, size_bytes)
+        )
     process.clock_us += latency_us
 
 
-def reserve_transfer(k: Arrays, node: int, size_bytes: int) -> int:
+def reserve_transfer(arrays: Arrays, node: int, size_bytes: int) -> int:
     """Return when the host's shared disk has written `size_bytes`."""
-    duration_us = int(size_bytes / k.run[0].host_disk_bytes_per_us)
-    return duration_us and reserve_server(k, node, layout.DISK_TRANSFERS, duration_us) + duration_us
+    duration_us = int(size_bytes / arrays.run[0].host_disk_bytes_per_us)
+    return (
+        duration_us
+        and reserve_server(arrays, node, layout.DISK_TRANSFERS, duration_us) + duration_us
+    )
 
 
-def end_checkpoint(k: Arrays, node: int, operation: int, height: int) -> None:
+def end_checkpoint(arrays: Arrays, node: int, operation: int) -> None:
     """Log the end of the write, and drop the operations that `SaveCheckpoint` makes obsolete."""
-    process, logs, start = k.processes[node], k.disk_logs, 0
+    process, logs, start = arrays.processes[node], arrays.disk_logs, 0
     while start < process.disk_count and logs[node, start, 0] != operation:
         start += 1
     if start == process.disk_count:
         return  # a later checkpoint has ended first
+    height = logs[node, start, 2]
     # Before the checkpoint, higher proposals remain, and the last operation of each other kind.
     obsolete_kinds = 1 << layout.CHECKPOINT_BEGUN
     for row in range(start - 1, -1, -1):
@@ -56,5 +62,5 @@ def end_checkpoint(k: Arrays, node: int, operation: int, height: int) -> None:
     count, process.disk_count, process.is_compacted = process.disk_count, 0, 1
     for row in range(count):
         if logs[node, row, 1] not in (layout.NONE, layout.CHECKPOINT_ENDED):
-            log_operation(k, node, logs[node, row, 0], logs[node, row, 1], logs[node, row, 2])
-    log_operation(k, node, operation, layout.CHECKPOINT_ENDED, height)
+            log_operation(arrays, node, logs[node, row, 0], logs[node, row, 1], logs[node, row, 2])
+    log_operation(arrays, node, operation, layout.CHECKPOINT_ENDED, height)

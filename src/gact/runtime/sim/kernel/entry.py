@@ -7,7 +7,9 @@ from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.binding import bind_arrays
 
 
-def call_kernel(table: NDArray[np.int64], command: int, time_us: int, a: int, b: int) -> int:
-    k = bind_arrays(table)
-    loop.write_exit(k, loop.execute_command(k, command, time_us, a, b))
+def call_kernel(
+    table: NDArray[np.int64], command: int, time_us: int, first: int, second: int
+) -> int:
+    arrays = bind_arrays(table)
+    loop.write_exit(arrays, loop.execute_command(arrays, command, time_us, first, second))
     return 0

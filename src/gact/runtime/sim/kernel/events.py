@@ -18,87 +18,87 @@ from gact.runtime.sim.kernel.layout import (
 from gact.runtime.sim.kernel.prefetch import prefetch_bytes, prefetch_node
 
 
-def create_event(k: Arrays, kind: int, destination: int) -> int:
-    run = k.run[0]
+def create_event(arrays: Arrays, kind: int, destination: int) -> int:
+    run = arrays.run[0]
     index: int = run.free_event
-    event = k.events[index]
+    event = arrays.events[index]
     run.free_event = event.next
     run.free_event_count -= 1
     event.kind, event.destination, event.message, event.next = kind, destination, NO_OBJECT, NONE
     event.stage = DELIVERED
-    prefetch_bytes(k.events, run.free_event, 48)
+    prefetch_bytes(arrays.events, run.free_event, 48)
     return index
 
 
-def free_event(k: Arrays, index: int) -> None:
-    run, event = k.run[0], k.events[index]
+def free_event(arrays: Arrays, index: int) -> None:
+    run, event = arrays.run[0], arrays.events[index]
     event.kind, event.next = FREE, run.free_event
     run.free_event = index
     run.free_event_count += 1
 
 
-def push_event(k: Arrays, time_us: int, index: int) -> None:
-    event = k.events[index]
+def push_event(arrays: Arrays, time_us: int, index: int) -> None:
+    event = arrays.events[index]
     event.time_us, event.next = time_us, NONE
-    row = _select_list(k, time_us)
-    if k.wheel[row, 0] == NONE:
-        k.wheel[row, 0] = index
+    row = _select_list(arrays, time_us)
+    if arrays.wheel[row, 0] == NONE:
+        arrays.wheel[row, 0] = index
     else:
-        k.events[k.wheel[row, 1]].next = index
-    k.wheel[row, 1] = index
+        arrays.events[arrays.wheel[row, 1]].next = index
+    arrays.wheel[row, 1] = index
 
 
-def push_events_first(k: Arrays, now_us: int, first: int, last: int) -> None:
+def push_events_first(arrays: Arrays, now_us: int, first: int, last: int) -> None:
     """Put a list of events ahead of the others at the current time."""
-    row = _select_list(k, now_us)
-    k.events[last].next = k.wheel[row, 0]
-    if k.wheel[row, 0] == NONE:
-        k.wheel[row, 1] = last
-    k.wheel[row, 0] = first
+    row = _select_list(arrays, now_us)
+    arrays.events[last].next = arrays.wheel[row, 0]
+    if arrays.wheel[row, 0] == NONE:
+        arrays.wheel[row, 1] = last
+    arrays.wheel[row, 0] = first
 
 
-def pop_event(k: Arrays, end_us: int) -> int:
+def pop_event(arrays: Arrays, end_us: int) -> int:
     """Return the first event before `end_us` and set `run.time_us`, or return NONE."""
-    run = k.run[0]
-    while run.word == WORD_COUNT or not k.occupancy[run.word]:
+    run = arrays.run[0]
+    while run.word == WORD_COUNT or not arrays.occupancy[run.word]:
         if run.word < WORD_COUNT:
             run.word += 1
         elif (run.bucket + 1) << BUCKET_BITS > end_us:
             return NONE
         else:
-            _open_next_bucket(k)
-    bits = k.occupancy[run.word]
+            _open_next_bucket(arrays)
+    bits = arrays.occupancy[run.word]
     row = run.word << 5 | _count_trailing_zeros(bits)
     if run.bucket << BUCKET_BITS | row >= end_us:
         return NONE
-    index: int = k.wheel[row, 0]
-    run.time_us, k.wheel[row, 0] = run.bucket << BUCKET_BITS | row, k.events[index].next
+    index: int = arrays.wheel[row, 0]
+    run.time_us, arrays.wheel[row, 0] = run.bucket << BUCKET_BITS | row, arrays.events[index].next
     run.event_us = run.time_us
-    if k.wheel[row, 0] == NONE:
-        k.occupancy[run.word] = bits & (bits - 1)
+    if arrays.wheel[row, 0] == NONE:
+        arrays.occupancy[run.word] = bits & (bits - 1)
     return index
 
 
-def _select_list(k: Arrays, time_us: int) -> int:
-    run = k.run[0]
+def _select_list(arrays: Arrays, time_us: int) -> int:
+    run = arrays.run[0]
     if time_us >> BUCKET_BITS > run.bucket:
         return SLOT_COUNT + (time_us >> BUCKET_BITS & (BUCKET_COUNT - 1))
     run.has_failed |= time_us < run.event_us
     row: int = max(time_us - (run.bucket << BUCKET_BITS), 0)
-    k.occupancy[row >> 5] |= 1 << (row & 31)
+    arrays.occupancy[row >> 5] |= 1 << (row & 31)
     run.word = min(run.word, row >> 5)
     return row
 
 
-def _open_next_bucket(k: Arrays) -> None:
-    run = k.run[0]
+def _open_next_bucket(arrays: Arrays) -> None:
+    run = arrays.run[0]
     run.bucket += 1
     row = SLOT_COUNT + (run.bucket & (BUCKET_COUNT - 1))
-    index, k.wheel[row, 0] = k.wheel[row, 0], NONE
+    index, arrays.wheel[row, 0] = arrays.wheel[row, 0], NONE
     while index != NONE:
-        following = k.events[index].next
-        prefetch_node(k, k.events[index].destination)
-        push_event(k, k.events[index].time_us, index)
+        following = arrays.events[index].next
+        prefetch_node(arrays, arrays.events[index].destination)
+        push_event(arrays, arrays.events[index].time_us, index)
         index = following
 
 

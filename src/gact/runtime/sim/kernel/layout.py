@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from gact.advisors.calls.report_layout import REPORT_WIDTH
 from gact.faults import links
 
 NONE = -1
@@ -18,8 +19,19 @@ SLOT_COUNT = 1 << BUCKET_BITS
 BUCKET_COUNT = 1 << 12
 WORD_COUNT = SLOT_COUNT >> 5
 
-# Events
-FREE, MESSAGE, SUBMISSIONS, TIMER, CHECKPOINT_END, BULK_END, LISTED, CANCELLED = range(8)
+# Events. The `tag` of a CHECKPOINT_END is the node's incarnation, and that of a REPORT_ARRIVAL is
+# its row in `pending_reports`.
+(
+    FREE,
+    MESSAGE,
+    SUBMISSIONS,
+    TIMER,
+    CHECKPOINT_END,
+    BULK_END,
+    REPORT_ARRIVAL,
+    LISTED,
+    CANCELLED,
+) = range(9)
 # A message's stage: it is at its sender's host's link, at its receiver's links, or past them.
 LEAVING, ARRIVING, DELIVERED = 2, 1, 0
 
@@ -30,7 +42,7 @@ CORES, FSYNCS, DISK_TRANSFERS, RESOURCE_COUNT = range(4)
 # does `right` unless the code has the IMMEDIATE bit. The first values are those named here.
 NODE_VALUE, NOW_VALUE, SENDER_VALUE, DEADLINE_VALUE, INPUT_VALUE, FIRST_VALUE = range(6)
 VALUE_COUNT = 4096
-IMMEDIATE = 32
+QUERY, IMMEDIATE = 16, 32
 (
     LOAD_REGISTER,  # left: the column
     ADD,
@@ -42,23 +54,20 @@ IMMEDIATE = 32
     MINIMUM,
     MAXIMUM,
     STORE_REGISTER,  # target: the column
+    CHECK_INDEX,  # left: the length that `right` must be below
     LOAD_TABLE,  # left: the table's column
     LOOK_UP,  # left: the offset in `constants`
     LOAD_MAILBOX,  # left: one of the four codes below; right: the hint's index
-    # Queries: continue if this holds of `left` and `right`, or else at the instruction `target`.
-    IS_LESS,
-    IS_AT_LEAST,
-    IS_GREATER,
-    IS_AT_MOST,
-    IS_EQUAL,
-    IS_UNEQUAL,
     SPECIFIC,  # Python executes this step for each node
     RETURN,  # target: the next state; then `left` effects, and `right` rows of (position, value)
-) = range(21)
+) = range(QUERY)
 HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
+# A query's code is QUERY with the accepted results of comparing `left` to `right`. After any other
+# result, the program continues at the instruction `target`.
+LESS, EQUAL, GREATER = 1, 2, 4
 
-# Effects are rows of (code, a, b, c). From SELECT_MESSAGE on, `a` is an object id or NO_OBJECT, and
-# the effect waits for the node's earlier syncs.
+# Effects are rows of a code and three arguments.
+WAITS_FOR_SYNC = 32
 (
     SET_TIMER,  # column, value
     STORE_TABLE,  # column, index, value
@@ -67,9 +76,12 @@ HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
     TRACE,  # entry, value
     TRACE_TIME,  # entry, the granularity of the event's time
     WORK,  # microseconds
-    REPORT,  # decision, round, is_timeout
+    REPORT,  # decision, round, kind
     REPORT_VALUES,  # the next three columns of that report
     SAVE_COUNTERS,  # disk operation
+) = range(10)
+# These wait for the node's earlier syncs. Their first argument is an object id or NO_OBJECT.
+(
     SELECT_MESSAGE,  # message, its signer or NONE for the node itself
     SELECT_RECIPIENTS,  # an array with 0 or 1 per address
     SEND_TO,  # -, destination
@@ -79,12 +91,12 @@ HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
     TRACE_VOTE,  # entry, microseconds of work
     TRACE_TIMEOUT,  # entry, key; only if the key is new
     APPEND_PROPOSAL,  # disk operation, height, bytes
-    WRITE_DISK,  # disk operation, its kind
+    WRITE_DISK,  # disk operation, its kind, height
     BEGIN_SYNC,  # -, further bytes
     END_LOG_SYNC,  # entry; this begins the sync of the signing record
-    DEFER_CHECKPOINT,  # disk operation, height, bytes
-    END_CHECKPOINT,  # disk operation, height
-) = range(24)
+    DEFER_CHECKPOINT,  # disk operation, bytes
+    END_CHECKPOINT,  # disk operation
+) = range(WAITS_FOR_SYNC, WAITS_FOR_SYNC + 14)
 
 # A disk's log has rows of (operation's object id, kind, height).
 (
@@ -98,10 +110,6 @@ HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
     CHECKPOINT_ENDED,
 ) = range(8)
 
-# A report has these columns, and then the decision's local values.
-REPORT_NODE, REPORT_DECISION, REPORT_TIME, REPORT_ROUND, REPORT_IS_TIMEOUT = range(5)
-REPORT_FIRST_VALUE, REPORT_WIDTH = 5, 14
-
 # Why the kernel returns.
 (
     FINISHED,
@@ -112,7 +120,7 @@ REPORT_FIRST_VALUE, REPORT_WIDTH = 5, 14
     NEEDS_ADVISOR,
     HAS_REPLY,
     HAS_HELD_EFFECTS,
-    HAS_FAILED,  # an event is in the past, or a node stored a value outside a table
+    HAS_FAILED,  # an event is in the past
 ) = range(9)
 
 JITTER_STREAM, LINK_FAULT_STREAM, FSYNC_STREAM = range(3)
@@ -128,10 +136,10 @@ RUN = _create_dtype(
     # The event that is being handled, and how far its program got.
     "is_pending node time_us sender message signer is_unique failed_query query_count "
     "bucket word event_us has_failed "
-    "free_event free_event_count row_count report_count memo_count "
+    "free_event free_event_count free_report free_report_count row_count report_count memo_count "
     "max_disk_count arena_count timer_count margin disk_margin arena_margin held_count "
     # The advisor: the kernel returns only for a report that can make a call due.
-    "needs_advisor due_round timeout_round timeout_due_us "
+    "needs_advisor due_round missing_timeout_count timeout_expiry_us "
     "node_count memoize send_us retransmit_us max_queue_us spare_arrival_row first_stage "
     # `host_count` is 0 if each node has its own host.
     "host_count connect_us",
@@ -147,10 +155,10 @@ PROCESS = _create_dtype(
     "disk_bytes_per_us",
     "has_report hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
     "bulk_last incarnation is_compacted held_first held_last last_destination arrival_row "
-    "host_index link_fault_count first_table_offset",
+    "host_index link_fault_count first_table_offset pending_report",
 )
 EVENT = _create_dtype(
-    "time_us departure_us", "", "next kind stage destination sender signer message"
+    "time_us departure_us", "", "next kind stage destination sender signer message tag"
 )
 TRANSIT = _create_dtype("delay_us duration_us")
 SERVER = _create_dtype("free_us node")
@@ -178,6 +186,7 @@ class Arrays(NamedTuple):
     effects: NDArray[np.int64]  # those of the current step, or a command's arguments
     rows: NDArray[np.int64]  # trace records, as (entry << 32 | node, value)
     reports: NDArray[np.int64]
+    pending_reports: NDArray[np.int64]  # an unused row starts with the index of the next one
     report_counts: NDArray[np.int64]  # a ring with rows of (round, nodes that have entered it)
     disk_logs: NDArray[np.int32]  # by node
     region_delays_us: NDArray[np.int64]
@@ -220,6 +229,7 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         effects=create_integers(1 << 8, 4),
         rows=create_integers(1 << 10, 2),
         reports=create_integers(1, REPORT_WIDTH),
+        pending_reports=create_integers(0, REPORT_WIDTH),
         report_counts=create_integers(1 << 10, 2),
         disk_logs=np.zeros((node_count, 1, 3), np.int32),
         region_delays_us=create_integers(1, 1),

@@ -11,98 +11,100 @@ from gact.runtime.sim.kernel.propagation import draw_arrival_us, draw_delay_us
 from gact.transport.link_time import DROPPED, MIN_BULK_BYTES, compute_link_us, pass_link
 
 
-def _compute_egress_us(k: Arrays, source: int, start_us: int, size_bytes: int) -> int:
-    run = k.run[0]
+def _compute_egress_us(arrays: Arrays, source: int, start_us: int, size_bytes: int) -> int:
+    run = arrays.run[0]
     link_us = size_bytes / run.link_bytes_per_us
-    if k.processes[source].is_throttled:
-        link_us = compute_link_us(k.throttles[source], run.link_bytes_per_us, start_us, size_bytes)
+    if arrays.processes[source].is_throttled:
+        link_us = compute_link_us(
+            arrays.throttles[source], run.link_bytes_per_us, start_us, size_bytes
+        )
     egress_us: int = max(int(link_us), run.send_us)
     return egress_us
 
 
 def send_copy(
-    k: Arrays, time_us: int, source: int, destination: int, message: int, signer: int
+    arrays: Arrays, time_us: int, source: int, destination: int, message: int, signer: int
 ) -> None:
-    run, process, costs = k.run[0], k.processes[source], k.objects[message]
+    run, process, costs = arrays.run[0], arrays.processes[source], arrays.objects[message]
     start_us = max(time_us, process.busy_until_us)
-    delay_us = draw_delay_us(k, source, destination)
+    delay_us = draw_delay_us(arrays, source, destination)
     # A small message of a bulk type waits only to keep its order among the others.
     is_bulk = costs.is_bulk and (costs.size_bytes >= MIN_BULK_BYTES or process.bulk_first != NONE)
     queued_us = process.bulk_queued_us if is_bulk else 0
     if delay_us == NONE or max(start_us - time_us, queued_us) > run.max_queue_us:
         return
-    duration_us = _compute_egress_us(k, source, start_us, costs.size_bytes)
-    index = create_event(k, layout.MESSAGE, destination)
-    event = k.events[index]
+    duration_us = _compute_egress_us(arrays, source, start_us, costs.size_bytes)
+    index = create_event(arrays, layout.MESSAGE, destination)
+    event = arrays.events[index]
     event.sender, event.signer, event.message = source, signer, message
     if is_bulk or run.first_stage != layout.DELIVERED:
-        k.transits[index].delay_us, k.transits[index].duration_us = delay_us, duration_us
+        arrays.transits[index].delay_us, arrays.transits[index].duration_us = delay_us, duration_us
     if is_bulk:
         event.departure_us = start_us
-        _queue_bulk_copy(k, source, index)
+        _queue_bulk_copy(arrays, source, index)
     else:
         event.departure_us = process.busy_until_us = start_us + duration_us
         process.bulk_end_us += duration_us
-        _schedule_departure(k, index, delay_us)
+        _schedule_departure(arrays, index, delay_us)
 
 
-def _schedule_departure(k: Arrays, index: int, delay_us: int) -> None:
-    event = k.events[index]
-    event.stage, time_us = k.run[0].first_stage, event.departure_us
+def _schedule_departure(arrays: Arrays, index: int, delay_us: int) -> None:
+    event = arrays.events[index]
+    event.stage, time_us = arrays.run[0].first_stage, event.departure_us
     if event.stage != layout.LEAVING:
-        time_us = draw_arrival_us(k, event.sender, event.destination, time_us + delay_us)
-    push_event(k, time_us, index)
+        time_us = draw_arrival_us(arrays, event.sender, event.destination, time_us + delay_us)
+    push_event(arrays, time_us, index)
 
 
-def _queue_bulk_copy(k: Arrays, source: int, index: int) -> None:
+def _queue_bulk_copy(arrays: Arrays, source: int, index: int) -> None:
     process, event, duration_us = (
-        k.processes[source],
-        k.events[index],
-        k.transits[index].duration_us,
+        arrays.processes[source],
+        arrays.events[index],
+        arrays.transits[index].duration_us,
     )
     event.kind = layout.LISTED
     process.bulk_queued_us += duration_us
     if process.bulk_first == NONE:
         process.bulk_first, process.bulk_end_us = index, event.departure_us + duration_us
-        push_event(k, process.bulk_end_us, create_event(k, layout.BULK_END, source))
+        push_event(arrays, process.bulk_end_us, create_event(arrays, layout.BULK_END, source))
     else:
-        k.events[process.bulk_last].next = index
+        arrays.events[process.bulk_last].next = index
     process.bulk_last = index
 
 
-def finish_bulk_copies(k: Arrays, source: int, now_us: int) -> None:
-    process = k.processes[source]
+def finish_bulk_copies(arrays: Arrays, source: int, now_us: int) -> None:
+    process = arrays.processes[source]
     while process.bulk_first != NONE and process.bulk_end_us <= now_us:
         index = process.bulk_first
-        event = k.events[index]
+        event = arrays.events[index]
         event.kind, event.departure_us = layout.MESSAGE, process.bulk_end_us
-        process.bulk_queued_us -= k.transits[index].duration_us
+        process.bulk_queued_us -= arrays.transits[index].duration_us
         process.bulk_first = event.next
         if event.next != NONE:
-            start_us = max(process.bulk_end_us, k.events[event.next].departure_us)
-            process.bulk_end_us = start_us + k.transits[event.next].duration_us
-        _schedule_departure(k, index, k.transits[index].delay_us)
+            start_us = max(process.bulk_end_us, arrays.events[event.next].departure_us)
+            process.bulk_end_us = start_us + arrays.transits[event.next].duration_us
+        _schedule_departure(arrays, index, arrays.transits[index].delay_us)
     if process.bulk_first != NONE:
-        push_event(k, process.bulk_end_us, create_event(k, layout.BULK_END, source))
+        push_event(arrays, process.bulk_end_us, create_event(arrays, layout.BULK_END, source))
 
 
-def forward_message(k: Arrays, index: int, now_us: int) -> None:
+def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
     """Pass the links of the event's stage. Several senders share them, so this is in time order."""
-    run, event, address_count = k.run[0], k.events[index], len(k.processes)
-    costs, is_leaving = k.objects[event.message], event.stage == layout.LEAVING
-    source_host = NONE if event.sender == NONE else k.processes[event.sender].host_index
-    destination_host = k.processes[event.destination].host_index
+    run, event, address_count = arrays.run[0], arrays.events[index], len(arrays.processes)
+    costs, is_leaving = arrays.objects[event.message], event.stage == layout.LEAVING
+    source_host = NONE if event.sender == NONE else arrays.processes[event.sender].host_index
+    destination_host = arrays.processes[event.destination].host_index
     host_index, host_link = source_host if is_leaving else destination_host, NONE
     if host_index != NONE and source_host != destination_host:
         host_link = 2 * (address_count + host_index) + is_leaving
     own_link = NONE if is_leaving else address_count + event.destination
-    first_byte_us, end_us = now_us - k.transits[index].duration_us, now_us
+    first_byte_us, end_us = now_us - arrays.transits[index].duration_us, now_us
     for link, rate in ((host_link, run.host_bytes_per_us), (own_link, run.ingress_bytes_per_us)):
         if link == NONE:
             continue
         passed_us = pass_link(
-            k.link_cursors[link],
-            k.throttles[link],
+            arrays.link_cursors[link],
+            arrays.throttles[link],
             rate,
             first_byte_us,
             now_us,
@@ -111,40 +113,46 @@ def forward_message(k: Arrays, index: int, now_us: int) -> None:
             run.max_queue_us,
         )
         if passed_us == DROPPED:
-            free_event(k, index)
+            free_event(arrays, index)
             return
         end_us = max(end_us, passed_us)
     if is_leaving:
-        transit = k.transits[index]
+        transit = arrays.transits[index]
         if host_link != NONE:
             link_us = int(costs.size_bytes / run.host_bytes_per_us)
             transit.duration_us = max(transit.duration_us, link_us)
         end_us += transit.delay_us
-        end_us = draw_arrival_us(k, event.sender, event.destination, end_us)
+        end_us = draw_arrival_us(arrays, event.sender, event.destination, end_us)
     event.stage -= 1
-    push_event(k, end_us, index)
+    push_event(arrays, end_us, index)
 
 
-def transmit_submissions(k: Arrays, time_us: int, count: int) -> None:
+def transmit_submissions(arrays: Arrays, time_us: int, count: int) -> None:
     """Set the last column of each (source, destination, bytes, -) to its arrival time, or NONE."""
     for row in range(count):
-        source, destination, size_bytes = k.effects[row, 0], k.effects[row, 1], k.effects[row, 2]
-        process = k.processes[source]
+        source, destination, size_bytes = (
+            arrays.effects[row, 0],
+            arrays.effects[row, 1],
+            arrays.effects[row, 2],
+        )
+        process = arrays.processes[source]
         start_us = max(time_us, process.busy_until_us)
-        delay_us = draw_delay_us(k, source, destination)
-        k.effects[row, 3] = NONE
-        if delay_us != NONE and start_us - time_us <= k.run[0].max_queue_us:
+        delay_us = draw_delay_us(arrays, source, destination)
+        arrays.effects[row, 3] = NONE
+        if delay_us != NONE and start_us - time_us <= arrays.run[0].max_queue_us:
             process.busy_until_us = end_us = start_us + _compute_egress_us(
-                k, source, start_us, size_bytes
+                arrays, source, start_us, size_bytes
             )
-            k.effects[row, 3] = draw_arrival_us(k, source, destination, end_us + delay_us)
+            arrays.effects[row, 3] = draw_arrival_us(arrays, source, destination, end_us + delay_us)
 
 
-def push_submissions(k: Arrays, time_us: int, node: int, submissions: int) -> None:
-    run, index = k.run[0], create_event(k, layout.SUBMISSIONS, node)
-    event = k.events[index]
+def push_submissions(arrays: Arrays, time_us: int, node: int, submissions: int) -> None:
+    run, index = arrays.run[0], create_event(arrays, layout.SUBMISSIONS, node)
+    event = arrays.events[index]
     event.message, event.sender = submissions, NONE
     if run.first_stage != layout.DELIVERED:
         event.stage = layout.ARRIVING
-        k.transits[index].duration_us = k.objects[submissions].size_bytes // run.link_bytes_per_us
-    push_event(k, time_us, index)
+        arrays.transits[index].duration_us = (
+            arrays.objects[submissions].size_bytes // run.link_bytes_per_us
+        )
+    push_event(arrays, time_us, index)

@@ -1,7 +1,8 @@
 """The event loop, and the commands that Python gives the kernel."""
 
+from gact.advisors.calls.report_layout import REPORT_DECISION
 from gact.core.environment import NEVER
-from gact.runtime.sim.kernel import disks, layout, links, processes
+from gact.runtime.sim.kernel import disks, layout, links, processes, reports
 from gact.runtime.sim.kernel.effects import perform_effects
 from gact.runtime.sim.kernel.events import free_event, pop_event
 from gact.runtime.sim.kernel.layout import NONE, Arrays
@@ -29,127 +30,145 @@ MAX_INPUT_DELAY_US = 10_000_000
 ) = range(11)
 
 
-def execute_command(k: Arrays, command: int, time_us: int, a: int, b: int) -> int:
+def execute_command(arrays: Arrays, command: int, time_us: int, first: int, second: int) -> int:
     """Return why the kernel has stopped."""
-    run = k.run[0]
-    if lacks_space(k):
+    run = arrays.run[0]
+    if lacks_space(arrays):
         return layout.NEEDS_SPACE
     if command in (ADD_PROGRAM, LINK_PROGRAM):
-        if run.failed_query == NONE:
-            k.memo[find_memo_row(k, k.processes[run.node].state, run.message), 1] = a
-        else:
-            k.code[run.failed_query, 1] = a
-    if command <= ADD_PROGRAM:
-        return _run_events(k, time_us, a, b if command == PERFORM_EFFECTS else NONE)
+        _link_program(arrays, position=first)
+    if command in (RUN, PERFORM_EFFECTS, ADD_PROGRAM):
+        effect_count = second if command == PERFORM_EFFECTS else NONE
+        return _run_events(arrays, time_us, state=first, effect_count=effect_count)
     if command == SELECT_NODE:
-        run.node, run.time_us, run.sender, run.message = a, time_us, NONE, layout.NO_OBJECT
+        run.node, run.time_us, run.sender, run.message = first, time_us, NONE, layout.NO_OBJECT
         run.event_us = time_us
-        charge_cpu(k, a, b)
-        _load_values(k)
+        charge_cpu(arrays, node=first, duration_us=second)
+        _load_values(arrays)
     elif command == CRASH_NODES:
-        processes.crash_nodes(k, time_us, a)
+        processes.crash_nodes(arrays, time_us, count=first)
     elif command == RESUME_NODES:
-        processes.resume_nodes(k, time_us)
+        processes.resume_nodes(arrays, time_us)
     elif command == DELIVER_HINTS:
-        processes.deliver_hints(k, a)
+        processes.deliver_hints(arrays, count=first)
     elif command == TRANSMIT_SUBMISSIONS:
-        links.transmit_submissions(k, time_us, a)
+        links.transmit_submissions(arrays, time_us, count=first)
     elif command == PUSH_SUBMISSIONS:
-        links.push_submissions(k, time_us, a, b)
+        links.push_submissions(arrays, time_us, node=first, submissions=second)
     elif command == MARK_OBJECTS:
-        _mark_objects(k)
+        _mark_objects(arrays)
     return layout.FINISHED
 
 
-def write_exit(k: Arrays, reason: int) -> None:
-    run, values = k.run[0], k.values
-    k.exit[0] = layout.HAS_FAILED if run.has_failed else reason
-    k.exit[1], k.exit[2], k.exit[3] = run.node, run.time_us, run.message
-    k.exit[4], k.exit[5], k.exit[6] = (
-        k.processes[run.node].state,
+def _link_program(arrays: Arrays, position: int) -> None:
+    run = arrays.run[0]
+    if run.failed_query == NONE:
+        state = arrays.processes[run.node].state
+        arrays.memo[find_memo_row(arrays, state, run.message), 1] = position
+    else:
+        arrays.code[run.failed_query, 1] = position
+
+
+def write_exit(arrays: Arrays, reason: int) -> None:
+    run, values = arrays.run[0], arrays.values
+    arrays.exit[0] = layout.HAS_FAILED if run.has_failed else reason
+    arrays.exit[1], arrays.exit[2], arrays.exit[3] = run.node, run.time_us, run.message
+    arrays.exit[4], arrays.exit[5], arrays.exit[6] = (
+        arrays.processes[run.node].state,
         values[layout.NOW_VALUE],
         run.sender,
     )
-    k.exit[7], k.exit[8] = values[layout.DEADLINE_VALUE], values[layout.INPUT_VALUE]
+    arrays.exit[7], arrays.exit[8] = values[layout.DEADLINE_VALUE], values[layout.INPUT_VALUE]
 
 
-def lacks_space(k: Arrays) -> bool:
+def lacks_space(arrays: Arrays) -> bool:
     """No step adds more than `margin` items to any of these arrays."""
-    run = k.run[0]
+    run = arrays.run[0]
     if run.spare_arrival_row == NONE:
-        run.spare_arrival_row = find_spare_row(k)
+        run.spare_arrival_row = find_spare_row(arrays)
     is_full: bool = (
         run.spare_arrival_row == NONE
         or run.free_event_count < run.margin
-        or run.row_count + run.margin > len(k.rows)
-        or run.report_count + run.margin > len(k.reports)
-        or run.max_disk_count + run.disk_margin > k.disk_logs.shape[1]
-        or run.arena_count + run.arena_margin > len(k.arena)
-        or 2 * run.memo_count > len(k.memo)
+        or run.free_report_count < run.margin
+        or run.row_count + run.margin > len(arrays.rows)
+        or run.report_count + run.margin > len(arrays.reports)
+        or run.max_disk_count + run.disk_margin > arrays.disk_logs.shape[1]
+        or run.arena_count + run.arena_margin > len(arrays.arena)
+        or 2 * run.memo_count > len(arrays.memo)
     )
     return is_full
 
 
-def _run_events(k: Arrays, end_us: int, state: int, effect_count: int) -> int:
-    run = k.run[0]
+def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> int:
+    run = arrays.run[0]
     while True:
         if effect_count != NONE:
-            perform_effects(k, state, effect_count)
+            perform_effects(arrays, state, effect_count)
             run.is_pending, effect_count = 0, NONE
             if run.held_count:
                 return layout.HAS_HELD_EFFECTS
         if not run.is_pending:
             if run.needs_advisor:
                 return layout.NEEDS_ADVISOR
-            if lacks_space(k):
+            if lacks_space(arrays):
                 return layout.INTERRUPTED
-            index = pop_event(k, end_us)
+            index = pop_event(arrays, end_us)
             if index == NONE:
                 return layout.FINISHED
-            if not _begin_event(k, index):
+            if not _begin_event(arrays, index):
                 continue
             if run.node >= run.node_count:
                 return layout.HAS_REPLY
             run.is_pending = 1
-        _load_values(k)
-        reason, state, effect_count = look_up_step(k)
+            reports.send_early_report(arrays, run.node)
+        _load_values(arrays)
+        reason, state, effect_count = look_up_step(arrays)
         if reason != layout.FINISHED:
             return reason
 
 
-def _load_values(k: Arrays) -> None:
-    run, values = k.run[0], k.values
+def _load_values(arrays: Arrays) -> None:
+    run, values = arrays.run[0], arrays.values
     values[layout.NODE_VALUE], values[layout.SENDER_VALUE] = run.node, run.sender
-    values[layout.NOW_VALUE] = processes.convert_to_local_us(k, run.node, run.time_us)
-    values[layout.DEADLINE_VALUE] = k.processes[run.node].deadline_us
+    values[layout.NOW_VALUE] = processes.convert_to_local_us(arrays, run.node, run.time_us)
+    values[layout.DEADLINE_VALUE] = arrays.processes[run.node].deadline_us
     values[layout.INPUT_VALUE] = run.message << layout.ADDRESS_BITS | max(run.signer, 0)
 
 
-def _begin_event(k: Arrays, index: int) -> bool:
+def _begin_event(arrays: Arrays, index: int) -> bool:
     """Copy the event to `run`, and return whether its destination handles it now."""
-    run, event = k.run[0], k.events[index]
+    run, event = arrays.run[0], arrays.events[index]
     node, kind, time_us = event.destination, event.kind, run.time_us
-    if kind <= layout.SUBMISSIONS and event.stage != layout.DELIVERED:
-        links.forward_message(k, index, time_us)
+    is_input = kind in (layout.MESSAGE, layout.SUBMISSIONS)
+    if is_input and event.stage != layout.DELIVERED:
+        links.forward_message(arrays, index, time_us)
         return False
-    process = k.processes[node]
-    prefetch_bytes(k.disk_logs, 3 * (node * k.disk_logs.shape[1] + process.disk_count), 65)
-    prefetch_bytes(k.arena, process.first_table_offset - 1, 256)
-    prefetch_bytes(k.rows, 2 * run.row_count + 64, 128)
+    if kind == layout.REPORT_ARRIVAL:
+        reports.receive_report(arrays, node, event.tag)
+        free_event(arrays, index)
+        return False
+    process = arrays.processes[node]
+    prefetch_bytes(
+        arrays.disk_logs, 3 * (node * arrays.disk_logs.shape[1] + process.disk_count), 65
+    )
+    prefetch_bytes(arrays.arena, process.first_table_offset - 1, 256)
+    prefetch_bytes(arrays.rows, 2 * run.row_count + 64, 128)
     run.node, run.sender, run.signer, run.message = node, event.sender, event.signer, event.message
     run.is_unique = kind == layout.SUBMISSIONS
     is_handled = False
-    if kind <= layout.SUBMISSIONS:
+    if is_input:
         if node >= run.node_count:
             is_handled = True
         elif process.state != NONE and process.clock_us - time_us <= MAX_INPUT_DELAY_US:
-            cost_us = k.objects[event.message].cost_us + reopen_connection(k, node, event.sender)
+            cost_us = arrays.objects[event.message].cost_us + reopen_connection(
+                arrays, node, event.sender
+            )
             previous_us, process.clock_us = process.clock_us, max(time_us, process.clock_us)
             if process.clock_us < process.hold_us:
-                charge_cpu(k, node, cost_us)
+                charge_cpu(arrays, node, cost_us)
             if process.clock_us >= process.hold_us:
                 process.clock_us = previous_us
-                processes.hold_input(k, index)
+                processes.hold_input(arrays, index)
                 return False
             run.time_us, is_handled = process.clock_us, True
     elif kind == layout.TIMER and time_us == process.timer_us:
@@ -160,43 +179,43 @@ def _begin_event(k: Arrays, index: int) -> bool:
             layout.TIMER_OBJECT,
         )
         if process.state != NONE and run.time_us < process.hold_us:
-            is_handled = processes.get_virtual_deadline_us(k, node) <= run.time_us
+            is_handled = processes.get_virtual_deadline_us(arrays, node) <= run.time_us
             if is_handled:
                 process.clock_us = run.time_us + 1  # time advances even if the deadline does not
             else:
-                processes.arm_timer(k, node)
+                processes.arm_timer(arrays, node)
     elif kind == layout.BULK_END:
-        links.finish_bulk_copies(k, node, time_us)
-    elif kind == layout.CHECKPOINT_END and event.signer == process.incarnation:
+        links.finish_bulk_copies(arrays, node, time_us)
+    elif kind == layout.CHECKPOINT_END and event.tag == process.incarnation:
         if process.is_disk_full:
-            processes.stop_node(k, node)
+            processes.stop_node(arrays, node)
         else:
-            disks.end_checkpoint(k, node, event.message, event.sender)
+            disks.end_checkpoint(arrays, node, event.message)
             if run.host_count:
-                disks.reserve_transfer(k, node, k.objects[event.message].size_bytes)
-    free_event(k, index)
+                disks.reserve_transfer(arrays, node, arrays.objects[event.message].size_bytes)
+    free_event(arrays, index)
     return is_handled
 
 
-def _mark_objects(k: Arrays) -> None:
+def _mark_objects(arrays: Arrays) -> None:
     """Mark each object that the arrays refer to, apart from the programs and the trace rows."""
-    run, objects = k.run[0], k.objects
-    for index in range(len(k.events)):
-        if k.events[index].kind != layout.FREE:
-            objects[k.events[index].message].is_marked = 1
+    run, objects = arrays.run[0], arrays.objects
+    for index in range(len(arrays.events)):
+        if arrays.events[index].kind != layout.FREE:
+            objects[arrays.events[index].message].is_marked = 1
     for row in range(run.report_count):
-        objects[k.reports[row, layout.REPORT_DECISION]].is_marked = 1
+        objects[arrays.reports[row, REPORT_DECISION]].is_marked = 1
     for node in range(run.node_count):
-        for row in range(k.processes[node].hint_count):
-            objects[k.mailboxes[node, row, 0]].is_marked = 1
-        for row in range(k.processes[node].disk_count):
-            objects[k.disk_logs[node, row, 0]].is_marked = 1
-    for column in range(len(k.columns)):
-        for node in range(run.node_count if k.columns[column].holds_messages else 0):
-            offset = k.registers[node, column]
-            summary = offset and k.arena[offset - 1]
+        for row in range(arrays.processes[node].hint_count):
+            objects[arrays.mailboxes[node, row, 0]].is_marked = 1
+        for row in range(arrays.processes[node].disk_count):
+            objects[arrays.disk_logs[node, row, 0]].is_marked = 1
+    for column in range(len(arrays.columns)):
+        for node in range(run.node_count if arrays.columns[column].holds_messages else 0):
+            offset = arrays.registers[node, column]
+            summary = offset and arrays.arena[offset - 1]
             if summary != NONE:
                 objects[summary].is_marked = 1
             else:
-                for index in range(offset, offset + k.columns[column].table_size):
-                    objects[k.arena[index] >> layout.ADDRESS_BITS].is_marked = 1
+                for index in range(offset, offset + arrays.columns[column].table_size):
+                    objects[arrays.arena[index] >> layout.ADDRESS_BITS].is_marked = 1

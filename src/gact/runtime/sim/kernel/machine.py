@@ -1,7 +1,6 @@
 """Python's side of the kernel: it loads the entry point, and allocates and grows the arrays."""
 
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -9,11 +8,9 @@ from numpy.typing import NDArray
 
 from gact.core.environment import NEVER, MessageTable, Register, Table, Timer
 from gact.errors import RunError
-from gact.faults import links as fault_links
 from gact.native.loader import load_kernels
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import NONE, Arrays
-from gact.transport import link_time
 
 MAX_EVENT_COUNT = 1 << 26
 
@@ -24,12 +21,7 @@ node's own time, the sender, the node's deadline, and the input as a table retai
 
 def load_entry_point() -> Callable[..., int]:
     """Return the compiled kernel. The first call after an installation compiles it."""
-    sources = (
-        *sorted(Path(__file__).parent.glob("*.py")),
-        Path(link_time.__file__),
-        Path(fault_links.__file__),
-    )
-    entry_point: Callable[..., int] = load_kernels(f"{__package__}.entry", sources)["call_kernel"]
+    entry_point: Callable[..., int] = load_kernels(f"{__package__}.entry")["call_kernel"]
     return entry_point
 
 
@@ -40,7 +32,14 @@ class Kernel:
         self.rebind_arrays()
         self.run["node_count"] = node_count
         self.run["free_event"] = self.run["spare_arrival_row"] = NONE
-        for name in ("state", "bulk_first", "held_first", "arrival_row", "host_index"):
+        for name in (
+            "state",
+            "bulk_first",
+            "held_first",
+            "arrival_row",
+            "host_index",
+            "pending_report",
+        ):
             arrays.processes[name] = NONE
         for name in ("deadline_us", "timer_us", "later_timer_us"):
             arrays.processes[name] = NEVER
@@ -57,14 +56,12 @@ class Kernel:
         for name, array in self.arrays._asdict().items():
             self.replace_array(name, array)
 
-    def call(self, command: int, time_us: int = 0, a: int = 0, b: int = 0) -> Exit:
+    def call(self, command: int, time_us: int = 0, first: int = 0, second: int = 0) -> Exit:
         while True:
-            self._entry_point(self._table, command, time_us, a, b)
+            self._entry_point(self._table, command, time_us, first, second)
             result: Exit = self.arrays.exit.tolist()
             if result[0] == layout.HAS_FAILED:
-                raise RuntimeError(
-                    "an event was scheduled in the past, or a table index is out of range"
-                )
+                raise RuntimeError("an event was scheduled in the past")
             if result[0] != layout.NEEDS_SPACE:
                 return result
             self._grow_arrays()
@@ -145,6 +142,14 @@ class Kernel:
                 raise RunError(f"more than {count} simulated messages are in flight at once")
             events = self.grow_array("events", count + margin)
             self.grow_array("transits", len(events))
-            events["next"][count:] = np.arange(count + 1, len(events) + 1)
-            events["next"][-1], run["free_event"] = run["free_event"], count
-            run["free_event_count"] += len(events) - count
+            self._extend_free_list("free_event", events["next"], count)
+        if run["free_report_count"] < margin:
+            count = len(self.arrays.pending_reports)
+            reports = self.grow_array("pending_reports", count + margin)
+            self._extend_free_list("free_report", reports[:, 0], count)
+
+    def _extend_free_list(self, name: str, links: NDArray[Any], start: int) -> None:
+        """Add the items from `start` on to the list whose head is the field `name` of `run`."""
+        links[start:] = np.arange(start + 1, len(links) + 1)
+        links[-1], self.run[name] = self.run[name], start
+        self.run[f"{name}_count"] += len(links) - start

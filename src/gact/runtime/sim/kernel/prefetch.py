@@ -9,7 +9,7 @@ def prefetch_bytes(array: Any, flat_index: int, size_bytes: int) -> None:
     """Start to load memory from this item on. `binding` replaces this function for the compiler."""
 
 
-def prefetch_node(k: Arrays, node: int) -> None:
-    prefetch_bytes(k.processes, node, 256)
-    prefetch_bytes(k.registers, node * k.registers.shape[1], 512)
-    prefetch_bytes(k.mailboxes, node * 2 * k.mailboxes.shape[1], 16)
+def prefetch_node(arrays: Arrays, node: int) -> None:
+    prefetch_bytes(arrays.processes, node, 256)
+    prefetch_bytes(arrays.registers, node * arrays.registers.shape[1], 512)
+    prefetch_bytes(arrays.mailboxes, node * 2 * arrays.mailboxes.shape[1], 16)

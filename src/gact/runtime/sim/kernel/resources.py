@@ -8,38 +8,42 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import Arrays
 
 
-def reserve_server(k: Arrays, node: int, resource: int, duration_us: int) -> int:
+def reserve_server(arrays: Arrays, node: int, resource: int, duration_us: int) -> int:
     """Return when the server starts this work."""
     pool, now_us = (
-        k.processes[node].host_index * layout.RESOURCE_COUNT + resource,
-        k.run[0].event_us,
+        arrays.processes[node].host_index * layout.RESOURCE_COUNT + resource,
+        arrays.run[0].event_us,
     )
-    selected = k.pool_bounds[pool]
-    for index in range(selected, k.pool_bounds[pool + 1]):
-        server = k.servers[index]
+    selected = arrays.pool_bounds[pool]
+    for index in range(selected, arrays.pool_bounds[pool + 1]):
+        server = arrays.servers[index]
         if server.node == node and server.free_us > now_us:
             selected = index  # one thread occupies one server
             break
-        if server.free_us < k.servers[selected].free_us:
+        if server.free_us < arrays.servers[selected].free_us:
             selected = index
-    server = k.servers[selected]
+    server = arrays.servers[selected]
     start_us: int = max(now_us, server.free_us)
     server.node, server.free_us = node, start_us + duration_us
     return start_us
 
 
-def charge_cpu(k: Arrays, node: int, duration_us: int) -> None:
-    process = k.processes[node]
-    if k.run[0].host_count and duration_us:
-        duration_us = int(duration_us * k.run[0].cpu_time_factor)
-        process.clock_us = max(process.clock_us, reserve_server(k, node, layout.CORES, duration_us))
+def charge_cpu(arrays: Arrays, node: int, duration_us: int) -> None:
+    process = arrays.processes[node]
+    if arrays.run[0].host_count and duration_us:
+        duration_us = int(duration_us * arrays.run[0].cpu_time_factor)
+        process.clock_us = max(
+            process.clock_us, reserve_server(arrays, node, layout.CORES, duration_us)
+        )
     process.clock_us += duration_us
 
 
-def reopen_connection(k: Arrays, node: int, peer: int) -> int:
+def reopen_connection(arrays: Arrays, node: int, peer: int) -> int:
     """Return the CPU time that the node needs to replace a connection that a crash has closed."""
-    run = k.run[0]
-    if not (run.host_count and 0 <= peer < run.node_count and k.closed_connections[node, peer]):
+    run = arrays.run[0]
+    if not (
+        run.host_count and 0 <= peer < run.node_count and arrays.closed_connections[node, peer]
+    ):
         return 0
-    k.closed_connections[node, peer] = 0
+    arrays.closed_connections[node, peer] = 0
     return int(run.connect_us)

@@ -1,0 +1,58 @@
+"""A node that is behind, and so runs ahead of the event queue, delays no call and loses no hint."""
+
+from collections import defaultdict
+
+import pytest
+
+from gact.advisors.answers import read_answers
+from gact.checks.run import check_run
+from gact.evidence import entries
+from gact.runtime.sim.experiment import run_sim
+from tests.runtime.sim.runs import build_spec
+from tests.trace.builders import read_records
+
+NODE_COUNT = 16
+
+
+def build_slow_spec(nodes, **tables):
+    return build_spec(
+        cluster={"node_count": NODE_COUNT},
+        faults=[{"kind": "slow_disk", "nodes": nodes, "delay_ms": 600}],
+        **{"duration_s": 40, "advisor": {"kind": "neutral"}} | tables,
+    )
+
+
+@pytest.mark.parametrize("host_count", [None, 2])
+@pytest.mark.parametrize("nodes", ["0-2", "11-15", "all"])
+def test_call_is_due_when_most_nodes_have_entered_the_round(tmp_path, nodes, host_count):
+    hardware = {"clock_drift_ppm": 0, "host_count": host_count}
+    run_sim(build_slow_spec(nodes, hardware=hardware), tmp_path)
+    entry_times_us = defaultdict(list)
+    for records in read_records(tmp_path).values():
+        for entry, time_us in records:
+            if isinstance(entry, entries.Observation) and entry.trigger != "timeout":
+                entry_times_us[entry.round].append(time_us)
+    call_times_us = {item.round: item.time_us for item in reversed(list(read_answers(tmp_path)))}
+    assert len(call_times_us) > 25
+    for round_number, time_us in call_times_us.items():
+        assert time_us == sorted(entry_times_us[round_number])[NODE_COUNT // 2]
+
+
+def test_slow_node_has_a_hint_at_each_round_entry(tmp_path):
+    run_sim(build_slow_spec("0-2", duration_s=15), tmp_path)
+    records = read_records(tmp_path)
+    assert check_run(tmp_path).metrics.max_node_lag_ms > 3_000
+    for node in range(NODE_COUNT):
+        outcomes = [entry for entry, _ in records[node] if isinstance(entry, entries.Outcome)]
+        assert len(outcomes) > 15
+        assert all(len(item.hints) == 1 and not item.hints[0].rules for item in outcomes[1:])
+
+
+def test_slow_nodes_do_not_mask_harmful_advice(tmp_path):
+    tables = {"load": {"rate_per_s": 5000, "session_count": 2}, "guard": {"level": "envelope-only"}}
+    latencies_ms = []
+    for kind in ("none", "starve-batches"):
+        spec = build_slow_spec("0-2", advisor={"kind": kind}, drain_timeout_s=5, **tables)
+        run_sim(spec, tmp_path / kind)
+        latencies_ms.append(check_run(tmp_path / kind).metrics.latency_mean_ms)
+    assert latencies_ms[1] > 5 * latencies_ms[0]
