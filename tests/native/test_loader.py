@@ -1,5 +1,6 @@
 import subprocess
 import sys
+from importlib.metadata import version
 from unittest.mock import Mock
 
 import pytest
@@ -20,7 +21,7 @@ def run_compiler(tmp_path, monkeypatch):
 def test_cache_file_is_reused_until_it_is_damaged(tmp_path, run_compiler, damage):
     for expected_count in (1, 2):
         for _ in range(2):
-            assert loader._read_or_compile(KERNEL_MODULE, ()) == b"object code"
+            assert loader._read_or_compile(KERNEL_MODULE) == b"object code"
         assert run_compiler.call_count == expected_count
         (path,) = (tmp_path / "gact").iterdir()
         path.write_bytes(damage(path.read_bytes()))
@@ -28,15 +29,60 @@ def test_cache_file_is_reused_until_it_is_damaged(tmp_path, run_compiler, damage
 
 def test_kernels_compile_without_a_writable_cache(tmp_path, run_compiler):
     (tmp_path / "gact").write_text("a file instead of the directory")
-    assert loader._read_or_compile(KERNEL_MODULE, ()) == b"object code"
+    assert loader._read_or_compile(KERNEL_MODULE) == b"object code"
 
 
-def test_changed_source_is_compiled_again(tmp_path, run_compiler):
-    source_path = tmp_path / "layout.py"
-    for text in ("WIDTH = 1", "WIDTH = 2"):
-        source_path.write_text(text)
-        loader._read_or_compile(KERNEL_MODULE, (source_path,))
+def write_package(directory, monkeypatch, width):
+    sources = {
+        "__init__": "",
+        "limits": f"WIDTH = {width}",
+        "layout": "from sample import limits\nWIDTH = limits.WIDTH",
+        "kernels": "from sample.layout import WIDTH\n"
+        "def scale_value(value: int) -> int: return WIDTH * value",
+    }
+    (directory / "sample").mkdir(exist_ok=True)
+    for name, source in sources.items():
+        (directory / "sample" / f"{name}.py").write_text(source)
+    monkeypatch.syspath_prepend(directory)
+
+
+def test_changed_constant_of_an_indirect_import_is_compiled_again(
+    tmp_path, monkeypatch, run_compiler
+):
+    for width in (1, 2, 1):
+        write_package(tmp_path, monkeypatch, width)
+        loader._read_or_compile("sample.kernels")
     assert run_compiler.call_count == 2
+
+
+def test_key_covers_each_module_that_the_simulator_kernel_imports():
+    name, sources = "gact.runtime.sim.kernel.entry", {}
+    script = (
+        f"import sys, {name}; print(*[name for name, module in sys.modules.items() "
+        "if name.startswith('gact.') and not hasattr(module, '__path__')])"
+    )
+    loader._collect_sources(name, sources)
+    imported = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert "gact.core.environment" in imported
+    assert set(imported) <= set(sources)
+
+
+def test_other_version_of_numba_compiles_again(monkeypatch, run_compiler):
+    loader._read_or_compile(KERNEL_MODULE)
+    monkeypatch.setattr(loader, "_list_versions", loader._list_versions.__wrapped__)
+    monkeypatch.setattr(
+        "importlib.metadata.version", lambda name: "0.1" if name == "numba" else version(name)
+    )
+    loader._read_or_compile(KERNEL_MODULE)
+    assert run_compiler.call_count == 2
+
+
+def test_output_of_start_up_code_does_not_enter_the_cache(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    write_package(tmp_path, monkeypatch, 3)
+    (tmp_path / "sitecustomize.py").write_text("print('a banner', flush=True)")
+    for _ in range(2):
+        assert loader.load_kernels.__wrapped__("sample.kernels")["scale_value"](5) == 15
 
 
 def test_compiler_failure_names_the_module():

@@ -1,4 +1,4 @@
-"""`python -m gact.native.compiler MODULE` writes the module's `ObjectCode` to standard output.
+"""`python -m gact.native.compiler MODULE DESCRIPTOR` writes the module's `ObjectCode` to a file.
 
 Each public function of the module is a kernel, and returns an integer. Its private functions are
 inlined. A kernel cannot allocate or raise, because it runs without Numba's runtime.
@@ -61,4 +61,5 @@ def _convert_annotation(annotation: Any) -> tuple[ParameterKind, Any]:
 
 
 if __name__ == "__main__":
-    sys.stdout.buffer.write(msgpack.encode(compile_module(sys.argv[1])))
+    with open(int(sys.argv[2]), "wb") as output:
+        output.write(msgpack.encode(compile_module(sys.argv[1])))

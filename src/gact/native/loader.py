@@ -3,11 +3,13 @@
 Numba's own cache would cost each process 0.7 s and 130 MB. See journal/native-kernels.md.
 """
 
+import ast
 import ctypes
 import fcntl
 import os
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import cache
@@ -24,6 +26,8 @@ from gact.system import count_available_cores
 ParameterKind = Literal["integer", "float", "bytes", "array"]
 
 _CHECKSUM_BYTES = 32
+_COMPILER_MODULE = "gact.native.compiler"
+_TOOLCHAIN = ("numba", "llvmlite", "numpy")
 _declared_module_names: set[str] = set()
 
 
@@ -47,11 +51,7 @@ _PARAMETER_TYPES: dict[ParameterKind, Any] = {
 
 
 class KernelModule:
-    """Replaces the import of `module_name`. The first access to a kernel loads all of them.
-
-    The cache key covers that module's source and this package's, so the module must not import a
-    constant or a function from elsewhere.
-    """
+    """Replaces the import of `module_name`. The first access to a kernel loads all of them."""
 
     def __init__(self, module_name: str) -> None:
         self._module_name = module_name
@@ -71,12 +71,12 @@ def load_declared_kernels() -> None:
 
 
 @cache
-def load_kernels(module_name: str, other_sources: tuple[Path, ...] = ()) -> dict[str, Any]:
+def load_kernels(module_name: str) -> dict[str, Any]:
     """Call this before a fork or a deadline: it takes 50 ms, or seconds if it has to compile."""
     from llvmlite import binding as llvm
 
     engine = llvm.create_mcjit_compiler(llvm.parse_assembly(""), create_target_machine())
-    items = msgpack.decode(_read_or_compile(module_name, other_sources), type=list[ObjectCode])
+    items = msgpack.decode(_read_or_compile(module_name), type=list[ObjectCode])
     for item in items:
         engine.add_object_file(llvm.ObjectFileRef.from_data(item.code))
     engine.finalize_object()
@@ -99,8 +99,8 @@ def create_target_machine() -> Any:
     )
 
 
-def _read_or_compile(module_name: str, other_sources: tuple[Path, ...]) -> bytes:
-    path, content = _get_cache_path(module_name, other_sources), b""
+def _read_or_compile(module_name: str) -> bytes:
+    path, content = _get_cache_path(module_name), b""
     with suppress(OSError):  # without a writable cache, each process compiles
         if path.exists() and (cached := _read_cache_file(path)):
             return cached
@@ -121,28 +121,68 @@ def _read_cache_file(path: Path) -> bytes | None:
     return content if data.startswith(blake3(content).digest()) else None
 
 
-def _get_cache_path(module_name: str, other_sources: tuple[Path, ...]) -> Path:
-    from llvmlite import __version__ as llvmlite_version
+def _get_cache_path(module_name: str) -> Path:
+    """The key covers the toolchain, the CPU, and each source file that can supply a constant."""
     from llvmlite import binding as llvm
 
-    spec: Any = find_spec(module_name)
-    paths = [Path(spec.origin), *other_sources, *sorted(Path(__file__).parent.glob("*.py"))]
-    target = llvmlite_version, llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
-    key = blake3(msgpack.encode([target, [path.read_bytes() for path in paths]])).hexdigest(16)
+    sources: dict[str, bytes] = {}
+    for name in (module_name, _COMPILER_MODULE):
+        _collect_sources(name, sources)
+    target = llvm.get_host_cpu_name(), llvm.get_host_cpu_features().flatten()
+    content = [sys.version_info[:2], _list_versions(), target, sorted(sources.items())]
+    key = blake3(msgpack.encode(content)).hexdigest(16)
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
     return Path(directory, "gact", f"{module_name}-{key}")
 
 
+@cache
+def _list_versions() -> list[str]:
+    from importlib.metadata import version
+
+    return [version(name) for name in _TOOLCHAIN]
+
+
+def _collect_sources(module_name: str, sources: dict[str, bytes]) -> None:
+    """Add the module and all that it imports from its own package, without importing any."""
+    package_name, *parts = module_name.split(".")
+    spec: Any = find_spec(package_name)
+    base = Path(spec.origin).parent.joinpath(*parts)
+    for path in (base / "__init__.py", base.with_suffix(".py")):
+        if module_name not in sources and path.is_file():
+            sources[module_name] = source = path.read_bytes()
+            for name in _list_imports(source):
+                if name.startswith(f"{package_name}."):
+                    _collect_sources(name, sources)
+
+
+@cache
+def _list_imports(source: bytes) -> list[str]:
+    """Return the name of each module that the top level may import. Imports must be absolute."""
+    names: list[str] = []
+    for node in ast.parse(source).body:
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            names += [f"{node.module}", *[f"{node.module}.{alias.name}" for alias in node.names]]
+    return names
+
+
 def _run_compiler(module_name: str) -> bytes:
-    result = subprocess.run(
-        [sys.executable, "-P", "-m", "gact.native.compiler", module_name],
-        env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path), "NUMBA_DISABLE_JIT": "0"},
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-    )
-    if result.returncode:
+    """Any start-up code may write to standard output, so the result has a file of its own."""
+    variables = {name: value for name, value in os.environ.items() if not name.startswith("NUMBA_")}
+    with tempfile.TemporaryFile() as output:
+        result = subprocess.run(
+            [sys.executable, "-P", "-m", _COMPILER_MODULE, module_name, str(output.fileno())],
+            env=variables | {"PYTHONPATH": os.pathsep.join(sys.path), "NUMBA_DISABLE_JIT": "0"},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            pass_fds=(output.fileno(),),
+        )
+        output.seek(0)
+        content = output.read()
+    if result.returncode or not content:
         raise RunError(
             f"compiling {module_name} failed with exit status {result.returncode}:\n"
             + result.stderr.decode(errors="replace")
         )
-    return result.stdout
+    return content

@@ -190,7 +190,8 @@ def _complete_interface() -> None:
     """Give `Symbol` the rest of the interface of `int`, on its exact value."""
     binary = "truediv floordiv mod lshift rshift and or xor".split()  # noqa: SIM905
     functions: dict[str, Any] = {name: getattr(operator, f"__{name}__") for name in binary}
-    for name, compute in (functions | {"pow": pow, "divmod": divmod}).items():
+    functions.update(pow=pow, divmod=divmod)
+    for name, compute in functions.items():
         for prefix in ("", "r"):
             if f"__{prefix}{name}__" not in vars(Symbol):
                 setattr(Symbol, f"__{prefix}{name}__", _delegate_operator(compute, bool(prefix)))
