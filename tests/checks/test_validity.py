@@ -49,7 +49,6 @@ def test_results_that_nodes_truncated_pass(tmp_path):
         (lambda span: (), "repeat or skip a request"),
         (lambda span: (replace(span, last_digest=bytes(32)),), "differ from those that the client"),
         (lambda span: (replace(span, command_count=1),), "differ from those that the client"),
-        (lambda span: (replace(span, mean_stamp=span.mean_stamp + 1),), "have other stamps"),
         (lambda span: (replace(span, last_sequence=10**9),), "never sent"),
         (lambda span: (span, replace(span, session=2)), "belong to no client"),
     ],

@@ -5,19 +5,22 @@ from msgspec import msgpack
 from msgspec.structs import astuple, replace
 
 from gact.client.round_clock import IDLE_ROUND_COUNT, RoundClock
-from gact.consensus.blocks import create_block
 from gact.consensus.effects import Commit
 from gact.consensus.messages import Submit
-from gact.core.stamps import MAX_STAMP, NO_STAMP, NO_WAIT, STAMP_STEP_COUNT
+from gact.core.stamps import MAX_STAMP, NO_STAMP, STAMP_STEP_COUNT
 from gact.crypto.hashing import hash_fields
-from gact.state.commands import Request, SessionHead
+from gact.state.commands import Request
 from tests.support.client_network import ClientNetwork, LoadNetwork
 
 
-def list_waits(network, session=0):
-    heads = (SessionHead(),) * network.config.session_count
-    blocks = [create_block(commit.proposal, heads) for commit in network.list_effects(Commit, 0)]
-    return [wait for block in blocks if (wait := block.session_waits[session]) != NO_WAIT]
+def list_waits(network):
+    """Return the rounds between each stamped request and its block."""
+    return [
+        commit.proposal.header.round - request.stamp / STAMP_STEP_COUNT
+        for commit in network.list_effects(Commit, 0)
+        for request in commit.proposal.requests
+        if request.stamp != NO_STAMP
+    ]
 
 
 def test_stamp_advances_at_the_measured_round_duration_until_the_client_is_idle():
@@ -30,11 +33,11 @@ def test_stamp_advances_at_the_measured_round_duration_until_the_client_is_idle(
     assert clock.compute_stamp(800_000 * (12 + IDLE_ROUND_COUNT)) == NO_STAMP
 
 
-def test_commands_wait_about_half_a_round_under_correct_leaders(tmp_path):
+def test_commands_wait_at_most_about_a_round_under_correct_leaders(tmp_path):
     network = LoadNetwork(tmp_path, 8)
     network.drain_load()
     waits = list_waits(network)
-    assert len(waits) > 15 and all(4 <= wait <= 12 for wait in waits[:-1])
+    assert len(waits) > 100 and 0 <= min(waits) <= max(waits) <= 1.25
 
 
 def test_wait_includes_the_rounds_in_which_no_leader_took_the_commands(tmp_path):
@@ -44,19 +47,19 @@ def test_wait_includes_the_rounds_in_which_no_leader_took_the_commands(tmp_path)
     network.run_for(2)
     network.drop_messages(lambda *delivery: False)
     network.drain_load()
-    # The held commands are spread evenly over at least five rounds.
-    assert 2.5 * STAMP_STEP_COUNT <= max(list_waits(network)) <= 5 * STAMP_STEP_COUNT
+    assert 5 <= max(list_waits(network)) <= 10
 
 
 def test_future_stamp_is_no_negative_wait_and_changes_no_other_session():
     network = ClientNetwork(session_count=3)
+    network.run_for(1)
     for session, stamp in enumerate((MAX_STAMP, 1, NO_STAMP)):
         request = replace(network.build_request(session), stamp=stamp)
         network.submit_requests(network.sign_request(request))
     network.run_for(3)
-    (commit,) = [item for item in network.list_effects(Commit, 0) if item.proposal.requests]
-    waits = create_block(commit.proposal, (SessionHead(),) * 3).session_waits
-    assert waits == (0, STAMP_STEP_COUNT * commit.proposal.header.round - 1, NO_WAIT)
+    history = network.get_replica(0).tree.history
+    (block,) = [item.block for item in history if item.block.header.command_count]
+    assert block.round > 1 and block.wait_counts[:2] == ((2, 2, 0), (0, 2, 0))
 
 
 @pytest.mark.parametrize(("stamp", "is_signed"), [(7, False), (-1, True), (MAX_STAMP + 1, True)])

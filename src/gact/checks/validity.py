@@ -11,7 +11,6 @@ from gact.checks.findings import Findings
 from gact.checks.results import PromiseResult
 from gact.checks.validity_model import KeyValueModel
 from gact.core.config import MAX_RESULT_BYTES
-from gact.core.stamps import compute_mean_stamp
 from gact.crypto.hashing import hash_bytes
 from gact.evidence.clients import SessionEvidence, hash_results, read_client_evidence
 from gact.evidence.entries import CommittedBlock, RequestSpan
@@ -141,10 +140,9 @@ def check_validity(
             return "include one that the client never sent"
         is_sampled = sequence == 0 or height % _REHASH_INTERVAL_BLOCK_COUNT == 0
         skips_hash = not is_sampled and last_sequence in signed_sequences[session]
-        requests, command_counts = [], []
+        requests = []
         stamps = evidence.sessions[session].get_stamps(range(sequence + 1, last_sequence + 1))
         for chunk, indexes in sent_requests[session].take_ranges(last_sequence - sequence):
-            command_counts += [chunk.bounds[index + 1] - chunk.bounds[index] for index in indexes]
             if skips_hash:
                 requests.append(chunk.build_request(indexes.start, request_count=len(indexes)))
                 sequence, digest = sequence + len(indexes), span.last_digest
@@ -154,12 +152,10 @@ def check_validity(
                 sequence += 1
                 stamp = stamps[sequence - span.first_sequence]
                 digest = hash_request(session, sequence, digest, OWNER_NONCE, commands, stamp)
-        command_count = sum(command_counts)
+        command_count = sum([len(commands.key_lengths) for commands in requests]) >> 1
         heads[session] = head = (sequence, digest)
         if head != (last_sequence, span.last_digest) or command_count != span.command_count:
             return "differ from those that the client sent"
-        if span.mean_stamp != compute_mean_stamp(zip(stamps, command_counts, strict=True)):
-            return "have other stamps than those that the client sent"
         findings.checked_count += command_count
         reads.check_span(height, span, requests)
         return None

@@ -9,8 +9,9 @@ from gact.consensus.effects import Commit
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint
 from gact.core.config import NO_NODE, ClusterConfig
-from gact.core.stamps import MAX_STAMP, compute_mean_stamp, compute_wait
+from gact.core.stamps import MAX_STAMP
 from gact.core.views import get_last_round, get_view
+from gact.core.waits import WaitCounts, count_waits
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
 from gact.crypto.merkle import MerkleTree
 from gact.crypto.scheme import SignatureScheme
@@ -39,17 +40,16 @@ class Block(Struct, frozen=True, eq=False, weakref=True):
     heads: tuple[SessionHead, ...]
     sessions_tree: MerkleTree
     session_counts: bytes  # commands per session, up to 255
-    session_waits: tuple[int, ...]  # `compute_wait` of each session's requests
+    wait_counts: WaitCounts
     commits_parent: bool  # once it is certified
     ends_view: bool
 
 
 def create_block(proposal: Proposal, heads: tuple[SessionHead, ...]) -> Block:
     header, counts = proposal.header, [0] * len(heads)
-    stamps: list[list[tuple[int, int]]] = [[] for _ in heads]
     for request in proposal.requests:
         counts[request.session] += request.command_count
-        stamps[request.session].append((request.stamp, request.command_count))
+    stamps = [(item.session, item.stamp, item.command_count) for item in proposal.requests]
     return Block(
         proposal=proposal,
         header=header,
@@ -60,9 +60,7 @@ def create_block(proposal: Proposal, heads: tuple[SessionHead, ...]) -> Block:
         heads=heads,
         sessions_tree=build_sessions_tree(heads),
         session_counts=bytes([min(count, 255) for count in counts]),
-        session_waits=tuple(
-            [compute_wait(header.round, compute_mean_stamp(pairs)) for pairs in stamps]
-        ),
+        wait_counts=count_waits(header.round, len(heads), stamps),
         commits_parent=header.round == header.parent_qc.round + 1,
         ends_view=header.round == get_last_round(get_view(header.round)),
     )

@@ -3,11 +3,10 @@
 from collections.abc import Iterable
 
 STAMP_STEP_COUNT = 16
-"""The steps of a stamp or a wait in one round."""
+"""The steps of a stamp in one round."""
 
 NO_STAMP = 0
 MAX_STAMP = 1 << 40
-NO_WAIT = -1
 
 
 def compute_mean_stamp(requests: Iterable[tuple[int, int]]) -> int:
@@ -18,10 +17,3 @@ def compute_mean_stamp(requests: Iterable[tuple[int, int]]) -> int:
             stamp_sum += stamp * command_count
             stamped_count += command_count
     return stamp_sum // stamped_count if stamped_count else NO_STAMP
-
-
-def compute_wait(round_number: int, mean_stamp: int) -> int:
-    """Return the steps for which commands waited for the block of `round_number`, or NO_WAIT."""
-    if mean_stamp == NO_STAMP:
-        return NO_WAIT
-    return max(STAMP_STEP_COUNT * round_number - mean_stamp, 0)

@@ -19,7 +19,6 @@ class StoredSpans(Struct, array_like=True):
     # Packed: the step in the session. Then, sorted by session: the first sequence minus the
     # previous last, the last sequence minus the first, and the command count.
     columns: tuple[bytes, bytes, bytes, bytes]
-    stamp_steps: bytes = b""  # packed, in the spans' order; earlier formats have no stamps
 
 
 def extract_spans(entries: Sequence[Entry]) -> tuple[list[Entry], StoredSpans]:
@@ -27,9 +26,9 @@ def extract_spans(entries: Sequence[Entry]) -> tuple[list[Entry], StoredSpans]:
     blocks = [entry for entry in entries if type(entry) is CommittedBlock]
     spans = [span for block in blocks for span in block.spans]
     digests = [span.last_digest for span in spans]
-    sessions, firsts, lasts, command_counts, stamps = (
+    sessions, firsts, lasts, command_counts = (
         np.fromiter(map(attrgetter(name), spans), np.int64, len(spans))
-        for name in ("session", "first_sequence", "last_sequence", "command_count", "mean_stamp")
+        for name in ("session", "first_sequence", "last_sequence", "command_count")
     )
     order = sessions.argsort(kind="stable")
     gaps = firsts[order]
@@ -47,7 +46,6 @@ def extract_spans(entries: Sequence[Entry]) -> tuple[list[Entry], StoredSpans]:
             b"".join(digests),
             list(map(len, digests)),
             columns,
-            pack_integers(np.diff(stamps, prepend=0)),
         ),
     )
 
@@ -56,18 +54,16 @@ def restore_spans(entries: list[Entry], stored: StoredSpans) -> None:
     """Reverse `extract_spans`. Raise ValueError if `stored` is inconsistent."""
     if min(stored.counts, default=0) < 0 or sum(stored.counts) != len(stored.digest_lengths):
         raise ValueError(f"the span counts do not add up to {len(stored.digest_lengths)} digests")
-    columns = np.zeros((len(stored.columns) + 1, sum(stored.counts)), np.int64)
-    for planes, column in zip((*stored.columns, stored.stamp_steps), columns, strict=True):
+    columns = np.zeros((len(stored.columns), sum(stored.counts)), np.int64)
+    for planes, column in zip(stored.columns, columns, strict=True):
         unpack_integers(planes, column)
-    session_steps, gaps, widths, command_counts, stamp_steps = columns
+    session_steps, gaps, widths, command_counts = columns
     sessions, lasts = session_steps.cumsum(), (gaps + widths).cumsum()
     fields = np.empty((3, len(sessions)), np.int64)
     fields[:, sessions.argsort(kind="stable")] = lasts - widths, lasts, command_counts
     offsets = accumulate(stored.digest_lengths, initial=0)
     digests = [stored.digests[start:end] for start, end in pairwise(offsets)]
-    spans = map(
-        RequestSpan, sessions.tolist(), *fields.tolist(), digests, stamp_steps.cumsum().tolist()
-    )
+    spans = map(RequestSpan, sessions.tolist(), *fields.tolist(), digests)
     blocks = [(index, item) for index, item in enumerate(entries) if type(item) is CommittedBlock]
     for (index, block), count in zip(blocks, stored.counts, strict=True):
         entries[index] = replace(block, spans=tuple(islice(spans, count)))
