@@ -11,4 +11,4 @@ def test_key_overrides_preset():
 
 def test_matrix_must_match_regions():
     with pytest.raises(ValueError, match="expected 2 rows of 2 values"):
-        NetworkSpec(regions=("east", "west"))
+        NetworkSpec(regions=("east", "west")).check_values()

@@ -133,9 +133,7 @@ def _build_spec(
     assignments: list[str] | None,
 ) -> "ExperimentSpec":
     """Apply the options to the file at `spec_path`, or else to `stored_spec`."""
-    import tomllib
-
-    from gact.spec.loading import build_experiment, format_experiment, load_experiment
+    from gact.spec.loading import build_experiment, load_experiment, override_stored_experiment
     from gact.spec.overrides import apply_overrides, parse_assignments
 
     options = {"cluster.node_count": node_count, "advisor.kind": advisor}
@@ -143,5 +141,6 @@ def _build_spec(
     overrides |= {key: value for key, value in options.items() if value is not None}
     if spec_path is not None:
         return load_experiment(spec_path, overrides)
-    table = tomllib.loads(format_experiment(stored_spec)) if stored_spec else {}
-    return build_experiment(apply_overrides(table, overrides, "command line"), "command line")
+    if stored_spec is not None:
+        return override_stored_experiment(stored_spec, overrides, "command line")
+    return build_experiment(apply_overrides({}, overrides, "command line"), "command line")

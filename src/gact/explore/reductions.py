@@ -14,6 +14,7 @@ from gact.spec.faults import LEADER, ByzantineSpec, FaultSpec
 from gact.spec.hardware import HardwareSpec
 from gact.spec.network import NetworkSpec
 from gact.spec.node_sets import format_node_set
+from gact.spec.schema import validate_table
 
 _MIN_WINDOW_S = 0.5
 _Item = TypeVar("_Item")
@@ -40,6 +41,7 @@ def _apply_changes(section: _Section, candidates: Iterator[_Changes]) -> Iterato
     for changes in candidates:
         try:
             changed = type(section)(**asdict(section) | changes)
+            validate_table(changed, section)
         except ValueError:
             continue  # for example, a node id that the smaller cluster lacks
         if changed != section:

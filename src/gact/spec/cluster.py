@@ -25,7 +25,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     relay_bytes_per_s: Annotated[int, Meta(ge=1, le=10**12)] = 500_000_000
     direct_broadcast_bytes: Annotated[int, Meta(ge=0, le=1 << 40)] = 2 << 20
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         if 3 * self.get_f() + 1 > self.node_count:
             raise ValueError(
                 f"f = {self.f} is too large for node_count = {self.node_count}; expected "

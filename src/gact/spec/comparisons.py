@@ -76,13 +76,28 @@ class _Term(Struct, frozen=True):
 
 
 def parse_comparison(text: str) -> Comparison:
+    """A stored rule may compare different units, which compares the plain numbers."""
+    left, symbol, right = _parse_terms(text)
+    ratio = left.factor / right.factor
+    return Comparison(left.operand, symbol, right.operand, ratio.numerator, ratio.denominator)
+
+
+def check_comparison(text: str) -> None:
+    """Raise ValueError unless `text` is a comparison of operands with the same unit."""
     try:
-        return _parse_comparison(text)
+        left, _, right = _parse_terms(text)
     except ValueError as error:
         raise ValueError(f"when = {text!r}: {error}") from None
+    if left.unit and right.unit and left.unit != right.unit:
+        is_convertible = {left.unit, right.unit} == {"milliseconds", "microseconds"}
+        raise ValueError(
+            f"when = {text!r}: it compares {left.unit} with {right.unit}; "
+            "expected operands of the same unit"
+            + (" (each field that ends in _us also exists with _ms)" if is_convertible else "")
+        )
 
 
-def _parse_comparison(text: str) -> Comparison:
+def _parse_terms(text: str) -> tuple[_Term, str, _Term]:
     match = _COMPARISON.fullmatch(text)
     if match is None:
         raise ValueError(
@@ -97,14 +112,7 @@ def _parse_comparison(text: str) -> Comparison:
         right = _Term(right_text, "node ids")
     else:
         raise ValueError(f"{right_text!r} is not one of {', '.join(LIST_OPERANDS)}")
-    if left.unit and right.unit and left.unit != right.unit:
-        is_convertible = {left.unit, right.unit} == {"milliseconds", "microseconds"}
-        raise ValueError(
-            f"it compares {left.unit} with {right.unit}; expected operands of the same unit"
-            + (" (each field that ends in _us also exists with _ms)" if is_convertible else "")
-        )
-    ratio = left.factor / right.factor
-    return Comparison(left.operand, symbol, right.operand, ratio.numerator, ratio.denominator)
+    return left, symbol, right
 
 
 def _parse_term(text: str) -> _Term:

@@ -49,7 +49,7 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     byzantine: Annotated[tuple[ByzantineSpec, ...], Meta(max_length=10_000)] = ()
     faults: Annotated[tuple[FaultSpec, ...], Meta(max_length=10_000)] = ()
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         self.guard.check_base_timeout(self.cluster.base_timeout_ms)
         self.load.check_regions(self.network.resolve_settings().regions)
         self.load.check_limits(self.duration_s, self.cluster.max_run_bytes)

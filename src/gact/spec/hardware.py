@@ -24,7 +24,7 @@ class DiskSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     fsync_p999_ms: _Duration = 15.0
     bandwidth_mb_per_s: _Rate = 1_000.0
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         if not self.fsync_p50_ms <= self.fsync_p99_ms <= self.fsync_p999_ms:
             raise ValueError(
                 f"fsync_p50_ms = {self.fsync_p50_ms}, fsync_p99_ms = {self.fsync_p99_ms}, "
@@ -93,9 +93,9 @@ class NodeHardware(Struct, frozen=True):
                 f"clock_bias_ppm = {bias_ppm} with clock_drift_ppm = {drift_ppm}: "
                 f"expected a rate within {MAX_DRIFT_PPM} ppm"
             )
-        return NodeHardware(
-            DiskSpec(bandwidth_mb_per_s=rate, **percentiles_ms), drift_ppm, bias_ppm
-        )
+        disk = DiskSpec(bandwidth_mb_per_s=rate, **percentiles_ms)
+        disk.check_values()
+        return NodeHardware(disk, drift_ppm, bias_ppm)
 
 
 class HardwareSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -107,6 +107,6 @@ class HardwareSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     host_count: Annotated[int, Meta(ge=1, le=MAX_NODE_COUNT)] | None = None  # None: one per node
     host: HostSpec = HostSpec()
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         if self.host_count is None and self.host != HostSpec():
             raise ValueError("the keys of hardware.host have no effect without host_count")

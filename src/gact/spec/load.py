@@ -33,7 +33,7 @@ class BurstSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     rate_multiplier: Annotated[float, Meta(ge=0, le=1_000)] = 2.0
     period_s: Annotated[float, Meta(ge=0.1, le=1e7)] | None = None
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         start_s, end_s = self.window_s
         if end_s <= start_s:
             raise ValueError(f"window_s = {list(self.window_s)}: expected a start before the end")
@@ -78,7 +78,7 @@ class LoadSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     retry_interval_ms: Annotated[int, Meta(ge=10, le=3_600_000)] = 1_500
     timeout_ms: Annotated[int, Meta(ge=1, le=10**10)] = 120_000
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         names = [entry.region for entry in self.client_regions]
         if len(set(names)) < len(names):
             raise ValueError(f"client_regions = {names}: expected distinct regions")

@@ -33,27 +33,41 @@ def load_experiment(path: str | Path, overrides: Mapping[str, Any] | None = None
 
 
 def build_experiment(
-    table: Table, source: str = "experiment", base_directory: Path = Path()
+    table: Table,
+    source: str = "experiment",
+    base_directory: Path = Path(),
+    stored: ExperimentSpec | None = None,
 ) -> ExperimentSpec:
-    """Validate `table`. Relative paths start at `base_directory`."""
+    """Validate `table`, except where it equals `stored`. Paths start at `base_directory`."""
     if "experiments" in table:
         raise InputError(
             f"{source}: [[experiments]] makes it a campaign file, for `gact campaign`; "
             "expected an experiment file"
         )
-    spec = convert_table(embed_data_files(table, source, base_directory), ExperimentSpec, source)
+    embedded = embed_data_files(table, source, base_directory)
+    spec = convert_table(embedded, ExperimentSpec, source, stored)
     if spec.network.regions not in (None, spec.network.resolve_settings().regions):
         raise InputError(
             f"{source}: network.regions differs from the regions of the embedded "
             "network.round_trip_file; expected the path of the CSV file to select from"
         )
-    _check_advisor_keys(table.get("advisor", {}), spec.advisor, source)
+    if stored is None or spec.advisor != stored.advisor:
+        _check_advisor_keys(table.get("advisor", {}), spec.advisor, source)
     options = _normalize_option(spec.advisor.options, f"{source}: advisor.options")
     spec = replace(spec, advisor=replace(spec.advisor, options=options))
     if spec.advisor.kind not in FILE_ADVISOR_KINDS:
         return spec
     directory = (base_directory / spec.advisor.directory).resolve()
     return replace(spec, advisor=replace(spec.advisor, directory=str(directory)))
+
+
+def override_stored_experiment(
+    stored: ExperimentSpec, overrides: Mapping[str, Any], source: str
+) -> ExperimentSpec:
+    if not overrides:
+        return stored
+    table = apply_overrides(tomllib.loads(format_experiment(stored)), overrides, source)
+    return build_experiment(table, source, stored=stored)
 
 
 def read_table(path: Path) -> Table:

@@ -96,7 +96,7 @@ class NetworkSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     loss_fraction: Annotated[float, Meta(ge=0, lt=1)] | None = None
     retransmit_timeout_ms: _Milliseconds | None = None
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         settings = self.resolve_settings()
         check_matrix(settings.regions, settings.round_trip_ms)
         names = Counter(entry.region for entry in self.node_regions)

@@ -21,12 +21,40 @@ _UNKNOWN_FIELD = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
 _MAX_VALUE_LENGTH = 200
 
 
-def convert_table(table: Table, struct_type: type[StructT], source: str) -> StructT:
-    """Raise InputError, prefixed with `source`, if `table` is not a valid `struct_type`."""
+def convert_table(
+    table: Table, struct_type: type[StructT], source: str, stored: StructT | None = None
+) -> StructT:
+    """Raise InputError, prefixed with `source`, if `table` is not a valid `struct_type`.
+
+    The tables that are unchanged from `stored` are not validated again.
+    """
     try:
-        return msgspec.convert(table, struct_type)
+        value = msgspec.convert(table, struct_type)
+        validate_table(value, stored)
     except msgspec.ValidationError as error:
         raise InputError(f"{source}: {_explain_error(str(error), table, struct_type)}") from None
+    except ValueError as error:
+        raise InputError(f"{source}: {error}") from None
+    return value
+
+
+def validate_table(value: object, stored: object = None, path: KeyPath = ()) -> None:
+    """Call `check_values` of each struct in `value`, innermost first. It raises ValueError.
+
+    Only new input is validated. Decoding never calls `check_values`, so a specification that an
+    earlier version accepted and stored stays readable when a check is added.
+    """
+    if isinstance(value, tuple) and value != stored:
+        for index, item in enumerate(value):
+            validate_table(item, None, (*path, index))
+    elif isinstance(value, msgspec.Struct) and value != stored:
+        for name, key in zip(value.__struct_fields__, value.__struct_encode_fields__, strict=True):
+            validate_table(getattr(value, name), getattr(stored, name, None), (*path, key))
+        try:
+            if hasattr(value, "check_values"):
+                value.check_values()
+        except ValueError as error:
+            raise ValueError(f"{format_key(path)}: {error}" if path else str(error)) from None
 
 
 def parse_key(key: str) -> KeyPath:
