@@ -72,7 +72,7 @@ class LatencySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     p99_ms: _Duration | None = None
     p999_ms: _Duration | None = None
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         percentiles_ms = self.list_percentiles_ms()
         if percentiles_ms != sorted(percentiles_ms):
             raise ValueError(
@@ -95,7 +95,7 @@ class ValueSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # maximum, on a logarithmic scale.
     accepted_fraction: Annotated[float, Meta(ge=0, le=1)] | None = None
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         if self.accepted_fraction is not None and self.value != "baseline":
             raise ValueError("expected either value or accepted_fraction, not both")
 
@@ -134,7 +134,7 @@ class PhaseSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     hint_count: Annotated[int, Meta(ge=1, le=100_000)] = 1  # per call
     observed_round_offset: _Integer = 0  # hint i of a call adds (i + 1) times this
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         if not self.window_s[0] < self.window_s[1]:
             raise ValueError(f"window_s = {list(self.window_s)}: expected start < end")
         if self.period_ms is not None and self.period_round_count is not None:
@@ -178,7 +178,7 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     nodes: str = "all"
     window_s: tuple[_Duration, _Duration] = (0.0, 1e9)
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         if self.kind == "python" and not all((self.target or "").rpartition(":")):
             raise ValueError(f'target = {self.target!r}: expected "file.py:ClassName"')
         if self.kind == "command" and not self.argv:

@@ -70,7 +70,7 @@ class FaultSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     bandwidth_mbit_per_s: Annotated[float, Meta(ge=0.001, le=1e9)] = 10.0  # per node
     direction: Literal["egress", "ingress", "both"] = "egress"  # of the limited links
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         _check_window(self.window_s)
         for name, kinds in _KINDS_BY_PARAMETER.items():
             if self.kind not in kinds and getattr(self, name) != _FAULT_DEFAULTS[name]:
@@ -104,7 +104,7 @@ class ByzantineSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     rate_per_s: Annotated[float, Meta(gt=0, le=1e6)] | None = None
     delay_ms: _Milliseconds | None = None
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         _check_window(self.window_s)
 
 

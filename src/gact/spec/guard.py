@@ -4,7 +4,7 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
 
-from gact.spec.comparisons import parse_comparison
+from gact.spec.comparisons import check_comparison, parse_comparison
 
 GuardLevel = Literal["full", "envelope-only", "off"]
 OptionalRule = Literal[
@@ -50,9 +50,9 @@ class ForbidSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     name: Annotated[str, Meta(min_length=1, max_length=100)]
     when: Annotated[tuple[str, ...], Meta(min_length=1, max_length=32)]
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         for text in self.when:
-            parse_comparison(text)
+            check_comparison(text)
 
     def matches_values(self, values: dict[str, int]) -> bool:
         """Whether the rule reads only `values` and constants, and holds for them."""
@@ -91,7 +91,7 @@ class GuardSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     baseline_timeout_growth_percent: Annotated[int, Meta(ge=1, le=1000)] = 8
     baseline_max_timeout_ms: _Count | None = None  # None: the envelope's maximum
 
-    def __post_init__(self) -> None:
+    def check_values(self) -> None:
         for key in ("timeout_envelope_ms", "batch_limit_envelope"):
             minimum, maximum = getattr(self, key)
             if minimum > maximum:
