@@ -119,8 +119,8 @@ def test_copied_directory_runs_on_two_hosts_with_metrics(directory, tmp_path):
         run_command(directory, "cluster", "create", "--advisor", "neutral", *options, *SHORT_ROUNDS)
         copy = shutil.copytree(directory, tmp_path / "copy")
         stack.callback(run_command, copy, "cluster", "down")
-        run_command(copy, "cluster", "up", "--host", "127.0.0.2", "--no-wait")
-        run_command(directory, "cluster", "up", "--host", "127.0.0.1")
+        run_command(copy, "cluster", "up", "--host", "127.0.0.2", "--no-wait", "--first-start")
+        run_command(directory, "cluster", "up", "--host", "127.0.0.1", "--first-start")
         run_command(directory, "client", "put", "key", "value")
         assert run_command(copy, "client", "get", "key").strip() == "value"
         assert [status["node"] for status in read_statuses(copy) if status["pid"]] == [2, 3]
@@ -198,5 +198,5 @@ def test_crashed_advisor_and_changed_copy_are_reported(directory, tmp_path):
     options = ["--advisor", "python", f'--set=advisor.target="{script}:Advisor"', *SHORT_ROUNDS]
     run_command(directory, "cluster", "create", "--nodes", "4", *options)
     next(directory.rglob("advisor.py")).write_text(script.read_text() + "\n")
-    assert "have changed" in read_warnings("up")
+    assert "have changed" in read_warnings("up", "--first-start")
     wait_until(lambda: "ZeroDivisionError" in read_warnings("status"))

@@ -11,6 +11,9 @@ from pathlib import Path
 import pytest
 
 import gact
+from gact.storage.disk import DiskDirectory
+from gact.storage.frames import encode_frame
+from gact.storage.genesis import FORMAT_VERSION, read_genesis
 from tests.runtime.launcher.processes import wait_until
 from tests.support.standing import (
     assign_free_ports,
@@ -60,6 +63,9 @@ def test_cluster_restarts_with_every_value_and_every_row(directory):
     assert read_values(directory, values) == values
     for node in range(4):
         assert "damaged" not in (directory / f"logs/node-{node}.log").read_text()
+        files = DiskDirectory(directory / f"nodes/{node}")
+        genesis_frame = encode_frame((FORMAT_VERSION, read_genesis(files)))
+        assert files.read_file("genesis")[0].data.startswith(genesis_frame.data)
     for command, rows_by_node in old_rows.items():
         for rows, expected_rows in zip(query_rows(directory, command), rows_by_node, strict=True):
             assert rows[: len(expected_rows)] == expected_rows != rows

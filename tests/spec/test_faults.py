@@ -1,7 +1,8 @@
-import msgspec
 import pytest
 
+from gact.errors import InputError
 from gact.spec.faults import FaultSpec
+from gact.spec.schema import convert_table
 
 
 @pytest.mark.parametrize(
@@ -17,5 +18,5 @@ from gact.spec.faults import FaultSpec
     ],
 )
 def test_invalid_fault_is_refused(table, message):
-    with pytest.raises(msgspec.ValidationError, match=message):
-        msgspec.convert(table, FaultSpec)
+    with pytest.raises(InputError, match=message):
+        convert_table(table, FaultSpec, "fault")

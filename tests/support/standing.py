@@ -3,9 +3,11 @@
 import asyncio
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -76,3 +78,41 @@ def assign_free_ports(directory, stack):
     ports = reserve_ports("127.0.0.1", None, len(membership["endpoints"]), stack)
     membership["endpoints"] = [{"host": "127.0.0.1", "port": port} for port in ports]
     (directory / "cluster.json").write_text(json.dumps(membership))
+
+
+class Hosts:
+    """Four hosts on loopback addresses, each with one node and its own copy of `template`."""
+
+    def __init__(self, root, stack, *options):
+        self.addresses = [f"127.0.0.{node + 1}" for node in range(4)]
+        self.template = root / "template"
+        self.directories = [root / f"host-{node}" for node in range(4)]
+        port = reserve_ports("127.0.0.1", None, 4, stack)[0]
+        settings = [
+            f"--set=live.hosts={json.dumps(self.addresses)}",
+            f"--set=live.base_port={port}",
+        ]
+        run_command(self.template, "cluster", "create", "--advisor=none", *settings, *options)
+        for node, directory in enumerate(self.directories):
+            self.install_copy(node)
+            stack.enter_context(stop_on_exit(directory))
+
+    def install_copy(self, node):
+        shutil.rmtree(self.directories[node], ignore_errors=True)
+        shutil.copytree(self.template, self.directories[node])
+
+    def run_command(self, node, command, *arguments, **options):
+        host = f"--host={self.addresses[node]}"
+        return run_process(self.directories[node], "cluster", command, host, *arguments, **options)
+
+    def start_first_time(self):
+        """Return once each node has committed with an intact disk."""
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(lambda node: self.run_command(node, "up", "--first-start"), range(4)))
+
+    def read_status(self, node):
+        return json.loads(self.run_command(node, "status", "--json").stdout)[0]
+
+    def replace_host(self, node):
+        self.run_command(node, "down")
+        self.install_copy(node)

@@ -23,6 +23,13 @@ _Host = Annotated[
     str | None,
     typer.Option(metavar="ADDRESS", help="One of live.hosts; by default, this machine's."),
 ]
+_FirstStart = Annotated[
+    bool,
+    typer.Option(
+        "--first-start",
+        help="Declare that these nodes have never run. Never use it to replace a host or a disk.",
+    ),
+]
 
 
 @cluster_app.command("up")
@@ -33,7 +40,11 @@ def start_standing_cluster(
     spec_path: _SpecPath = None,
     assignments: SetOption = None,
     host: _Host = None,
-    wait: Annotated[bool, typer.Option(help="Return only once the cluster commits.")] = True,
+    wait: Annotated[
+        bool,
+        typer.Option(help="Return only once the cluster commits and lost disks have rejoined."),
+    ] = True,
+    is_first_start: _FirstStart = False,
 ) -> None:
     """Create a cluster and start it, or start an existing cluster's stopped nodes."""
     from gact.runtime.launcher import inspection, standing, standing_directory
@@ -50,7 +61,7 @@ def start_standing_cluster(
         spec = _build_spec(stored_spec, node_count, advisor, spec_path, assignments)
         spec = standing_directory.prepare_advisor(cluster, spec)
     nodes = inspection.list_local_nodes(cluster, host)
-    standing.start_cluster(cluster, spec, nodes, is_new, wait)
+    standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start)
     typer.echo(f"{len(nodes)} of {cluster.config.node_count} nodes are up on this host.", err=True)
     _print_warnings(standing_directory.list_advisor_warnings(cluster, should_verify_copy=True))
 
@@ -81,12 +92,15 @@ def show_cluster_status(
 
     from gact.runtime.launcher.inspection import inspect_nodes, list_local_nodes
     from gact.runtime.launcher.standing_directory import list_advisor_warnings
+    from gact.runtime.launcher.standing_health import describe_halt, list_node_warnings
     from gact.transport.membership import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
     reports = inspect_nodes(cluster, list_local_nodes(cluster, host))
-    _print_warnings(list_advisor_warnings(cluster))
+    halt = describe_halt(cluster, reports)
+    _print_warnings(list_advisor_warnings(cluster) + list_node_warnings(cluster, reports))
     if as_json:
+        reports = [msgspec.structs.replace(report, halt=halt) for report in reports]
         print(msgspec.json.format(msgspec.json.encode(reports).decode()))
         return
     format_row = "{:>5} {:>8} {:>8} {:>8}  {:<9} {}".format
@@ -94,8 +108,14 @@ def show_cluster_status(
     for report in reports:
         role = "leader" if report.leader == report.node else "follower"
         state = role if report.is_caught_up else "catching up" if report.pid else "stopped"
+        if report.pid and halt:
+            state = "halted"
+        if report.disk != "intact":
+            state += f", {report.disk} disk"
         numbers = (report.node, report.pid or "-", report.round, report.committed_height)
         print(format_row(*numbers, report.mode, state))
+    if halt:
+        print(halt)
 
 
 @cluster_app.command("down")
@@ -111,13 +131,15 @@ def stop_standing_cluster(directory: _Directory, host: _Host = None) -> None:
 
 
 def run_node(
-    directory: _Directory, node: Annotated[int, typer.Option("--id", help="The node's id.")]
+    directory: _Directory,
+    node: Annotated[int, typer.Option("--id", help="The node's id.")],
+    is_first_start: _FirstStart = False,
 ) -> None:
     """Run one node of a standing cluster in the foreground."""
     from gact.runtime.launcher.standing import run_foreground_node
     from gact.transport.membership import ClusterDirectory
 
-    run_foreground_node(ClusterDirectory(directory), node)
+    run_foreground_node(ClusterDirectory(directory), node, is_first_start)
 
 
 def _print_warnings(warnings: list[str]) -> None:

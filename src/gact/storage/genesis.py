@@ -1,5 +1,6 @@
 """The genesis record. Set-up writes it, so a directory without one has lost its content."""
 
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -7,11 +8,12 @@ from msgspec import Meta, Raw, Struct, msgpack
 
 from gact.consensus.records import DiskStatus
 from gact.errors import VersionError
-from gact.storage.files import Directory, replace_file
+from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame
 
-FORMAT_VERSION = 2
-"""The version of all files in the directory. Version 1 lacks the status "old", and is read too."""
+FORMAT_VERSION = 3
+"""The version of all files in the directory. Earlier ones are read too: version 1 lacks the status
+"old", and the requests of version 2 lack stamps."""
 
 GENESIS_NAME = "genesis"
 
@@ -30,9 +32,20 @@ def write_genesis(directory: Directory, genesis: Genesis) -> None:
     replace_file(directory, GENESIS_NAME, [encode_frame((FORMAT_VERSION, genesis))])
 
 
-def read_genesis(directory: Directory) -> Genesis | None:
-    """Return None if the file is damaged."""
+def upgrade_genesis(directory: Directory, genesis: Genesis) -> None:
+    """Store the current version, so that an earlier one does not take new records for damage."""
     envelope = FrameReader(directory.read_file(GENESIS_NAME)).read_frame(_ENVELOPE_DECODER)
+    if envelope is None or envelope[0] < FORMAT_VERSION:
+        write_genesis(directory, genesis)
+
+
+def read_genesis(directory: Directory) -> Genesis | None:
+    return decode_genesis(directory.read_file(GENESIS_NAME))
+
+
+def decode_genesis(content: Sequence[Extent]) -> Genesis | None:
+    """Return None if the file is damaged."""
+    envelope = FrameReader(content).read_frame(_ENVELOPE_DECODER)
     if envelope is None:
         return None
     version, body = envelope

@@ -9,7 +9,7 @@ from gact.consensus.records import DiskStatus, LogRecord, RecoveredState, Safety
 from gact.errors import InputError
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.files import TEMPORARY_SUFFIX, Directory, write_file
-from gact.storage.genesis import GENESIS_NAME, Genesis, read_genesis, write_genesis
+from gact.storage.genesis import GENESIS_NAME, Genesis, read_genesis, upgrade_genesis, write_genesis
 from gact.storage.segments import (
     END_MARKER,
     SegmentScan,
@@ -75,6 +75,7 @@ def recover_directory(directory: Directory, identity: bytes, signed: SignedRound
         genesis = Genesis(identity, nonce, status, max(segments))
         write_genesis(directory, genesis)
     else:
+        upgrade_genesis(directory, genesis)
         # The checkpoint's rename must be durable before the segments that it replaces are removed.
         directory.sync()
     obsolete = [format_segment_name(index) for index in indexes if index < first_segment]

@@ -36,8 +36,8 @@ class SigningFile:
         self._path = path
         self._identity = identity
         self._buffer = mmap.mmap(-1, BLOCK_BYTES, flags=mmap.MAP_PRIVATE)  # aligned for direct I/O
+        self._latest = _read_latest_slot(path, identity)
         with translate_errors("open", path):
-            self._latest = self._find_latest_slot(path.read_bytes() if path.exists() else b"")
             self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
             sync_path(path.parent)
         enable_direct_io(self._descriptor)
@@ -61,27 +61,38 @@ class SigningFile:
     def close(self) -> None:
         os.close(self._descriptor)
 
-    def _find_latest_slot(self, content: bytes) -> _Slot | None:
-        slots = (self._decode_slot(content[index * BLOCK_BYTES :]) for index in range(_SLOT_COUNT))
-        return max(filter(None, slots), key=lambda slot: slot.sequence, default=None)
 
-    def _decode_slot(self, content: bytes) -> _Slot | None:
-        envelope = FrameReader([Extent(content)]).read_frame(_ENVELOPE_DECODER)
-        if envelope is None:
-            return None
-        version, body = envelope
-        if version != FORMAT_VERSION:
-            raise VersionError(
-                f"{self._path} has format version {version}; "
-                f"this version of gact reads {FORMAT_VERSION}"
-            )
-        try:
-            slot = msgpack.decode(body, type=_Slot)
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            return None
-        if slot.identity != self._identity:
-            raise InputError(
-                f"{self._path} belongs to another node or cluster: its identity is "
-                f"{slot.identity.hex()!r}, expected {self._identity.hex()!r}"
-            )
-        return slot
+def read_signing_record(path: Path, identity: bytes) -> SigningRecord | None:
+    """Return None if no record is readable. This changes no file."""
+    slot = _read_latest_slot(path, identity)
+    return slot.record if slot else None
+
+
+def _read_latest_slot(path: Path, identity: bytes) -> _Slot | None:
+    with translate_errors("read", path):
+        content = path.read_bytes() if path.exists() else b""
+    slots = (
+        _decode_slot(content[index * BLOCK_BYTES :], path, identity) for index in range(_SLOT_COUNT)
+    )
+    return max(filter(None, slots), key=lambda slot: slot.sequence, default=None)
+
+
+def _decode_slot(content: bytes, path: Path, identity: bytes) -> _Slot | None:
+    envelope = FrameReader([Extent(content)]).read_frame(_ENVELOPE_DECODER)
+    if envelope is None:
+        return None
+    version, body = envelope
+    if version != FORMAT_VERSION:
+        raise VersionError(
+            f"{path} has format version {version}; this version of gact reads {FORMAT_VERSION}"
+        )
+    try:
+        slot = msgpack.decode(body, type=_Slot)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    if slot.identity != identity:
+        raise InputError(
+            f"{path} belongs to another node or cluster: its identity is "
+            f"{slot.identity.hex()!r}, expected {identity.hex()!r}"
+        )
+    return slot

@@ -115,8 +115,11 @@ class NodeStore:
         self._checkpoint_count = self._saved_checkpoint_count = 0
         self.findings: list[str] = []  # the losses and repairs of `recover`, for the node's log
 
-    def initialize(self) -> None:
-        """Create and open the store of a new cluster's node."""
+    def initialize(self, initial: RecoveredState | None = None) -> None:
+        """Create and open the store for a node's first start, with the `initial` of its epoch.
+
+        The genesis record is written last, so an interrupted call leaves a lost disk.
+        """
         names = self._directory.list_files()
         if GENESIS_NAME in names or CHECKPOINT_NAME in names or list_segment_indexes(names):
             raise InputError(f"the data directory already holds a store: {', '.join(names)}")
@@ -124,6 +127,12 @@ class NodeStore:
             self._identity, secrets.token_bytes(MARKER_NONCE_BYTES), "intact", 0
         )
         self._create_segment(0)
+        if initial is not None and initial.checkpoint is not None:
+            for record in initial.records:
+                self.append(record)
+            self.sync_log()
+            safety = next(item for item in initial.records if isinstance(item, SafetyRecord))
+            write_checkpoint(self._directory, StoredCheckpoint(initial.checkpoint, safety, 0))
         write_genesis(self._directory, self._genesis)
 
     def recover(self) -> RecoveredState:

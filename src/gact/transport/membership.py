@@ -57,17 +57,26 @@ class ClusterDirectory:
         self.config = self.membership.config
 
     def load_private_keys(self, address: int) -> PrivateKeys:
-        path = get_key_path(self.path, address)
+        path = self.get_key_path(address)
         try:
-            return PrivateKeys(path.read_bytes())
+            keys = PrivateKeys(path.read_bytes())
         except (OSError, ValueError) as error:
             raise InputError(f"{path}: cannot load the key of member {address}: {error}") from error
+        if not self.membership.create_scheme().verify(address, b"key", keys.sign(b"key")):
+            raise InputError(
+                f"{path}: the key of member {address} does not match its public key in "
+                f"{MEMBERSHIP_FILE_NAME}; restore the file from another copy of the directory"
+            )
+        return keys
+
+    def get_key_path(self, address: int) -> Path:
+        return get_key_path(self.path, address)
 
     def get_data_directory(self, node: int) -> Path:
         return self.path / self.membership.data_root / str(node)
 
     def get_signing_path(self, node: int) -> Path:
-        return get_key_path(self.path, node).with_suffix(".signed")
+        return self.get_key_path(node).with_suffix(".signed")
 
     def get_disk_identity(self, node: int) -> bytes:
         return self.config.cluster_id + node.to_bytes(4, "little")
@@ -86,7 +95,7 @@ class ClusterDirectory:
     def acquire_session(self) -> tuple[int, BinaryIO]:
         """Lock the first free session whose key is in this directory; return it and its lock."""
         for session in range(self.config.session_count):
-            if get_key_path(self.path, self.config.node_count + session).exists():
+            if self.get_key_path(self.config.node_count + session).exists():
                 lock_file = self.acquire_lock(f"session-{session}")
                 if lock_file is not None:
                     return session, lock_file
@@ -116,6 +125,10 @@ def create_cluster_directory(
         public_keys=tuple(public_keys),
         data_root=data_root,
     )
+    return write_membership(path, membership)
+
+
+def write_membership(path: Path, membership: Membership) -> ClusterDirectory:
     write_durably(path / MEMBERSHIP_FILE_NAME, msgspec.json.format(msgspec.json.encode(membership)))
     return ClusterDirectory(path)
 

@@ -8,6 +8,7 @@ from gact.errors import InputError
 from gact.runtime.launcher.ports import is_local_address
 from gact.runtime.launcher.process_locks import find_process, get_node_name
 from gact.runtime.live.status import read_status
+from gact.storage.inspection import read_disk_status
 from gact.transport.membership import ClusterDirectory
 
 
@@ -22,6 +23,8 @@ class NodeReport(Struct, frozen=True):
     data_directory: str
     leader: int | None
     is_caught_up: bool
+    disk: str  # a `DiskStatus` or "unreadable". It becomes "intact" once a rejoin is durable.
+    halt: str | None = None  # why the cluster commits nothing; `cluster status` sets it
 
 
 def list_local_nodes(cluster: ClusterDirectory, host: str | None = None) -> list[int]:
@@ -53,6 +56,7 @@ def inspect_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> list[NodeR
                 data_directory=str(cluster.get_data_directory(node)),
                 leader=status.leader if status else None,
                 is_caught_up=bool(status and status.pid == pid and status.is_caught_up),
+                disk=read_disk_status(cluster.get_data_directory(node)),
             )
         )
     return reports

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
+from gact.consensus.records import RecoveredState
 from gact.durable_files import write_durably
 from gact.faults.conditions import ActiveFault
 from gact.faults.disks import apply_restart_disk
@@ -17,10 +18,12 @@ from gact.transport.membership import ClusterDirectory
 _THREAD_COUNT = 8
 
 
-def initialize_disk(cluster: ClusterDirectory, node: int) -> None:
+def initialize_disk(
+    cluster: ClusterDirectory, node: int, initial: RecoveredState | None = None
+) -> None:
     directory = DiskDirectory(cluster.get_data_directory(node))
     with closing(NodeStore(directory, cluster.get_disk_identity(node))) as store:
-        store.initialize()
+        store.initialize(initial)
 
 
 def save_backup(cluster: ClusterDirectory, fault: ActiveFault, node: int) -> None:

@@ -16,13 +16,16 @@ LOG_DIRECTORY = "logs"  # in a run directory, or in a standing cluster's directo
 def provision_cluster(
     spec: ExperimentSpec, path: Path, endpoints: Sequence[Endpoint]
 ) -> ClusterDirectory:
-    hosts = list(dict.fromkeys(endpoint.host for endpoint in endpoints))
-    host_indexes = tuple(hosts.index(endpoint.host) for endpoint in endpoints)
-    config = build_cluster_config(spec, os.urandom(32), host_indexes)
+    config = build_cluster_config(spec, os.urandom(32), list_host_indexes(endpoints))
     if spec.live.data_directory is None:
         return create_cluster_directory(path, config, endpoints)
     data_root = Path(spec.live.data_directory).absolute() / f"gact-{config.cluster_id[:8].hex()}"
     return create_cluster_directory(path, config, endpoints, str(data_root))
+
+
+def list_host_indexes(endpoints: Sequence[Endpoint]) -> tuple[int, ...]:
+    hosts = list(dict.fromkeys(endpoint.host for endpoint in endpoints))
+    return tuple(hosts.index(endpoint.host) for endpoint in endpoints)
 
 
 def get_configured_port(spec: ExperimentSpec, node: int) -> int | None:

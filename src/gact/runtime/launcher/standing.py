@@ -1,9 +1,11 @@
 """Starts and stops a standing cluster's processes on this host."""
 
+import logging
 import os
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
+from math import inf
 from signal import SIGCONT, SIGKILL, SIGTERM
 
 from msgspec import Struct, msgpack
@@ -12,7 +14,6 @@ from gact.errors import InputError, RunError
 from gact.runtime.launcher.inspection import inspect_nodes
 from gact.runtime.launcher.jobs import AdvisorJob, MetricsJob, NodeJob
 from gact.runtime.launcher.limits import check_host_limits
-from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S, ProcessGroup, start_process_group
 from gact.runtime.launcher.process_locks import (
     ADVISOR_PROCESS,
@@ -26,16 +27,20 @@ from gact.runtime.launcher.standing_directory import (
     StandingSettings,
     check_compatibility,
     check_public_keys,
-    initialize_new_disk,
     read_settings,
+    update_network_constants,
     write_settings,
 )
+from gact.runtime.launcher.standing_first_start import check_unused_disks, initialize_nodes
+from gact.runtime.launcher.standing_health import describe_halt, describe_lost_disk, lacks_quorum
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.membership import ClusterDirectory, Endpoint
 
+OPERATOR_PROCESS = "cluster up"  # the lock of each command that changes the directory
 _POLL_INTERVAL_S = 0.05
 _STRAGGLER_TIMEOUT_S = 3.0
+_logger = logging.getLogger(__name__)
 
 
 def start_cluster(
@@ -44,41 +49,56 @@ def start_cluster(
     nodes: Sequence[int],
     is_new: bool = False,
     should_wait: bool = True,
+    is_first_start: bool = False,
 ) -> None:
     """Start those of `nodes`, and of the services, that are not running.
 
-    `is_new` says that the caller has just created the directory. On an error, only the processes
-    that this call started are killed.
+    `is_new` says that the caller has just created the directory, which implies `is_first_start`.
+    A node that fails, or does not rejoin, raises RunError after the others have been started.
     """
     check_compatibility(cluster, spec)
     if not is_new:
         check_public_keys(cluster)
     with (
-        hold_process_lock(cluster.path, "cluster up"),
+        hold_process_lock(cluster.path, OPERATOR_PROCESS),
         closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group,
     ):
         settings = read_settings(cluster)
+        if is_first_start:
+            check_unused_disks(cluster, nodes)
+            stop_cluster(cluster, nodes)  # an `up` without the option may have left them waiting
         running = _find_processes(cluster, nodes)
         if not running:
             settings = StandingSettings(spec=spec)
+            cluster = update_network_constants(cluster, spec)
         elif spec != settings.spec:
             raise InputError(f"{cluster.path}: run `gact cluster down` before changing settings")
         stopped_nodes = [node for node in nodes if get_node_name(node) not in running]
-        _prepare_nodes(cluster, spec, stopped_nodes)
-        node_jobs: dict[str, Struct] = {
-            get_node_name(node): _build_node_job(cluster, spec, node, is_new) for node in nodes
-        }
+        check_host_limits(spec, len(stopped_nodes), cluster.path)
+        if is_new or is_first_start:
+            initialize_nodes(cluster, nodes, should_ask_peers=not is_new)
         # The advisor publishes its address before the nodes start.
-        for jobs in (_build_service_jobs(cluster, spec, nodes), node_jobs):
-            for name in sorted(jobs.keys() - running.keys()):
-                group.spawn_process(name, msgpack.encode(jobs[name]), dies_with_server=False)
-            group.wait_until_ready(spec.live.start_timeout_s)
+        for name, job in _build_service_jobs(cluster, spec, nodes).items():
+            if name not in running:
+                group.spawn_process(name, msgpack.encode(job), dies_with_server=False)
+        group.wait_until_ready(spec.live.start_timeout_s)
+        for node in stopped_nodes:
+            job = _build_node_job(cluster, spec, node, is_new)
+            group.spawn_process(get_node_name(node), msgpack.encode(job), dies_with_server=False)
+        failures = _wait_until_ready(group, spec.live.start_timeout_s)
         settings.time_zero_ns = settings.time_zero_ns or time.time_ns()
         write_settings(cluster.path, settings)
         group.release_processes(settings.time_zero_ns)
+        for report in inspect_nodes(cluster, stopped_nodes):
+            if report.pid and report.disk != "intact":
+                _logger.warning("warning: %s", describe_lost_disk(report))
         if should_wait:
-            _wait_for_commit(cluster, spec, nodes, group)
+            failures += _wait_for_commits(cluster, nodes, group, spec.live.start_timeout_s)
         group.detach_processes()
+    if failures:
+        count = sum(report.pid is not None for report in inspect_nodes(cluster, nodes))
+        summary = f"{count} of this host's {len(nodes)} nodes keep running"
+        raise RunError("\n".join([*failures, f"{summary}; see {cluster.path / LOG_DIRECTORY}"]))
 
 
 def stop_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
@@ -97,7 +117,7 @@ def stop_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
     raise RunError(f"{cluster.path}: processes survived SIGKILL: {_find_processes(cluster, nodes)}")
 
 
-def run_foreground_node(cluster: ClusterDirectory, node: int) -> None:
+def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bool = False) -> None:
     if not 0 <= node < cluster.config.node_count:
         raise InputError(
             f"{cluster.path}: unknown node id {node}; "
@@ -106,18 +126,13 @@ def run_foreground_node(cluster: ClusterDirectory, node: int) -> None:
     settings = read_settings(cluster)
     check_public_keys(cluster)
     with hold_process_lock(cluster.path, get_node_name(node)):
-        _prepare_nodes(cluster, settings.spec, [node])
+        check_host_limits(settings.spec, 1, cluster.path)
+        if is_first_start:
+            initialize_nodes(cluster, [node], should_ask_peers=True)
+    if (report := inspect_nodes(cluster, [node])[0]).disk == "empty":
+        _logger.warning("warning: %s", describe_lost_disk(report))
     run_job = _build_node_job(cluster, settings.spec, node, is_new=False).prepare_runner()
     run_job(lambda: settings.time_zero_ns or time.time_ns())
-
-
-def _prepare_nodes(cluster: ClusterDirectory, spec: ExperimentSpec, nodes: Sequence[int]) -> None:
-    check_host_limits(spec, len(nodes), cluster.path)
-    for node in nodes:
-        endpoint = cluster.membership.endpoints[node]
-        with ExitStack() as stack:
-            reserve_ports(endpoint.host, endpoint.port, 1, stack)
-        initialize_new_disk(cluster, node)
 
 
 def _build_node_job(
@@ -150,24 +165,64 @@ def _find_processes(cluster: ClusterDirectory, nodes: Sequence[int]) -> dict[str
     return {name: pid for name in names if (pid := find_process(cluster.path, name))}
 
 
-def _wait_for_commit(
-    cluster: ClusterDirectory, spec: ExperimentSpec, nodes: Sequence[int], group: ProcessGroup
-) -> None:
-    """Wait until one node commits a new block, and then briefly for the other nodes."""
+def _wait_until_ready(group: ProcessGroup, timeout_s: float) -> list[str]:
+    """Return a message for each failure, which must not keep the other nodes from starting."""
+    failures: list[str] = []
+    deadline_s = time.monotonic() + timeout_s
+    while True:
+        try:
+            group.wait_until_ready(max(0, round(deadline_s - time.monotonic(), 1)))
+        except RunError as error:
+            if not group.exits:
+                return [*failures, str(error)]
+        if not group.exits:
+            return failures
+        failures += _take_failures(group)
+
+
+def _take_failures(group: ProcessGroup) -> list[str]:
+    exits, group.exits = group.exits, []
+    return [event.describe_failure() for event in exits if event.status]
+
+
+def _wait_for_commits(
+    cluster: ClusterDirectory, nodes: Sequence[int], group: ProcessGroup, timeout_s: float
+) -> list[str]:
+    """Wait for a new block, and for each lost disk's durable rejoin. Return the failures.
+
+    A node with an intact disk gets only a short time after the first, because it may be one of
+    the specification's faulty nodes.
+    """
+    failures: list[str] = []
     first_heights: dict[int, int] = {}
-    waiting_nodes = set(nodes)
-    deadline_s = time.monotonic() + spec.live.start_timeout_s
-    while waiting_nodes and time.monotonic() < deadline_s:
+    committing_nodes: set[int] = set()
+    lost_nodes: set[int] = set()
+    deadline_s, grace_end_s = time.monotonic() + timeout_s, inf
+    while True:
         time.sleep(_POLL_INTERVAL_S)
         group.poll_events()
-        group.raise_on_failure()
-        for report in inspect_nodes(cluster, waiting_nodes):
+        failures += _take_failures(group)
+        reports = inspect_nodes(cluster, nodes)
+        for report in reports:
             height = report.committed_height
-            if report.is_caught_up and height > first_heights.setdefault(report.node, height):
-                waiting_nodes.remove(report.node)
-                deadline_s = min(deadline_s, time.monotonic() + _STRAGGLER_TIMEOUT_S)
-    if len(waiting_nodes) == len(nodes):
-        raise RunError(
-            f"{cluster.path}: no block was committed within live.start_timeout_s = "
-            f"{spec.live.start_timeout_s:g}; a quorum is {cluster.config.quorum} connected nodes"
-        )
+            if report.disk != "intact":
+                lost_nodes.add(report.node)
+            # A commit after the status "intact" shows that the write of that status has returned.
+            elif report.is_caught_up and height > first_heights.setdefault(report.node, height):
+                committing_nodes.add(report.node)
+        waiting = [item for item in reports if item.pid and item.node not in committing_nodes]
+        rejoining = [item for item in waiting if item.node in lost_nodes]
+        is_settled = (committing_nodes and not rejoining) or lacks_quorum(cluster, reports)
+        now_s = time.monotonic()
+        grace_end_s = min(grace_end_s, now_s + _STRAGGLER_TIMEOUT_S) if is_settled else inf
+        if not waiting or now_s > min(deadline_s, grace_end_s):
+            break
+    failures += [f"node {item.node} has lost its disk and has not rejoined" for item in rejoining]
+    if halt := describe_halt(cluster, reports):
+        return [*failures, halt]
+    if not committing_nodes:
+        return [*failures, f"no node committed a block within live.start_timeout_s = {timeout_s:g}"]
+    for report in waiting:
+        if report not in rejoining:
+            _logger.warning("warning: node %d runs, but has not caught up yet", report.node)
+    return failures

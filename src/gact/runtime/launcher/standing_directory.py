@@ -1,7 +1,6 @@
 """What a standing cluster adds to a cluster directory.
 
 standing.json      the specification and time zero
-uninitialized/N    present until node N first starts, on its own host
 advisors/          the copies of an external advisor's files
 logs/              each process's output
 trace/node-N/      the trace of node N
@@ -10,21 +9,20 @@ trace/node-N/      the trace of node N
 from contextlib import ExitStack
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gact.advisors.hosting.copies import AdvisorCopier, rebase_copy
 from gact.advisors.hosting.trial import try_advisor
 from gact.crypto.bls import verify_possession
-from gact.durable_files import sync_path, write_durably
 from gact.errors import GactError, InputError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import Document, read_document, write_document
 from gact.runtime.launcher.limits import raise_descriptor_limit
-from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.launcher.provisioning import (
     LOOPBACK_ADDRESS,
     get_configured_port,
+    list_host_indexes,
     provision_cluster,
 )
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
@@ -35,10 +33,10 @@ from gact.transport.membership import (
     ClusterDirectory,
     Endpoint,
     is_cluster_directory,
+    write_membership,
 )
 
 _SETTINGS_FILE = "standing.json"
-_UNINITIALIZED_DIRECTORY = "uninitialized"
 
 
 class StandingSettings(Document, kw_only=True):
@@ -71,9 +69,6 @@ def create_standing_cluster(path: Path, spec: ExperimentSpec) -> ClusterDirector
     path.mkdir(parents=True, exist_ok=True)
     write_settings(path, StandingSettings(spec=spec))  # marks a creation that may be interrupted
     write_settings(path, StandingSettings(spec=_copy_advisor(spec, path)))
-    (path / _UNINITIALIZED_DIRECTORY).mkdir(exist_ok=True)
-    for node in range(spec.cluster.node_count):
-        write_durably(path / _UNINITIALIZED_DIRECTORY / str(node), b"")
     return provision_cluster(spec, path, endpoints)
 
 
@@ -100,31 +95,40 @@ def list_advisor_warnings(cluster: ClusterDirectory, should_verify_copy: bool = 
     return warnings
 
 
-def initialize_new_disk(cluster: ClusterDirectory, node: int) -> None:
-    """Write the genesis record before a node's first start only: a lost disk must stay empty."""
-    marker = cluster.path / _UNINITIALIZED_DIRECTORY / str(node)
-    if marker.exists():
-        if not any(cluster.get_data_directory(node).glob("*")):
-            initialize_disk(cluster, node)
-        marker.unlink()
-        sync_path(marker.parent)
-
-
 def check_compatibility(cluster: ClusterDirectory, spec: ExperimentSpec) -> None:
-    """Refuse a specification that changes what was fixed when the cluster was created."""
+    """Refuse a specification that changes what was fixed when the cluster was created.
+
+    Keys are compared, and not the constants that they gave, which depend on the version.
+    """
     _check_faults(spec)
-    config = build_cluster_config(spec, cluster.config.cluster_id)
-    config = replace(config, locations=cluster.config.locations)
-    for stored, requested, names in (
-        (cluster.config, config, config.__struct_fields__),
-        (read_settings(cluster).spec.live, spec.live, ("hosts", "base_port", "data_directory")),
-    ):
-        for name in names:
-            if getattr(stored, name) != getattr(requested, name):
-                raise InputError(
-                    f"{cluster.path}: the cluster was created with {name} = "
-                    f"{getattr(stored, name)}, which cannot change to {getattr(requested, name)}"
-                )
+    stored_values = _get_fixed_values(read_settings(cluster).spec)
+    for key, value in _get_fixed_values(spec).items():
+        if value != stored_values[key]:
+            raise InputError(
+                f"{cluster.path}: the cluster was created with {key} = {stored_values[key]}, "
+                f"which cannot change to {value}"
+            )
+    if spec.guard.batch_limit_envelope[0] < cluster.config.max_run_command_count:
+        raise InputError(
+            f"{cluster.path}: guard.batch_limit_envelope = {list(spec.guard.batch_limit_envelope)}"
+            f": expected a minimum of at least {cluster.config.max_run_command_count}, "
+            "the command count of this cluster's largest request"
+        )
+
+
+def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) -> ClusterDirectory:
+    """Store the constants that follow `[network]`. No block or signature depends on them."""
+    membership = cluster.membership
+    derived = build_cluster_config(spec, host_indexes=list_host_indexes(membership.endpoints))
+    config = replace(
+        cluster.config,
+        locations=derived.locations,
+        leader_delays_us=derived.leader_delays_us,
+        egress_bytes_per_s=derived.egress_bytes_per_s,
+    )
+    if config == cluster.config:
+        return cluster
+    return write_membership(cluster.path, replace(membership, config=config))
 
 
 def check_public_keys(cluster: ClusterDirectory) -> None:
@@ -135,6 +139,19 @@ def check_public_keys(cluster: ClusterDirectory) -> None:
                 f"{cluster.path / MEMBERSHIP_FILE_NAME}: public_keys[{node}].possession_proof "
                 "does not match its share_key"
             )
+
+
+def _get_fixed_values(spec: ExperimentSpec) -> dict[str, object]:
+    return asdict(spec.cluster) | {
+        "f": spec.cluster.get_f(),
+        "seed": spec.seed,
+        "replicate": spec.replicate,
+        "session_count": spec.load.session_count,
+        "preload": spec.load.build_preload(),
+        "hosts": spec.live.hosts,
+        "base_port": spec.live.base_port,
+        "data_directory": spec.live.data_directory,
+    }
 
 
 def _copy_advisor(spec: ExperimentSpec, path: Path) -> ExperimentSpec:

@@ -2,12 +2,13 @@
 
 import os
 import struct
+import time
 import zlib
 from pathlib import Path
 from typing import NamedTuple
 
-_FORMAT_VERSION = 2
-_FIELDS = struct.Struct("<Bqqqq16s?q")
+_FORMAT_VERSION = 3
+_FIELDS = {2: struct.Struct("<Bqqqq16s?q"), 3: struct.Struct("<Bqqqq16s?qq")}  # by version
 _READ_ATTEMPT_COUNT = 3
 
 
@@ -19,6 +20,9 @@ class ProcessStatus(NamedTuple):
     mode: str
     is_caught_up: bool
     sync_wait_ns: int  # in total, without injected delays
+    # Set by the writer: the Unix time of the start or the last commit. While the node catches up
+    # it commits nothing, so a new round counts too.
+    progress_time_ns: int = 0
 
 
 class StatusWriter:
@@ -29,12 +33,17 @@ class StatusWriter:
         path.parent.mkdir(exist_ok=True)
         self._file = path.open("wb", buffering=0)
         self._status: ProcessStatus | None = None
+        self._position, self._progress_time_ns = (-1, -1), 0
 
     def write_status(self, status: ProcessStatus) -> None:
         if status != self._status:
             self._status = status
+            position = (status.committed_height, 0 if status.is_caught_up else status.round)
+            if position != self._position:
+                self._position, self._progress_time_ns = position, time.time_ns()
+            status = status._replace(progress_time_ns=self._progress_time_ns)
             values = (value.encode() if isinstance(value, str) else value for value in status)
-            fields = _FIELDS.pack(_FORMAT_VERSION, *values)
+            fields = _FIELDS[_FORMAT_VERSION].pack(_FORMAT_VERSION, *values)
             os.pwrite(self._file.fileno(), _append_checksum(fields), 0)
 
     def close(self) -> None:
@@ -48,11 +57,10 @@ def read_status(cluster_directory: Path, node: int) -> ProcessStatus | None:
             content = _get_path(cluster_directory, node).read_bytes()
         except FileNotFoundError:
             return None
-        if content == _append_checksum(content[: _FIELDS.size]) and content[0] == _FORMAT_VERSION:
-            return ProcessStatus._make(
-                value.rstrip(b"\0").decode() if isinstance(value, bytes) else value
-                for value in _FIELDS.unpack_from(content)[1:]
-            )
+        fields = _FIELDS.get(int.from_bytes(content[:1]))
+        if fields and content == _append_checksum(content[: fields.size]):
+            status = ProcessStatus(*fields.unpack_from(content)[1:])
+            return status._replace(mode=os.fsdecode(status.mode).rstrip("\0"))
     return None
 
 

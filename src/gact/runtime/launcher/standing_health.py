@@ -1,0 +1,96 @@
+"""Explains why a standing cluster, or one of its nodes, does not commit."""
+
+import socket
+import time
+from collections.abc import Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from gact.errors import InputError
+from gact.runtime.launcher.inspection import NodeReport
+from gact.runtime.live.status import read_status
+from gact.spec.node_sets import format_node_set
+from gact.transport.membership import ClusterDirectory
+
+_STALL_TIMEOUT_COUNT = 5  # base timeouts without a commit
+_CONNECT_TIMEOUT_S = 2.0
+_PROBE_THREAD_COUNT = 128
+
+
+def describe_lost_disk(report: NodeReport) -> str:
+    return (
+        f"node {report.node} has lost its disk ({report.disk}), and abstains until it rejoins"
+        + ("; to start a new cluster instead, add --first-start" if report.disk == "empty" else "")
+    )
+
+
+def list_node_warnings(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> list[str]:
+    """Name the stopped nodes whose keys are corrupt. A missing key may be on another host."""
+    warnings = []
+    for report in reports:
+        try:
+            if not report.pid and cluster.get_key_path(report.node).exists():
+                cluster.load_private_keys(report.node)
+        except InputError as error:
+            warnings.append(f"node {report.node} cannot start: {error}")
+    return warnings
+
+
+def lacks_quorum(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> bool:
+    """Return whether this host's stopped nodes and lost disks alone leave less than a quorum."""
+    absent_count = sum(not report.pid or report.disk != "intact" for report in reports)
+    return cluster.config.node_count - absent_count < cluster.config.quorum
+
+
+def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> str | None:
+    """Return the cause and the remedy, or None if this host commits or has simply been stopped."""
+    config = cluster.config
+    lost_nodes = [report.node for report in reports if report.disk != "intact"]
+    max_lost_count = config.node_count - config.quorum
+    running_nodes = [report.node for report in reports if report.pid]
+    remedy = "stop every node and run `gact cluster recover`"
+    if len(lost_nodes) > max_lost_count:
+        if all(report.disk == "empty" for report in reports):
+            remedy += ". If these nodes have never run, use `gact cluster up --first-start`"
+        return (
+            f"The cluster is halted: nodes {format_node_set(lost_nodes)} have lost their disks, "
+            f"and can rejoin only through a quorum of {config.quorum} nodes with intact disks. "
+            f"To resume, {remedy}."
+        )
+    statuses = filter(None, (read_status(cluster.path, node) for node in running_nodes))
+    progress_times_ns = [item.progress_time_ns for item in statuses if item.progress_time_ns]
+    now_ns = time.time_ns()
+    stall_us = (now_ns - max(progress_times_ns, default=now_ns)) // 1000
+    is_stalled = stall_us > _STALL_TIMEOUT_COUNT * config.base_timeout_us
+    if not running_nodes or not (is_stalled or lacks_quorum(cluster, reports)):
+        return None
+    remote_nodes = set(range(config.node_count)) - {report.node for report in reports}
+    causes = {
+        "lost disks": lost_nodes,
+        "stopped": [report.node for report in reports if not report.pid],
+        "unreachable": sorted(remote_nodes - find_listening_nodes(cluster, remote_nodes)),
+    }
+    listing = "; ".join(f"{name}: {format_node_set(ids)}" for name, ids in causes.items() if ids)
+    text = (
+        f"The cluster is halted: this host has committed no block for {stall_us / 1e6:.0f} s, and "
+        f"a quorum is {config.quorum} connected nodes with intact disks"
+        + (f" ({listing})." if listing else ".")
+    )
+    if remote_nodes:
+        text += " `gact cluster status` on the other hosts shows their disks."
+    return f"{text} If more than {max_lost_count} of all disks are lost, {remedy}."
+
+
+def find_listening_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> set[int]:
+    """Return those of `nodes` whose addresses accept a connection."""
+
+    def is_listening(node: int) -> bool:
+        endpoint = cluster.membership.endpoints[node]
+        try:
+            with socket.create_connection((endpoint.host, endpoint.port), _CONNECT_TIMEOUT_S):
+                return True
+        except OSError:
+            return False
+
+    with ThreadPoolExecutor(_PROBE_THREAD_COUNT) as threads:
+        results = {node: threads.submit(is_listening, node) for node in nodes}
+    return {node for node, result in results.items() if result.result()}

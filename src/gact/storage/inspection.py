@@ -1,0 +1,33 @@
+"""Reads a node's files from outside its process, without changing them."""
+
+from pathlib import Path
+
+from gact.consensus.records import RecoveredState
+from gact.errors import GactError
+from gact.storage.damage import restore_image
+from gact.storage.disk import translate_errors
+from gact.storage.files import Extent
+from gact.storage.genesis import GENESIS_NAME, decode_genesis
+from gact.storage.memory import MemoryDirectory
+from gact.storage.recovery import recover_directory
+from gact.storage.signing import SignedRounds
+
+
+def read_disk_status(path: Path) -> str:
+    """Return the `DiskStatus` that the data directory's last start stored, or "unreadable"."""
+    try:
+        genesis = decode_genesis([Extent((path / GENESIS_NAME).read_bytes())])
+    except FileNotFoundError:
+        return "empty"
+    except (OSError, GactError):
+        return "unreadable"
+    return genesis.status if genesis else "damaged"
+
+
+def read_disk(path: Path, identity: bytes, signed: SignedRounds) -> RecoveredState:
+    """Return what a start would recover from the data directory at `path`, which may be missing."""
+    with translate_errors("read", path):
+        paths = [item for item in path.iterdir() if item.is_file()] if path.exists() else []
+        image = {item.name: [Extent(item.read_bytes())] for item in paths}
+    restore_image(directory := MemoryDirectory(), image)
+    return recover_directory(directory, identity, signed).state
