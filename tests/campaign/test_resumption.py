@@ -40,8 +40,10 @@ def test_replicates_are_shared_and_checked_once(finished_campaign):
     replicates = set(output.glob("replicates/*"))
     assert len(replicates) == summary.replicate_count == results["replicate_count"].max()
     assert len(replicates) < results["replicate_count"].sum()
-    assert {link.resolve() for link in output.glob("experiments/*/replicates/*")} == replicates
-    for link in (*output.glob("experiments/*/control"), *output.glob("experiments/*/replicates/*")):
+    links = list(output.glob("experiments/*/replicates/?"))
+    assert {link.resolve() for link in links} == replicates
+    assert all(link.with_name(f"{link.name}-advised").is_dir() for link in links)
+    for link in (*output.glob("experiments/*/control"), *links):
         assert (link / "summary.json.zst").stat().st_mtime_ns <= link.lstat().st_mtime_ns
     assert recheck_experiment(output / FIRST).verdict == read_verdict(output / FIRST)
 

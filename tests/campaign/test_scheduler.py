@@ -90,7 +90,7 @@ def test_verdicts_wait_for_one_shared_replicate_which_precedes_other_runs(is_suc
     scheduler = Scheduler([*verdicts, create_job("long", 100)], retry_count=0, worker_count=2)
     assert start_jobs(scheduler) == ["a", "b"]
     for verdict in verdicts:
-        scheduler.repeat_job(verdict, replicate)
+        scheduler.repeat_job(verdict, [replicate])
     assert start_jobs(scheduler) == ["replicate", "long"]
     if is_successful:
         scheduler.record_success(replicate)

@@ -8,7 +8,7 @@ from gact.campaign.resources import Capacity, measure_local_capacity
 from gact.campaign.staging import create_staging_directory, publish_path
 from gact.experiment.forked_workers import WorkerServers
 from gact.experiment.worker_process import JobFailure, WorkerProcess, WorkerStarter
-from gact.spec.experiment import ExperimentSpec
+from gact.verdict.pairs import PairRequest
 
 
 class Attempt(Protocol):
@@ -21,8 +21,8 @@ class Attempt(Protocol):
     def failure(self) -> JobFailure | None: ...
 
     @property
-    def required_replicate(self) -> ExperimentSpec | None:
-        """The control that a verdict job needs before it can write the verdict."""
+    def pair_request(self) -> PairRequest | None:
+        """The pairs that a verdict job needs before it can write the verdict."""
 
     def poll_completion(self) -> bool:
         """Return whether it has ended. Without a failure, its outputs are then published."""

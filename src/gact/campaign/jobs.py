@@ -12,6 +12,7 @@ from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 from gact.experiment.worker_process import JobKind, WorkerRequest
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
+from gact.verdict.pairs import PairRequest
 
 # The default timeout only ends a hung job. Faults can make a run many times slower than estimated.
 _TIMEOUT_FACTOR = 30
@@ -31,17 +32,13 @@ class Job(Struct, frozen=True, kw_only=True):
     timeout_s: float
     dependency_ids: tuple[str, ...] = ()
     advisors: tuple[AdvisorSpec, ...] = ()  # of a "forks" job
-    # Of a verdict job: the replicates that it has requested so far, and the timeout of each.
-    replicate_count: int = 0
+    # Of a verdict job: its latest request, and the timeout of each requested run.
+    pair_request: PairRequest | None = None
     run_timeout_s: float = 0
 
     @property
     def is_live_run(self) -> bool:
         return self.kind == "run" and self.runtime == "live"
-
-    def get_replicate_directory(self, index: int) -> str:
-        """Return the shared run directory of replicate `index` of this job's control."""
-        return f"{REPLICATES_DIRECTORY}/{Path(self.control_directory or '').name}-{index}"
 
     def get_log_path(self, campaign_directory: Path) -> Path:
         return campaign_directory / LOGS_DIRECTORY / f"{self.id}.log"
@@ -72,19 +69,30 @@ def build_jobs(plan: CampaignPlan) -> list[Job]:
     return list(jobs.values())
 
 
-def build_replicate_job(verdict_job: Job, spec: ExperimentSpec) -> Job:
-    """Experiments that share a control get the same job for the same `spec.replicate`."""
-    directory = verdict_job.get_replicate_directory(spec.replicate)
-    return Job(
-        id=f"{Path(directory).name}.replicate",
-        kind="run",
-        directory=directory,
-        control_directory=verdict_job.control_directory,
-        spec=spec,
-        runtime=verdict_job.runtime,
-        estimate=estimate_run(spec, verdict_job.runtime),
-        timeout_s=verdict_job.run_timeout_s,
-    )
+def build_pair_jobs(verdict_job: Job, request: PairRequest, pair_count: int) -> dict[str, Job]:
+    """Return the runs of the first `pair_count` pairs, by their path in the experiment directory.
+
+    Experiments that share a control get equal jobs for the controls of their pairs.
+    """
+    jobs = {}
+    for index in range(1, pair_count + 1):
+        for run in request.list_runs(verdict_job.spec, index):
+            name = f"{Path(verdict_job.directory).name}-{index}"
+            directory = f"{verdict_job.directory}/{run.path}"
+            if run.shared_suffix is not None:
+                name = f"{Path(verdict_job.control_directory or '').name}-{run.shared_suffix}"
+                directory = f"{REPLICATES_DIRECTORY}/{name}"
+            jobs[run.path] = Job(
+                id=f"{name}.replicate",
+                kind="run",
+                directory=directory,
+                control_directory=verdict_job.control_directory,
+                spec=run.spec,
+                runtime=verdict_job.runtime,
+                estimate=estimate_run(run.spec, verdict_job.runtime),
+                timeout_s=verdict_job.run_timeout_s,
+            )
+    return jobs
 
 
 def get_verdict_job_id(experiment: PlannedExperiment) -> str:

@@ -74,7 +74,7 @@ class RayBackend:
 class _RayAttempt:
     """Its task is submitted by the first poll at which the cluster has a host."""
 
-    required_replicate = None
+    pair_request = None
 
     def __init__(
         self,

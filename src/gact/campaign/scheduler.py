@@ -68,21 +68,22 @@ class Scheduler:
         )
         self._ready = [item for item in self._ready if item.id in self.unfinished]
 
-    def repeat_job(self, job: Job, dependency: Job | None) -> None:
-        """Queue the running job with the id of `job` again, after `dependency` if there is one."""
+    def repeat_job(self, job: Job, dependencies: Sequence[Job]) -> None:
+        """Queue the running job with the id of `job` again, after `dependencies`."""
         del self.running[job.id]
-        job = replace(job, dependency_ids=(dependency.id,) if dependency else ())
+        job = replace(job, dependency_ids=tuple(item.id for item in dependencies))
         self.unfinished[job.id] = job
-        if dependency is None:
-            insort(self._ready, job, key=self._get_priority)
-        elif dependency.id in self.failures:
-            self._propagate_failure(job, self.failures[dependency.id])
-        else:
+        if failed_ids := self.failures.keys() & job.dependency_ids:
+            self._propagate_failure(job, self.failures[min(failed_ids)])
+            return
+        for dependency in dependencies:
             self._dependents[dependency.id].append(job)
             if dependency.id not in self.unfinished:
                 self.unfinished[dependency.id] = dependency
                 self._path_lengths_s[dependency.id] = inf  # further dependencies may follow it
                 insort(self._ready, dependency, key=self._get_priority)
+        if not dependencies:
+            insort(self._ready, job, key=self._get_priority)
 
     def _align_controls(self, job: Job) -> dict[str, float]:
         """Return the longest path of a job's dependencies for the control among them.

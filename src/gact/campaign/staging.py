@@ -4,10 +4,10 @@ import os
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 
-from gact.campaign.jobs import Job
+from gact.campaign.jobs import Job, build_pair_jobs
 from gact.campaign.layout import STAGING_DIRECTORY
 from gact.durable_files import rename_durably, sync_path
-from gact.evidence.layout import CONTROL_DIRECTORY, REPLICATES_DIRECTORY, get_replicate_directory
+from gact.evidence.layout import CONTROL_DIRECTORY, REPLICATES_DIRECTORY
 from gact.experiment.output import write_spec_file
 
 
@@ -26,10 +26,9 @@ def prepare_experiment_directory(verdict_job: Job, root_directory: Path) -> None
         if link.is_symlink():  # an earlier invocation's replicate is verified before it is reused
             link.unlink()
     targets = {directory / CONTROL_DIRECTORY: verdict_job.control_directory}
-    for index in range(1, verdict_job.replicate_count + 1):
-        targets[get_replicate_directory(directory, index)] = verdict_job.get_replicate_directory(
-            index
-        )
+    if request := verdict_job.pair_request:
+        runs = build_pair_jobs(verdict_job, request, request.needed_count)
+        targets |= {directory / path: run.directory for path, run in runs.items()}
     for link, target in targets.items():
         if target is not None and not os.path.lexists(link):
             link.parent.mkdir(exist_ok=True)

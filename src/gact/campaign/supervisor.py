@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.campaign.backend import Attempt, Backend
-from gact.campaign.jobs import Job, build_replicate_job
+from gact.campaign.jobs import Job, build_pair_jobs
 from gact.campaign.layout import PROGRESS_FILE
 from gact.campaign.progress import CampaignProgress
 from gact.campaign.resumption import is_job_finished
@@ -17,7 +17,7 @@ from gact.campaign.staging import prepare_experiment_directory
 from gact.errors import GactError, RunError
 from gact.evidence.documents import write_document
 from gact.experiment.worker_process import JobFailure
-from gact.spec.experiment import ExperimentSpec
+from gact.verdict.pairs import PairRequest
 
 _POLL_INTERVAL_S = 0.05
 _PROGRESS_INTERVAL_S = 1.0
@@ -90,22 +90,27 @@ class Supervisor:
                 failure = JobFailure(str(error))
             self._attempts.pop(job_id).close()
             job = self._scheduler.running[job_id]
-            if failure is None and attempt.required_replicate is not None:
-                self._request_replicate(job, attempt.required_replicate)
+            if failure is None and attempt.pair_request is not None:
+                self._request_pairs(job, attempt.pair_request)
             else:
                 self._record_outcome(job, failure)
 
-    def _request_replicate(self, verdict_job: Job, spec: ExperimentSpec) -> None:
-        if spec.replicate <= verdict_job.replicate_count:
-            failure = JobFailure(f"replicate control {spec.replicate} is missing after its run")
+    def _request_pairs(self, verdict_job: Job, request: PairRequest) -> None:
+        previous = verdict_job.pair_request
+        if previous and request.needed_count <= previous.needed_count:
+            failure = JobFailure(f"replicate pair {request.needed_count} is missing after its runs")
             self._record_outcome(verdict_job, failure)
             return
-        job = self._backend.adapt_job(build_replicate_job(verdict_job, spec))
-        is_finished = is_job_finished(job, self._directory)
-        if not is_finished and job.id not in self._scheduler.unfinished:
-            self._total_work += job.estimate.wall_s * job.estimate.core_count
-        verdict_job = replace(verdict_job, replicate_count=spec.replicate)
-        self._scheduler.repeat_job(verdict_job, None if is_finished else job)
+        runs = build_pair_jobs(verdict_job, request, request.needed_count).values()
+        jobs = [
+            self._backend.adapt_job(job)
+            for job in runs
+            if job.id in self._scheduler.unfinished or not is_job_finished(job, self._directory)
+        ]
+        for job in jobs:
+            if job.id not in self._scheduler.unfinished:
+                self._total_work += job.estimate.wall_s * job.estimate.core_count
+        self._scheduler.repeat_job(replace(verdict_job, pair_request=request), jobs)
 
     def _record_outcome(self, job: Job, failure: JobFailure | None) -> None:
         if failure is not None:

@@ -42,11 +42,11 @@ def execute_job(request: WorkerRequest, report_progress: Callable[[float], None]
         recheck_experiment,
         require_intact_evidence,
     )
-    from gact.verdict.experiment import find_next_replicate, write_verdict
+    from gact.verdict.experiment import request_pairs, write_verdict
 
     require_intact_evidence(directory, None)
-    if replicate := find_next_replicate(directory):
-        return JobResult(required_replicate=replicate)
+    if pair_request := request_pairs(directory):
+        return JobResult(pair_request=pair_request)
     stored, _ = read_stored_verdict(directory)
     if stored is not None and stored.control is not None:
         recheck_experiment(directory)  # rebuilds the time series, and keeps every finding

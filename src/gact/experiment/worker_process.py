@@ -16,6 +16,7 @@ import msgspec
 from gact.evidence.manifest import ReplayResult
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime
+from gact.verdict.pairs import PairRequest
 
 JobKind = Literal["run", "replay", "verdict", "forks"]
 STOP_TIMEOUT_S = 5
@@ -47,7 +48,7 @@ class JobFailure(msgspec.Struct, frozen=True):
 class JobResult(msgspec.Struct, frozen=True, kw_only=True):
     failure: JobFailure | None = None
     replay_result: ReplayResult | None = None
-    required_replicate: ExperimentSpec | None = None  # a verdict job must be repeated after it
+    pair_request: PairRequest | None = None  # a verdict job must be repeated after them
 
 
 _MESSAGE_DECODER = msgspec.json.Decoder(float | JobResult)
@@ -99,7 +100,7 @@ class WorkerProcess:
         self.fraction = 0.0
         self.failure: JobFailure | None = None
         self.replay_result: ReplayResult | None = None
-        self.required_replicate: ExperimentSpec | None = None
+        self.pair_request: PairRequest | None = None
         self._timeout_s = request.timeout_s or math.inf
         self._log_path = log_path
         self._partial_line = b""
@@ -152,6 +153,6 @@ class WorkerProcess:
             if isinstance(message, JobResult):
                 self.failure = message.failure
                 self.replay_result = message.replay_result
-                self.required_replicate = message.required_replicate
+                self.pair_request = message.pair_request
             else:
                 self.fraction = message
