@@ -4,11 +4,14 @@ import errno
 import logging
 import os
 import shutil
-from collections.abc import Iterator
+import threading
+import time
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 _LOG_TAIL_BYTES = 2048
+_MAX_STEP_S = 0.25
 _logger = logging.getLogger(__name__)
 
 
@@ -39,3 +42,43 @@ def read_last_line(path: str | os.PathLike[str]) -> str:
         log_file.seek(max(0, os.path.getsize(path) - _LOG_TAIL_BYTES))
         return log_file.read().decode(errors="replace").rstrip().rpartition("\n")[2]
     return f"cannot read {path}"
+
+
+class Stopwatch:
+    """Measures a timeout without the time in which this process was suspended or starved.
+
+    Its owner must read it several times per `_MAX_STEP_S`.
+    """
+
+    def __init__(self) -> None:
+        self._elapsed_s = 0.0
+        self._last_read_s = time.monotonic()
+
+    def read_elapsed_s(self) -> float:
+        previous_s, self._last_read_s = self._last_read_s, time.monotonic()
+        self._elapsed_s += min(self._last_read_s - previous_s, _MAX_STEP_S)
+        return self._elapsed_s
+
+
+@contextmanager
+def monitor_suspensions() -> Iterator[Callable[[], float]]:
+    """Yield a function that returns the longest time so far in which this process did not run."""
+
+    def read_clock_s() -> float:  # native code can hold the GIL, but it uses CPU time
+        return time.monotonic() - time.process_time()
+
+    longest_s, last_sample_s, is_stopped = 0.0, read_clock_s(), threading.Event()
+
+    def sample_clock() -> None:
+        nonlocal longest_s, last_sample_s
+        while not is_stopped.wait(_MAX_STEP_S):
+            longest_s, last_sample_s = get_longest_s(), read_clock_s()
+
+    def get_longest_s() -> float:
+        return max(read_clock_s() - last_sample_s, longest_s)
+
+    threading.Thread(target=sample_clock, daemon=True).start()
+    try:
+        yield get_longest_s
+    finally:
+        is_stopped.set()

@@ -6,6 +6,7 @@ from pathlib import Path
 from gact.errors import RunError
 from gact.evidence.advisor_status import (
     ADVISOR_DIRECTORY,
+    HOST_NAME,
     STATUS_FILE,
     AdvisorStatus,
     State,
@@ -15,6 +16,7 @@ from gact.guard.hints import ReceivedHint
 from gact.system import read_last_line
 
 STDERR_FILE = "stderr.log"
+SUPERVISOR_NAME = "the advisor's supervisor"
 LOG_REFERENCE = f" (see {ADVISOR_DIRECTORY}/{STDERR_FILE} under advised/ or the cluster directory)"
 
 
@@ -79,6 +81,12 @@ class StatusTracker:
                 _compute_percentiles(self._response_counts)
             )
         write_document(self.directory / STATUS_FILE, status)
+
+
+def reject_host_failure(status: AdvisorStatus) -> None:
+    """Raise RunError if advice ended because one of gact's own processes failed."""
+    if status.message.startswith((SUPERVISOR_NAME, HOST_NAME)):
+        raise RunError(f"the run is void, because {status.message.replace(LOG_REFERENCE, '')}")
 
 
 def describe_exit(exit_status: int, stderr_path: Path) -> str:

@@ -1,7 +1,7 @@
 """Calls an external advisor from the simulator, whose clock stands still meanwhile.
 
 Wall time affects an answer only if `latency` is "measured". Otherwise it can only end the advisor,
-at `response_timeout_s`, which is recorded as a failure.
+at `response_timeout_s`, which is recorded as a failure. A suspension of the host does not count.
 """
 
 import time
@@ -11,8 +11,9 @@ from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.observation import Observation
-from gact.advisors.status import StatusTracker
+from gact.advisors.status import StatusTracker, reject_host_failure
 from gact.spec.advisor import AdvisorSpec
+from gact.system import Stopwatch
 
 _RESPONSE_TIMEOUT_S = 30.0
 _POLL_INTERVAL_S = 0.002
@@ -43,19 +44,20 @@ class BlockingCaller:
             self._unassigned_lines = list(filter(None, earlier_lines))
         start_s = time.monotonic()
         self._advisor.send_observation(observation)
-        lines = self._collect_lines(start_s + self._timeout_s)
+        lines = self._collect_lines()
         duration_s = time.monotonic() - start_s
         self._tracker.count_response(duration_s)
         if not self._advisor.is_running:
             self._advisor.close()
+            reject_host_failure(self._tracker.status)
         latency_us = int(duration_s * 1e6) if self._is_measured else self._latency.draw_latency_us()
         retained = lines[: self._max_line_count]
         discarded_count = len(lines) - len(retained)
         return Answer(observation.time_us, observation.round, latency_us, retained, discarded_count)
 
-    def _collect_lines(self, deadline_s: float) -> list[bytes]:
+    def _collect_lines(self) -> list[bytes]:
         """An answer ends at an empty line, at the line limit, or when the advisor is idle."""
-        advisor = self._advisor
+        advisor, stopwatch = self._advisor, Stopwatch()
         limit = self._max_line_count + (0 if self._is_flooding else _FLOOD_LINE_COUNT)
         lines = self._unassigned_lines
         has_end = b"" in lines
@@ -67,7 +69,7 @@ class BlockingCaller:
             lines += new_lines
             has_end = b"" in new_lines
             is_idle = not new_lines and advisor.is_idle(has_answered=bool(lines))
-            if not has_end and not is_idle and time.monotonic() > deadline_s:
+            if not has_end and not is_idle and stopwatch.read_elapsed_s() > self._timeout_s:
                 advisor.report_hang(self._timeout_s)
         end = lines.index(b"") if has_end else len(lines)
         self._is_flooding = end > limit

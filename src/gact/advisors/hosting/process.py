@@ -9,10 +9,11 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from gact.advisors.hosting.command import get_search_path
 from gact.advisors.hosting.protocol import MAX_MESSAGE_BYTES, Activity, Command, Exit
-from gact.advisors.status import describe_exit
+from gact.advisors.status import SUPERVISOR_NAME, describe_exit
 from gact.system import read_last_line
 
 _UNSHARE_ARGV = ("unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc", "--ipc")
@@ -64,6 +65,14 @@ class AdvisorProcess:
                 self._connection.send(b"?")
         return self._receive_message() or Activity()
 
+    def measure_memory_bytes(self) -> int:
+        """Return the proportional set size of the supervisor and its descendants."""
+        total_bytes = 0
+        for process in psutil.Process(self._supervisor.pid).children(recursive=True):
+            with suppress(psutil.Error):
+                total_bytes += process.memory_full_info().pss
+        return total_bytes
+
     def wait_for_exit(self, timeout_s: float) -> bool:
         """Close the advisor's standard input, and return whether it has ended in time."""
         self._input.close()
@@ -80,7 +89,7 @@ class AdvisorProcess:
         exit_status = self._supervisor.wait()
         if self._is_sandboxed and not has_started and exit_status > 0:
             return describe_sandbox_failure(read_last_line(self._log_path))
-        return f"the advisor's supervisor {describe_exit(exit_status, self._log_path)}"
+        return f"{SUPERVISOR_NAME} {describe_exit(exit_status, self._log_path)}"
 
     def close(self) -> None:
         with suppress(OSError):  # a forked process may hold the socket too
