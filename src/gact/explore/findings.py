@@ -14,11 +14,11 @@ from gact.checks.results import PromiseResult
 from gact.checks.run import check_run
 from gact.durable_files import open_unsynced_directory
 from gact.errors import GactError
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, get_replicate_directory
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
-from gact.verdict.experiment import compute_verdict, find_next_replicate
+from gact.verdict.experiment import compute_verdict, request_pairs
 from gact.verdict.results import DIMENSIONS, Verdict
 
 ERROR = "error"
@@ -56,9 +56,12 @@ def run_for_findings(
             _link_control(
                 build_control_spec(spec), runtime, cache, Path(directory, CONTROL_DIRECTORY)
             )
-            while replicate := find_next_replicate(Path(directory)):
-                link = get_replicate_directory(Path(directory), replicate.replicate)
-                _link_control(replicate, runtime, cache, link)
+            pair_count = 0
+            while request := request_pairs(Path(directory)):
+                pair_count += 1
+                advised_run, control_run = request.list_runs(spec, pair_count)
+                execute_run(advised_run.spec, Path(directory, advised_run.path), runtime)
+                _link_control(control_run.spec, runtime, cache, Path(directory, control_run.path))
             verdict = compute_verdict(Path(directory))
             return _list_failures(verdict.control_promises) | list_verdict_findings(verdict)
         except (GactError, OSError):
