@@ -28,7 +28,6 @@ _DEPENDENCIES = (
     "py_arkworks_bls12381",
     "pyblst",
     "PyNaCl",
-    "xxhash",
     "zstandard",
 )
 
