@@ -40,6 +40,27 @@ About 300 rewritten forms of six samples found two silent misreads in the first 
 `#DIV/0!` was skipped as a comment, and serial dates were read as seconds. Both are errors now. Reading the code
 found a third: the status codes of an access log would have been its times.
 
+## Inferring only what has one reading
+
+That reader fell back to another reading whenever it did not recognize a column: a rate with an unknown name became one
+request per row, `avg_loss` became the round trip, and `hour_of_day` was read in days. It now decides from a closed vocabulary.
+A column must be the only one with a word of its kind, and every word of its name must be known. Anything else names a key.
+
+| Option | Result |
+|---|---|
+| Polars for parsing | Not used. It fills a short row with nulls, which hides a lost cell, and its threads would start before a campaign forks. |
+| `csv`, `datetime.fromisoformat` and `strptime` (chosen) | The regular expression for times and its zone arithmetic are gone. A million requests take 5 s instead of 3.7. |
+| Requiring keys for every file | It would refuse the documented plain files. |
+
+The code did not shrink: the deleted fallbacks made room for four keys, three layouts, access logs and the printed description.
+
+A generator writes files from known values, with other names, extra columns, gaps, units, separators and titles. Its first 12,000
+files found one misread: a symmetric matrix with an empty diagonal and no names has its first row equal to its first column, so it
+looked named. Numbers are now names only if they count the columns. Of 28,000 files, 10,362 are then read, all correctly, and the rest refused.
+264 rewritten forms of five samples gave no misread.
+
+A title may contradict a unit but never supplies one, because "measured every 5 seconds" is as likely a title as "in seconds".
+
 ## Preloaded keys
 
 Committing the keys as puts would take log time and client evidence. A genesis snapshot would need a certificate

@@ -41,6 +41,10 @@ def load_file(tmp_path):
         MATRIX.replace("Zürich", "ZU\u0308RICH", 2).replace("ZU\u0308RICH", "Zu\u0308rich", 1),
         ',Zürich,"Washington, DC",Tokyo\nTokyo,1240,170.125\n"Washington, DC",95.5\nZürich\n',
         PAIRS,
+        MATRIX.replace("95.5,2", "0,2").replace("Tokyo,1240,170.125", "Tokyo,0,0"),
+        "source,destination,rtt_ms,avg_loss\n" + PAIRS.replace("\n", ",0.1\n"),
+        "source,destination,rtt_seconds_avg\n"
+        + PAIRS.replace("95.5", ".0955").replace("1240", "1.24").replace("170.125", ".170125"),
         "from,to,ms\n" + PAIRS + "Tokyo,Zürich,1239\nTokyo,Zürich,9000\n",
         'timestamp,min,avg_us,destination,source\nx,1,95500,"Washington, DC",Zürich\n'
         'x,1,1240000,Tokyo,Zürich\nx,1,170125,"Washington, DC",Tokyo\n',
@@ -65,6 +69,12 @@ def test_columns_can_be_selected(load_file):
     assert spec.network.resolve_settings().round_trip_ms == ((2, 7), (7, 2))
 
 
+def test_keys_give_the_names_the_unit_and_the_direction(load_file):
+    keys = {"regions": ["a", "b"], "round_trip_unit": "s", "round_trip_one_way": True}
+    settings = load_file("0,0.04\n0.05,0.001", **keys).network.resolve_settings()
+    assert (settings.regions, settings.round_trip_ms) == (("a", "b"), ((0, 80), (100, 2)))
+
+
 def test_fill_uses_the_reverse_direction_and_then_a_detour(load_file):
     spec = load_file(MATRIX.replace("1240", "").replace("95.5", "", 1), round_trip_fill=True)
     assert spec.network.resolve_settings().round_trip_ms[0] == (2, 95.5, 265.625)
@@ -76,14 +86,20 @@ def test_fill_uses_the_reverse_direction_and_then_a_detour(load_file):
         (MATRIX.replace("95.5,2", "slow,2"), {}, "row 3, column 2: found 'slow'"),
         (MATRIX.replace("95.5,2", "-3,2"), {}, "row 3, column 2: found '-3'"),
         (MATRIX.replace("95.5,2", "2"), {}, "row 3, column 4: no time from 'Washington, DC' to"),
-        (MATRIX.replace("95.5,2", "95,5,2"), {}, "row 3, column 5: .* names no region"),
+        (MATRIX.replace("95.5,2", "95,5,2"), {}, "row 3, column 5: .* no region"),
         (MATRIX + "Tokyo,1,1,1", {}, "row 5, column 1: 'Tokyo' is repeated"),
         (MATRIX.encode("cp1252"), {}, "row 1, column 2: .* UTF-8"),
-        (";a;b\na;2;1.240\nb;1.240;2", {}, "row 2, column 3: .* thousands separator"),
+        (";a;b\na;2;1.240\nb;1.240;2", {}, "row 2: .* thousands separator"),
         (b"PK\x03\x04\x00\x00", {}, "binary data"),
         ("x" * 200_000, {}, "row 1: expected at most"),
         ("".join(f"a,b{index},1\n" for index in range(1000)), {}, "row 1000, .* 1000 regions"),
         ("\n", {}, "no rows"),
+        ("0,90,150\n90,0,110\n150,110,0", {}, "expected network.regions to name the 3 rows"),
+        ("One-way latency\n" + MATRIX, {}, "network.round_trip_one_way"),
+        ("# microseconds\n" + MATRIX, {}, "network.round_trip_unit"),
+        ("a,b,0.24", {}, "network.round_trip_unit"),
+        ("from,to,km\n" + PAIRS, {}, "network.round_trip_columns"),
+        (MATRIX.replace("95.5,2", "0,2"), {}, "row 3, column 2: no time from"),
         (MATRIX, {"regions": ["Tokio"]}, "did you mean 'Tokyo'"),
         (MATRIX, {"round_trip_ms": [[1]]}, "expected one"),
         (MATRIX, {"round_trip_file": "absent.csv"}, "absent.csv: no such file"),

@@ -1,6 +1,7 @@
 """Registers the commands, and turns errors into a message and an exit status."""
 
 import io
+import logging
 import os
 import signal
 import sys
@@ -71,6 +72,18 @@ def handle_global_options(
         raise typer.Exit
 
 
+class _TerminalFormatter(logging.Formatter):
+    def format(self, record: logging.LogRecord) -> str:
+        return escape_controls(super().format(record))
+
+
+def _show_log_messages() -> None:
+    handler, logger = logging.StreamHandler(), logging.getLogger("gact")
+    handler.setFormatter(_TerminalFormatter())
+    logger.addHandler(handler)
+    logger.setLevel(logging.INFO)
+
+
 def _run_command() -> None:
     try:
         app(prog_name="gact")
@@ -88,6 +101,7 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # no command uses its thread pool
     if isinstance(sys.stdout, io.TextIOWrapper):  # cron may have an ASCII locale
         sys.stdout.reconfigure(errors="backslashreplace")
+    _show_log_messages()
     try:
         _run_command()
     except BrokenPipeError:

@@ -10,7 +10,13 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from gact.core.config import Preload
-from gact.spec.rate_trace import Segments, fit_trace, list_peak_windows_s, multiply_segments
+from gact.spec.rate_trace import (
+    RateLayout,
+    Segments,
+    fit_trace,
+    list_peak_windows_s,
+    multiply_segments,
+)
 from gact.spec.round_trips import suggest_region
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
 
@@ -58,6 +64,8 @@ class LoadSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     rate_per_s: Annotated[float, Meta(ge=0, le=MAX_RATE_PER_S)] = 20_000.0
     rate_file: str | None = None  # a path, which loading replaces with a data URL
     rate_columns: Annotated[tuple[str, ...], Meta(max_length=2)] = ()
+    rate_layout: RateLayout | None = None  # by default, from the columns' names
+    rate_time_format: str | None = None  # a unit, or a format of strptime
     rate_start_s: Annotated[float, Meta(ge=0, le=1e10)] = 0.0
     rate_speedup: Annotated[float, Meta(ge=1e-6, le=1e9)] = 1.0
     arrivals: Literal["poisson", "uniform"] = "poisson"

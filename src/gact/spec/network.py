@@ -11,6 +11,7 @@ from gact.spec.placement import assign_node_regions
 from gact.spec.round_trips import (
     MAX_REGION_COUNT,
     MAX_ROUND_TRIP_MS,
+    RoundTripUnit,
     check_matrix,
     decode_round_trips,
     suggest_region,
@@ -90,6 +91,8 @@ class NetworkSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     round_trip_file: str | None = None  # a path, which loading replaces with a data URL
     round_trip_columns: tuple[str, str, str] | None = None
     round_trip_fill: bool = False
+    round_trip_unit: RoundTripUnit | None = None
+    round_trip_one_way: bool | None = None
     jitter_ms: _Milliseconds | None = None
     bandwidth_mbit_per_s: _Bandwidth | None = None
     ingress_mbit_per_s: _Bandwidth | None = None

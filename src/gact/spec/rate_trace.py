@@ -2,7 +2,7 @@
 
 from functools import lru_cache
 from math import ceil
-from typing import Annotated
+from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
@@ -15,6 +15,7 @@ MAX_TRACE_RATE = 1e15
 _MAX_REPEATED_INTERVAL_COUNT = 4 * MAX_INTERVAL_COUNT
 _PEAK_MULTIPLIER = 2
 
+RateLayout = Literal["rates", "counts", "trailing-counts", "requests", "series"]
 Segments = tuple[FloatArray, FloatArray]
 """The boundaries in seconds of the intervals of constant rate, and their multipliers."""
 

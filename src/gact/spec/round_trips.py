@@ -6,7 +6,7 @@ from difflib import get_close_matches
 from functools import lru_cache
 from math import isqrt
 from textwrap import shorten
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -16,6 +16,8 @@ from gact.spec.schema import format_value
 MAX_REGION_COUNT = 1_000
 MAX_ROUND_TRIP_MS = 1e6
 _MAX_UNMERGED_REGION_COUNT = 8
+
+RoundTripUnit = Literal["s", "ms", "us", "ns"]
 
 
 class RoundTrips(Struct, frozen=True):

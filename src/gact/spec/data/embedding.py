@@ -1,5 +1,6 @@
 """Replaces the paths of an experiment's data files with their content."""
 
+import logging
 from collections.abc import Callable, Hashable
 from functools import lru_cache
 from pathlib import Path
@@ -10,22 +11,22 @@ from msgspec import Struct
 
 from gact.errors import InputError
 from gact.spec.data.rate_file import read_rate_trace
-from gact.spec.data.round_trip_file import read_round_trips
-from gact.spec.data.sheets import open_sheet
+from gact.spec.data.round_trip_file import RoundTripOptions, read_round_trips
+from gact.spec.data.tables import open_table
 from gact.spec.data.urls import abbreviate_data_url, encode_data_url, is_data_url
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.load import LoadSpec
 from gact.spec.schema import Table, convert_table
 
+_Reader = Callable[..., tuple[object, str]]
+_logger = logging.getLogger(__name__)
 
-class _NetworkKeys(Struct, frozen=True):
+
+class _NetworkKeys(RoundTripOptions, frozen=True):
     """`NetworkSpec` itself is valid only once its file is embedded."""
 
     round_trip_file: str | None = None
-    round_trip_columns: tuple[str, str, str] | None = None
-    round_trip_fill: bool = False
     round_trip_ms: Any = None
-    regions: tuple[str, ...] | None = None
 
 
 class _FileKeys(Struct, frozen=True):
@@ -36,7 +37,7 @@ def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
     """Return a copy of the experiment's `table`. Raise InputError for an invalid data file."""
     table = dict(table)
 
-    def embed_file(name: str, key: str, read: Callable[..., object], *options: Hashable) -> None:
+    def embed_file(name: str, key: str, read: _Reader, *options: Hashable) -> None:
         if table[name][key] and not is_data_url(table[name][key]):
             result = _read_file(base_directory / table[name][key], read, options)
             if isinstance(result, InputError):
@@ -49,11 +50,11 @@ def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
             raise InputError(
                 f"{source}: network has round_trip_file and round_trip_ms; expected one"
             )
-        options = network.regions, network.round_trip_columns, network.round_trip_fill
-        embed_file("network", "round_trip_file", read_round_trips, *options)
+        embed_file("network", "round_trip_file", read_round_trips, network)
     if _has_key(table, "load", "rate_file"):
         load = convert_table(table["load"], LoadSpec, f"{source}: load")
-        embed_file("load", "rate_file", read_rate_trace, load.rate_columns)
+        options = load.rate_columns, load.rate_layout, load.rate_time_format
+        embed_file("load", "rate_file", read_rate_trace, *options)
     return table
 
 
@@ -68,9 +69,7 @@ def _has_key(table: Table, name: str, key: str) -> bool:
     return isinstance(table.get(name), dict) and key in table[name]
 
 
-def _read_file(
-    path: Path, read: Callable[..., object], options: tuple[Hashable, ...]
-) -> str | InputError:
+def _read_file(path: Path, read: _Reader, options: tuple[Hashable, ...]) -> str | InputError:
     try:
         if not path.is_file():
             return InputError(f"{path}: no such file; expected a CSV file")
@@ -83,10 +82,12 @@ def _read_file(
 
 @lru_cache(64)  # the experiments of a campaign share their files, and those files' errors
 def _parse_file(
-    path: Path, content_digest: bytes, read: Callable[..., object], options: tuple[Hashable, ...]
+    path: Path, content_digest: bytes, read: _Reader, options: tuple[Hashable, ...]
 ) -> str | InputError:
     try:
-        with open_sheet(path) as sheet:
-            return encode_data_url(read(sheet, *options))
+        with open_table(path) as table:
+            value, description = read(table, *options)
+        _logger.info("%s: read %s", path, description)
+        return encode_data_url(value)
     except InputError as error:
         return InputError(str(error))  # without the traceback, whose frames hold the rows

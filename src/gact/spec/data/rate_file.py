@@ -1,180 +1,169 @@
-"""Reads `load.rate_file`: rows of time and rate, or one timestamp per request."""
+"""Reads `load.rate_file`. A column or a layout is inferred only if exactly one reading fits."""
 
-from array import array
-from itertools import chain
+from collections.abc import Container
 
 import numpy as np
 
 from gact.arrays import FloatArray, IntArray
 from gact.errors import InputError
-from gact.spec.data.sheets import Row, Sheet, find_unit_us, get_cell, is_number, list_words
-from gact.spec.data.timestamps import TimestampColumn, is_timestamp
-from gact.spec.rate_trace import MAX_INTERVAL_COUNT, MAX_TRACE_RATE, RateTrace
+from gact.spec.data.names import UNIT_WORDS, UNITS_US, list_units, list_words, match_columns
+from gact.spec.data.tables import Column, Table, is_timestamp
+from gact.spec.data.times import TIME_WORDS, find_unix_unit, is_time_name, parse_times
+from gact.spec.rate_trace import MAX_INTERVAL_COUNT, MAX_TRACE_RATE, RateLayout, RateTrace
 
-_TIME_WORDS = (
-    *("timestamp", "datetime", "time", "ts", "t", "date", "period", "epoch", "at", "arrival"),
-    *("second", "seconds", "minute", "minutes", "hour", "hours"),
-)
-_RATE_WORDS = {
-    *("rate", "rps", "qps", "tps", "requests", "req", "reqs", "commands", "queries", "ops"),
-    *("transactions", "tx", "events", "hits", "count", "value", "load", "throughput", "views"),
+_RATE_WORDS = {"rate", "rps", "qps", "tps", "throughput", "per"}
+_COUNT_WORDS = {
+    *("count", "requests", "reqs", "commands", "queries", "ops", "transactions", "txs", "events"),
+    *("hits", "views", "value", "load"),
 }
-_RATE_QUALIFIERS = {"per", "s", "sec", "second", "min", "minute", "request", "total", "of", "num"}
-_MIN_EPOCH_S = 1e8  # the year 1973
+_QUALIFIERS = {"request", "req", "transaction", "tx", "num", "of", "avg", "mean", *UNIT_WORDS}
+_REQUEST_ATTRIBUTE_WORDS = {
+    *("id", "ip", "addr", "address", "host", "client", "user", "port", "key", "status", "code"),
+    *("bytes", "size", "length", "tokens", "latency", "duration", "response"),
+}
 
 
-def read_rate_trace(sheet: Sheet, column_names: tuple[str, ...]) -> RateTrace:
-    """`column_names` is `load.rate_columns`."""
-    header = None
-    for first in sheet.rows:
-        is_full_width = len(first[1]) >= sheet.column_count
-        if any(map(_is_value, first[1] if is_full_width else first[1][:1])):
-            break
-        header = first
-    else:
-        raise sheet.build_error("it has no times; expected a time in each row", first[0], 0)
-    header = header or sheet.find_comment_header(first)
-    if column_names:
-        time_column, *rate_columns = (sheet.find_column(header, name) for name in column_names)
-    else:
-        time_column, rate_columns = _find_columns(sheet, header, first)
-    other_columns = [
-        column
-        for column, cell in enumerate(first[1])
-        if is_number(cell) and column != time_column
-        if header is None or get_cell(header, column)
-    ]
-    # Beside even times, a number is a rate whatever its name. Beside others it describes a request.
-    is_undecided = bool(other_columns) and not rate_columns and not column_names
-    if is_undecided and _has_even_times(sheet, header, first, time_column):
-        rate_columns = other_columns
-    if len(rate_columns) > 1 or (is_undecided and not rate_columns and len(first[1]) == 2):
-        raise _build_ambiguity_error(sheet, header or first)
-
-    times, rates, row_numbers = (
-        _TimeColumn(sheet, header, first, time_column),
-        array("d"),
-        array("q"),
+def read_rate_trace(
+    table: Table, column_names: tuple[str, ...], layout: RateLayout | None, time_format: str | None
+) -> tuple[RateTrace, str]:
+    """Return the trace and its description. The arguments are the `rate_` keys of `[load]`."""
+    names = table.take_header()
+    indexes = [table.find_column(names, name, "load.rate_columns") for name in column_names]
+    if layout == "series":
+        return _read_series(table, names, indexes, time_format)
+    time_index, *rate_indexes = indexes or _find_columns(table, names, layout)
+    if layout and (layout == "requests") == bool(rate_indexes):
+        raise _build_columns_error(table)
+    first = table.sample[0]
+    # A spreadsheet may have the date and the time of day in adjacent columns.
+    pairs = (range(start, start + 2) for start in (time_index - 1, time_index) if start >= 0)
+    time_indexes = next(
+        (pair for pair in pairs if _are_date_and_clock(*map(first.get_cell, pair))), [time_index]
     )
-    for row in chain([first], sheet.rows):
-        if header is None or row[1] != header[1]:
-            times.add_row(row)
-            for column in rate_columns:
-                rates.append(sheet.parse_number(row, column, "a rate", MAX_TRACE_RATE))
-                row_numbers.append(row[0])
-                _check_rate_row(sheet, header or first, row, len(rates))
-    times_us = times.compute_times_us()
-    if not rate_columns:
-        return _count_requests(times_us)
+    columns = table.read_columns([*time_indexes, *rate_indexes])
+    if len(time_indexes) == 2:
+        columns[0].cells = list(map(" ".join, zip(columns[0].cells, columns[1].cells, strict=True)))
+    times_us, unit = parse_times(table, columns[0], names[time_index], time_format)
+    text = f"times in {table.describe_column(names, time_index)} ({unit})"
+    if not rate_indexes:
+        # A regular series with a few gaps is a measurement, whatever its columns are called.
+        steps_us = np.diff(np.sort(times_us))
+        is_series = len(steps_us) and steps_us.min() and not (steps_us % steps_us.min()).any()
+        if is_series and not indexes and not layout and _list_numeric_columns(table, time_indexes):
+            raise _build_columns_error(table)
+        return _describe_trace(_count_requests(times_us), f"{len(times_us):,} requests, {text}")
+    values = _parse_rates(table, columns[-1])
     order = times_us.argsort(kind="stable")
-    lengths_us = np.diff(times_us[order]).tolist()
-    if 0 in lengths_us:
-        earlier, later = (row_numbers[index] for index in order[lengths_us.index(0) :][:2])
+    steps_us = np.diff(times_us[order]).astype(np.int64)
+    if not steps_us.all():
+        earlier, later = np.take(columns[0].row_numbers, order[steps_us.argmin() :][:2])
         problem = f"row {earlier} has the same time; expected one rate for each time"
-        raise sheet.build_error(problem, later, time_column)
-    lengths_us += lengths_us[-1:] or [1_000_000]
-    return RateTrace(tuple(lengths_us), tuple(np.take(rates, order).tolist()))
+        raise table.build_error(problem, later, time_index)
+    rate_name = names[rate_indexes[0]]
+    if not indexes and not rate_name and not _is_unnamed_series(times_us, values):
+        raise _build_columns_error(table)
+    layout = layout or _find_layout(table, rate_name, steps_us)
+    edge_us = steps_us[[0, -1]] if len(steps_us) else np.full(2, 1_000_000)
+    is_trailing = layout == "trailing-counts"
+    lengths_us = np.append(edge_us[0], steps_us) if is_trailing else np.append(steps_us, edge_us[1])
+    rates = values[order] if layout == "rates" else values[order] * 1e6 / lengths_us
+    text = f"{len(rates):,} {layout} in {table.describe_column(names, rate_indexes[0])}, {text}"
+    return _describe_trace(RateTrace(tuple(lengths_us.tolist()), tuple(rates.tolist())), text)
 
 
-class _TimeColumn:
-    """Holds numbers, timestamps, or dates that have their times in the next column."""
-
-    def __init__(self, sheet: Sheet, header: Row | None, first: Row, column: int) -> None:
-        self._sheet, self._column, self._first_row_number = sheet, column, first[0]
-        self._unit_us = find_unit_us(get_cell(header, column)) if header else None
-        self._is_numeric = is_number(get_cell(first, column))
-        self._numbers, self._timestamps = array("d"), TimestampColumn(sheet, column)
-        pairs = [slice(start, start + 2) for start in (column - 1, column) if start >= 0]
-        self._cells = next(
-            (pair for pair in pairs if is_timestamp(" ".join(first[1][pair]))),
-            slice(column, column + 1),
+def _read_series(
+    table: Table, names: list[str], indexes: list[int], unit: str | None
+) -> tuple[RateTrace, str]:
+    if len(indexes or names) != 1 or unit not in (None, *UNITS_US) or unit == "ns":
+        raise table.build_error(
+            'load.rate_layout = "series": expected one column or load.rate_columns = ["RATE"], '
+            "and at most a unit from us up in load.rate_time_format"
         )
+    index, unit = (indexes or [0])[0], unit or "s"
+    rates = _parse_rates(table, table.read_columns([index])[0])
+    trace = RateTrace((int(UNITS_US[unit]),) * len(rates), tuple(rates.tolist()))
+    text = f"{len(rates):,} rates in {table.describe_column(names, index)}, one per {unit}"
+    return _describe_trace(trace, text)
 
-    def add_row(self, row: Row) -> None:
-        if self._is_numeric:
-            self._numbers.append(self._sheet.parse_number(row, self._column, "a time", 9e18))
-        else:
-            self._timestamps.add_timestamp(" ".join(row[1][self._cells]), row[0])
 
-    def compute_times_us(self) -> IntArray:
-        if not self._is_numeric:
-            return self._timestamps.compute_times_us()
-        numbers: FloatArray = np.array(self._numbers)
-        if not self._unit_us and _resemble_serial_dates(numbers):
-            raise self._sheet.build_error(
-                f"{numbers[0]} could be seconds or a spreadsheet's date in days; expected a "
-                "column name that ends in its unit, such as time_s or time_days",
-                self._first_row_number,
-                self._column,
-            )
-        epoch_units_us = (
-            unit for unit in (1e-3, 1, 1e3) if numbers.min() * unit > _MIN_EPOCH_S * 1e6
+def _find_columns(table: Table, names: list[str], layout: RateLayout | None) -> list[int]:
+    """Return the column of times, and that of rates unless each row is a request."""
+    cells = [table.sample[0].get_cell(index) for index in range(len(names))]
+    rates = [] if layout == "requests" else match_columns(names, _RATE_WORDS | _COUNT_WORDS)
+    absolute = [index for index, cell in enumerate(cells) if is_timestamp(cell)] or [
+        index
+        for index, cell in enumerate(cells)
+        if cell[:10].isdecimal() and find_unix_unit(int(cell[:10]))
+        if not names[index] or is_time_name(names[index])
+    ]
+    named = [
+        index
+        for index, name in enumerate(names)
+        if index not in rates and (list_words(name) & TIME_WORDS or is_time_name(name))
+    ]
+    times = absolute or named
+    if len(names) == 2 and not any(names) and times in ([], [0]) and cells[1][:1].isdigit():
+        return [0] if layout == "requests" or _are_date_and_clock(*cells) else [0, 1]
+    is_split = len(times) == 2 and _are_date_and_clock(*cells[times[0] : times[0] + 2])
+    if not (len(times) == 1 or is_split) or not (absolute or is_time_name(names[times[0]])):
+        raise _build_columns_error(table)
+    if len(rates) == 1 and list_words(names[rates[0]]) <= _RATE_WORDS | _COUNT_WORDS | _QUALIFIERS:
+        return [times[0], rates[0]]
+    quantities = [
+        index
+        for index in _list_numeric_columns(table, times)
+        if not list_words(names[index]) & _REQUEST_ATTRIBUTE_WORDS
+    ]
+    if rates or (quantities and layout != "requests"):
+        raise _build_columns_error(table)
+    return times[:1]
+
+
+def _list_numeric_columns(table: Table, time_indexes: Container[int]) -> list[int]:
+    """Include numbers with a suffix, such as 1.2k."""
+    return [
+        index
+        for index in range(len(table.first.cells))
+        if index not in time_indexes
+        if any(row.get_cell(index).lstrip("+-.")[:1].isdigit() for row in table.sample)
+    ]
+
+
+def _are_date_and_clock(date: str, clock: str = "") -> bool:
+    return is_timestamp(date) and ":" not in date and is_timestamp(clock) and ":" in clock[:3]
+
+
+def _is_unnamed_series(times_us: IntArray, values: FloatArray) -> bool:
+    """Without names, only even spacing tells the times from the rates, and both from requests."""
+    is_value_spaced = len(values) > 2 and len(set(np.diff(values))) == 1 and values[0] != values[1]
+    return len(set(np.diff(np.sort(times_us)))) <= 1 and not is_value_spaced
+
+
+def _find_layout(table: Table, rate_name: str, steps_us: IntArray) -> RateLayout:
+    """Rates and counts have the same shape only if the times are evenly spaced."""
+    words = list_words(rate_name)
+    is_count = words & _COUNT_WORDS and not words & _RATE_WORDS and not list_units(words)
+    if is_count and len(set(steps_us.tolist())) > 1:
+        raise table.build_error(
+            f'{rate_name!r} has unevenly spaced times; expected load.rate_layout = "rates", '
+            '"counts" (until the next time) or "trailing-counts" (since the previous time)'
         )
-        times_us = np.rint(numbers * (self._unit_us or next(epoch_units_us, 1e6)))
-        if times_us.max() > 2**61:
-            raise self._sheet.build_error(f"the time {numbers.max():g} is too large for its unit")
-        return times_us.astype(np.int64)
+    return "rates"
 
 
-def _resemble_serial_dates(numbers: FloatArray) -> bool:
-    """Whether they are fractional days since 1900 within one year, from 1982 to 2064."""
-    return bool(30_000 < numbers[0] < 60_000 and np.ptp(numbers) < 366 and (numbers % 1).any())
+def _parse_rates(table: Table, column: Column) -> FloatArray:
+    if len(column.cells) > MAX_INTERVAL_COUNT:
+        row_number = column.row_numbers[MAX_INTERVAL_COUNT]
+        raise table.build_error(f"expected at most {MAX_INTERVAL_COUNT} rates", row_number)
+    return table.parse_numbers(column, "a rate", MAX_TRACE_RATE)
 
 
-def _is_value(cell: str) -> bool:
-    return is_number(cell) or is_timestamp(cell)
-
-
-def _find_columns(sheet: Sheet, header: Row | None, first: Row) -> tuple[int, list[int]]:
-    """Return the column of times, and the columns that are named or positioned like a rate."""
-    names = {
-        column: set(list_words(name)) for column, name in enumerate(header[1] if header else ())
-    }
-    rate_columns = [
-        column
-        for column, words in names.items()
-        if words & _RATE_WORDS and words <= _RATE_WORDS | _RATE_QUALIFIERS
-    ]
-    if header is None and len(first[1]) == 2 and is_number(first[1][1]):
-        rate_columns = [1]
-    time_columns = [
-        *(column for column, cell in enumerate(first[1]) if is_timestamp(cell)),
-        *(
-            column
-            for word in _TIME_WORDS
-            for column, words in names.items()
-            if word in words and column not in rate_columns
-        ),
-    ]
-    if not time_columns and len(first[1]) > 2:
-        raise _build_ambiguity_error(sheet, header or first)
-    time_column = next(iter(time_columns), 0)
-    return time_column, [column for column in rate_columns if column != time_column]
-
-
-def _has_even_times(sheet: Sheet, header: Row | None, first: Row, column: int) -> bool:
-    times = _TimeColumn(sheet, header, first, column)
-    for row in sheet.sample:
-        if row[0] >= first[0] and (header is None or row[1] != header[1]):
-            times.add_row(row)
-    steps_us = set(np.diff(times.compute_times_us()).tolist())
-    return len(steps_us) == 1 and 0 not in steps_us
-
-
-def _build_ambiguity_error(sheet: Sheet, first: Row) -> InputError:
-    return sheet.build_error(
-        "it is unclear which columns to read; expected load.rate_columns = "
-        '["TIME", "RATE"], or ["TIME"] if each row is one request',
-        first[0],
+def _build_columns_error(table: Table) -> InputError:
+    return table.build_error(
+        'it is unclear which columns to read; expected load.rate_columns = ["TIME", "RATE"], or '
+        '["TIME"] if each row is one request, or load.rate_layout = "series" if it has no times',
+        table.first.number,
     )
-
-
-def _check_rate_row(sheet: Sheet, first: Row, row: Row, row_count: int) -> None:
-    if row_count > MAX_INTERVAL_COUNT:
-        raise sheet.build_error(f"expected at most {MAX_INTERVAL_COUNT} rates", row[0])
-    if is_number(get_cell(row, len(first[1]))):  # such as the decimals after an unquoted comma
-        problem = f"found a further number; expected the {len(first[1])} columns of row {first[0]}"
-        raise sheet.build_error(problem, row[0], len(first[1]))
 
 
 def _count_requests(times_us: IntArray) -> RateTrace:
@@ -184,3 +173,11 @@ def _count_requests(times_us: IntArray) -> RateTrace:
     interval_s = int(seconds.max()) // MAX_INTERVAL_COUNT + 1
     counts = np.bincount(seconds // interval_s).astype(float)
     return RateTrace((1_000_000 * interval_s,) * len(counts), tuple(counts.tolist()))
+
+
+def _describe_trace(trace: RateTrace, text: str) -> tuple[RateTrace, str]:
+    span_s = sum(trace.lengths_us) / 1e6
+    return (
+        trace,
+        f"{text}; {span_s:g} s with rates from {min(trace.rates):g} to {max(trace.rates):g}",
+    )
