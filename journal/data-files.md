@@ -52,7 +52,7 @@ A column must be the only one with a word of its kind, and every word of its nam
 | `csv`, `datetime.fromisoformat` and `strptime` (chosen) | The regular expression for times and its zone arithmetic are gone. A million requests take 5 s instead of 3.7. |
 | Requiring keys for every file | It would refuse the documented plain files. |
 
-The code did not shrink: the deleted fallbacks made room for four keys, three layouts, access logs and the printed description.
+The code grew from 790 to 1,000 lines. The fallbacks are gone, but four keys, three layouts, access logs and the printed description are new.
 
 A generator writes files from known values, with other names, extra columns, gaps, units, separators and titles. Its first 12,000
 files found one misread: a symmetric matrix with an empty diagonal and no names has its first row equal to its first column, so it

@@ -47,14 +47,14 @@ def read_rate_trace(
     text = f"times in {table.describe_column(names, time_index)} ({unit})"
     if not rate_indexes:
         # A regular series with a few gaps is a measurement, whatever its columns are called.
-        steps_us = np.diff(np.sort(times_us))
-        is_series = len(steps_us) and steps_us.min() and not (steps_us % steps_us.min()).any()
+        gaps_us = np.diff(np.sort(times_us))
+        is_series = len(gaps_us) and gaps_us.min() and not (gaps_us % gaps_us.min()).any()
         if is_series and not indexes and not layout and _list_numeric_columns(table, time_indexes):
             raise _build_columns_error(table)
         return _describe_trace(_count_requests(times_us), f"{len(times_us):,} requests, {text}")
     values = _parse_rates(table, columns[-1])
     order = times_us.argsort(kind="stable")
-    steps_us = np.diff(times_us[order]).astype(np.int64)
+    steps_us: IntArray = times_us[order[1:]] - times_us[order[:-1]]
     if not steps_us.all():
         earlier, later = np.take(columns[0].row_numbers, order[steps_us.argmin() :][:2])
         problem = f"row {earlier} has the same time; expected one rate for each time"
