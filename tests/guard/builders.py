@@ -15,6 +15,7 @@ from gact.guard.policy import build_policy
 from gact.node.node import NodeEnvironment
 from gact.node.step import CorrectLogic
 from gact.spec.guard import GuardSpec
+from gact.spec.schema import convert_table
 
 CONFIG = ClusterConfig(cluster_id=b"test", seed=1, node_count=7, f=2, session_count=1)
 OBSERVATION = NodeObservation(
@@ -53,7 +54,7 @@ def assert_identical(actual, expected):
 
 
 def create_policy(**keys):
-    return build_policy(msgspec.convert(keys, GuardSpec), CONFIG)
+    return build_policy(convert_table(keys, GuardSpec, "guard"), CONFIG)
 
 
 class Guard:
