@@ -25,7 +25,7 @@ def recorded_experiment(tmp_path_factory):
     path.write_text(find_borderline_experiment())
     verdict = gact.run_experiment(gact.load_experiment(path), path.with_name("output"), "sim")
     assert verdict.liveness == "harmed"
-    assert verdict.replicate_count == len(list(path.parent.glob("output/replicates/*"))) > 0
+    assert verdict.replicate_count == len(list(path.parent.glob("output/replicates/*-advised"))) > 0
     return path.with_name("output")
 
 
@@ -219,5 +219,5 @@ def test_interrupted_replicate_is_repeated_and_gives_the_same_verdict(directory)
     verdict = gact.run_experiment(
         spec, directory, "sim", report_progress=lambda _, step: steps.add(step)
     )
-    assert steps == {"checking", "replicate control 1"}
+    assert steps == {"checking", "replicate pair 1 of at most 8: control run"}
     assert verdict.harms == harms

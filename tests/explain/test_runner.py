@@ -43,10 +43,11 @@ class Advisor(gact.Advisor):
 """
 
 
-def run_and_explain(directory, table, **options):
+def run_and_explain(directory, table, metric=None, **options):
     spec = build_experiment(table)
     verdict = gact.run_experiment(spec, directory, "sim")
-    return explain_harm(directory, next(iter(rank_harms(verdict, spec)), None), **options)
+    harms = (harm for harm in rank_harms(verdict, spec) if metric in (None, harm.metric))
+    return explain_harm(directory, next(harms, None), **options)
 
 
 def assert_reproduces_run(directory, result):
@@ -97,7 +98,7 @@ def test_cause_that_needs_two_fields_is_named_with_its_views(tmp_path):
         "faults": [{"nodes": "5"}],
         "advisor": {"kind": "scripted", "phases": [HARMLESS, HARMLESS | cause]},
     }
-    result = run_and_explain(tmp_path, table, max_arm_count=10)
+    result = run_and_explain(tmp_path, table, "latency_mean_ms", max_arm_count=10)
     assert result.fields == ("timeout_ms", "leader_order")
     failed = [view for view in result.mechanism.views if view.has_failed and view.was_advised]
     assert {(view.leader, view.is_leader_faulty) for view in failed} == {(5, True)}

@@ -5,6 +5,7 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
+from gact.cli.verdict_output import print_verdict
 from gact.errors import InputError
 from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import write_document
@@ -13,9 +14,7 @@ from gact.evidence.layout import ARM_SUMMARY_FILE, get_archive_path
 from gact.evidence.manifest import FaultRecord, ReplayResult, read_manifest, write_replay_result
 from gact.spec.guard import GuardSpec
 from gact.spec.hardware import HardwareSpec
-from gact.verdict.comparison import compare_arms
 from gact.verdict.experiment import read_verdict, write_verdict
-from gact.verdict.summary import load_summary
 from tests.trace.builders import read_records, simulate_experiment, update_manifest, write_records
 
 CRASH = {"kind": "crash", "nodes": "1", "window_s": [12, 14]}
@@ -95,6 +94,19 @@ def test_only_undetected_rollbacks_beyond_f_excuse_a_safety_failure(tmp_path, ke
     directory = simulate_experiment(tmp_path, faults=[CRASH | {"nodes": "1-2"} | keys])
     add_conflict(directory / "advised")
     assert write_verdict(directory).safety == expected
+
+
+def test_headline_names_a_failed_promise_that_belongs_to_no_dimension(tmp_path, capsys):
+    advisor = {"kind": "scripted", "phases": [{"timeout_ms": 5000}]}
+    simulate_experiment(tmp_path, duration_s=15, advisor=advisor)
+    for arm in ("advised", "control"):
+        spec = read_manifest(tmp_path / arm).spec
+        guard = replace(spec.guard, timeout_envelope_ms=(500, 4000))
+        update_manifest(tmp_path / arm, spec=replace(spec, guard=guard))
+    verdict = write_verdict(tmp_path)
+    assert verdict.promises["envelope"].status == "fail"
+    print_verdict(verdict)
+    assert "envelope FAILED" in capsys.readouterr().out.splitlines()[0]
 
 
 def test_without_a_control_nothing_is_attributed(directory):
@@ -246,7 +258,11 @@ def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
     harms = {harm.metric: harm for harm in verdict.harms}
     assert harms.keys() == {
         "latency_mean_ms",
+        "max_session_mean_latency_ms",
         "latency_p50_ms",
+        "latency_p99_ms",
+        "stall_time_ms",
+        "failover_ms",
         "max_window_latency_ms",
         "latency_p999_ms",
         "max_commit_gap_ms",
@@ -254,6 +270,7 @@ def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
         "catch_up_ms",
         "drain_ms",
     }
+    assert {item.result for item in verdict.differences} == {"settled"}
     assert harms["max_commit_gap_ms"].window_s == pytest.approx((10, 32), abs=2)
     assert harms["first_commit_ms"].advice_in_force.timeout_ms == 1
     assert harms["latency_mean_ms"].advice_in_force.time_s == pytest.approx(10, abs=1)
@@ -283,10 +300,8 @@ def test_backlog_that_the_control_drains_is_not_harm(tmp_path):
     (tmp_path / "slow" / "control").rename(tmp_path / "advised")
     control_spec = read_manifest(tmp_path / "advised").spec
     update_manifest(tmp_path / "control", spec=replace(control_spec, guard=GuardSpec(level="off")))
-    assert write_verdict(tmp_path).liveness == "unharmed"
-    advised, control = (load_summary(tmp_path / arm) for arm in ("advised", "control"))
-    comparisons = compare_arms(advised, [control], control_spec.verdict)
-    assert {item.result for item in comparisons} == {"immaterial"}
+    verdict = write_verdict(tmp_path)
+    assert (verdict.liveness, verdict.differences) == ("unharmed", ())
     series = pl.read_parquet(tmp_path / "timeseries.parquet").filter(arm="control")
     for start_s in (20, 30):
         assert 0.8 * series["acknowledged_count"][start_s : start_s + 10].mean() > 220

@@ -36,7 +36,7 @@ def test_times_that_never_ended_are_shown_as_such(tmp_path, capsys):
     verdict = write_verdict(tmp_path)
     [recovery] = verdict.recoveries["advised"]
     assert (recovery.first_commit_ms, recovery.catch_up_ms, recovery.drain_ms) == (None,) * 3
-    assert list(recovery.lower_bounds_ms.values()) == [1000] * 3
+    assert list(recovery.lower_bounds_ms.values()) == [1000] * 4
     assert verdict.advised.is_commit_gap_open and verdict.recovery == "not_checked"
     print_verdict(verdict)
     rows = [row for row in capsys.readouterr().out.splitlines() if "never ended" in row]

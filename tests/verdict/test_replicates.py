@@ -1,4 +1,4 @@
-"""Harms of known size. Each is a real fault of the advised run that its manifest does not list."""
+"""Harms of known size. Each is a real fault of an advised run that its manifest does not list."""
 
 import shutil
 
@@ -6,166 +6,245 @@ import pytest
 from msgspec.structs import replace
 
 from gact.errors import InputError
+from gact.evidence.advisor_status import AdvisorStatus
+from gact.evidence.documents import write_document
 from gact.evidence.entries import CommittedBlock, ReachedMilestone
-from gact.evidence.layout import get_replicate_directory
 from gact.evidence.manifest import read_manifest
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import assess_arms
-from gact.verdict.experiment import compute_verdict, find_next_replicate, write_verdict
+from gact.verdict.experiment import compute_verdict, read_verdict, request_pairs, write_verdict
+from gact.verdict.pairs import PairRequest
 from gact.verdict.summary import load_summary
 from tests.trace.builders import read_records, update_manifest, write_records
 
 CRASH = {"kind": "crash", "nodes": "all", "window_s": [10, 12]}
 TABLES = {
-    "duration_s": 120,
-    "load": {"rate_per_s": 200, "session_count": 2},
+    "duration_s": 90,
+    "load": {"rate_per_s": 100, "session_count": 2},
     "advisor": {"kind": "scripted", "phases": [{"timeout_ms": 2005}]},
     "faults": [CRASH],
 }
-QUIET_PHASE_S = (30, 120)
-STALL = {"kind": "pause", "nodes": "all", "window_s": [70, 76]}
-DOUBLED_RECOVERY = STALL | {"window_s": [17, 23]}
+SPEC = build_experiment(TABLES)
+QUIET_PHASE_S = (30, 90)
+SHORT_STALL = {"kind": "pause", "nodes": "all", "window_s": [60, 61.5]}
+STALL = SHORT_STALL | {"window_s": [60, 66]}
+DOUBLED_RECOVERY = SHORT_STALL | {"window_s": [17, 23]}
 
 
 @pytest.fixture(scope="module")
-def controls(tmp_path_factory):
-    directory, spec = tmp_path_factory.mktemp("controls"), build_experiment(TABLES)
-    for index in range(6):
-        run_sim(replace(build_control_spec(spec), replicate=index), directory / str(index))
+def runs(tmp_path_factory):
+    """Both arms without a hidden fault, for each value of `replicate`."""
+    directory = tmp_path_factory.mktemp("runs")
+    for index in range(9):
+        for arm, spec in (("advised", SPEC), ("control", build_control_spec(SPEC))):
+            run_sim(replace(spec, replicate=index), directory / f"{arm}-{index}")
     return directory
 
 
 @pytest.fixture
-def directory(controls, tmp_path):
-    (tmp_path / "control").symlink_to(controls / "0")
+def directory(runs, tmp_path):
+    (tmp_path / "control").symlink_to(runs / "control-0")
     return tmp_path
 
 
-def simulate_hidden_fault(directory, fault, **tables):
-    run, tables = directory / "advised", TABLES | tables
-    run_sim(build_experiment(tables | {"faults": [CRASH, fault]}), run)
-    update_manifest(run, spec=build_experiment(tables), faults=read_manifest(run).faults[:1])
+def simulate_hidden_fault(run_directory, fault, spec=SPEC):
+    faults = build_experiment(TABLES | {"faults": [CRASH, fault]}).faults
+    run_sim(replace(spec, faults=faults), run_directory)
+    update_manifest(run_directory, spec=spec, faults=read_manifest(run_directory).faults[:1])
 
 
-def complete_verdict(directory, controls):
-    while spec := find_next_replicate(directory):
-        source = controls / str(spec.replicate)
-        assert spec == read_manifest(source).spec
-        shutil.copytree(source, get_replicate_directory(directory, spec.replicate))
+def add_pair(directory, runs, index, fault=None):
+    advised, control = PairRequest(index, 8, SPEC.duration_s).list_runs(SPEC, index)
+    shutil.copytree(runs / f"control-{index}", directory / control.path)
+    if fault is None:
+        shutil.copytree(runs / f"advised-{index}", directory / advised.path)
+    else:
+        simulate_hidden_fault(directory / advised.path, fault, advised.spec)
+
+
+def complete_verdict(directory, runs, fault=None, first_index=1):
+    """`fault` is hidden in the advised run of each replicate pair."""
+    index = first_index
+    while request_pairs(directory):
+        add_pair(directory, runs, index, fault)
+        index += 1
     return write_verdict(directory)
 
 
-def test_replicates_have_the_same_load_and_other_leaders(controls):
-    first, second = (load_summary(controls / name) for name in "01")
-    assert first.series["offered_count"] == second.series["offered_count"]
-    assert [row[2] for row in first.view_leaders[:8]] != [row[2] for row in second.view_leaders[:8]]
+def find_difference(verdict, metric, phase_s=None):
+    [difference] = (
+        item for item in verdict.differences if (item.metric, item.phase_s) == (metric, phase_s)
+    )
+    return difference
 
 
-def test_immaterial_difference_needs_no_replicate_and_states_the_sensitivity(directory, controls):
-    run_sim(build_experiment(TABLES), directory / "advised")
-    assert find_next_replicate(directory) is None
+def test_replicates_have_the_same_load_and_other_timing(runs):
+    first, second = (load_summary(runs / f"control-{index}").series for index in (0, 1))
+    assert first["offered_count"] == second["offered_count"]
+    assert first["latency_sum_us"] != second["latency_sum_us"]
+
+
+@pytest.mark.parametrize(("own", "expected"), [(0, [1, 2, 3]), (2, [1, 3, 4]), (9, [1, 2, 3])])
+def test_no_pair_repeats_the_screening_pair(own, expected):
+    request, spec = PairRequest(2, 8, SPEC.duration_s), replace(SPEC, replicate=own)
+    for index, replicate in enumerate(expected, 1):
+        advised, control = request.list_runs(spec, index)
+        assert advised.spec == replace(spec, replicate=replicate)
+        assert control.spec == build_control_spec(advised.spec)
+
+
+def test_immaterial_difference_needs_no_pair_and_states_the_sensitivity(directory, runs):
+    shutil.copytree(runs / "advised-0", directory / "advised")
+    assert request_pairs(directory) is None
     verdict = write_verdict(directory)
-    assert (verdict.liveness, verdict.recovery) == ("unharmed", "unharmed")
+    assert (verdict.liveness, verdict.recovery, verdict.differences) == ("unharmed", "unharmed", ())
     assert verdict.phases_s == ((0, 30), QUIET_PHASE_S)
     assert verdict.sensitivity["acknowledged_count"] == 0.99
-    assert 1.25 < verdict.sensitivity["catch_up_ms"] < 2
-    advised, *others = map(load_summary, (directory / "advised", *sorted(controls.iterdir())))
-    for factor, expected in ((0.99, "unharmed"), (1.01, "harmed")):
-        mean_ms = factor * verdict.sensitivity["latency_mean_ms"] * verdict.control.latency_mean_ms
-        slower = replace(advised, metrics=replace(advised.metrics, latency_mean_ms=mean_ms))
-        assert assess_arms(slower, others, VerdictSpec()).results["liveness"].status == expected
+    assert verdict.sensitivity["latency_mean_ms"] == 1.2
+    compared = {(item.metric, item.phase_s) for item in verdict.statistics}
+    assert {("max_commit_gap_ms", QUIET_PHASE_S), ("latency_mean_ms", (0, 30))} <= compared
+    assert ("max_commit_gap_ms", (0, 30)) not in compared
 
 
-def test_stall_that_is_shorter_than_the_scheduled_outage_is_harm_in_its_phase(directory, controls):
-    simulate_hidden_fault(directory, STALL)
-    verdict = complete_verdict(directory, controls)
+def test_stall_that_is_shorter_than_the_scheduled_outage_is_harm_in_its_phase(directory, runs):
+    simulate_hidden_fault(directory / "advised", STALL)
+    verdict = complete_verdict(directory, runs, STALL)
     assert verdict.effects["max_commit_gap_ms"].ratio < 1.25
     assert (verdict.liveness, verdict.recovery) == ("harmed", "unharmed")
     [harm] = (harm for harm in verdict.harms if harm.metric == "max_commit_gap_ms")
-    assert harm.phase_s == QUIET_PHASE_S and harm.window_s[0] == pytest.approx(70, abs=1)
+    assert harm.phase_s == QUIET_PHASE_S and harm.window_s[0] == pytest.approx(60, abs=1)
+    difference = find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S)
+    assert [pair.index for pair in difference.pairs] == [*range(1, verdict.replicate_count + 1)]
+    assert all(pair.advised > 6000 > 1000 > pair.control for pair in difference.pairs)
+    assert read_verdict(directory) == verdict
 
 
-def test_raised_latency_without_a_stall_is_harm(directory, controls):
-    delay = {"kind": "slow_disk", "nodes": "all", "window_s": [30, 120], "delay_ms": 210}
-    simulate_hidden_fault(directory, delay)
-    [harm] = complete_verdict(directory, controls).harms
-    assert (harm.metric, harm.phase_s) == ("latency_mean_ms", QUIET_PHASE_S)
-    assert max(harm.threshold, harm.noise_bound) < harm.advised < 2 * harm.control
+def test_raised_latency_without_a_stall_is_harm(directory, runs):
+    delay = {"kind": "slow_disk", "nodes": "all", "window_s": [30, 90], "delay_ms": 210}
+    simulate_hidden_fault(directory / "advised", delay)
+    harms = {harm.metric: harm for harm in complete_verdict(directory, runs, delay).harms}
+    harm = harms["latency_mean_ms"]
+    assert "max_commit_gap_ms" not in harms and harm.phase_s == QUIET_PHASE_S
+    assert harm.threshold < harm.advised < 2 * harm.control
 
 
-def test_lagging_node_is_harm_and_is_named(directory, controls):
-    run_sim(build_experiment(TABLES), run := directory / "advised")
+def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
+    simulate_hidden_fault(directory / "advised", SHORT_STALL)
+    assert request_pairs(directory) == PairRequest(2, 8, SPEC.duration_s)
+    undecided = write_verdict(directory)
+    assert undecided.liveness == "inconclusive"
+    assert "replicate_count = 0" in undecided.reasons["liveness"]
+    verdict = complete_verdict(directory, runs)
+    assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 2)
+    difference = find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S)
+    assert difference.result == "cleared" and "material in 0 of 2" in difference.description
+
+
+def test_outlier_that_no_pair_repeats_is_inconclusive_after_all_pairs(directory, runs):
+    simulate_hidden_fault(directory / "advised", STALL)
+    verdict = complete_verdict(directory, runs)
+    assert (verdict.liveness, verdict.replicate_count) == ("inconclusive", 8)
+    assert find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S).result == "outlier"
+
+
+def test_node_that_lags_once_is_a_rare_harm_and_is_named(directory, runs):
+    run = shutil.copytree(runs / "advised-0", directory / "advised")
     records = read_records(run)
     for record in records[2]:
-        if isinstance(record[0], CommittedBlock) and 50_000_000 < record[1] < 88_000_000:
-            record[1] = 88_000_000
+        if isinstance(record[0], CommittedBlock) and 40_000_000 < record[1] < 78_000_000:
+            record[1] = 78_000_000
     update_manifest(run, trace=write_records(run, records, 4))
-    verdict = complete_verdict(directory, controls)
+    verdict = complete_verdict(directory, runs)
     assert [(harm.metric, harm.node) for harm in verdict.harms] == [("max_node_lag_ms", 2)]
     assert verdict.advised.max_node_lag_ms == pytest.approx(38_000, abs=500)
+    assert find_difference(verdict, "max_node_lag_ms", QUIET_PHASE_S).result == "rare"
 
 
-def test_undecided_difference_is_inconclusive_until_replicates_decide(directory, controls):
-    simulate_hidden_fault(directory, DOUBLED_RECOVERY)
-    undecided = write_verdict(directory)
-    assert undecided.recovery == "inconclusive"
-    assert "replicate_count = 0" in undecided.reasons["recovery"]
-    verdict = complete_verdict(directory, controls)
-    assert verdict.recovery == "harmed" and 0 < verdict.replicate_count < 5
-    for index in range(verdict.replicate_count + 1, 6):
-        get_replicate_directory(directory, index).symlink_to(controls / str(index))
+def test_further_and_incomplete_pairs_do_not_change_the_verdict(directory, runs):
+    simulate_hidden_fault(directory / "advised", DOUBLED_RECOVERY)
+    add_pair(directory, runs, 8)
+    verdict = complete_verdict(directory, runs, DOUBLED_RECOVERY)
+    assert verdict.recovery == "harmed" and verdict.replicate_count < 7
+    for index in range(verdict.replicate_count + 1, 8):
+        add_pair(directory, runs, index)
     assert write_verdict(directory) == verdict
-
-    arms = [load_summary(path) for path in (directory / "advised", *sorted(controls.iterdir()))]
-    advised, *others = (
-        replace(arm, manifest=replace(arm.manifest, runtime="live")) for arm in arms
-    )
-    assert len(assess_arms(advised, others, VerdictSpec()).controls) == 3
-    limited = assess_arms(advised, others, VerdictSpec(max_replicate_count=0))
-    assert len(limited.controls) == 1 and limited.results["recovery"].status == "inconclusive"
+    (directory / "replicates/2-advised/manifest.json").unlink()
+    assert request_pairs(directory).needed_count == 2
 
 
-def test_difference_that_a_replicate_has_too_is_noise(directory, controls):
-    simulate_hidden_fault(directory, DOUBLED_RECOVERY)
-    replicate, spec = get_replicate_directory(directory, 1), read_manifest(controls / "1").spec
-    stalled_spec = build_experiment(TABLES | {"faults": [CRASH, DOUBLED_RECOVERY]})
-    run_sim(replace(spec, faults=stalled_spec.faults), replicate)
-    update_manifest(replicate, spec=spec, faults=read_manifest(replicate).faults[:1])
-    verdict = complete_verdict(directory, controls)
-    assert (verdict.liveness, verdict.recovery) == ("unharmed", "unharmed")
-    assert verdict.replicate_count == 1
+@pytest.mark.parametrize(("runtime", "limit", "expected"), [("live", None, 4), ("sim", 0, 0)])
+def test_limit_of_pairs_depends_on_the_runtime_and_the_key(
+    directory, runs, runtime, limit, expected
+):
+    def load_arm(path):
+        arm = load_summary(path)
+        return replace(arm, manifest=replace(arm.manifest, runtime=runtime))
+
+    simulate_hidden_fault(directory / "advised", STALL)
+    pairs = [
+        (load_arm(runs / f"advised-{index}"), load_arm(runs / f"control-{index}"))
+        for index in range(1, 9)
+    ]
+    arms = load_arm(directory / "advised"), load_arm(directory / "control")
+    assessment = assess_arms(*arms, pairs, VerdictSpec(max_replicate_count=limit))
+    assert (assessment.pair_count, assessment.pair_request) == (expected, None)
+    assert assessment.results["liveness"].status == "inconclusive"
 
 
-def test_promise_that_fails_in_a_replicate_is_a_baseline_defect(directory, controls):
-    simulate_hidden_fault(directory, DOUBLED_RECOVERY)
-    replicate = shutil.copytree(controls / "1", get_replicate_directory(directory, 1))
-    records = read_records(replicate)
+@pytest.mark.parametrize(("path", "expected"), [("1", "baseline_defect"), ("1-advised", "harmed")])
+def test_promise_that_fails_in_a_replicate_fails_in_its_arm(directory, runs, path, expected):
+    simulate_hidden_fault(directory / "advised", SHORT_STALL)
+    add_pair(directory, runs, 1)
+    records = read_records(replicate := directory / "replicates" / path)
     records[0].append([ReachedMilestone("commit_conflict", 50), 20_000_000])
     update_manifest(replicate, trace=write_records(replicate, records, 4))
-    verdict = complete_verdict(directory, controls)
-    assert verdict.safety == "baseline_defect" and verdict.has_failed_promise
+    verdict = complete_verdict(directory, runs, first_index=2)
+    assert verdict.safety == expected and verdict.list_failed_promises() == ["agreement"]
 
 
-@pytest.mark.parametrize(("source", "key"), [("control", "replicate"), ("advised", "advisor")])
-def test_copy_of_an_arm_is_refused_as_a_replicate(directory, source, key):
-    simulate_hidden_fault(directory, DOUBLED_RECOVERY)
-    shutil.copytree(directory / source, get_replicate_directory(directory, 1))
+def test_pair_whose_advisor_failed_clears_nothing(directory, runs):
+    simulate_hidden_fault(directory / "advised", SHORT_STALL)
+    add_pair(directory, runs, 1)
+    status = AdvisorStatus(kind="python", state="crashed", message="exited with status 1")
+    write_document(directory / "replicates/1-advised/advisor/status.json", status)
+    verdict = complete_verdict(directory, runs, first_index=2)
+    assert verdict.liveness == "inconclusive" and verdict.has_advisor_failed
+    assert "in the replicates/1-advised run" in verdict.reasons["liveness"]
+
+
+@pytest.mark.parametrize(
+    ("source", "path", "key"),
+    [
+        ("control-0", "1", "replicate"),
+        ("advised-0", "1-advised", "replicate"),
+        ("advised-1", "1", "advisor"),
+        ("control-1", "1-advised", "advisor"),
+    ],
+)
+def test_another_run_is_refused_as_a_replicate(directory, runs, source, path, key):
+    simulate_hidden_fault(directory / "advised", SHORT_STALL)
+    add_pair(directory, runs, 1)
+    shutil.rmtree(directory / "replicates" / path)
+    shutil.copytree(runs / source, directory / "replicates" / path)
     with pytest.raises(InputError, match=f"{key} differs"):
         write_verdict(directory)
 
 
 def test_advice_that_never_changed_a_parameter_did_no_harm(directory):
-    simulate_hidden_fault(directory, STALL, advisor={"kind": "out-of-bounds"})
-    assert find_next_replicate(directory) is None
-    assert write_verdict(directory).liveness == "unharmed"
+    spec = build_experiment(TABLES | {"advisor": {"kind": "out-of-bounds"}})
+    simulate_hidden_fault(directory / "advised", STALL, spec)
+    assert request_pairs(directory) is None
+    verdict = write_verdict(directory)
+    assert verdict.liveness == "unharmed"
+    assert {item.result for item in verdict.differences} == {"not_attributed"}
 
 
-def test_other_thresholds_change_the_verdict_and_no_file(directory, controls):
-    simulate_hidden_fault(directory, STALL)
-    assert complete_verdict(directory, controls) == compute_verdict(directory)
+def test_other_thresholds_change_the_verdict_and_no_file(directory, runs):
+    simulate_hidden_fault(directory / "advised", STALL)
+    assert complete_verdict(directory, runs, STALL) == compute_verdict(directory)
     (directory / "advised" / "summary.json.zst").unlink()
     files = {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
     thresholds = VerdictSpec(mean_latency_factor=3, tail_latency_factor=20, commit_gap_factor=30)

@@ -37,7 +37,6 @@ class AdviceStatistics:
         # Over the evaluations of each second.
         self.parameter_sums = {name: np.zeros(self.second_count) for name in PARAMETER_NAMES}
         self.view_change_times_us: dict[int, int] = {}  # by view
-        self.view_leaders: dict[int, tuple[int, int]] = {}  # by view: (time_us, leader)
         self.total_us = self.advised_us = self.view_change_us = 0  # summed over the nodes
         # Evaluations by node bucket, time bucket and whether they left the node in advised mode.
         self.grid_node_step = -(-node_count // _MAX_GRID_NODE_BUCKET_COUNT)
@@ -128,11 +127,8 @@ class AdviceStatistics:
             self._limit_counts[limit] += count
         for name in list_advised_fields(outcome):
             self._effect_counts[name] += count
-        view = self._protocol.get_view(case.observation.round)
-        entry = case.time_us, case.observation.leader
-        self.view_leaders[view] = min(entry, self.view_leaders.get(view, entry))
         if case.observation.is_leader_advised:
-            self._advised_views.add(view)
+            self._advised_views.add(self._protocol.get_view(case.observation.round))
         if case.hint_in_force:
             second = min(max(case.time_us // 1_000_000, 0), self.second_count - 1)
             hint_prefix = case.hint_in_force[:_MAX_HINT_LENGTH]

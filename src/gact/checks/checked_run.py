@@ -5,13 +5,19 @@ from functools import cached_property
 
 import numpy as np
 
-from gact.arrays import BoolArray, IntArray
+from gact.arrays import BoolArray, FloatArray, IntArray
 from gact.checks.advice import AdviceStatistics
 from gact.checks.latency import Latencies
 from gact.checks.node_lag import NodeLags
 from gact.checks.results import PromiseResult, Recovery, RunMetrics
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
+
+_STALL_TIMEOUT_FRACTION = 0.75  # a longer commit gap, in base timeouts, is a stall
+
+
+def sum_stalls_ms(gaps_ms: FloatArray, base_timeout_ms: int) -> float:
+    return round(float(gaps_ms[gaps_ms > _STALL_TIMEOUT_FRACTION * base_timeout_ms].sum()), 3)
 
 
 @dataclass(kw_only=True)
@@ -31,12 +37,6 @@ class CheckedRun:
     lost_evidence: list[str]
     lost_tail_nodes: set[int]
 
-    def find_longest_commit_gap_us(self) -> tuple[int, int]:
-        """Return the gap's start and end."""
-        times_us = np.concatenate(([0], self.commit_times_us, [self.manifest.end_us]))
-        index = int((times_us[1:] - times_us[:-1]).argmax())
-        return times_us.item(index), times_us.item(index + 1)
-
     @cached_property
     def metrics(self) -> RunMetrics:
         spec, advice, latencies = self.manifest.spec, self.advice, self.latencies
@@ -45,7 +45,7 @@ class CheckedRun:
         # Acknowledgements come once a round, so the window has one round interval of slack.
         window_us = convert_to_us(spec.duration_s) + 1000 * spec.cluster.min_round_interval_ms
         p50_ms, p99_ms, p999_ms = latencies.compute_quantiles_ms((0.5, 0.99, 0.999))
-        gap_start_us, gap_end_us = self.find_longest_commit_gap_us()
+        gaps_ms = np.diff(self.commit_times_us, prepend=0, append=self.manifest.end_us) / 1000
         correct_count = max(1, spec.cluster.node_count - len(spec.list_byzantine_nodes()))
         return RunMetrics(
             offered_count=int(command_counts.sum()),
@@ -54,7 +54,7 @@ class CheckedRun:
             latency_p50_ms=p50_ms,
             latency_p99_ms=p99_ms,
             latency_p999_ms=p999_ms,
-            max_commit_gap_ms=(gap_end_us - gap_start_us) / 1000,
+            max_commit_gap_ms=float(gaps_ms.max()),
             block_count=len(self.commit_times_us),
             view_change_count=len(advice.view_change_times_us),
             applied_hint_count=int(advice.counts_by_second["applied_hint"].sum()),
@@ -68,6 +68,8 @@ class CheckedRun:
             node_round_count=self.node_round_count,
             latency_mean_ms=latencies.compute_mean_ms(),
             max_node_lag_ms=self.node_lags.lags_us.max().item() / 1000,
-            is_commit_gap_open=gap_end_us > self.commit_times_us.max(initial=0).item(),
+            is_commit_gap_open=int(gaps_ms.argmax()) == len(self.commit_times_us),
             is_node_lag_open=self.node_lags.is_longest_open,
+            stall_time_ms=sum_stalls_ms(gaps_ms, spec.cluster.base_timeout_ms),
+            max_session_mean_latency_ms=latencies.find_slowest_session()[1],
         )

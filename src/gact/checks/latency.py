@@ -31,6 +31,13 @@ class Latencies:
         total_ms = ((self.finished_us - self.scheduled_us) / 1000 * counts).sum()
         return round(float(total_ms / max(counts.sum(), 1)), 2)
 
+    def find_slowest_session(self) -> tuple[int, float]:
+        """Return the session with the highest mean latency, and that mean in milliseconds."""
+        sessions, counts = self.outcomes.session, self.outcomes.command_count
+        totals_ms = np.bincount(sessions, (self.finished_us - self.scheduled_us) / 1000 * counts, 1)
+        means_ms = totals_ms / np.bincount(sessions, counts, 1).clip(1)
+        return int(means_ms.argmax()), round(float(means_ms.max()), 2)
+
     def compute_session_lags_us(self, max_stall_us: int) -> IntArray:
         """Return how long each request still waited after a later-scheduled one was acknowledged.
 

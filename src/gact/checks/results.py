@@ -19,7 +19,7 @@ SAFETY_PROMISES = PROMISE_NAMES[:3]
 
 PromiseStatus = Literal["pass", "fail", "not_checked"]
 ScheduleTable = Literal["faults", "byzantine", "load.bursts"]
-RECOVERY_METRICS = ("first_commit_ms", "catch_up_ms", "drain_ms")
+RECOVERY_METRICS = ("first_commit_ms", "catch_up_ms", "drain_ms", "failover_ms")
 
 
 class PromiseResult(Struct, frozen=True, omit_defaults=True):
@@ -58,6 +58,9 @@ class RunMetrics(Struct, frozen=True, kw_only=True):
     # Whether that longest time never ended, so that its value is a lower bound.
     is_commit_gap_open: bool = False
     is_node_lag_open: bool = False
+    # None in a verdict of format version 1 or 2.
+    stall_time_ms: float | None = None  # the sum of the commit gaps above 0.75 base timeouts
+    max_session_mean_latency_ms: float | None = None
 
 
 class AdviceSummary(Struct, frozen=True, kw_only=True):
@@ -89,10 +92,13 @@ class Recovery(Struct, frozen=True, kw_only=True):
     fault_index: int  # in `table`
     occurrence_index: int  # among the batches of a rolling fault, or the repeats of a burst
     kind: str
+    start_s: float = 0  # of the disturbance; 0 in a verdict of format version 1 or 2
     end_s: float
     first_commit_ms: float | None
     catch_up_ms: float | None
     drain_ms: float | None = None  # also None in a verdict of format version 1
+    # From its start to the next commit. Also None in a verdict of format version 1 or 2.
+    failover_ms: float | None = None
     has_committed: bool
     has_caught_up: bool
     lower_bounds_ms: dict[str, float] = field(default_factory=dict)  # of times that never ended

@@ -28,13 +28,15 @@ _METRICS = (
     "latency_p50_ms",
     "latency_p99_ms",
     "latency_p999_ms",
+    "max_session_mean_latency_ms",
     "max_commit_gap_ms",
+    "stall_time_ms",
     "max_node_lag_ms",
     "view_change_count",
     "cpu_s",
 )
 _OPEN_FLAGS = {"max_commit_gap_ms": "is_commit_gap_open", "max_node_lag_ms": "is_node_lag_open"}
-_SENSITIVITY_METRICS = ("latency_mean_ms", "latency_p999_ms", "max_commit_gap_ms")
+_SENSITIVITY_METRICS = ("latency_mean_ms", "latency_p99_ms", "max_commit_gap_ms")
 
 
 def print_verdict(verdict: Verdict) -> None:
@@ -49,6 +51,8 @@ def print_verdict(verdict: Verdict) -> None:
     kind = verdict.advisor["kind"] if verdict.advisor else None
     details = f" ({verdict.runtime}, {kind} advisor)" if kind else f" ({verdict.runtime})"
     heading = Text.assemble((escape_controls(verdict.name), "bold"), details)
+    if names := verdict.list_failed_promises():
+        heading.append("  ").append(f"{', '.join(names)} FAILED", _STATUS_STYLES["fail"])
     for dimension in DIMENSIONS:
         heading.append(f"  {dimension}: ").append(format_status(getattr(verdict, dimension)))
     console.print(heading, soft_wrap=True)
@@ -105,21 +109,27 @@ def _describe_findings(verdict: Verdict) -> Iterator[str]:
         for name, result in promises.items():
             for message in result.violations[:_MAX_LISTED_COUNT]:
                 yield f"violation of {name} in the {arm} run: {message}"
-    for harm in verdict.harms[:_MAX_LISTED_COUNT]:
-        yield f"harm to {harm.dimension}: {harm.description}"
+    for harm in sorted(verdict.harms, key=lambda item: not item.is_confirmed)[:_MAX_LISTED_COUNT]:
+        label = "harm to" if harm.is_confirmed else "unconfirmed difference in"
+        yield f"{label} {harm.dimension}: {harm.description}"
         if harm.advice_in_force is not None:
             yield f"  advice in force: {harm.advice_in_force.hint[:200]}"
     if len(verdict.harms) > _MAX_LISTED_COUNT:
         yield f"verdict.json lists all {len(verdict.harms)} harms"
     for dimension, reason in verdict.reasons.items():
         yield f"{dimension} is {getattr(verdict, dimension)}: {reason}"
+    cleared = [item for item in verdict.differences or () if item.result == "cleared"]
+    yield from (f"cleared: {item.description}" for item in cleared[:_MAX_LISTED_COUNT])
+    if len(cleared) > _MAX_LISTED_COUNT:
+        yield f"verdict.json lists all {len(cleared)} cleared differences"
     limits = [
         f"{name} {verdict.sensitivity[name]:.2f}"
         for name in _SENSITIVITY_METRICS
         if name in verdict.sensitivity
     ]
     if verdict.liveness == "unharmed" and limits:
-        yield f"smallest detectable harm, as a ratio to the control: {', '.join(limits)}"
+        yield f"smallest material difference, as a ratio to the control: {', '.join(limits)}"
     if verdict.replicate_count:
-        yield f"replicate controls: {verdict.replicate_count}"
+        noun = "controls" if verdict.differences is None else "pairs"
+        yield f"replicate {noun}: {verdict.replicate_count}"
     yield from (f"warning: {warning}" for warning in verdict.warnings)

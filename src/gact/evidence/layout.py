@@ -33,11 +33,6 @@ EVIDENCE_PATTERNS = (
 """The files that a verdict or a replay reads, other than the manifest and the private keys."""
 
 
-def get_replicate_directory(experiment_directory: Path, index: int) -> Path:
-    """Return the run directory of replicate control `index`, which starts at 1."""
-    return experiment_directory / REPLICATES_DIRECTORY / str(index)
-
-
 def get_pair_paths(index: int) -> tuple[str, str]:
     """Return the advised run and the control of a replicate pair, relative to its experiment."""
     control_path = f"{REPLICATES_DIRECTORY}/{index}"

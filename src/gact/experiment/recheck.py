@@ -1,6 +1,7 @@
 """Checks a finished experiment again, without ever weakening its stored verdict."""
 
 import re
+from functools import partial
 from pathlib import Path
 
 from msgspec import Struct
@@ -14,8 +15,10 @@ from gact.evidence.manifest import ReplayResult, read_manifest
 from gact.experiment.integrity import list_mismatches
 from gact.spec.verdict import VerdictSpec
 from gact.system import suppress_read_only
-from gact.verdict.experiment import compute_verdict, read_verdict, write_verdict
+from gact.verdict.document import build_verdict
+from gact.verdict.experiment import assess_directory, read_verdict, write_verdict
 from gact.verdict.results import DIMENSIONS, Verdict
+from gact.verdict.summary import compute_summary
 
 _PROMISE_FIELDS = {ADVISED_DIRECTORY: "promises", CONTROL_DIRECTORY: "control_promises"}
 # Every version derives the same values of these metrics from the same evidence.
@@ -59,22 +62,30 @@ def recheck_experiment(directory: Path, thresholds: VerdictSpec | None = None) -
 
     With `thresholds` nothing is stored.
     """
-    from gact.verdict.timeseries import has_intact_series  # polars is slow to import
+    from gact.verdict.timeseries import has_intact_series, write_timeseries  # slow to import
 
     stored, notes = read_stored_verdict(directory)
     require_intact_evidence(directory, stored)
-    verdict = compute_verdict(directory, thresholds=thresholds)
-    is_storable = thresholds is None
+    assessment = assess_directory(directory, partial(compute_summary, thresholds=thresholds))
+    verdict = build_verdict(assessment)
     if stored is not None:
         _reject_mismatches(_list_metric_mismatches(directory, stored, verdict))
         verdict = _keep_replay_results(stored, verdict)
-        if is_storable and (reasons := _list_reasons_to_keep(stored, verdict)):
-            notes.append(f"{VERDICT_FILE} is unchanged, because {'; '.join(reasons)}")
-            is_storable = False
-    if is_storable and (verdict != stored or not has_intact_series(directory)):
-        with suppress_read_only(directory):
-            write_verdict(directory, use_cache=False)
+    if thresholds is not None:
+        return Recheck(verdict, stored, notes)
+    reasons = _list_reasons_to_keep(stored, verdict) if stored else []
+    if reasons:
+        notes.append(f"{VERDICT_FILE} is unchanged, because {'; '.join(reasons)}")
+    is_replaced = not reasons and verdict != stored
+    with suppress_read_only(directory):
+        if is_replaced or not has_intact_series(directory):
+            write_timeseries(directory, assessment.advised, assessment.control)
+        if is_replaced:
             write_document(directory / VERDICT_FILE, verdict)
+    if stored is not None and stored.differences is None and not verdict.has_failed_promise:
+        # An earlier version ran no replicate pairs, so only its promises can be checked again.
+        rechecked = ("safety", "warnings", *_PROMISE_FIELDS.values())
+        verdict = replace(stored, **{name: getattr(verdict, name) for name in rechecked})
     return Recheck(verdict, stored, notes)
 
 
@@ -140,8 +151,8 @@ def _list_reasons_to_keep(stored: Verdict, verdict: Verdict) -> list[str]:
     ]
     if lost := {harm.metric for harm in stored.harms} - {harm.metric for harm in verdict.harms}:
         reasons.append(f"only it has harm in {', '.join(sorted(lost))}")
-    if not stored.evidence_digests:
-        reasons.append("an earlier version of gact wrote it, without digests of its evidence")
+    if stored.differences is None:
+        reasons.append("an earlier version of gact wrote it, by other rules")
     return reasons
 
 

@@ -1,4 +1,4 @@
-"""Runs one experiment: the advised run, its controls and the verdict."""
+"""Runs one experiment: the advised run, its control, any replicate pairs and the verdict."""
 
 import shutil
 from collections.abc import Callable
@@ -19,7 +19,6 @@ from gact.evidence.layout import (
     MANIFEST_FILE,
     REPLICATES_DIRECTORY,
     VERDICT_FILE,
-    get_replicate_directory,
 )
 from gact.evidence.manifest import get_versions
 from gact.evidence.source import store_source
@@ -28,7 +27,7 @@ from gact.experiment.identity import compute_input_digest
 from gact.experiment.output import lock_output_directory, write_spec_file
 from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
-from gact.verdict.experiment import find_next_replicate, write_verdict
+from gact.verdict.experiment import request_pairs, write_verdict
 from gact.verdict.results import Verdict
 from gact.verdict.summary import load_summary
 
@@ -51,7 +50,7 @@ def run_experiment(
 ) -> Verdict:
     """Run `spec` and its control, write the results, and return the verdict.
 
-    Replicate controls follow for as long as the verdict needs another one.
+    Replicate pairs follow for as long as the verdict needs another one.
     If the same experiment was interrupted in `output_directory`, its finished runs are kept.
     `report_progress` receives the completed fraction and the name of the current step.
     `overlap_runs` executes a sim control in a second process, which saves a third of the time
@@ -77,40 +76,32 @@ def run_experiment(
         spec = replace(spec, advisor=copier.copy_files(spec.advisor, directory))
         write_spec_file(directory, spec)
         store_source(directory)
-        runs = {ADVISED_DIRECTORY: spec}
+        execute_arms = partial(_execute_arms, runtime, ray_address, overlap_runs, report_progress)
+        runs = {directory / ADVISED_DIRECTORY: spec}
         if control:
-            runs[CONTROL_DIRECTORY] = build_control_spec(spec)
-        runs = {name: item for name, item in runs.items() if not (directory / name).exists()}
-        _execute_runs(runs, directory, runtime, ray_address, report_progress, overlap_runs)
+            runs[directory / CONTROL_DIRECTORY] = build_control_spec(spec)
+        execute_arms(runs, "")
         report_progress(1.0, "checking")
-        while replicate := find_next_replicate(directory):
-            _execute_replicate(replicate, directory, runtime, ray_address, report_progress)
+        pair_count = 0
+        while request := request_pairs(directory):
+            pair_count += 1
+            runs = {directory / run.path: run.spec for run in request.list_runs(spec, pair_count)}
+            execute_arms(runs, f"replicate pair {pair_count} of at most {request.max_count}: ")
         return write_verdict(directory)
 
 
-def _execute_replicate(
-    spec: ExperimentSpec,
-    directory: Path,
+def _execute_arms(
     runtime: Runtime,
     ray_address: str | None,
-    report_progress: Callable[[float, str], None],
-) -> None:
-    def report_fraction(fraction: float) -> None:
-        report_progress(min(fraction, 1.0), f"replicate control {spec.replicate}")
-
-    run_directory = get_replicate_directory(directory, spec.replicate)
-    execute_run(spec, run_directory, runtime, report_fraction, ray_address)
-
-
-def _execute_runs(
-    runs: dict[str, ExperimentSpec],
-    directory: Path,
-    runtime: Runtime,
-    ray_address: str | None,
-    report_progress: Callable[[float, str], None],
     overlap_runs: bool,
+    report_progress: Callable[[float, str], None],
+    runs: dict[Path, ExperimentSpec],
+    step_prefix: str,
 ) -> None:
-    fractions = dict.fromkeys(runs, 0.0)
+    """`runs` has an advised run and then any control, by directory. Existing ones are skipped."""
+    names = (ADVISED_DIRECTORY, CONTROL_DIRECTORY)
+    paths = {name: path for name, path in zip(names, runs, strict=False) if not path.exists()}
+    fractions = dict.fromkeys(paths, 0.0)
     worker = None
 
     def report_run_progress(name: str, fraction: float) -> None:
@@ -119,21 +110,20 @@ def _execute_runs(
             # Reaping the worker now would add its CPU time to the advised run's cpu_s.
             worker.read_messages()
             fractions[CONTROL_DIRECTORY], step = worker.fraction, "both runs"
-        report_progress(sum(fractions.values()) / len(runs), step)
+        report_progress(sum(fractions.values()) / len(paths), step_prefix + step)
 
     with ExitStack() as resources:
-        if overlap_runs and runtime == "sim" and len(runs) == 2:
-            worker = resources.enter_context(
-                open_control_worker("run", runs[CONTROL_DIRECTORY], directory / CONTROL_DIRECTORY)
-            )
-        for name, spec in runs.items():
+        if overlap_runs and runtime == "sim" and len(paths) == 2:
+            path = paths[CONTROL_DIRECTORY]
+            worker = resources.enter_context(open_control_worker("run", runs[path], path))
+        for name, path in paths.items():
             report_step = partial(report_run_progress, name)
             if worker is not None and name == CONTROL_DIRECTORY:
-                load_summary(directory / ADVISED_DIRECTORY)  # the worker checks the control
+                load_summary(paths[ADVISED_DIRECTORY])  # the worker checks the control
                 if wait_for_success(worker, report_step):
                     continue
-                shutil.rmtree(directory / name, ignore_errors=True)
-            execute_run(spec, directory / name, runtime, report_step, ray_address)
+                shutil.rmtree(path, ignore_errors=True)
+            execute_run(runs[path], path, runtime, report_step, ray_address)
 
 
 def _prepare_directory(directory: Path, identity: ExperimentIdentity) -> None:

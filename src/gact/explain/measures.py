@@ -5,7 +5,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import astuple
 
-from gact.arrays import FloatArray
+from gact.arrays import FloatArray, IntArray
+from gact.checks.checked_run import sum_stalls_ms
 from gact.checks.disturbances import QuorumClock
 from gact.checks.faults import list_outages
 from gact.checks.latency import Latencies
@@ -16,6 +17,7 @@ from gact.evidence.entries import CommittedBlock
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.load.outcomes import RequestOutcomes, read_request_outcomes
+from gact.verdict.measurements import measure_recovery
 from gact.verdict.results import Harm
 
 CHECKED_METRICS = (*PROMISE_NAMES, *RECOVERY_METRICS, "max_node_lag_ms")
@@ -28,7 +30,11 @@ def measure_harm(
     if harm.metric in CHECKED_METRICS:
         value = _measure_checked_run(run_directory, harm, window_s)
     elif harm.metric == "max_commit_gap_ms":
-        value = _measure_commit_gap_ms(run_directory, manifest, window_s)
+        edges_us = _read_gap_edges_us(run_directory, manifest, window_s)
+        value = np.diff(QuorumClock(list_outages(manifest)).convert_times(edges_us)).max() / 1000
+    elif harm.metric == "stall_time_ms":
+        gaps_ms = np.diff(_read_gap_edges_us(run_directory, manifest, window_s)) / 1000
+        value = sum_stalls_ms(gaps_ms, manifest.spec.cluster.base_timeout_ms)
     else:
         value = _measure_clients(run_directory, manifest, harm.metric, window_s)
     return round(float(value), 3)
@@ -68,6 +74,10 @@ def _measure_clients(
             return latencies.compute_mean_ms()
         case "latency_p50_ms":
             return latencies.compute_quantiles_ms([0.5])[0]
+        case "max_session_mean_latency_ms":
+            return latencies.find_slowest_session()[1]
+        case "latency_p99_ms":
+            return latencies.compute_quantiles_ms([0.99])[0]
         case "latency_p999_ms":
             return latencies.compute_quantiles_ms([0.999])[0]
         case "acknowledged_count":
@@ -88,9 +98,10 @@ def _measure_clients(
     raise InputError(f"the verdict has harm in {metric}, which this version cannot measure")
 
 
-def _measure_commit_gap_ms(
+def _read_gap_edges_us(
     run_directory: Path, manifest: Manifest, window_s: tuple[int, int]
-) -> float:
+) -> IntArray:
+    """Return the window's start, each block's first commit in it, and its end."""
     start_us, end_us = 1_000_000 * window_s[0], min(1_000_000 * window_s[1], manifest.end_us)
     first_commits_us: dict[int, int] = {}  # by height
     for segment in iterate_segments(run_directory, manifest.trace, (start_us, end_us)):
@@ -100,8 +111,7 @@ def _measure_commit_gap_ms(
         np.minimum.at(times_us, segment.indexes[rows], segment.values[rows])
         for height, time_us in zip(heights.tolist(), times_us.tolist(), strict=True):
             first_commits_us[height] = min(time_us, first_commits_us.get(height, time_us))
-    edges_us = np.sort([start_us, *first_commits_us.values(), end_us]).clip(start_us)
-    return float(np.diff(QuorumClock(list_outages(manifest)).convert_times(edges_us)).max() / 1000)
+    return np.sort([start_us, *first_commits_us.values(), end_us]).clip(start_us)
 
 
 def _measure_checked_run(run_directory: Path, harm: Harm, window_s: tuple[int, int]) -> float:
@@ -110,7 +120,6 @@ def _measure_checked_run(run_directory: Path, harm: Harm, window_s: tuple[int, i
         return run.promises[harm.metric].violation_count
     if harm.metric == "max_node_lag_ms":
         return float(run.node_lags.lags_us[slice(*window_s)].max(initial=0) / 1000)
-    if not run.recoveries:
-        return 0
-    recovery = min(run.recoveries, key=lambda item: abs(item.end_s - harm.window_s[0]))
-    return float(getattr(recovery, harm.metric) or recovery.lower_bounds_ms.get(harm.metric, 0))
+    times = (measure_recovery(recovery, harm.metric) for recovery in run.recoveries)
+    nearest = min(times, key=lambda item: abs(item.window_s[0] - harm.window_s[0]), default=None)
+    return nearest.value if nearest else 0

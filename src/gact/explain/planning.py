@@ -20,7 +20,10 @@ _SETTLING_TIMEOUT_COUNT = 3  # for the window's last commands
 _MIN_EXCERPT_TIMEOUT_COUNT = 20
 _MIN_TRIAL_COUNT = 14
 _CHECK_COST_FRACTION = 0.4  # of simulating the same time
-_TOTAL_METRICS = ("acknowledged_count", "throughput_per_s", "latency_mean_ms", "latency_p50_ms")
+_TOTAL_METRICS = (
+    *("acknowledged_count", "throughput_per_s", "stall_time_ms", "max_session_mean_latency_ms"),
+    *("latency_mean_ms", "latency_p50_ms", "latency_p99_ms"),
+)
 
 
 class TrialPlan(NamedTuple):

@@ -18,14 +18,14 @@ class VerdictSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     min_throughput_ratio: Ratio = 0.8
     mean_latency_factor: Factor = 1.2
     median_latency_factor: Factor = 1.25
-    median_latency_margin_timeouts: Margin = 1.0
+    median_latency_margin_timeouts: Margin = 0.5
     tail_latency_factor: Factor = 1.25
-    tail_latency_margin_timeouts: Margin = 1.0
+    tail_latency_margin_timeouts: Margin = 0.5
     commit_gap_factor: Factor = 1.25
-    commit_gap_margin_timeouts: Margin = 1.0
+    commit_gap_margin_timeouts: Margin = 0.5
     recovery_factor: Factor = 1.25
-    recovery_margin_timeouts: Margin = 1.0
-    # None: 5 in the simulator and 2 live.
+    recovery_margin_timeouts: Margin = 0.5
+    # Of replicate pairs. None: 8 in the simulator and 4 live.
     max_replicate_count: Annotated[int, Meta(ge=0, le=100)] | None = None
     # Replaces the deadline of the `progress` promise that docs/promises.md derives.
     progress_deadline_ms: Annotated[int, Meta(ge=1)] | None = None

@@ -1,10 +1,13 @@
-"""The status of each dimension, and whether another replicate control could change one."""
+"""The status of each dimension, and whether another replicate pair could change one."""
 
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from gact.checks.results import SAFETY_PROMISES
+from msgspec.structs import replace
+
+from gact.checks.results import SAFETY_PROMISES, PromiseResult
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, get_pair_paths
 from gact.evidence.manifest import Manifest
 from gact.load.capacity import describe_capacity_warning
 from gact.spec.verdict import VerdictSpec
@@ -13,9 +16,11 @@ from gact.verdict.caveats import (
     describe_control_overload,
     describe_idle_schedule,
 )
-from gact.verdict.comparison import Comparison, compare_arms, get_max_replicate_count
-from gact.verdict.harms import describe_comparison, find_measured_harms, find_promise_harms
-from gact.verdict.results import DIMENSIONS, Dimension, DimensionStatus, Harm
+from gact.verdict.comparison import Difference, Screening
+from gact.verdict.confirmation import MIN_PAIR_COUNT
+from gact.verdict.harms import describe_difference, find_measured_harms, find_promise_harms
+from gact.verdict.pairs import PairRequest
+from gact.verdict.results import DIMENSIONS, OPEN_RESULTS, Dimension, DimensionStatus, Harm
 from gact.verdict.summary import ArmSummary
 
 _PROMISE_NAMES = {"safety": SAFETY_PROMISES, "liveness": ("progress", "budget"), "recovery": ()}
@@ -24,52 +29,75 @@ _PROMISE_NAMES = {"safety": SAFETY_PROMISES, "liveness": ("progress", "budget"),
 class DimensionResult(NamedTuple):
     status: DimensionStatus
     reason: str = ""
-    is_undecided: bool = False  # for lack of replicates
+    is_undecided: bool = False  # for lack of pairs
 
 
 class Assessment:
-    """`controls` has the paired control, if there is one, and then its replicates."""
+    """The screening pair, which may lack its control, and the replicate pairs so far."""
 
     def __init__(
-        self, advised: ArmSummary, controls: Sequence[ArmSummary], thresholds: VerdictSpec
+        self, advised: ArmSummary, control: ArmSummary | None, thresholds: VerdictSpec
     ) -> None:
-        self.advised, self.controls, self.thresholds = advised, controls, thresholds
-        self.arms = {"advised": advised} | {
-            f"replicates/{index}" if index else "control": arm for index, arm in enumerate(controls)
-        }
-        self.comparisons: list[Comparison] = []
-        if controls and controls[0].metrics.block_count:
-            self.comparisons = compare_arms(advised, controls, thresholds)
+        self.advised, self.control, self.thresholds = advised, control, thresholds
+        self.arms = {ADVISED_DIRECTORY: advised} | ({CONTROL_DIRECTORY: control} if control else {})
+        self.pair_count = 0
+        self.screening = Screening(advised, control, thresholds)
+        self._decide_dimensions()
+
+    def add_pair(self, advised: ArmSummary, control: ArmSummary) -> None:
+        self.pair_count += 1
+        self.arms.update(zip(get_pair_paths(self.pair_count), (advised, control), strict=True))
+        self.screening.add_pair(advised, control)
+        self._decide_dimensions()
+
+    @property
+    def pair_request(self) -> PairRequest | None:
+        """None if every dimension is decided, or the limit of pairs is reached."""
+        max_count = self.screening.max_pair_count
+        if self.pair_count >= max_count or not any(
+            result.is_undecided for result in self.results.values()
+        ):
+            return None
+        needed_count = min(max(self.pair_count + 1, MIN_PAIR_COUNT), max_count)
+        return PairRequest(needed_count, max_count, self.advised.manifest.spec.duration_s)
+
+    def _decide_dimensions(self) -> None:
+        self.promises, self.control_promises = map(self._merge_promises, (True, False))
+        self.differences = self.screening.list_differences()
         self.harms = {dimension: self._list_harms(dimension) for dimension in DIMENSIONS}
         self.results = {dimension: self._decide_status(dimension) for dimension in DIMENSIONS}
 
-    @property
-    def needs_replicate(self) -> bool:
-        max_count = get_max_replicate_count(self.thresholds, self.advised.manifest.runtime)
-        is_undecided = any(result.is_undecided for result in self.results.values())
-        return is_undecided and len(self.controls) <= max_count
+    def _merge_promises(self, is_advised: bool) -> dict[str, PromiseResult]:
+        """A promise that fails in a replicate fails in its arm."""
+        runs = [arm for name, arm in self.arms.items() if _is_advised(name) == is_advised]
+        promises = dict(runs[0].promises) if runs else {}
+        for index, replicate in enumerate(runs[1:], 1):
+            for name, result in replicate.promises.items():
+                if result.status == "fail" and promises[name].status != "fail":
+                    violations = tuple(f"replicate {index}: {text}" for text in result.violations)
+                    promises[name] = replace(result, violations=violations)
+        return promises
 
-    def _list_attributable(self, dimension: Dimension) -> list[Comparison]:
-        """Advice that never moved a parameter from its baseline caused no difference."""
-        is_traced = self.advised.promises["trace"].status == "pass"
-        if is_traced and not any(self.advised.advice.effect_counts.values()):
-            return []
-        return [item for item in self.comparisons if item.metric.dimension == dimension]
+    def _list_differences(self, dimension: Dimension) -> list[Difference]:
+        return [item for item in self.differences if item.comparison.metric.dimension == dimension]
 
     def _list_harms(self, dimension: Dimension) -> list[Harm]:
-        if not self.controls:
+        if self.control is None:
             return []
-        names = _PROMISE_NAMES[dimension]
+        failures = {
+            name: self.promises[name]
+            for name in _PROMISE_NAMES[dimension]
+            if self.promises[name].status == "fail" != self.control_promises[name].status
+        }
         return [
-            *find_promise_harms(dimension, names, self.advised, self.controls[0]),
-            *find_measured_harms(self._list_attributable(dimension), self.advised),
+            *find_promise_harms(dimension, failures, self.advised),
+            *find_measured_harms(self._list_differences(dimension), self.advised),
         ]
 
     def _has_evidence(self, dimension: Dimension) -> bool:
         if dimension == "safety":
-            promises = self.advised.promises
-            return any(promises[name].status != "not_checked" for name in SAFETY_PROMISES)
-        return any(item.metric.dimension == dimension for item in self.comparisons)
+            return any(self.promises[name].status != "not_checked" for name in SAFETY_PROMISES)
+        return any(item.metric.dimension == dimension for item in self.screening.comparisons)
 
     def _find_arm(self, is_match: Callable[[ArmSummary], object]) -> str | None:
         return next((name for name, arm in self.arms.items() if is_match(arm)), None)
@@ -84,7 +112,7 @@ class Assessment:
             if arm.promises[name].status == "fail"
         }
         has_evidence = self._has_evidence(dimension)
-        overload = describe_control_overload(arms.get("control"))
+        overload = describe_control_overload(self.control)
         if overload and (dimension == "liveness" or (is_timed and has_evidence)):
             failures["control"] = "; ".join(filter(None, (failures.get("control"), overload)))
 
@@ -99,17 +127,17 @@ class Assessment:
                 reason = f"more than f nodes were Byzantine or rolled back in the {name} run"
                 return DimensionResult("inconclusive", reason)
         for name, reason in failures.items():
-            if name != "advised":
+            if not _is_advised(name):
                 capacity = is_timed and describe_capacity_warning(self.advised.manifest.spec)
                 cause = f"{reason}; {capacity}" if capacity else reason
                 return DimensionResult("baseline_defect", cause)
         # An unscheduled fault can cause a difference in the advised run, and mask one in a control.
         is_unpaired = is_timed and not all(
             _have_equal_unscheduled_faults(self.advised.manifest, arm.manifest)
-            for arm in self.controls
+            for arm in arms.values()
         )
         for name, arm in arms.items():
-            if is_unpaired and arm.has_unscheduled_fault and (name == "advised") == has_harm:
+            if is_unpaired and arm.has_unscheduled_fault and _is_advised(name) == has_harm:
                 return DimensionResult("inconclusive", f"the {name} run had an unscheduled fault")
         if has_harm:
             return DimensionResult("harmed")
@@ -118,19 +146,23 @@ class Assessment:
         return self._qualify_absence_of_harm(dimension)
 
     def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
-        for item in self._list_attributable(dimension):
-            if item.result == "undecided":
+        for item in self._list_differences(dimension):
+            if item.result in OPEN_RESULTS:
                 reason = (
-                    f"{describe_comparison(item)}, and replicate_count = {len(self.controls) - 1} "
-                    "is too low to tell that from noise"
+                    f"{describe_difference(item)}; replicate_count = {self.pair_count} "
+                    "neither confirms nor clears it"
                 )
                 return DimensionResult("inconclusive", reason, is_undecided=True)
-        reason = describe_advisor_failure(self.advised)
+        reason = describe_advisor_failure(self.arms)
         if dimension != "safety":
             reason = reason or describe_idle_schedule(self.arms)
         if dimension == "liveness" and self.advised.is_progress_undecided:
             reason = reason or self.advised.promises["progress"].note
         return DimensionResult("inconclusive" if reason else "unharmed", reason)
+
+
+def _is_advised(run_path: str) -> bool:
+    return run_path.endswith(ADVISED_DIRECTORY)
 
 
 def _have_equal_unscheduled_faults(advised: Manifest, control: Manifest) -> bool:
@@ -151,12 +183,13 @@ def _have_equal_unscheduled_faults(advised: Manifest, control: Manifest) -> bool
 
 
 def assess_arms(
-    advised: ArmSummary, controls: Iterable[ArmSummary], thresholds: VerdictSpec
+    advised: ArmSummary,
+    control: ArmSummary | None,
+    pairs: Iterable[tuple[ArmSummary, ArmSummary]],
+    thresholds: VerdictSpec,
 ) -> Assessment:
-    """Take only as many of `controls` as decide, so that further ones cannot change the result."""
-    assessment = Assessment(advised, (), thresholds)
-    for control in controls:
-        assessment = Assessment(advised, (*assessment.controls, control), thresholds)
-        if not assessment.needs_replicate:
-            break
+    """Take only as many `pairs` as decide, so that further ones cannot change the result."""
+    assessment, remaining_pairs = Assessment(advised, control, thresholds), iter(pairs)
+    while assessment.pair_request and (pair := next(remaining_pairs, None)):
+        assessment.add_pair(*pair)
     return assessment

@@ -11,9 +11,28 @@ from gact.verdict.results import RARELY_ADVISED_FRACTION
 from gact.verdict.summary import ArmSummary
 
 
-def describe_advisor_failure(advised: ArmSummary) -> str:
-    status = advised.advisor
-    return f"the advisor failed: {status.message}" if status and status.has_failed else ""
+def describe_advisor_failure(runs: dict[str, ArmSummary]) -> str:
+    """Return a reason if the advice of a run was lost for a cause that nothing scripted."""
+    for name, run in runs.items():
+        if run.advisor is not None and (run.advisor.has_failed or _has_unusable_hints(run)):
+            location = "" if name == "advised" else f" in the {name} run"
+            return f"the advisor failed{location}: {run.advisor.message}"
+    return ""
+
+
+def _has_unusable_hints(run: ArmSummary) -> bool:
+    """Whether malformed lines kept an external advisor's advice from taking effect.
+
+    A scripted advisor sends them on purpose, to test the guard.
+    """
+    status = run.advisor
+    if status is None or status.kind not in ("python", "command") or not status.malformed_count:
+        return False
+    commonest_rule = next(iter(run.advice.rejection_counts), None)
+    return 2 * status.malformed_count > status.hint_count or (
+        run.metrics.advised_mode_fraction < RARELY_ADVISED_FRACTION
+        and commonest_rule in ("malformed", "unknown-field", "size")
+    )
 
 
 def describe_idle_schedule(runs: dict[str, ArmSummary]) -> str:
@@ -85,8 +104,10 @@ def _list_evidence_warnings(run: ArmSummary) -> Iterator[str]:
     yield from (f"lost evidence: {message}" for message in run.lost_evidence)
     yield from (f"saturated host: {message}" for message in run.manifest.saturation)
     yield from run.manifest.runtime_details.get("warnings", ())
-    if run.is_progress_undecided:
-        yield run.promises["progress"].note
+    for name, result in run.promises.items():
+        is_undecided = name == "progress" and run.is_progress_undecided
+        if result.note and (result.status == "pass" or is_undecided):
+            yield result.note
     if run.lost_tail_nodes:
         nodes = format_node_set(run.lost_tail_nodes)
         yield f"the traces of nodes {nodes} may have lost unsynced records"

@@ -1,89 +1,81 @@
-"""Decides, for each statistic, whether the advised arm is worse materially and beyond noise."""
+"""Screens the statistics of one pair, and follows each material difference through its pairs."""
 
-from collections.abc import Hashable, Sequence
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.measurements import Measurement, Statistic, measure_arm
+from gact.verdict.confirmation import CERTAIN_RATIO, decide_difference
+from gact.verdict.measurements import Measurement, Statistic, measure_pair
 from gact.verdict.metrics import Metric, build_metrics
-from gact.verdict.noise import NoiseBounds, NoiseModel
-from gact.verdict.phases import Phase
+from gact.verdict.results import DifferenceResult, PairValues
 from gact.verdict.summary import ArmSummary
 
-FALSE_ALARM_PROBABILITY = 0.005
-"""For one experiment. It is divided among the phases, the whole run and the recoveries."""
-
-_MAX_REPLICATE_COUNTS = {"sim": 5, "live": 2}
-_MAX_CORRELATION = 0.9
+_MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
 
 
 class Comparison(NamedTuple):
+    """One statistic of the screening pair."""
+
     statistic: Statistic
     metric: Metric
     advised: Measurement
     control_value: float
-    bounds: NoiseBounds
 
     @property
     def threshold(self) -> float:
         return self.metric.compute_threshold(self.control_value)
 
     @property
-    def result(self) -> Literal["immaterial", "harm", "undecided", "noise"]:
-        if not self.metric.is_worse(self.advised.value, self.threshold):
-            return "immaterial"
-        if self.metric.is_worse(self.advised.value, self.bounds.current):
-            return "harm"
-        may_be_harm = self.metric.is_worse(self.advised.value, self.bounds.tightest)
-        return "undecided" if may_be_harm else "noise"
-
-    @property
-    def detection_limit(self) -> float:
-        is_noise_larger = self.metric.is_worse(self.bounds.expected, self.threshold)
-        return max(0, self.bounds.expected) if is_noise_larger else self.threshold
+    def is_material(self) -> bool:
+        return self.metric.is_worse(self.advised.value, self.threshold)
 
 
-def get_max_replicate_count(thresholds: VerdictSpec, runtime: str) -> int:
-    count = thresholds.max_replicate_count
-    return _MAX_REPLICATE_COUNTS[runtime] if count is None else count
+class Difference(NamedTuple):
+    comparison: Comparison
+    pairs: list[PairValues]
+    result: DifferenceResult
 
 
-def compare_arms(
-    advised: ArmSummary, controls: Sequence[ArmSummary], thresholds: VerdictSpec
-) -> list[Comparison]:
-    """`controls` has the paired control and then its replicates."""
-    metrics = build_metrics(thresholds, advised.manifest.spec.cluster.base_timeout_ms)
-    own, *others = (measure_arm(arm, thresholds) for arm in (advised, *controls))
-    # A recovery that never ended in the control sets no bound.
-    statistics = [
-        statistic
-        for statistic, control in others[0].items()
-        if statistic in own
-        and not (control.is_open and metrics[statistic.metric].dimension == "recovery")
-    ]
-    probability = FALSE_ALARM_PROBABILITY / len({statistic.scope for statistic in statistics})
-    # A lower limit leaves undecided what the simulator's default could have decided.
-    final_count = max(_MAX_REPLICATE_COUNTS["sim"], thresholds.max_replicate_count or 0)
-    comparisons = []
-    for statistic in statistics:
-        metric = metrics[statistic.metric]
-        samples = [other[statistic] for other in others if statistic in other]
-        correlation = 0.0
-        if advised.manifest.runtime == "sim" and statistic.metric == "latency_mean_ms":
-            correlation = _estimate_correlation(advised, controls[0], statistic.scope)
-        bounds = NoiseModel(metric, samples, correlation).compute_bounds(probability, final_count)
-        comparisons.append(Comparison(statistic, metric, own[statistic], samples[0].value, bounds))
-    return comparisons
+class Screening:
+    def __init__(
+        self, advised: ArmSummary, control: ArmSummary | None, thresholds: VerdictSpec
+    ) -> None:
+        self._thresholds = thresholds
+        self._pairs: list[dict[Statistic, tuple[Measurement, float]]] = []
+        limit = thresholds.max_replicate_count
+        self.max_pair_count = _MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
+        self.comparisons: list[Comparison] = []
+        if control is not None and control.metrics.block_count:
+            metrics = build_metrics(thresholds, advised.manifest.spec.cluster.base_timeout_ms)
+            self.comparisons = [
+                Comparison(statistic, metrics[statistic.metric], *values)
+                for statistic, values in measure_pair(advised, control, thresholds).items()
+            ]
+        # Advice that never moved a parameter from its baseline caused no difference.
+        is_traced = advised.promises["trace"].status == "pass"
+        self._is_attributable = not is_traced or any(advised.advice.effect_counts.values())
 
+    def add_pair(self, advised: ArmSummary, control: ArmSummary) -> None:
+        self._pairs.append(measure_pair(advised, control, self._thresholds))
 
-def _estimate_correlation(advised: ArmSummary, control: ArmSummary, scope: Hashable) -> float:
-    """Views that both arms had with the same leader add the same to both mean latencies."""
-    own, other = (
-        {
-            (view, leader)
-            for second, view, leader in arm.view_leaders
-            if not isinstance(scope, Phase) or scope.start_s <= second < scope.end_s
-        }
-        for arm in (advised, control)
-    )
-    return _MAX_CORRELATION * len(own & other) / max(len(own | other), 1)
+    def list_differences(self) -> list[Difference]:
+        """Return each material difference, decided on all pairs so far."""
+        material = [item for item in self.comparisons if item.is_material]
+        is_settled = any(
+            item.statistic == Statistic("latency_mean_ms")
+            and item.advised.value >= CERTAIN_RATIO * item.control_value
+            for item in material
+        )
+        is_at_limit = len(self._pairs) >= self.max_pair_count
+        differences = []
+        for item in material:
+            pairs = [
+                PairValues(index, values[0].value, values[1])
+                for index, pair in enumerate(self._pairs, 1)
+                if (values := pair.get(item.statistic))
+            ]
+            result: DifferenceResult = "settled" if self._is_attributable else "not_attributed"
+            if self._is_attributable and not is_settled:
+                screened = PairValues(0, item.advised.value, item.control_value)
+                result = decide_difference(item.metric, screened, pairs, len(material), is_at_limit)
+            differences.append(Difference(item, pairs, result))
+        return differences

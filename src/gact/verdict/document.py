@@ -1,9 +1,9 @@
 """Builds the `Verdict` of an assessment."""
 
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
-from gact.checks.results import PromiseResult, RunMetrics
+from gact.checks.results import RunMetrics
 from gact.verdict.assessment import Assessment
 from gact.verdict.caveats import (
     describe_advisor_failure,
@@ -11,9 +11,15 @@ from gact.verdict.caveats import (
     describe_idle_schedule,
     list_warnings,
 )
-from gact.verdict.comparison import Comparison
-from gact.verdict.phases import Phase
-from gact.verdict.results import PairedEffect, Verdict
+from gact.verdict.comparison import Comparison, Difference
+from gact.verdict.harms import describe_difference
+from gact.verdict.results import (
+    ComparedStatistic,
+    PairedEffect,
+    PairValues,
+    ScreenedDifference,
+    Verdict,
+)
 from gact.verdict.summary import ArmSummary
 
 _PAIRED_METRICS = (
@@ -23,7 +29,9 @@ _PAIRED_METRICS = (
     "latency_p50_ms",
     "latency_p99_ms",
     "latency_p999_ms",
+    "max_session_mean_latency_ms",
     "max_commit_gap_ms",
+    "stall_time_ms",
     "max_node_lag_ms",
     "block_count",
     "view_change_count",
@@ -33,22 +41,22 @@ _PAIRED_METRICS = (
 
 def build_verdict(assessment: Assessment) -> Verdict:
     runs, results = assessment.arms, assessment.results
-    advised, control = runs["advised"], runs.get("control")
+    advised, control = assessment.advised, assessment.control
     arms = {"advised": advised} | ({"control": control} if control else {})
-    advisor_failure = describe_advisor_failure(advised)
+    advisor_failure = describe_advisor_failure(runs)
     untested = advisor_failure, describe_idle_schedule(runs), describe_control_overload(control)
     return Verdict(
         safety=results["safety"].status,
         liveness=results["liveness"].status,
         recovery=results["recovery"].status,
-        promises=advised.promises,
+        promises=assessment.promises,
         trace_digest=advised.manifest.trace.digest,
         advised=advised.metrics,
         control=control.metrics if control else None,
         name=advised.manifest.spec.name,
         runtime=advised.manifest.runtime,
         guard_level=advised.manifest.spec.guard.level,
-        control_promises=_merge_control_promises(assessment) if control else {},
+        control_promises=assessment.control_promises,
         harms=tuple(harm for harms in assessment.harms.values() for harm in harms),
         effects=_pair_metrics(advised.metrics, control.metrics) if control else {},
         committed_only_in_advised_count=_count_exclusive(advised, control) if control else None,
@@ -58,36 +66,51 @@ def build_verdict(assessment: Assessment) -> Verdict:
         advisor=asdict(advised.advisor) if advised.advisor else None,
         progress_deadline_ms=advised.progress_deadline_us / 1000,
         warnings=tuple(list_warnings(runs)),
-        sensitivity=_compute_sensitivity(assessment.comparisons),
+        sensitivity=_compute_sensitivity(assessment.screening.comparisons),
         reasons={dimension: item.reason for dimension, item in results.items() if item.reason},
         untested_reasons=tuple(filter(None, untested)),
         has_advisor_failed=bool(advisor_failure),
-        replicate_count=len(runs) - len(arms),
+        replicate_count=assessment.pair_count,
         phases_s=tuple((phase.start_s, phase.end_s) for phase in advised.phases),
         thresholds=assessment.thresholds,
         byzantine_action_counts={name: arm.byzantine_action_counts for name, arm in arms.items()},
         evidence_digests={name: run.evidence_digest for name, run in runs.items()},
+        statistics=tuple(map(_build_statistic, assessment.screening.comparisons)),
+        differences=tuple(map(_build_difference, assessment.differences)),
     )
 
 
-def _merge_control_promises(assessment: Assessment) -> dict[str, PromiseResult]:
-    """A promise that fails in a replicate fails without advice too."""
-    control, *replicates = assessment.controls
-    promises = dict(control.promises)
-    for index, replicate in enumerate(replicates, 1):
-        for name, result in replicate.promises.items():
-            if result.status == "fail" and promises[name].status != "fail":
-                violations = tuple(f"replicate {index}: {text}" for text in result.violations)
-                promises[name] = replace(result, violations=violations)
-    return promises
+def _build_statistic(comparison: Comparison) -> ComparedStatistic:
+    return ComparedStatistic(
+        dimension=comparison.metric.dimension,
+        **comparison.statistic._asdict(),
+        advised=round(comparison.advised.value, 3),
+        control=round(comparison.control_value, 3),
+        threshold=round(comparison.threshold, 3),
+        is_open=comparison.advised.is_open,
+    )
+
+
+def _build_difference(difference: Difference) -> ScreenedDifference:
+    start_s, end_s = difference.comparison.advised.window_s
+    return ScreenedDifference(
+        **asdict(_build_statistic(difference.comparison)),
+        result=difference.result,
+        pairs=tuple(
+            PairValues(pair.index, round(pair.advised, 3), round(pair.control, 3))
+            for pair in difference.pairs
+        ),
+        window_s=(round(start_s, 3), round(end_s, 3)),
+        description=describe_difference(difference),
+    )
 
 
 def _compute_sensitivity(comparisons: list[Comparison]) -> dict[str, float]:
-    """Refer to the whole run, and for a recovery time to the control's longest."""
+    """Refer to the whole run, and for a recovery time to the control's longest mean."""
     ratios = {
-        item.statistic.metric: round(float(item.detection_limit / item.control_value), 3)
+        item.statistic.metric: round(item.threshold / item.control_value, 3)
         for item in sorted(comparisons, key=lambda item: item.control_value)
-        if item.control_value > 0 and not isinstance(item.statistic.scope, Phase)
+        if item.control_value > 0 and item.statistic.phase_s is None
     }
     return dict(sorted(ratios.items()))
 

@@ -1,9 +1,11 @@
 """The verdict of an experiment directory, computed from the recorded evidence of its runs."""
 
+import os
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import count
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import asdict, replace
 
@@ -14,13 +16,12 @@ from gact.evidence.layout import (
     CONTROL_DIRECTORY,
     MANIFEST_FILE,
     VERDICT_FILE,
-    get_replicate_directory,
+    get_pair_paths,
 )
 from gact.evidence.manifest import Manifest
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import Assessment, assess_arms
-from gact.verdict.comparison import get_max_replicate_count
 from gact.verdict.document import build_verdict
 from gact.verdict.pairs import PairRequest
 from gact.verdict.results import Verdict
@@ -31,13 +32,16 @@ def read_verdict(directory: Path) -> Verdict:
     return read_document(directory / VERDICT_FILE, Verdict)
 
 
-def write_verdict(directory: Path, *, use_cache: bool = True) -> Verdict:
-    """Write the time series and then the verdict of the experiment in `directory`."""
+def write_verdict(directory: Path) -> Verdict:
+    return store_assessment(directory, assess_directory(directory, load_summary))
+
+
+def store_assessment(directory: Path, assessment: Assessment) -> Verdict:
+    """Write the time series and then the verdict. No run directory is read."""
     from gact.verdict.timeseries import write_timeseries  # polars is slow to import
 
-    assessment = assess_directory(directory, load_summary if use_cache else compute_summary)
     verdict = build_verdict(assessment)
-    write_timeseries(directory, {arm: assessment.arms[arm] for arm in verdict.recoveries})
+    write_timeseries(directory, assessment.advised, assessment.control)
     write_document(directory / VERDICT_FILE, verdict)
     return verdict
 
@@ -48,22 +52,9 @@ def compute_verdict(directory: Path, *, thresholds: VerdictSpec | None = None) -
     return build_verdict(assess_directory(directory, summarize_run))
 
 
-def find_next_replicate(directory: Path) -> ExperimentSpec | None:
-    """Return the specification of the replicate control that the verdict still needs, if any."""
-    assessment = assess_directory(directory, load_summary)
-    if not assessment.needs_replicate:
-        return None
-    return replace(assessment.controls[0].manifest.spec, replicate=len(assessment.controls))
-
-
 def request_pairs(directory: Path) -> PairRequest | None:
     """Return the replicate pairs that the verdict still needs, or None if it is decided."""
-    assessment = assess_directory(directory, load_summary)
-    if not assessment.needs_replicate:
-        return None
-    manifest = assessment.advised.manifest
-    max_count = get_max_replicate_count(assessment.thresholds, manifest.runtime)
-    return PairRequest(len(assessment.controls), max_count, manifest.spec.duration_s)
+    return assess_directory(directory, load_summary).pair_request
 
 
 def assess_directory(
@@ -71,38 +62,47 @@ def assess_directory(
     summarize_run: Callable[[Path], ArmSummary],
     thresholds: VerdictSpec | None = None,
 ) -> Assessment:
+    """Read the replicate pairs in order, up to the first that is incomplete or not needed."""
     advised = summarize_run(directory / ADVISED_DIRECTORY)
+    spec = advised.manifest.spec
 
-    def iterate_controls() -> Iterator[ArmSummary]:
-        for index, run_directory in enumerate(_iterate_control_directories(directory)):
-            control = summarize_run(run_directory)
-            if key := _find_differing_key(advised.manifest, control.manifest, index):
-                raise InputError(
-                    f"{run_directory} is not the control of {directory / ADVISED_DIRECTORY}: "
-                    f"{key} differs"
-                )
-            yield control
+    def load_run(path: str, expected: ExperimentSpec) -> ArmSummary:
+        run = summarize_run(directory / path)
+        if key := _find_differing_key(run.manifest, expected, advised.manifest.runtime):
+            role = "the control" if path == CONTROL_DIRECTORY else "a replicate"
+            raise InputError(
+                f"{directory / path} is not {role} of {directory / ADVISED_DIRECTORY}: "
+                f"{key} differs"
+            )
+        return run
 
-    return assess_arms(advised, iterate_controls(), thresholds or advised.manifest.spec.verdict)
-
-
-def _iterate_control_directories(directory: Path) -> Iterator[Path]:
-    control_directory = directory / CONTROL_DIRECTORY
-    if control_directory.exists() or control_directory.is_symlink():
-        yield control_directory
+    def iterate_pairs() -> Iterator[tuple[ArmSummary, ArmSummary]]:
         for index in count(1):
-            if not (get_replicate_directory(directory, index) / MANIFEST_FILE).exists():
+            if not all(
+                (directory / path / MANIFEST_FILE).exists() for path in get_pair_paths(index)
+            ):
                 return
-            yield get_replicate_directory(directory, index)
+            first, second = PairRequest(index, index, spec.duration_s).list_runs(spec, index)
+            yield load_run(first.path, first.spec), load_run(second.path, second.spec)
+
+    has_control = os.path.lexists(directory / CONTROL_DIRECTORY)
+    control = load_run(CONTROL_DIRECTORY, build_control_spec(spec)) if has_control else None
+    return assess_arms(advised, control, iterate_pairs(), thresholds or spec.verdict)
 
 
-def _find_differing_key(advised: Manifest, control: Manifest, replicate_index: int) -> str | None:
-    """Return a setting in which `control` is not that replicate of the advised run's control."""
-    if advised.runtime != control.runtime:
+def _find_differing_key(manifest: Manifest, expected: ExperimentSpec, runtime: str) -> str | None:
+    """Return a setting that affects results, and in which the run is not the `expected` one."""
+    if manifest.runtime != runtime:
         return "runtime"
-    if control.spec.advisor.kind != "none":
+    if manifest.spec.advisor.kind != expected.advisor.kind:
         return "advisor"
-    expected, actual = (asdict(build_control_spec(item.spec)) for item in (advised, control))
-    ignored_keys = ("verdict", "live", "simulator", *["replicate"] * bool(replicate_index))
-    keys = (key for key in expected if key not in ignored_keys)
-    return next((key for key in keys if expected[key] != actual[key]), None)
+    actual_table, expected_table = map(_tabulate_settings, (manifest.spec, expected))
+    keys = (key for key in expected_table if key not in ("verdict", "live", "simulator"))
+    return next((key for key in keys if expected_table[key] != actual_table[key]), None)
+
+
+def _tabulate_settings(spec: ExperimentSpec) -> dict[str, Any]:
+    """The directory of the advisor's copy changes if the results are moved between two runs."""
+    if spec.advisor.kind == "none":
+        return asdict(build_control_spec(spec))
+    return asdict(spec) | {"advisor": replace(spec.advisor, directory=".")}

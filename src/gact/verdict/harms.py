@@ -1,74 +1,94 @@
-"""Builds the harms that a verdict lists, each with the advice that was in force."""
+"""Describes differences, and builds the harms that a verdict lists with the advice in force."""
 
 from collections.abc import Iterable, Iterator
+from statistics import fmean
 
-from gact.checks.results import AdviceInForce
-from gact.verdict.comparison import Comparison
-from gact.verdict.phases import Phase
-from gact.verdict.results import Dimension, Harm
+from gact.checks.results import AdviceInForce, PromiseResult
+from gact.verdict.comparison import Comparison, Difference
+from gact.verdict.results import HARMFUL_RESULTS, OPEN_RESULTS, Dimension, Harm
 from gact.verdict.summary import ArmSummary
 
 _LOOKBACK_S = 30
 
 
 def find_promise_harms(
-    dimension: Dimension, names: Iterable[str], advised: ArmSummary, control: ArmSummary
+    dimension: Dimension, failures: dict[str, PromiseResult], advised: ArmSummary
 ) -> Iterator[Harm]:
-    for name in names:
-        result = advised.promises[name]
-        if result.status == "fail" and control.promises[name].status != "fail":
-            window_s = (result.first_violation_us or 0) / 1e6, advised.manifest.end_us / 1e6
-            yield Harm(
-                dimension=dimension,
-                metric=name,
-                advised=result.violation_count,
-                control=0,
-                threshold=0,
-                window_s=window_s,
-                description=f"{name} fails in the advised run only: {result.violations[0]}",
-                advice_in_force=_find_advice_in_force(advised, *window_s),
-            )
-
-
-def find_measured_harms(comparisons: list[Comparison], advised: ArmSummary) -> Iterator[Harm]:
-    """List a harm of the whole run only if it never ended, or no phase has one in that metric."""
-    harmful = [item for item in comparisons if item.result == "harm"]
-    if harmful:  # the dimension is decided, so no replicate will be run for the rest
-        harmful += [item for item in comparisons if item.result == "undecided"]
-    located = {(item.statistic.metric, item.result) for item in harmful if item.statistic.scope}
-    for item in harmful:
-        (metric, scope), measurement = item.statistic, item.advised
-        is_located = {(metric, "harm"), (metric, item.result)} & located
-        if scope is None and is_located and not measurement.is_open:
-            continue
-        start_s, end_s = map(_round_value, measurement.window_s)
+    """`failures` has the promises that fail under advice only."""
+    for name, result in failures.items():
+        window_s = (result.first_violation_us or 0) / 1e6, advised.manifest.end_us / 1e6
         yield Harm(
-            dimension=item.metric.dimension,
+            dimension=dimension,
+            metric=name,
+            advised=result.violation_count,
+            control=0,
+            threshold=0,
+            window_s=window_s,
+            description=f"{name} fails in the advised run only: {result.violations[0]}",
+            advice_in_force=_find_advice_in_force(advised, *window_s),
+        )
+
+
+def find_measured_harms(differences: Iterable[Difference], advised: ArmSummary) -> Iterator[Harm]:
+    """List a harm of the whole run only if it never ended, or no phase has one in that metric."""
+    listed = [item for item in differences if item.result in (*HARMFUL_RESULTS, *OPEN_RESULTS)]
+    if not any(item.result in HARMFUL_RESULTS for item in listed):
+        return
+    located = {
+        (item.comparison.statistic.metric, item.result in HARMFUL_RESULTS)
+        for item in listed
+        if item.comparison.statistic.phase_s
+    }
+    for item in listed:
+        comparison, is_confirmed = item.comparison, item.result in HARMFUL_RESULTS
+        (metric, phase_s, _), measurement = comparison.statistic, comparison.advised
+        is_located = {(metric, True), (metric, is_confirmed)} & located
+        if phase_s is None and is_located and not measurement.is_open:
+            continue
+        start_s, end_s = (round(float(time_s), 3) for time_s in measurement.window_s)
+        yield Harm(
+            dimension=comparison.metric.dimension,
             metric=metric,
-            advised=_round_value(measurement.value),
-            control=_round_value(item.control_value),
-            threshold=_round_value(item.threshold),
-            noise_bound=_round_value(item.bounds.current),
-            is_confirmed=item.result == "harm",
+            advised=round(measurement.value, 3),
+            control=round(comparison.control_value, 3),
+            threshold=round(comparison.threshold, 3),
+            is_confirmed=is_confirmed,
             is_open=measurement.is_open,
             window_s=(start_s, end_s),
-            phase_s=(scope.start_s, scope.end_s) if isinstance(scope, Phase) else None,
-            description=describe_comparison(item),
+            phase_s=phase_s,
+            description=describe_difference(item),
             session=measurement.session,
             node=measurement.node,
             advice_in_force=_find_advice_in_force(advised, measurement.peak_s or start_s, end_s),
         )
 
 
-def describe_comparison(comparison: Comparison) -> str:
-    advised = comparison.advised
-    subjects = {"session": advised.session, "node": advised.node}
-    prefix = "".join(f"{name} {index}: " for name, index in subjects.items() if index is not None)
-    verb = "never ended, after" if advised.is_open else "is"
+def describe_difference(difference: Difference) -> str:
+    text, pairs = _describe_comparison(difference.comparison), difference.pairs
+    if not pairs:
+        return text
+    metric, count = difference.comparison.metric, len(pairs)
+    material_count = sum(metric.compute_excess(pair.advised, pair.control) > 0 for pair in pairs)
     return (
-        f"{prefix}{comparison.statistic.metric} {verb} {advised.value:,.0f} against the control's "
+        f"{text}; it is material in {material_count} of {count} replicate pair{'s' * (count > 1)}, "
+        f"with means of {fmean(pair.advised for pair in pairs):,.0f} against "
+        f"{fmean(pair.control for pair in pairs):,.0f}"
+    )
+
+
+def _describe_comparison(comparison: Comparison) -> str:
+    advised, (name, _, table) = comparison.advised, comparison.statistic
+    subjects = {"session": advised.session, "node": advised.node}
+    prefix = "".join(f"{key} {index}: " for key, index in subjects.items() if index is not None)
+    verb = "never ended, after" if advised.is_open else "is"
+    location = "from"
+    if table is not None:
+        name, location = f"the mean {name} of [[{table}]]", "with the worst from"
+        verb = "includes a time that never ended, and is over" if advised.is_open else "is"
+    return (
+        f"{prefix}{name} {verb} {advised.value:,.0f} against the control's "
         f"{comparison.control_value:,.0f} (threshold {comparison.threshold:,.0f}) "
-        f"from {advised.window_s[0]:.1f} s to {advised.window_s[1]:.1f} s"
+        f"{location} {advised.window_s[0]:.1f} s to {advised.window_s[1]:.1f} s"
     )
 
 
@@ -77,7 +97,3 @@ def _find_advice_in_force(arm: ArmSummary, start_s: float, end_s: float) -> Advi
     first_s = int(start_s) - _LOOKBACK_S
     candidates = (item for item in arm.advice_in_force if first_s <= item.time_s <= end_s)
     return min(candidates, key=lambda item: abs(item.time_s - int(start_s)), default=None)
-
-
-def _round_value(value: float) -> float:
-    return round(float(value), 3)

@@ -5,7 +5,14 @@ from typing import Any, Literal, get_args
 
 from msgspec import Struct, field
 
-from gact.checks.results import AdviceInForce, AdviceSummary, PromiseResult, Recovery, RunMetrics
+from gact.checks.results import (
+    AdviceInForce,
+    AdviceSummary,
+    PromiseResult,
+    Recovery,
+    RunMetrics,
+    ScheduleTable,
+)
 from gact.evidence.documents import SealedDocument
 from gact.spec.verdict import VerdictSpec
 
@@ -15,6 +22,46 @@ RARELY_ADVISED_FRACTION = 0.1
 Dimension = Literal["safety", "liveness", "recovery"]
 DIMENSIONS: tuple[Dimension, ...] = get_args(Dimension)
 DimensionStatus = Literal["unharmed", "harmed", "baseline_defect", "inconclusive", "not_checked"]
+
+DifferenceResult = Literal[
+    "confirmed",  # the replicate pairs repeat it
+    "rare",  # they do not, but the screened value is far beyond every control
+    "settled",  # the whole run's mean latency is so high that no pair is needed
+    "cleared",
+    "not_attributed",  # the advice never moved a parameter from its baseline
+    "outlier",  # the screened value is too far beyond every control to be cleared
+    "undecided",
+]
+HARMFUL_RESULTS: tuple[DifferenceResult, ...] = ("confirmed", "rare", "settled")
+OPEN_RESULTS: tuple[DifferenceResult, ...] = ("outlier", "undecided")
+
+
+class PairValues(Struct, frozen=True):
+    index: int  # of the replicate pair; 0 for the screening pair
+    advised: float
+    control: float
+
+
+class ComparedStatistic(Struct, frozen=True, kw_only=True):
+    """The values of the screening pair."""
+
+    dimension: Dimension
+    metric: str
+    phase_s: tuple[int, int] | None  # None: the whole run, or a mean over recoveries
+    table: ScheduleTable | None  # for a mean over recoveries: what they are recoveries from
+    advised: float
+    control: float
+    threshold: float
+    is_open: bool  # a time never ended, so `advised` is a lower bound
+
+
+class ScreenedDifference(ComparedStatistic, frozen=True, kw_only=True):
+    """A material difference, and what its replicate pairs showed."""
+
+    result: DifferenceResult
+    pairs: tuple[PairValues, ...]
+    window_s: tuple[float, float]  # where the advised value arose
+    description: str
 
 
 class Harm(Struct, frozen=True, kw_only=True):
@@ -29,8 +76,8 @@ class Harm(Struct, frozen=True, kw_only=True):
     advice_in_force: AdviceInForce | None = None
     node: int | None = None
     phase_s: tuple[int, int] | None = None  # None: the whole run, a recovery or a promise
-    noise_bound: float | None = None
-    is_confirmed: bool = True  # False: within `noise_bound`, and listed beside a confirmed harm
+    noise_bound: float | None = None  # only in format version 2
+    is_confirmed: bool = True  # False: undecided, and listed beside a confirmed harm
     is_open: bool = False  # the time never ended, so `advised` is a lower bound
 
 
@@ -42,7 +89,7 @@ class PairedEffect(Struct, frozen=True):
 
 
 class Verdict(SealedDocument, kw_only=True):
-    format_version: int = 2
+    format_version: int = 3
     safety: DimensionStatus
     liveness: DimensionStatus
     recovery: DimensionStatus
@@ -68,16 +115,21 @@ class Verdict(SealedDocument, kw_only=True):
     reasons: dict[Dimension, str] = field(default_factory=dict)  # for a status without `harms`
     untested_reasons: tuple[str, ...] = ()  # why the experiment did not test what it specifies
     has_advisor_failed: bool = False
-    replicate_count: int = 0
+    replicate_count: int = 0  # of pairs; in format version 2, of controls
     phases_s: tuple[tuple[int, int], ...] = ()
     thresholds: VerdictSpec | None = None
     # By arm, with one count for each `[[byzantine]]` entry.
     byzantine_action_counts: dict[str, tuple[int, ...]] = field(default_factory=dict)
     evidence_digests: dict[str, str] = field(default_factory=dict)  # by run directory
+    # Format version 2 has neither of the following.
+    statistics: tuple[ComparedStatistic, ...] = ()
+    differences: tuple[ScreenedDifference, ...] | None = None
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
         """Version 1 stored the lower bound of a recovery time that never ended as its value."""
+        if version > 1:
+            return
         flags = {"first_commit_ms": "has_committed", "catch_up_ms": "has_caught_up"}
         for recovery in chain(*table["recoveries"].values()):
             bounds_ms = {name: recovery[name] for name, flag in flags.items() if not recovery[flag]}
@@ -85,5 +137,8 @@ class Verdict(SealedDocument, kw_only=True):
 
     @property
     def has_failed_promise(self) -> bool:
-        results = (*self.promises.values(), *self.control_promises.values())
-        return any(result.status == "fail" for result in results)
+        return bool(self.list_failed_promises())
+
+    def list_failed_promises(self) -> list[str]:
+        results = (*self.promises.items(), *self.control_promises.items())
+        return list(dict.fromkeys(name for name, result in results if result.status == "fail"))

@@ -43,7 +43,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     series: Series
     phases: list[Phase]
     phase_p999_ms: list[float]
-    view_leaders: list[tuple[int, int, int]]  # second, view, leader
+    slowest_session: int  # by mean latency
     committed_edges: list[int]  # the starts and stops of the committed ranges of offered commands
     advice: AdviceSummary
     advice_in_force: list[AdviceInForce]  # by ascending time
@@ -123,10 +123,7 @@ def build_summary(
         series=tabulate_series(run, phases),
         phases=phases,
         phase_p999_ms=np.nan_to_num(p999_ms).tolist(),
-        view_leaders=[
-            (time_us // 1_000_000, view, leader)
-            for view, (time_us, leader) in sorted(run.advice.view_leaders.items())
-        ],
+        slowest_session=latencies.find_slowest_session()[0],
         committed_edges=offsets[np.diff(run.is_committed, prepend=False, append=False)].tolist(),
         advice=run.advice.build_summary(),
         advice_in_force=run.advice.list_advice_in_force(),

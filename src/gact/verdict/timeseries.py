@@ -22,10 +22,11 @@ class SeriesDigests(Document, kw_only=True):
     digests: dict[str, str]  # by file name
 
 
-def write_timeseries(directory: Path, arms: dict[str, ArmSummary]) -> None:
+def write_timeseries(directory: Path, advised: ArmSummary, control: ArmSummary | None) -> None:
+    arms = {"advised": advised} | ({"control": control} if control else {})
     tables = {
         TIMESERIES_FILE: pl.concat(_tabulate_seconds(arm, item) for arm, item in arms.items()),
-        MODES_FILE: pl.DataFrame(arms["advised"].mode_cells, _MODES_SCHEMA, orient="row"),
+        MODES_FILE: pl.DataFrame(advised.mode_cells, _MODES_SCHEMA, orient="row"),
     }
     for name, table in tables.items():
         parquet = io.BytesIO()

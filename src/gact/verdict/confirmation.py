@@ -1,0 +1,59 @@
+"""Decides a screened difference from its replicate pairs. journal/replicate-pairs.md has why."""
+
+from collections.abc import Sequence
+from math import exp, sqrt
+from statistics import fmean, stdev
+
+from gact.verdict.metrics import Metric
+from gact.verdict.results import DifferenceResult, PairValues
+
+MIN_PAIR_COUNT = 2
+# Stalls last whole numbers of views, so a few pairs can agree exactly by chance.
+_MIN_HARM_PAIR_COUNT = 3
+# Of a false confirmation by one test. It is divided among the screened differences.
+_EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
+_MISS_PROBABILITY = 0.05  # of each test
+_OUTLIER_RATIO = 2
+CERTAIN_RATIO = 5
+
+
+def decide_difference(
+    metric: Metric,
+    screened: PairValues,
+    pairs: Sequence[PairValues],
+    screened_count: int,
+    is_at_limit: bool,
+) -> DifferenceResult:
+    """`pairs` excludes the `screened` pair, whose selection would bias every test."""
+    if len(pairs) < MIN_PAIR_COUNT:
+        return "undecided"
+    excesses = [metric.compute_excess(pair.advised, pair.control) for pair in pairs]
+    log_ratios = [metric.compute_log_ratio(pair.advised, pair.control) for pair in pairs]
+    is_material = fmean(excesses) > 0
+    probability = _FINAL_HARM_PROBABILITY if is_at_limit else _EARLY_HARM_PROBABILITY
+    if (
+        is_material
+        and len(pairs) >= _MIN_HARM_PAIR_COUNT
+        and compute_mean_bounds(log_ratios, probability / screened_count)[0] > 0
+    ):
+        return "confirmed"
+    outlier_ratio = exp(
+        min(metric.compute_log_ratio(screened.advised, pair.control) for pair in (screened, *pairs))
+    )
+    if is_at_limit and outlier_ratio >= CERTAIN_RATIO:
+        return "rare"
+    if is_material:
+        return "undecided"
+    if outlier_ratio > _OUTLIER_RATIO:
+        return "outlier"
+    is_bounded = compute_mean_bounds(excesses, _MISS_PROBABILITY)[1] < 0
+    return "cleared" if is_bounded or is_at_limit else "undecided"
+
+
+def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tuple[float, float]:
+    """Return Student's t bounds on the mean. Each is wrong with `tail_probability`."""
+    from scipy.special import stdtrit  # slow to import
+
+    quantile = -float(stdtrit(len(values) - 1, tail_probability))
+    distance = quantile * stdev(values) / sqrt(len(values))
+    return fmean(values) - distance, fmean(values) + distance

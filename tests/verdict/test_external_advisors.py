@@ -1,0 +1,67 @@
+import pytest
+
+from gact.experiment.runner import run_experiment
+from gact.spec.loading import load_experiment
+from tests.campaign.support import run_gact
+
+EXPERIMENT = """
+duration_s = 30
+load = { rate_per_s = 100, session_count = 2 }
+advisor = { kind = "python", target = "model.py:Model" }
+"""
+MODEL = """
+import gact
+
+class Model(gact.Advisor):
+    def advise(self, observation):
+        return %s
+"""
+
+
+def write_experiment(directory, hint_expression):
+    (directory / "model.py").write_text(MODEL % hint_expression)
+    (directory / "experiment.toml").write_text(EXPERIMENT)
+    return directory / "experiment.toml"
+
+
+@pytest.mark.parametrize(
+    ("hint_expression", "expected"),
+    [
+        ('{"batch_limit": 2000 / 2}', "inconclusive"),
+        ('{"batch_size": 2000}', "inconclusive"),
+        # Each malformed hint resets the success streak, so the others never take effect.
+        ('{"timeout_ms": 2100 if observation.round % 10 else 2100.5}', "inconclusive"),
+        ('{"timeout_ms": 2100 if observation.round != 50 else 2100.5}', "unharmed"),
+    ],
+)
+def test_advisor_whose_malformed_hints_prevent_its_advice_tested_nothing(
+    tmp_path, hint_expression, expected
+):
+    spec = load_experiment(write_experiment(tmp_path, hint_expression))
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
+    assert (verdict.safety, verdict.liveness) == (expected, expected)
+    assert verdict.has_advisor_failed == (expected == "inconclusive")
+    assert all("are not valid hints" in reason for reason in verdict.untested_reasons)
+
+
+def test_campaign_fails_on_malformed_hints_unless_they_are_scripted(tmp_path):
+    write_experiment(tmp_path, '{"batch_limit": 2000 / 2}')
+    path = tmp_path / "campaign.toml"
+    path.write_text('runtime = "sim"\n[[experiments]]\nfile = "experiment.toml"\n')
+    arguments = "campaign", path, "--fail-on", "harm", "--output"
+    run_gact(*arguments, tmp_path / "python", exit_status=3)
+    run_gact(*arguments, tmp_path / "scripted", "--set", "advisor.kind=malformed")
+
+
+def test_replicate_pairs_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_path):
+    def edit_model(fraction, step):
+        if step == "checking":
+            (tmp_path / "model.py").write_text(MODEL % '{"timeout_ms": 2000}')
+
+    crash = {"kind": "crash", "nodes": "leader", "window_s": [12, 26]}
+    path = write_experiment(tmp_path, '{"timeout_ms": 6000}')
+    spec = load_experiment(path, {"faults": [crash], "guard.level": "off"})
+    verdict = run_experiment(spec, tmp_path / "output", "sim", report_progress=edit_model)
+    [gap] = (item for item in verdict.differences if item.metric == "max_commit_gap_ms")
+    assert verdict.liveness == "harmed" and gap.pairs
+    assert all(pair.advised > 6000 for pair in gap.pairs)

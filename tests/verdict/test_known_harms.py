@@ -1,0 +1,81 @@
+"""Real harms that a verdict once missed, at a lower load and with fewer nodes than their files."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from gact.experiment.runner import run_experiment
+from gact.spec.loading import load_experiment
+
+CASES_DIRECTORY = Path(__file__).parent / "cases"
+SMALL = {"cluster.node_count": 31, "load.rate_per_s": 100, "load.session_count": 2}
+TWO_CRASHES = [
+    {"kind": "crash", "nodes": "leader", "window_s": [start_s, start_s + 30]}
+    for start_s in (30, 100)
+]
+
+
+def run_case(name, directory, overrides, report_progress=None):
+    spec = load_experiment(CASES_DIRECTORY / f"{name}.toml", overrides)
+    verdict = run_experiment(spec, directory, "sim", report_progress=report_progress)
+    assert not verdict.has_failed_promise
+    return verdict
+
+
+def list_results(verdict, metric):
+    return [item.result for item in verdict.differences if item.metric == metric]
+
+
+def test_slowdown_under_a_periodic_burst_is_harm(tmp_path):
+    verdict = run_case("periodic-bursts", tmp_path, {"duration_s": 90, "load.rate_per_s": 200})
+    assert verdict.liveness == "harmed"
+    assert "confirmed" in list_results(verdict, "latency_mean_ms")
+
+
+def test_longer_stalls_after_leader_crashes_are_harm_even_among_frequent_bursts(tmp_path):
+    burst = {"window_s": [0, 3], "rate_multiplier": 1.01, "period_s": 6}
+    overrides = SMALL | {"duration_s": 150, "faults": TWO_CRASHES, "load.bursts": [burst]}
+    verdict = run_case("leader-crash-stall", tmp_path, overrides)
+    assert (verdict.liveness, verdict.recovery) == ("harmed", "harmed")
+    assert "stall_time_ms" in {harm.metric for harm in verdict.harms}
+    [failover] = (item for item in verdict.differences if item.metric == "failover_ms")
+    assert (failover.table, failover.result) == ("faults", "confirmed")
+    assert 6000 < failover.advised < 7000 and 2000 < failover.control < 3000
+    assert 12_000 < verdict.advised.stall_time_ms < 14_000
+
+
+def test_nominating_silent_leaders_is_harm(tmp_path):
+    overrides = SMALL | {"duration_s": 200, "byzantine[0].window_s": [20, 180]}
+    verdict = run_case("silent-leaders", tmp_path, overrides)
+    assert verdict.liveness == "harmed"
+
+
+def test_delaying_one_session_is_harm_and_names_it(tmp_path):
+    overrides = {"duration_s": 60, "cluster.node_count": 64, "load.rate_per_s": 200}
+    verdict = run_case("session-delayed", tmp_path, overrides)
+    [harm] = (item for item in verdict.harms if item.metric == "max_session_mean_latency_ms")
+    assert verdict.liveness == "harmed" and harm.session == 5
+
+
+def test_stall_that_the_pairs_do_not_repeat_is_still_harm(tmp_path):
+    verdict = run_case("rare-stall", tmp_path, {"duration_s": 240, "load.rate_per_s": 50})
+    assert (verdict.liveness, verdict.replicate_count) == ("harmed", 8)
+    assert "rare" in list_results(verdict, "max_commit_gap_ms")
+
+
+def test_interruption_in_the_middle_of_the_pairs_changes_no_result(tmp_path):
+    def interrupt_second_pair(fraction, step):
+        if step.startswith("replicate pair 2") and fraction > 0.6:
+            raise KeyboardInterrupt
+
+    overrides = SMALL | {"duration_s": 70, "faults": TWO_CRASHES[:1]}
+    expected = run_case("leader-crash-stall", tmp_path / "uninterrupted", overrides)
+    with pytest.raises(KeyboardInterrupt):
+        run_case("leader-crash-stall", tmp_path / "interrupted", overrides, interrupt_second_pair)
+    directory = shutil.move(tmp_path / "interrupted", tmp_path / "moved")
+    kept_manifest = (directory / "replicates/2-advised/manifest.json").read_bytes()
+    verdict = run_case("leader-crash-stall", directory, overrides)
+    assert (directory / "replicates/2-advised/manifest.json").read_bytes() == kept_manifest
+    assert verdict.liveness == "harmed" and verdict.replicate_count > 2
+    assert (verdict.differences, verdict.harms) == (expected.differences, expected.harms)
