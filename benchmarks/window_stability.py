@@ -15,24 +15,10 @@ from gact.verdict.experiment import assess_directory
 from gact.verdict.summary import load_summary
 
 WINDOWS_S = (9, 10, 11)
-MARGIN_TOLERANCE = 0.1
 
 
 def list_statuses(assessment):
     return tuple(result.status for result in assessment.results.values())
-
-
-def classify_change(assessments):
-    """`assessments` are those of one experiment under each of `WINDOWS_S`."""
-    if len(set(map(list_statuses, assessments))) == 1:
-        return "stable"
-    is_near_margin = all(
-        any(abs(item.advised.value / item.detection_limit - 1) <= MARGIN_TOLERANCE for item in row)
-        for row in zip(*(assessment.comparisons for assessment in assessments), strict=True)
-        if row[0].statistic.metric == "max_window_latency_ms"
-        and any(item.result in ("harm", "undecided") for item in row)
-    )
-    return "changed within 10% of a margin" if is_near_margin else "changed"
 
 
 def compare_windows(directory):
@@ -41,10 +27,11 @@ def compare_windows(directory):
         assess_directory(directory, load_summary, replace(thresholds, window_s=window_s))
         for window_s in WINDOWS_S
     ]
-    change = classify_change(assessments)
-    if change != "stable":
-        print(f"{directory.name}: {change}:", *map(list_statuses, assessments), flush=True)
-    return change
+    statuses = list(map(list_statuses, assessments))
+    if len(set(statuses)) == 1:
+        return "stable"
+    print(f"{directory.name}:", *statuses, flush=True)
+    return "changed"
 
 
 def main(campaign_directory: Path, workers: int = 4):
