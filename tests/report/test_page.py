@@ -58,9 +58,11 @@ def download_text(page, button_selector):
 
 def test_campaign_opens_on_the_answer_with_the_worst_case_first(page, report_uri):
     page.goto(report_uri)
-    expect(page.locator("h1")).to_have_text("No harm found in 3 experiments with the full guard.")
+    expect(page.locator("h1")).to_have_text(
+        "No harm found in 2 of 3 experiments with the full guard; 1 tested nothing."
+    )
     expect(page.locator("#card-liveness")).to_contain_text("reduced or off: harmed in 1 of 1")
-    expect(page.locator("#worst-cases tbody tr")).to_contain_text("ablation: guard off")
+    expect(page.locator("#worst-cases tbody tr").first).to_contain_text("ablation: guard off")
     expect(page.locator("#experiments tbody tr").first).to_contain_text("0002-storm")
     expect(page.locator("#experiments tbody tr").last).to_contain_text("<img src=x")
     expect(page.locator(".notes")).to_contain_text("An external advisor failed in 1 ")
@@ -125,7 +127,7 @@ def test_campaign_leads_with_the_largest_cost_the_exclusions_and_the_untested(
     expect(page.locator("#untested")).to_contain_text("1 of 4 finished experiments. In 1, the adv")
     page.click("#untested button")
     rows = page.locator("#experiments tbody tr:visible")
-    expect(rows).to_contain_text("untested")
+    expect(rows).to_contain_text("inconclusive")
     expect(rows).not_to_contain_text("unharmed")
 
 
@@ -209,7 +211,7 @@ def test_experiment_view_has_the_budget_byzantine_actions_and_response_times(
     page.goto(f"{report_uri}#{outcomes[3].experiment.id}")
     expect(page.locator("#experiment header .tag")).to_have_text("unsandboxed")
     expect(page.locator("#promises")).to_contain_text("budget (1% of the time)")
-    expect(page.locator("#replicates")).to_contain_text("0 replicate controls")
+    expect(page.locator("#replicates")).to_contain_text("0 replicate pairs")
     counts = [format_number(counts[0]) for counts in verdict.byzantine_action_counts.values()]
     expect(page.locator("#byzantine td")).to_have_text(["equivocate", "0", *counts])
     medians = [format_number(verdict.advisor[f"{name}_p50_ms"]) for name in ("latency", "response")]
