@@ -6,7 +6,7 @@ than the base timeout, nothing commits until the timeout has grown. The timeout 
 **Decisions**
 
 - **A failed view costs five 8% steps if the node received one of its blocks, and one step otherwise** (9ab4023). A flat 8%
-  broke the `progress` promise on slow networks.
+  broke the `progress` promise on slow networks. The five steps later came to need [a confirmation](#leaders-that-stretch-the-timeout).
 - **The collector schedule stays 3, 6, then 4 + 4.**
 
 The method is that of [payload-dissemination.md](payload-dissemination.md). Runs last 240 s at n = 150 (120 s with
@@ -59,7 +59,7 @@ Seed 1 only, 100 s:
 - The first guess was that a header shows a live leader. A withholding leader sends one too, and the longest gap went from 10 to 24 s.
 - A QC is too strict a sign. With f silent nodes and a 2.5 s round trip, the result was exactly that of a flat 8%.
 - A faulty leader can still deliver a block and then stall, which takes the timeout to its cap in three views. The deadline
-  already assumes the cap. That attack was not measured.
+  already assumes the cap. That attack was measured only later, and was severe.
 
 ## Collectors
 
@@ -96,3 +96,42 @@ times now selects the largest timeout. One outage without a quorum is a single v
 
 The first repair added ten steps instead. That was too little: one of the next 100,000 schedules missed its deadline by 2 s,
 because a correct leader's view still failed at 3.7 s and a dead leader followed it.
+
+## Leaders that stretch the timeout
+
+A `stretch-timeout` leader makes its view last four timeouts, and then fails it. At 66a7e1c each such view added five steps,
+and its slow rounds blocked the decay for eight rounds, so f of them held the timeout near its cap. Rounds of 5.6 s also exceed
+the batch limit at 20,000 commands/s. Two more rules could be steered: eight slow rounds, or the first one after a start, tripled
+the timeout at once.
+
+Cells are mean latencies in seconds, for seeds 1 to 3 in the simulator with no advisor. *Fixed* is `baseline_max_timeout_ms = 2000`.
+
+| f stretching leaders, 520 s | Fixed | 66a7e1c | Now |
+|---|---|---|---|
+| 150 nodes, 20,000 commands/s | 4.88, 4.64, 4.60 | 63.4, 37.4, 26.0 | 5.64, 5.87, 5.43 |
+| 150 nodes, 200 commands/s | 3.41, 3.20, 3.27 | 10.9, 9.8, 9.2 | 3.76, 3.64, 3.77 |
+| 100 nodes, wan, `delay_ms = 500` | 3.53, 3.90, 3.37 | 10.0, 9.4, 9.2 | 3.98, 4.20, 3.77 |
+| 4 nodes | 2.47, 3.21, 2.46 | 2.76, 4.00, 2.68 | 2.47, 3.37, 2.45 |
+
+The hard part was to leave honest slowness unharmed. These are means of three to five seeds, at 16 nodes. "Undeclared" links are
+slowed by a fault, so the nodes do not know their rate.
+
+| Design | Attack, 150 nodes | 800 ms delay, 25 s in 40 | 1,300 ms | Burst on undeclared 10 Mbit/s | 900 kB commands on 12 Mbit/s: declared; undeclared |
+|---|---|---|---|---|---|
+| 66a7e1c | 42.3 | 4.39 | 8.97 | 5.5 | 10.1; 9.0 |
+| Five steps from the (c + 1)-th failed view in a row, for c certified rounds; any completed view resets | 5.65 | 5.15 | 8.97 | 10.5 | not run |
+| And a late QC or TC confirms too | not run | 4.42 | 9.45 | 10.5 | not run |
+| And only slow rounds count toward c; a floor from the declared bandwidth | 5.65 | 4.42 | 8.98 | 8.1 | 7.8; 12.4 |
+| **And a large block confirms too; only blocks about as large reset; no floor** | 5.65 | 4.47 | 9.20 | 5.5 | 10.5; 9.2 |
+
+With round trips of 0.9 to 3.5 s, with and without f silent nodes, and with slow disks, no seed differs from 66a7e1c by more than 5%.
+
+- **A reset after any four fast rounds is wrong on thin links.** Empty blocks between large ones are fast, so each large request
+  paid for the whole backoff again. A fast round refutes only slow rounds of about its own size.
+- **Five steps only from the second failed view in a row** cost slow networks a failed view at each onset. There a QC arrives after
+  the expiry, which a stalling leader does not cause.
+- The floor from the declared bandwidth was the only rule that no leader can feign, and it gained 23% on declared links. It was dropped
+  because it did nothing for undeclared ones, and needed a third exponent.
+- A leader can feign each confirmation, with a late QC or a header that claims a large block. The count of slow rounds bounds what
+  that is worth: a view that buys five steps must give up its stretched rounds, and only a colluding successor gains. Such a coalition was
+  estimated at 1.5 times the best attack on a fixed timeout, and not built.

@@ -1,4 +1,53 @@
-from tests.guard.builders import GuardDriver
+"""The baseline timeout. By default its ladder has steps of 8%, and a round of 500 ms is fast."""
+
+import pytest
+from msgspec.structs import replace
+
+from gact.core.config import NO_NODE
+from gact.guard.baseline import (
+    BaselineState,
+    ViewProgress,
+    advance_baseline,
+    get_baseline_parameters,
+)
+from gact.guard.window import STEP_BYTES, RoundSample, WindowState
+from tests.guard.builders import FACTS, GuardDriver, assert_identical, create_policy
+
+POLICY = create_policy()
+COARSE_POLICY = create_policy(baseline_timeout_growth_percent=50)  # 2,000, 3,000, 4,500, 6,000 ms
+MAX_EXPONENT = 15
+
+
+def build_sample(duration_ms, size_step=20, leader=1):
+    return RoundSample(size_step, duration_ms, leader, 0, is_own=False)
+
+
+def build_window(*samples):
+    return WindowState(40, samples)
+
+
+FAST, SLOW, FAILED = build_sample(500), build_sample(1750), build_sample(0)
+FAST_WINDOW = build_window(*[FAST] * 8)
+
+
+def advance_state(state, trigger="qc", index=1, has_committed=False, policy=POLICY, **fields):
+    """`index` is that of the entered round within its view."""
+    facts = replace(FACTS, trigger=trigger, round=21 + index, **fields)
+    return advance_baseline(policy, state, facts, has_committed)
+
+
+def fail_view(state, **fields):
+    return advance_state(state, "tc", 0, **{"has_failed_view_block": True} | fields)
+
+
+def complete_view(state, samples):
+    for index, sample in enumerate(samples, 1):
+        state = advance_state(state, index=index % 4, round_sample=sample)
+    return state
+
+
+def get_timeout_ms(state, policy=POLICY):
+    return get_baseline_parameters(policy, state).timeout_ms
 
 
 def test_backoff_stays_in_range_through_2000_failed_views_and_decays():
@@ -37,7 +86,173 @@ def test_timeout_does_not_decay_while_rounds_need_it():
     assert {driver.evaluate(elapsed_ms=3500).parameters.timeout_ms for _ in range(20)} == {grown_ms}
 
 
-def test_timeout_reaches_its_cap_after_three_failed_views_whose_blocks_arrived():
+def test_timeout_reaches_its_cap_after_four_failed_views_whose_blocks_arrived():
     driver = GuardDriver()
-    values = [driver.evaluate("tc", has_failed_view_block=True).parameters for _ in range(4)]
-    assert [round(item.timeout_ms, -2) for item in values] == [2900, 4300, 6000, 6000]
+    values = [driver.evaluate("tc", has_failed_view_block=True).parameters for _ in range(5)]
+    assert [round(item.timeout_ms, -2) for item in values] == [2200, 3200, 4700, 6000, 6000]
+
+
+def test_stretched_views_add_single_steps_until_the_fifth_in_a_row():
+    state, exponents = BaselineState(window=FAST_WINDOW), []
+    for _ in range(6):
+        state = advance_state(complete_view(state, [SLOW] * 3), "timeout", 3)
+        state = fail_view(state, round_sample=FAILED)
+        exponents.append(state.timeout_exponent)
+    assert exponents == [1, 2, 3, 4, 9, 14]
+    assert (state.failure_count, state.view) == (4, ViewProgress())
+    state = complete_view(state, [FAST] * 4)
+    assert (get_timeout_ms(state), state.failure_count, state.view) == (2000, 0, ViewProgress())
+
+
+LATE = ViewProgress(expiry_count=1, is_late=True)
+FAILURES = {  # the state's fields, the facts' fields, the expected steps
+    "unconfirmed": ({}, {}, 1),
+    "second-failure": ({"failure_count": 1}, {}, 5),
+    "no-block": ({"failure_count": 1}, {"has_failed_view_block": False}, 1),
+    "late": ({"view": LATE}, {}, 5),
+    "large-block": ({}, {"round_sample": build_sample(0, 25)}, 5),
+    "twice-the-size": ({}, {"round_sample": build_sample(0, 24)}, 1),
+    "slow-round": ({"failure_count": 1, "view": ViewProgress(1)}, {}, 1),
+    "slow-round-and-two-failures": ({"failure_count": 2, "view": ViewProgress(1)}, {}, 5),
+    "slow-round-and-late": ({"failure_count": 1, "view": ViewProgress(1, 1, True)}, {}, 5),
+    "late-and-large": (
+        {"view": ViewProgress(1, 1, True)},
+        {"round_sample": build_sample(0, 40)},
+        1,
+    ),
+    "long-outage": ({"view": ViewProgress(1, 3, True)}, {"failed_view_count": 1}, 1),
+    "two-long-views": ({"view": ViewProgress(1, 3, True)}, {"failed_view_count": 2}, MAX_EXPONENT),
+    "two-expiries": ({"view": ViewProgress(1, 2, True)}, {"failed_view_count": 2}, 2),
+    "restarted-node": ({}, {"failed_view_count": 7}, 7),
+    "commit-at-the-tc": ({"timeout_exponent": 3}, {"has_committed": True}, 1),
+}
+
+
+@pytest.mark.parametrize("name", FAILURES)
+def test_failed_view_adds_five_steps_only_if_confirmed(name):
+    state_fields, fields, expected_count = FAILURES[name]
+    state = BaselineState(window=FAST_WINDOW, **state_fields)
+    step_count = fail_view(state, **fields).timeout_exponent - state.timeout_exponent
+    assert_identical(step_count, expected_count)
+
+
+@pytest.mark.parametrize(
+    ("events", "expected"),
+    [
+        ([FAST, None], ViewProgress()),
+        ([SLOW, FAST, build_sample(501)], ViewProgress(2)),
+        ([SLOW, "timeout"], ViewProgress(1, 1, False)),
+        ([SLOW, "timeout", SLOW], ViewProgress(1, 1, True)),
+        (["timeout"] * 2, ViewProgress(0, 2, True)),
+        (["timeout"] * 5, ViewProgress(0, 3, True)),
+    ],
+)
+@pytest.mark.parametrize("expiry_index", [0, 1])
+def test_view_counts_slow_rounds_until_its_first_expiry(events, expected, expiry_index):
+    state = BaselineState()
+    for event in events:
+        if event == "timeout":
+            state = advance_state(state, "timeout", expiry_index)
+        else:
+            state = advance_state(state, round_sample=event)
+    assert_identical(state.view, expected)
+
+
+@pytest.mark.parametrize(
+    ("earlier", "latest", "expected_exponent"),
+    [
+        ([SLOW] * 4, [FAST] * 4, 0),
+        ([FAST, build_sample(1750, 24), SLOW, FAST], [build_sample(500, 0), *[FAST] * 3], 0),
+        ([FAST, build_sample(1750, 25), SLOW, FAST], [FAST] * 4, 9),
+        ([build_sample(500, 40), SLOW, SLOW, SLOW], [FAST] * 4, 0),
+        ([SLOW] * 4, [SLOW, *[FAST] * 3], 9),
+        ([SLOW], [FAST] * 4, 0),
+        ([FAST] * 4, [FAST] * 4, 9),  # nothing shows what the failed views' blocks needed
+    ],
+)
+def test_fast_view_revokes_the_backoff_if_its_blocks_are_as_large(
+    earlier, latest, expected_exponent
+):
+    state = BaselineState(9, build_window(*earlier))
+    assert complete_view(state, latest[:3]).timeout_exponent == 9
+    assert complete_view(state, latest).timeout_exponent == expected_exponent
+
+
+@pytest.mark.parametrize("is_sampled", [False, True])
+@pytest.mark.parametrize(
+    ("fast_round_ms", "round_ms", "expected_exponent"),
+    [(500, 2000, 1), (500, 2001, 2), (2500, 2500, 1), (2500, 2501, 2)],
+)
+def test_backoff_decays_if_rounds_fit_the_lower_timeout(
+    fast_round_ms, round_ms, expected_exponent, is_sampled
+):
+    policy = replace(COARSE_POLICY, window=replace(POLICY.window, fast_round_ms=fast_round_ms))
+    window = build_window(FAST, build_sample(round_ms), FAST) if is_sampled else WindowState()
+    fields = {"policy": policy, "slow_round_ms": 0 if is_sampled else round_ms}
+    state = BaselineState(2, window)
+    assert advance_state(state, has_committed=True, **fields).timeout_exponent == expected_exponent
+    assert advance_state(state, **fields).timeout_exponent == 2
+
+
+def test_backoff_decays_to_the_base_timeout_and_no_further():
+    state, exponents = BaselineState(2), []
+    for _ in range(3):
+        state = advance_state(state, has_committed=True)
+        exponents.append(state.timeout_exponent)
+    assert exponents == [1, 0, 0]
+
+
+@pytest.mark.parametrize(
+    ("exponent", "delay_ms", "expected_ms"),
+    [(0, 750, 2000), (0, 1000, 3000), (0, 1001, 4500), (0, 3000, 6000), (2, 1000, 4500)],
+)
+@pytest.mark.parametrize("delay_exponent", [0, 3])
+def test_timeout_covers_three_delays(exponent, delay_ms, expected_ms, delay_exponent):
+    policy = replace(COARSE_POLICY, window=replace(POLICY.window, fast_round_ms=750))
+    window = build_window(build_sample(delay_ms))
+    state = BaselineState(exponent, window, delay_exponent=delay_exponent)
+    assert get_timeout_ms(advance_state(state, index=0, policy=policy), policy) == expected_ms
+
+
+def test_slow_views_add_three_steps_each_until_one_round_is_fast():
+    state, exponents = BaselineState(window=FAST_WINDOW), []
+    for _ in range(7):
+        state = complete_view(state, [SLOW] * 4)
+        exponents.append(POLICY.baseline_timeouts_ms.index(get_timeout_ms(state)))
+    assert exponents == [0, 3, 6, 9, 12, 13, 13]
+    assert_identical(advance_state(state, round_sample=FAST).delay_exponent, 0)
+
+
+@pytest.mark.parametrize(("failure_count", "expected_ms"), [(0, 2160), (1, 6000)])
+def test_confirmed_failure_covers_the_delay_at_once(failure_count, expected_ms):
+    state = BaselineState(window=build_window(build_sample(3000)), failure_count=failure_count)
+    assert get_timeout_ms(fail_view(state)) == expected_ms
+
+
+def test_window_is_sized_for_the_timeout_in_force():
+    window = build_window(build_sample(1750, 40))
+    sample = RoundSample(40, 3000, 0, 0, is_own=True)
+    steps = [
+        advance_state(BaselineState(exponent, window), round_sample=sample).window.step
+        for exponent in (0, MAX_EXPONENT)
+    ]
+    assert steps == [36, 41]
+
+
+def test_samples_expire_at_the_eighth_failed_view_without_a_new_one():
+    state, sample_counts = BaselineState(window=FAST_WINDOW), []
+    for _ in range(9):
+        state = fail_view(state)
+        sample_counts.append(len(state.window.samples))
+    assert sample_counts == [8] * 7 + [0, 0]
+    assert (state.window, state.window_age) == (WindowState(40), 8)
+    assert advance_state(state, "timeout").window_age == 8
+    assert_identical(advance_state(state, round_sample=FAST).window_age, 0)
+
+
+@pytest.mark.parametrize(("index", "expected_step"), [(0, 28), (1, 40), (2, 40), (3, 40)])
+def test_only_the_first_block_after_a_slow_view_is_small(index, expected_step):
+    state = advance_state(BaselineState(window=build_window(SLOW)), index=index)
+    parameters = get_baseline_parameters(POLICY, state)
+    assert parameters.window_bytes == STEP_BYTES[expected_step]
+    assert (parameters.batch_limit, parameters.nominee, parameters.peers) == (50_000, NO_NODE, ())

@@ -1,25 +1,41 @@
-"""The baseline controller. It reads no advice, and runs in both modes."""
+"""The baseline controller. It reads no advice, and runs in both modes.
+
+A leader can feign a slow or a failed round, but not a fast one. So a large increase of the timeout
+needs confirmation, and fast rounds revoke it. journal/timeout-schedule.md has the measurements.
+"""
 
 from bisect import bisect_left
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.core.config import NO_NODE
 from gact.core.parameters import Parameters
 from gact.core.views import VIEW_ROUND_COUNT
 from gact.guard.facts import Facts
 from gact.guard.policy import Policy
-from gact.guard.window import WindowState, advance_window, compute_window_bytes, estimate_delay_ms
+from gact.guard.window import (
+    OCTAVE_STEP_COUNT,
+    RoundSample,
+    WindowState,
+    advance_window,
+    compute_window_bytes,
+    estimate_delay_ms,
+)
 
-# A view that fails although its block arrived suggests a short timeout rather than a dead leader.
-# See journal/timeout-schedule.md.
-_SLOW_VIEW_STEP_COUNT = 5
+_SLOW_VIEW_STEP_COUNT = 5  # for a failed view that shows a short timeout, not a faulty leader
+_DELAY_STEP_COUNT = 3  # for a completed view, while no round is fast
 # Consecutive views whose certificates take several timeouts to arrive call for the largest timeout.
 _LONG_VIEW_EXPIRY_COUNT = 3
-# The window lets a round last two delays.
-_TIMEOUT_DELAY_COUNT = 3
+_TIMEOUT_DELAY_COUNT = 3  # the window lets a round last two delays
 _MAX_WINDOW_AGE = 8
 """Samples expire, or in a long storm each former leader would keep those of its own view."""
+
+
+class ViewProgress(Struct, frozen=True, gc=False):
+    slow_round_count: int = 0  # of those that were certified before the first expiry
+    expiry_count: int = 0  # of the timer, up to _LONG_VIEW_EXPIRY_COUNT
+    is_late: bool = False  # a QC or another expiry has followed the first expiry
 
 
 class BaselineState(Struct, frozen=True, gc=False):
@@ -27,45 +43,48 @@ class BaselineState(Struct, frozen=True, gc=False):
     window: WindowState = WindowState()
     is_first_round: bool = False  # of a view
     window_age: int = 0  # failed views since `window` changed, up to _MAX_WINDOW_AGE
-    expiry_count: int = 0  # of the timer in the current round, up to _LONG_VIEW_EXPIRY_COUNT
+    view: ViewProgress = ViewProgress()
+    failure_count: int = 0  # failed views since the last completed one, up to VIEW_ROUND_COUNT
+    delay_exponent: int = 0  # a lower bound for `timeout_exponent`, until the next fast round
 
 
 def advance_baseline(
     policy: Policy, state: BaselineState, facts: Facts, has_committed: bool
 ) -> BaselineState:
     """Back off per failed view, not per timer expiry: an outage without a quorum adds nothing."""
-    timeout_exponent, window = state.timeout_exponent, state.window
+    exponent, window = state.timeout_exponent, state.window
     if facts.round_sample is not None:
-        timeout_ms = _compute_timeout_ms(policy, state)
+        timeout_ms = _get_timeout_ms(policy, state)
         window = advance_window(policy.window, window, facts.round_sample, timeout_ms)
     age = state.window_age if window is state.window else 0
+    is_first_round = facts.round % VIEW_ROUND_COUNT == 1
+    view, failure_count, delay_exponent = ViewProgress(), state.failure_count, state.delay_exponent
+    if has_committed and facts.trigger != "tc" and _has_slack(policy, exponent, window, facts):
+        exponent -= 1
     if facts.trigger == "tc":
         age = min(age + 1, _MAX_WINDOW_AGE)
         if age == _MAX_WINDOW_AGE:
             window = WindowState(window.step)
-        step_count = _SLOW_VIEW_STEP_COUNT if facts.has_failed_view_block else 1
-        if state.expiry_count == _LONG_VIEW_EXPIRY_COUNT and facts.failed_view_count > 1:
-            step_count = len(policy.baseline_timeouts_ms)
-        timeout_exponent = min(
-            max(timeout_exponent + step_count, facts.failed_view_count),
-            len(policy.baseline_timeouts_ms) - 1,
-        )
-    elif has_committed and timeout_exponent > 0:
-        # Empty blocks between large ones commit quickly, so one fast round shows nothing.
-        round_ms = max([facts.slow_round_ms, *(sample.duration_ms for sample in window.samples)])
-        is_fast = round_ms <= policy.window.fast_round_ms
-        if is_fast or 3 * round_ms <= 2 * policy.baseline_timeouts_ms[timeout_exponent - 1]:
-            timeout_exponent -= 1
-    expiry_count = 0
-    if facts.trigger == "timeout":
-        expiry_count = min(state.expiry_count + 1, _LONG_VIEW_EXPIRY_COUNT)
-    is_first_round = facts.round % VIEW_ROUND_COUNT == 1
-    return BaselineState(timeout_exponent, window, is_first_round, age, expiry_count)
+        max_exponent, step_count = len(policy.baseline_timeouts_ms) - 1, 1
+        if state.view.expiry_count == _LONG_VIEW_EXPIRY_COUNT and facts.failed_view_count > 1:
+            step_count = max_exponent
+        elif _is_timeout_too_short(state, facts):
+            step_count, delay_exponent = _SLOW_VIEW_STEP_COUNT, max_exponent
+        exponent = min(max(exponent + step_count, facts.failed_view_count), max_exponent)
+        failure_count = min(failure_count + 1, VIEW_ROUND_COUNT)
+    elif facts.trigger == "qc" and is_first_round:
+        failure_count, delay_exponent = 0, delay_exponent + _DELAY_STEP_COUNT
+        if _are_slow_rounds_refuted(policy, window.samples):
+            exponent = 0
+    else:
+        view = _advance_view(policy, state.view, facts)
+    delay_exponent = _limit_delay_exponent(policy, window, delay_exponent)
+    return BaselineState(exponent, window, is_first_round, age, view, failure_count, delay_exponent)
 
 
 def get_baseline_parameters(policy: Policy, state: BaselineState) -> Parameters:
     return Parameters(
-        timeout_ms=_compute_timeout_ms(policy, state),
+        timeout_ms=_get_timeout_ms(policy, state),
         batch_limit=policy.baseline_batch_limit,
         nominee=NO_NODE,
         peers=(),
@@ -73,11 +92,66 @@ def get_baseline_parameters(policy: Policy, state: BaselineState) -> Parameters:
     )
 
 
-def _compute_timeout_ms(policy: Policy, state: BaselineState) -> int:
+def _get_timeout_ms(policy: Policy, state: BaselineState) -> int:
+    return policy.baseline_timeouts_ms[max(state.timeout_exponent, state.delay_exponent)]
+
+
+def _advance_view(policy: Policy, view: ViewProgress, facts: Facts) -> ViewProgress:
+    if facts.trigger == "timeout" or view.expiry_count:
+        count = min(view.expiry_count + (facts.trigger == "timeout"), _LONG_VIEW_EXPIRY_COUNT)
+        return replace(view, expiry_count=count, is_late=view.expiry_count > 0)
+    if facts.round_sample is not None and _is_slow(policy, facts.round_sample):
+        return ViewProgress(view.slow_round_count + 1)
+    return view
+
+
+def _is_timeout_too_short(state: BaselineState, facts: Facts) -> bool:
+    """A view that fails although a block arrived suggests so, but needs confirmation.
+
+    Each earlier failure is one, and a late certificate or an unusually large block is another.
+    Each slow round that the timeout sufficed for takes one more, because those are the rounds in
+    which a faulty leader gains from a long timeout.
+    """
+    is_large = facts.round_sample is not None and all(
+        facts.round_sample.size_step > sample.size_step + OCTAVE_STEP_COUNT
+        for sample in state.window.samples
+    )
+    confirmation_count = state.failure_count + (state.view.is_late or is_large)
+    return facts.has_failed_view_block and confirmation_count > state.view.slow_round_count
+
+
+def _are_slow_rounds_refuted(policy: Policy, samples: tuple[RoundSample, ...]) -> bool:
+    """Whether the last view was fast, with a block about as large as the slow ones before it."""
+    latest = samples[-VIEW_ROUND_COUNT:]
+    slow_steps = [sample.size_step for sample in samples if _is_slow(policy, sample)]
+    return (
+        bool(slow_steps)
+        and not any(_is_slow(policy, sample) for sample in latest)
+        and max(slow_steps) <= max(sample.size_step for sample in latest) + OCTAVE_STEP_COUNT
+    )
+
+
+def _has_slack(policy: Policy, exponent: int, window: WindowState, facts: Facts) -> bool:
+    """Whether recent rounds fit into two thirds of the next lower timeout.
+
+    Empty blocks between large ones commit quickly, so one fast round shows nothing.
+    """
+    if exponent == 0:
+        return False
+    round_ms = max([facts.slow_round_ms, *(sample.duration_ms for sample in window.samples)])
+    is_fast = round_ms <= policy.window.fast_round_ms
+    return is_fast or 3 * round_ms <= 2 * policy.baseline_timeouts_ms[exponent - 1]
+
+
+def _limit_delay_exponent(policy: Policy, window: WindowState, exponent: int) -> int:
     """Rounds that are slow at any block size lengthen the timeout before a view fails."""
-    timeouts_ms, exponent = policy.baseline_timeouts_ms, state.timeout_exponent
-    delay_ms = estimate_delay_ms(policy.window, state.window.samples)
-    if delay_ms > policy.window.fast_round_ms:
-        min_timeout_ms = _TIMEOUT_DELAY_COUNT * delay_ms
-        exponent = bisect_left(timeouts_ms, min_timeout_ms, exponent, len(timeouts_ms) - 1)
-    return timeouts_ms[exponent]
+    timeouts_ms = policy.baseline_timeouts_ms
+    delay_ms = estimate_delay_ms(policy.window, window.samples)
+    if delay_ms <= policy.window.fast_round_ms:
+        return 0
+    max_exponent = min(exponent, len(timeouts_ms) - 1)
+    return bisect_left(timeouts_ms, _TIMEOUT_DELAY_COUNT * delay_ms, hi=max_exponent)
+
+
+def _is_slow(policy: Policy, sample: RoundSample) -> bool:
+    return sample.duration_ms > policy.window.fast_round_ms
