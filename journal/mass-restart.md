@@ -42,7 +42,7 @@ fetched the block from another host, and then from three more. While about 90 MB
 140 MB of payload responses and up to 58 MB of sync responses besides. Rounds took 2 to 3 s with half of the cores idle.
 With the rules in [docs/cluster.md](../docs/cluster.md#an-experiment-on-several-hosts), these are 2 and 4 MB.
 
-Those rules cost latency under Byzantine relays, because the first fetch is later. Mean latency in ms for three seeds, on 150
+We blamed those rules for the latency under Byzantine nodes below, and for `equivocate` that was wrong (see after the table). Mean latency in ms for three seeds, on 150
 simulated nodes and five hosts, with 49 Byzantine nodes for 90 s. Runs diverge in their leaders, so single values are noisy.
 
 | Behavior | Without the rules | Stagger up to one base timeout | Up to a quarter (kept) |
@@ -53,6 +53,12 @@ simulated nodes and five hosts, with 49 Byzantine nodes for 90 s. Runs diverge i
 
 The run with 6,400 ms ended in a streak of failed views with 94% acknowledged, and no promise failed. Applying the lag rules
 only on hosts without a recent voter gained nothing, and was dropped. One host, or few nodes per host, keeps the old rules.
+
+The 5.4 s under `equivocate` came from another rule of the same change: a new leader waited 100 ms for its clients. After a TC, an
+equivocator's first two blocks are otherwise both empty, and so equal. With the wait they differed and were large, so more views failed,
+each with a block that lengthened the timeout and shrank the window. The wait is meant for a late handover, and now applies only
+there. Seed 1 took 5,041 ms; 2,223 ms with the [confirmed backoff](timeout-schedule.md#leaders-that-stretch-the-timeout) alone; 1,323 ms
+without any wait alone; and 1,293 ms with both changes. Seeds 1 to 8 take 1,189 to 1,562 ms.
 
 ## Wrong guesses
 

@@ -94,6 +94,14 @@ def test_first_proposal_after_a_late_qc_waits_for_the_clients():
         assert network.list_sent(Proposal)[-1].header.round == expected_round
 
 
+def test_first_proposal_after_a_tc_does_not_wait():
+    network, _ = build_network()
+    network.stop_node(network.get_leader(1))
+    network.run_until(lambda: network.list_milestones("view_change", network.get_leader(2)))
+    network.run_for(0.01)
+    assert network.list_sent(Proposal)[-1].header.round == 5
+
+
 def delay_proposals(network, node, round_count):
     """Deliver each proposal to `node` with the one that is `round_count` rounds later."""
     held = []

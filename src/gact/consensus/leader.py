@@ -24,15 +24,13 @@ _VOTES = Accumulator("vote")  # grouped by nominee
 
 def schedule_proposal(replica: Replica) -> None:
     """React to a change of the round, the highest QC or the tip."""
-    environment, block = replica.environment, replica.leader.block
+    environment, entry, block = replica.environment, replica.entry, replica.leader.block
     if block is not None and block.round <= replica.tree.committed.round:
         replica.leader = replace(replica.leader, block=None)  # a late QC could commit nothing
     if _may_propose(replica):
         ready_us = environment.now_us
-        if (
-            replica.shared.relay_tree.has_shared_links
-            and replica.entry.round % VIEW_ROUND_COUNT == 1
-        ):
+        is_handover = entry.round % VIEW_ROUND_COUNT == 1 and entry.certificates.entry_tc is None
+        if is_handover and replica.shared.relay_tree.has_shared_links:
             # A QC comes late on busy hosts. The clients need this long to follow their redirects.
             ready_us += replica.config.round_interval_us // 4
         environment[LEADER_TIMER] = get_maximum(environment[ROUND_START], ready_us)
