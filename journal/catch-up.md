@@ -82,3 +82,37 @@ A reused buffer gained nothing once the allocator was warm.
 One of 100,000 explored schedules left a node of four at height 0 for 600 s. Each retry drew a multiple of the selection's
 period, so the same Byzantine source got the lowest heights every time. Making the selection pseudorandom would only have made
 that unlikely. Sources are now activated in the order of their failure counts.
+
+The probe for a faster source had the same flaw. It was due at every timeout, took the only inactive source, which had just timed out,
+and was served first. Leaving out that source would not stop two silent ones from taking turns. A failure now postpones the probe, so
+the active sources get the abandoned heights.
+
+## A thin link at the lagging node
+
+A node with 30 Mbit/s of ingress, of which the load takes 8, needed up to 46 s for at most 30 MB. Its messages showed two causes:
+
+- It fetched the current round's payload, which it could not use, from ten peers. One 2.6 MB block occupied the link for 7 s.
+- Each source had its own window and timeout, but all responses queue at one link. Queries timed out behind each other, and
+  were repeated.
+
+Now a node that lacks more than the parent fetches no payload, and `sync_window.py` limits all sources together. Cells are seconds
+until the node is at the tip, for seeds 1 to 4.
+
+| Case | 66a7e1c | Now |
+|---|---|---|
+| 30 Mbit/s, down for 60 s | 10.0, 38.8, 45.7, 28.3 | 7.7, 12.1, 8.4, 12.4 |
+| The same on `wan` | 24.8, 13.4, 16.5, 10.1 | 12.5, 13.2, 13.1, 8.6 |
+| 3 Mbit/s, a tenth of the load | 58.5, 48.4, 55.2, 40.7 | 30.3, 43.3, 31.8, 41.2 |
+| Overlapping | 3.6, 3.7, 3.6, 3.3 | 3.3, 3.5, 3.7, 3.3 |
+| Far | 15.7, 15.4, 13.3, 15.5 | 15.4, 15.4, 15.0, 15.2 |
+| Thin, declared | 10.7, 11.6, 11.1, 10.6 | 11.3, 9.8, 11.2, 10.4 |
+| Thin, undeclared | 9.8, 8.9, 7.5, 7.4 | 6.9, 8.2, 6.5, 6.4 |
+
+The two changes were not measured apart. What failed on the way:
+
+- **An initial window of 8 MiB at any distance** slowed "overlapping" to 5.7 s. The window is now a rate, times a target that grows
+  with the round trip.
+- **Every slow response as queueing.** If the sources are the thin links, that leaves one query in flight. The target now includes
+  the time that a paced source needs for such a response.
+- **Lowering the rate at every silent timeout, and a transfer time in the first query's timeout,** let withholders lengthen the
+  timeouts: the eclipsed nodes' worst lag rose from 2.8 to 3.7 s over eight seeds. It is now 2.7 s.

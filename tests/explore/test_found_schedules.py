@@ -9,7 +9,13 @@ from gact.explore.findings import run_for_findings
 
 
 @pytest.mark.parametrize(
-    "name", ["repeated_sync_source", "slow_backoff", "slow_backoff_with_dead_leader"]
+    "name",
+    [
+        "repeated_sync_source",
+        "probed_silent_source",
+        "slow_backoff",
+        "slow_backoff_with_dead_leader",
+    ],
 )
 def test_schedule_keeps_every_promise(name):
     spec = load_experiment(Path(__file__).with_name(f"{name}.toml"))

@@ -45,6 +45,13 @@ def test_distant_node_reaches_the_tip_and_stays_there(name, tmp_path):
     assert compute_max_lag_s(times_s, [3], 70, 88) < 1.5
 
 
+@pytest.mark.parametrize("seed", [2, 3, 4])
+def test_node_behind_a_thin_link_catches_up_with_its_spare_bandwidth(seed, tmp_path):
+    """Up to 30 MB of chunks and blocks are missing, and 2.75 MB/s of the link are spare."""
+    times_s = record_commit_times(load_case("thin-ingress", seed=seed), tmp_path)
+    assert compute_max_lag_s(times_s, [3], 115, 120) < 1.5
+
+
 def test_advised_withholders_do_not_eclipse_a_node(tmp_path):
     specs = {
         "advised": load_case("eclipsed-node"),

@@ -106,8 +106,9 @@ def request_payload(replica: Replica) -> None:
         _stop_fetching(replica)  # sync fetches the block if it was certified
         return
     relay_tree = replica.shared.relay_tree
-    if relay_tree.has_shared_links and sync.is_lagging(replica):
-        # The payload is probably queued behind its parent's, and is useless without that.
+    # The payload is useless without its ancestors, and would compete with them for the link.
+    max_missing_count = 0 if relay_tree.has_shared_links else 1
+    if sync.is_lagging(replica) and header.height - 1 - replica.tree.tip.height > max_missing_count:
         environment[FETCH_TIMER] = environment.now_us + max(1_000, replica.config.fetch_delay_us)
         return
     query_count = int(environment[_QUERY_COUNT])

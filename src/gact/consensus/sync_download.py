@@ -2,6 +2,8 @@
 
 from itertools import islice, takewhile
 
+from msgspec.structs import replace
+
 from gact.consensus.effects import Send
 from gact.consensus.messages import (
     ChunkQuery,
@@ -15,9 +17,10 @@ from gact.consensus.records import Checkpoint
 from gact.consensus.replica import Replica
 from gact.consensus.snapshot_transfer import SnapshotTransfer, is_valid_offer
 from gact.consensus.sync_answers import MAX_RESPONSE_BLOCK_COUNT
-from gact.consensus.sync_pool import SourcePool, get_retry_us
+from gact.consensus.sync_pool import SourcePool
 from gact.consensus.sync_source import HEADER_BYTES, PendingQuery, SyncSource
 from gact.consensus.sync_state import DownloadState
+from gact.consensus.sync_window import MAX_INITIAL_BYTES_PER_S, DownloadWindow
 from gact.core.local import read_exact
 from gact.state.snapshots import CHUNK_BYTES
 
@@ -59,13 +62,14 @@ class _MissingHeights:
 
 def create_download_state(replica: Replica) -> DownloadState:
     config, tip = replica.config, replica.tree.tip
+    bytes_per_s = max(1, min(config.egress_bytes_per_s, MAX_INITIAL_BYTES_PER_S))
     return DownloadState(
         # A late response to an earlier download, which ended at a lower tip, matches no query.
         query_id=tip.round << 20,
         block_bytes=HEADER_BYTES + tip.header.payload_bytes,
         switch_delay_us=_INITIAL_SWITCH_TIMEOUT_COUNT * config.base_timeout_us,
         probe_us=read_exact(replica.environment.now_us) + config.base_timeout_us,
-        has_slow_links=config.egress_bytes_per_s * get_retry_us(config) < 2_000_000 * CHUNK_BYTES,
+        window=DownloadWindow(bytes_per_s, config.base_timeout_us),
     )
 
 
@@ -90,17 +94,19 @@ class Download:
         for source in active:
             missing.covered.update(*[query.heights for query in source.queries])
         for source in sorted(active, key=lambda source: source is not probed):
-            self._fill_window(source, active, missing)
+            self._fill_window(source, active, missing, is_probe=source is probed)
         new_sources = pool.iterate_new_sources()
-        while (
+        while pool.has_capacity() and (
             missing.find_range(1)
             or (transfer is not None and transfer.find_unassigned_chunk(active) is not None)
-        ) and (new_source := next(new_sources, None)):
+        ):
+            if (new_source := next(new_sources, None)) is None:
+                break
             active.append(new_source)
             self._fill_window(new_source, active, missing)
         for new_source in islice(new_sources, pool.count_missing_hedges()):
             missing.covered.discard(missing.base_height + 1)
-            self._fill_window(new_source, active, missing)
+            self._fill_window(new_source, active, missing, is_probe=True)
 
     def is_unanswered(self, peer: int, query_id: int) -> bool:
         source = self.pool.sources.get(peer)
@@ -197,9 +203,16 @@ class Download:
             source.cancel_chunks()
 
     def _fill_window(
-        self, source: SyncSource, active: list[SyncSource], missing: _MissingHeights
+        self,
+        source: SyncSource,
+        active: list[SyncSource],
+        missing: _MissingHeights,
+        is_probe: bool = False,
     ) -> None:
-        while source.has_capacity:
+        """A probe's first query may exceed the common window, which slow sources could fill."""
+        while source.has_capacity and (
+            self.pool.has_capacity() or (is_probe and not source.queries)
+        ):
             query = self._request_blocks(source, missing) or self._request_chunk(source, active)
             if query is None:
                 return
@@ -225,24 +238,28 @@ class Download:
             query_id=self._state.query_id,
         )
         replica.effects.append(Send(source.peer, message))
-        size_bytes = len(heights) * self._state.block_bytes
-        return PendingQuery(self._state.query_id, self._now_us, size_bytes, heights)
+        return replace(self._create_query(len(heights) * self._state.block_bytes), heights=heights)
 
     def _request_chunk(self, source: SyncSource, active: list[SyncSource]) -> PendingQuery | None:
         replica, transfer = self._replica, self._state.transfer
         if transfer is None or source.snapshot_height > transfer.offer.anchor.height:
             return None
-        hedge_delay_us = 2 * (self.pool.retry_us + source.latency_us)
+        transfer_us = self.pool.estimate_transfer_us(CHUNK_BYTES)
+        hedge_delay_us = 2 * (self.pool.retry_us + source.latency_us + transfer_us)
         assignment = transfer.assign_range(source, active, self._now_us, hedge_delay_us)
         if assignment is None:
             return None
         index, offset = assignment
         size_bytes = CHUNK_BYTES - offset
-        if self._state.has_slow_links:
+        if transfer_us > 2 * self.pool.retry_us:
             size_bytes = min(size_bytes, source.query_bytes)
         height = transfer.offer.anchor.height
         message = ChunkQuery(height, index, offset, size_bytes, self._state.query_id)
         replica.effects.append(Send(source.peer, message))
+        return replace(self._create_query(size_bytes), chunk_index=index, offset=offset)
+
+    def _create_query(self, size_bytes: int) -> PendingQuery:
+        state, queued_bytes = self._state, self.pool.count_queued_bytes()
         return PendingQuery(
-            self._state.query_id, self._now_us, size_bytes, chunk_index=index, offset=offset
+            state.query_id, self._now_us, size_bytes, queued_bytes, state.window.received_bytes
         )

@@ -6,6 +6,7 @@ from gact.consensus import sources
 from gact.consensus.replica import Replica
 from gact.consensus.sync_source import PendingQuery, SyncSource, compute_initial_window_bytes
 from gact.consensus.sync_state import DownloadState
+from gact.consensus.sync_window import MEMBER_RATE_DIVISOR
 from gact.core.config import ClusterConfig
 from gact.core.local import read_exact
 from gact.core.parameters import decode_peer_delays
@@ -14,7 +15,6 @@ _MAX_ACTIVE_COUNT = 8
 _MAX_KNOWN_COUNT = 32
 _RETRIES_PER_TIMEOUT = 8
 _MAX_BACKOFF = 16
-_SLOW_LINK_BACKOFF = 4
 _MAX_HEDGE_COUNT = 3
 _MAX_TIMEOUT_RETRY_COUNT = 24
 _SHARED_LINK_RETRY_COUNT = 4
@@ -39,6 +39,17 @@ class SourcePool:
         """Return the active sources, fastest first. Those that have not answered yet are last."""
         active = [source for source in self.sources.values() if source.is_active]
         return sorted(active, key=lambda source: (not source.latency_us, source.latency_us))
+
+    def count_queued_bytes(self) -> int:
+        return sum(query.size_bytes for item in self.sources.values() for query in item.queries)
+
+    def has_capacity(self) -> bool:
+        return self.count_queued_bytes() < self._state.window.size_bytes
+
+    def estimate_transfer_us(self, size_bytes: int) -> int:
+        """The node's own link or a source's rate limit may be the bottleneck."""
+        source_bytes_per_s = max(1, self._replica.config.egress_bytes_per_s // MEMBER_RATE_DIVISOR)
+        return size_bytes * 1_000_000 // min(self._state.window.bytes_per_s, source_bytes_per_s)
 
     def has_delivering_source(self, base_height: int) -> bool:
         """Return whether a source that has not pruned `base_height` has delivered recently."""
@@ -94,9 +105,7 @@ class SourcePool:
         """
         if self._now_us < self._state.probe_us:
             return None
-        self._state.probe_us = self._now_us + max(
-            self._replica.config.base_timeout_us, 4 * self._estimate_latency_us()
-        )
+        self._postpone_probe()
         active = sorted(self.list_active(), key=lambda item: item.snapshot_height > base_height)
         for source in active[_MAX_ACTIVE_COUNT - 1 :]:
             source.mark_inactive()
@@ -108,37 +117,42 @@ class SourcePool:
         latency_us = self._now_us - query.sent_us
         source.record_response(latency_us, size_bytes, max_queueing_us=self.retry_us // 2)
         sources.record_delay(self._replica, source.peer, source.min_latency_us)
+        self._state.window = self._state.window.add_response(query, size_bytes, source.latency_us)
         self._state.backoff = max(1, self._state.backoff - 1)
 
     def record_refusal(self, source: SyncSource) -> None:
         """Take a first round-trip sample from an offer, which names no query."""
         queries = source.abandoned_queries + source.queries
         if queries and not source.latency_us:
-            self._state.round_trip_us = (
-                self._state.round_trip_us or self._now_us - queries[-1].sent_us
-            )
+            if not self._state.window.round_trip_us:
+                latency_us = self._now_us - queries[-1].sent_us
+                self._state.window = self._state.window.add_round_trip(latency_us)
             self._state.backoff = 1
 
     def record_failure(self, source: SyncSource) -> None:
         source.mark_inactive()
         source.failure_count += 1
+        # Its queries go to the other sources. A probe could give them to a failed one again.
+        self._postpone_probe()
         sources.record_timeout(self._replica, source.peer)
 
     def expire_sources(self) -> None:
-        now_us = self._now_us
+        now_us, state = self._now_us, self._state
         expired = [source for source, due_us in self._list_deadlines() if due_us <= now_us]
+        if not expired:
+            return
+        state.backoff = min(state.backoff + 1, _MAX_BACKOFF)
+        state.window = state.window.add_timeout(expired[0].queries[0], self.count_queued_bytes())
         for source in expired:
             self.record_failure(source)
-        if expired:
-            self._state.backoff = min(self._state.backoff + 1, _MAX_BACKOFF)
-        if self._state.backoff >= _SLOW_LINK_BACKOFF and any(
-            item.partial_chunks for item in expired
-        ):
-            self._state.has_slow_links = True
 
     def compute_deadline_us(self) -> int:
         deadlines_us = [due_us for _, due_us in self._list_deadlines()]
         return min(deadlines_us, default=self._now_us + self.retry_us)
+
+    def _postpone_probe(self) -> None:
+        interval_us = max(self._replica.config.base_timeout_us, 4 * self._estimate_latency_us())
+        self._state.probe_us = self._now_us + interval_us
 
     def _list_deadlines(self) -> list[tuple[SyncSource, int]]:
         return [
@@ -150,6 +164,9 @@ class SourcePool:
     def _compute_timeout_us(self, source: SyncSource) -> int:
         latency_us = source.latency_us or self._estimate_latency_us()
         timeout_us = self.retry_us * self._state.backoff + 2 * latency_us
+        if source.queries and self._state.window.round_trip_us:
+            query = source.queries[0]
+            timeout_us += self.estimate_transfer_us(query.queued_bytes + query.size_bytes)
         if self._has_shared_links:  # the answers to the host's other nodes may precede this one
             timeout_us += _SHARED_LINK_RETRY_COUNT * self.retry_us
         return min(timeout_us, self.retry_us * _MAX_TIMEOUT_RETRY_COUNT)
@@ -157,4 +174,4 @@ class SourcePool:
     def _estimate_latency_us(self) -> int:
         samples = decode_peer_delays(map(read_exact, sources.list_peer_delays(self._replica)))
         delays_us = [delay_us for _, delay_us in samples]
-        return min(delays_us, default=self._state.round_trip_us)
+        return min(delays_us, default=self._state.window.round_trip_us)

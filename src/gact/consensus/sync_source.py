@@ -7,9 +7,9 @@ HEADER_BYTES = 1 << 10
 """The approximate encoded size of a header with its QC."""
 
 MAX_QUERY_COUNT = 8
+MIN_QUERY_BYTES = 32 << 10
 NO_CHUNK = -1
 
-_MIN_QUERY_BYTES = 32 << 10
 _MAX_INITIAL_WINDOW_BYTES = 256 << 10
 _MAX_WINDOW_BYTES = 8 << 20  # the transport's send queue per peer
 _QUERIES_PER_WINDOW = 4
@@ -18,7 +18,7 @@ _QUERIES_PER_WINDOW = 4
 def compute_initial_window_bytes(bytes_per_s: int, timeout_us: int) -> int:
     """Return about what a source sends one member within `timeout_us`."""
     size_bytes = bytes_per_s * timeout_us // 4_000_000
-    return max(_MIN_QUERY_BYTES, min(size_bytes, _MAX_INITIAL_WINDOW_BYTES))
+    return max(MIN_QUERY_BYTES, min(size_bytes, _MAX_INITIAL_WINDOW_BYTES))
 
 
 class PendingQuery(Struct, frozen=True):
@@ -27,6 +27,8 @@ class PendingQuery(Struct, frozen=True):
     query_id: int
     sent_us: int
     size_bytes: int
+    queued_bytes: int  # requested from all sources before it, and still outstanding at `sent_us`
+    received_bytes: int  # from all sources, until `sent_us`
     heights: range = range(0)
     chunk_index: int = NO_CHUNK
     offset: int = 0
@@ -64,7 +66,7 @@ class SyncSource(Struct):
 
     @property
     def query_bytes(self) -> int:
-        return max(_MIN_QUERY_BYTES, self.window_bytes // _QUERIES_PER_WINDOW)
+        return max(MIN_QUERY_BYTES, self.window_bytes // _QUERIES_PER_WINDOW)
 
     @property
     def has_capacity(self) -> bool:
@@ -94,7 +96,7 @@ class SyncSource(Struct):
         if self.latency_us - self.min_latency_us <= max_queueing_us:
             self.window_bytes = min(self.window_bytes + size_bytes, _MAX_WINDOW_BYTES)
         else:
-            self.window_bytes = max(self.window_bytes - size_bytes // 2, _MIN_QUERY_BYTES)
+            self.window_bytes = max(self.window_bytes - size_bytes // 2, MIN_QUERY_BYTES)
 
     def abandon_queries(self, queries: list[PendingQuery]) -> None:
         self.abandoned_queries = (self.abandoned_queries + queries)[-4 * MAX_QUERY_COUNT :]
@@ -103,5 +105,5 @@ class SyncSource(Struct):
     def mark_inactive(self) -> None:
         self.is_active = False
         if self.latency_us:  # otherwise the timeout may have been shorter than the round trip
-            self.window_bytes = max(self.window_bytes // 2, _MIN_QUERY_BYTES)
+            self.window_bytes = max(self.window_bytes // 2, MIN_QUERY_BYTES)
         self.abandon_queries(self.queries)

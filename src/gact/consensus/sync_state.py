@@ -7,6 +7,7 @@ from msgspec import Struct
 from gact.consensus.messages import SnapshotOffer
 from gact.consensus.snapshot_transfer import SnapshotTransfer
 from gact.consensus.sync_source import SyncSource
+from gact.consensus.sync_window import DownloadWindow
 
 
 class DownloadState(Struct, kw_only=True):
@@ -14,10 +15,9 @@ class DownloadState(Struct, kw_only=True):
     block_bytes: int  # the expected size
     switch_delay_us: int
     probe_us: int
-    has_slow_links: bool  # chunks are then fetched in byte ranges
+    window: DownloadWindow
     sources: dict[int, SyncSource] = {}
     backoff: int = 1  # grows with each timeout
-    round_trip_us: int = 0
     transfer: SnapshotTransfer | None = None
     newer_offer: SnapshotOffer | None = None
     newer_offer_us: int = 0  # when a source first refused what is being fetched
