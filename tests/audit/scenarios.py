@@ -54,6 +54,7 @@ ADVISOR_BY_BEHAVIOR = {
     "withhold-payload": "eclipse",
     "equivocate": "audit",
     "slow-leader": "adaptive-adversary",
+    "stretch-timeout": "longest-timeout",
     "censor": "starve-batches",
     "selective-send": "split",
     "timeout-flood": "halve-timeouts",

@@ -71,6 +71,11 @@ SIGNS = {
     "slow-leader": lambda traffic, metrics: (
         metrics.max_commit_gap_ms > 1000 and not metrics.view_change_count
     ),
+    "stretch-timeout": lambda traffic, metrics: (
+        {item.header.round % 4 for item in traffic.list_own_proposals()} == {0, 1, 2, 3}
+        and metrics.view_change_count
+        and metrics.latency_p99_ms > 4000
+    ),
     "censor": lambda traffic, metrics: (
         {request.session for item in traffic.list_own_proposals() for request in item.requests}
         == {1}

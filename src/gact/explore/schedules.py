@@ -173,6 +173,8 @@ class _ScheduleGenerator:
                 entry["groups"] = self._draw_groups()
             elif behavior in ("selective-send", "withhold-payload", "timeout-flood"):
                 entry["targets"] = self._draw_subset(self._nodes)
+            elif behavior == "stretch-timeout":
+                entry["delay_ms"] = random.choice([0, 20, 100, 600])
         return entry
 
     def _draw_advisor(self) -> Table:

@@ -25,6 +25,7 @@ Behavior = Literal[
     "silent",
     "equivocate",
     "slow-leader",
+    "stretch-timeout",
     "censor",
     "withhold-payload",
     "invalid-signature",

@@ -1,7 +1,7 @@
 """Construction of the step functions of an experiment's nodes, correct or Byzantine."""
 
 from gact.consensus.shared import SharedWork
-from gact.faults.byzantine import flooding, forgery, omission, twins
+from gact.faults.byzantine import flooding, forgery, omission, stretching, twins
 from gact.faults.byzantine.wrapper import Behavior, ByzantineLogic
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic, Logic
@@ -12,6 +12,7 @@ _BEHAVIORS: dict[faults.Behavior, type[Behavior]] = {
     "equivocate": twins.EquivocatingNode,
     "silent": omission.SilentNode,
     "slow-leader": omission.SlowLeader,
+    "stretch-timeout": stretching.TimeoutStretcher,
     "censor": omission.CensoringNode,
     "withhold-payload": omission.PayloadWithholder,
     "selective-send": omission.SelectiveSender,

@@ -1,0 +1,44 @@
+"""A leader that makes its view last as long as the other nodes' timeout allows."""
+
+from gact.consensus.leader import LEADER_TIMER
+from gact.consensus.messages import Vote
+from gact.consensus.pacemaker import ROUND_START
+from gact.core.effects import Effect
+from gact.core.environment import Register
+from gact.core.local import get_maximum
+from gact.core.views import VIEW_ROUND_COUNT
+from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
+from gact.node.inputs import Input
+
+_DEFAULT_DELAY_MS = 350
+
+
+class TimeoutStretcher(Behavior):
+    """Proposes `delay_ms` before the followers' timers expire, and ignores its last block's votes.
+
+    A follower leaves a round only with the next header, so a view's first proposal is not delayed.
+    """
+
+    def prepare_behavior(self) -> None:
+        delay_ms = self.spec.delay_ms
+        self._margin_us = round(1000 * (_DEFAULT_DELAY_MS if delay_ms is None else delay_ms))
+        self._proposal_time = Register("stretched_proposal_us")
+
+    def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
+        if not self.is_active(attack):
+            return step_inner(event)
+        if isinstance(event, Vote) and event.round % VIEW_ROUND_COUNT == 0:
+            return []
+        environment, previous_block = attack.environment, attack.replica.leader.block
+        effects = step_inner(event)
+        block = attack.replica.leader.block
+        if block is not None and block is not previous_block:
+            is_first_round = block.round % VIEW_ROUND_COUNT == 1
+            start_us = environment[ROUND_START] if is_first_round else environment.now_us
+            timeout_us = 1000 * attack.replica.parameters.timeout_ms
+            environment[self._proposal_time] = start_us + timeout_us - self._margin_us
+            effects = [self.action, *effects]
+        environment[LEADER_TIMER] = get_maximum(
+            environment[LEADER_TIMER], environment[self._proposal_time]
+        )
+        return effects
