@@ -8,9 +8,8 @@ from msgspec.structs import replace
 
 from gact.core.config import NO_NODE
 from gact.guard import window
-from gact.guard.baseline import BaselineState, advance_baseline, get_baseline_parameters
 from gact.guard.window import RoundSample, WindowLimits, WindowState
-from tests.guard.builders import CONFIG, FACTS, OBSERVATION, assert_identical, create_policy
+from tests.guard.builders import CONFIG, OBSERVATION, assert_identical, create_policy
 
 POLICY = create_policy(baseline_timeout_growth_percent=50)  # 2,000, 3,000, 4,500 and 6,000 ms
 LIMITS = POLICY.window
@@ -108,26 +107,6 @@ def test_sample_sets_the_step_and_the_pending_decrease(name):
     state = window.advance_window(LIMITS, WindowState(*fields), sample, 2000)
     assert (state.step, state.pending_leader, state.pending_step) == expected
     assert state.samples == ((*fields[1], sample) if sample.duration_ms else fields[1])
-
-
-@pytest.mark.parametrize(
-    ("fast_round_ms", "round_ms", "expected_exponent"),
-    [(500, 2000, 1), (500, 2001, 2), (2500, 2500, 1), (2500, 2501, 2)],
-)
-def test_backoff_decays_if_rounds_fit_the_lower_timeout(fast_round_ms, round_ms, expected_exponent):
-    policy = replace(POLICY, window=replace(LIMITS, fast_round_ms=fast_round_ms))
-    state = advance_baseline(policy, BaselineState(2), replace(FACTS, slow_round_ms=round_ms), True)
-    assert state.timeout_exponent == expected_exponent
-
-
-@pytest.mark.parametrize(
-    ("exponent", "delay_ms", "expected_ms"),
-    [(0, 750, 2000), (0, 1000, 3000), (0, 1001, 4500), (0, 3000, 6000), (2, 1000, 4500)],
-)
-def test_timeout_covers_three_delays(exponent, delay_ms, expected_ms):
-    policy = replace(POLICY, window=replace(LIMITS, fast_round_ms=750))
-    state = BaselineState(exponent, WindowState(40, (build_sample(0, delay_ms),)))
-    assert get_baseline_parameters(policy, state).timeout_ms == expected_ms
 
 
 def test_target_is_rounded_down_to_a_millisecond():

@@ -39,8 +39,6 @@ class Policy(Struct, frozen=True, kw_only=True, cache_hash=True):
     budget_step_ms: int  # the resolution at which a decision and the disk see a balance
     baseline_timeouts_ms: tuple[int, ...]  # by backoff exponent
     baseline_batch_limit: int
-    max_request_bytes: int
-    block_bytes_per_s: int  # across both levels of the relay tree, at the declared bandwidth
     window: WindowLimits
     mode_limits: ModeLimits
     enabled_rules: tuple[OptionalRule, ...]
@@ -74,8 +72,6 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
         budget_step_ms=max(base_timeout_ms // _BUDGET_STEP_COUNT, 1),
         baseline_timeouts_ms=spec.list_baseline_timeouts_ms(base_timeout_ms),
         baseline_batch_limit=spec.get_baseline_batch_limit(),
-        max_request_bytes=config.max_run_bytes,
-        block_bytes_per_s=max(config.egress_bytes_per_s // (2 * config.fan_out), 1),
         window=build_window_limits(config),
         mode_limits=ModeLimits(
             fallback_count=spec.fallback_round_count,
