@@ -122,7 +122,7 @@ slowed by a fault, so the nodes do not know their rate.
 | Five steps from the (c + 1)-th failed view in a row, for c certified rounds; any completed view resets | 5.65 | 5.15 | 8.97 | 10.5 | not run |
 | And a late QC or TC confirms too | not run | 4.42 | 9.45 | 10.5 | not run |
 | And only slow rounds count toward c; a floor from the declared bandwidth | 5.65 | 4.42 | 8.98 | 8.1 | 7.8; 12.4 |
-| **And a large block confirms too; only blocks about as large reset; no floor** | 5.65 | 4.47 | 9.20 | 5.5 | 10.5; 9.2 |
+| **And a large block confirms too; only blocks about as large reset; no floor** | 5.65 | 4.47 | 9.20 | 5.5 | 9.9; 9.3 |
 
 With round trips of 0.9 to 3.5 s, with and without f silent nodes, and with slow disks, no seed differs from 66a7e1c by more than 5%.
 
