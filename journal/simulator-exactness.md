@@ -21,6 +21,27 @@ Advice is now in force 84% of the time in that case. The runs of controls are un
 One difference remains. A node that runs ahead reads its mailbox before a call that has not started yet can answer. A round's call is due before the
 next round can begin, so this needs a call that waits for a busy advisor, or a timeout's call, and it affects only nodes that are behind.
 
+## Every fault and behavior in both runtimes
+
+`benchmarks/sim_against_live_faults.py` has 40 cases on 7 nodes, whose tolerances were committed before its first run. That run, on a busy host, gave
+equal verdicts in all 40, call delays within 9 ms and mean latencies within 24%. 35 cases were within every tolerance.
+
+| Case | Figure | Live | Sim | Cause |
+|---|---|---|---|---|
+| `pause-f` | Advised share | 0.43, 0.45, 0.47 | 0.64 | Two differences in the model, below |
+| `slow-leader-f` | Recovery, ms | 554, 606, 576 | 341 | The phase of the round |
+| `censor-f` | Recovery, ms | 501, 689, 418 | 316 | The same |
+| `bandwidth-f` | Recovery, ms | 450, 283, 562 | 631 | The same |
+| `bandwidth-all` | Recovery, ms | 211, 127, 144 | 13 | The same |
+
+A recovery ends at a commit, so one of less than two rounds mostly measures where in a round the fault ended. Live timers fire up to 1 ms late, which
+shifts the rounds by 100 ms in 45 s. Over five seeds the simulator's own figure ran from 6 to 751 ms in `slow-leader-f`. The tolerance should have had
+an absolute part of one round. It stays as it was fixed, and those cases count as misses.
+
+After a pause, a live node reads one socket after another, so it enters several rounds without their payloads, and it reads no hint until it has
+finished. Three such evaluations end its success streak. The simulator replayed the backlog in order of arrival and delivered each hint 2 µs after its
+report. It now groups a paused node's input by connection, and sends early copies of reports only after a sync.
+
 ## One node could keep the advisor busy
 
 A timeout's call was due at its first report. One false report per round and an advisor that takes 250 ms delayed every round's call past the

@@ -38,14 +38,19 @@ def test_call_is_due_when_most_nodes_have_entered_the_round(tmp_path, nodes, hos
         assert time_us == sorted(entry_times_us[round_number])[NODE_COUNT // 2]
 
 
-def test_slow_node_has_a_hint_at_each_round_entry(tmp_path):
+def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path):
     run_sim(build_slow_spec("0-2", duration_s=15), tmp_path)
     records = read_records(tmp_path)
     assert check_run(tmp_path).metrics.max_node_lag_ms > 3_000
     for node in range(NODE_COUNT):
-        outcomes = [entry for entry, _ in records[node] if isinstance(entry, entries.Outcome)]
-        assert len(outcomes) > 15
-        assert all(len(item.hints) == 1 and not item.hints[0].rules for item in outcomes[1:])
+        evaluation_count, hint_count, has_synced = 0, 0, False
+        for entry, _ in records[node]:
+            has_synced |= isinstance(entry, entries.LogSync)
+            if isinstance(entry, entries.Outcome):
+                hint_count += sum(not hint.rules for hint in entry.hints)
+                assert hint_count == evaluation_count or not has_synced
+                evaluation_count, has_synced = evaluation_count + 1, False
+        assert hint_count > 15
 
 
 def test_slow_nodes_do_not_mask_harmful_advice(tmp_path):
@@ -56,3 +61,22 @@ def test_slow_nodes_do_not_mask_harmful_advice(tmp_path):
         run_sim(spec, tmp_path / kind)
         latencies_ms.append(check_run(tmp_path / kind).metrics.latency_mean_ms)
     assert latencies_ms[1] > 5 * latencies_ms[0]
+
+
+def test_paused_node_reads_its_connections_in_turn_and_no_hint_in_between(tmp_path):
+    spec = build_spec(
+        cluster={"node_count": 7, "direct_broadcast_bytes": 0},
+        advisor={"kind": "neutral"},
+        faults=[{"kind": "pause", "nodes": "0", "window_s": [5, 14]}],
+    )
+    run_sim(spec, tmp_path)
+    records = read_records(tmp_path)[0]
+    times_us = [value for entry, value in records if isinstance(entry, entries.Observation)]
+    outcomes = [entry for entry, _ in records if isinstance(entry, entries.Outcome)]
+    has_hints = "".join(
+        "01"[bool(outcome.hints)]
+        for time_us, outcome in zip(times_us, outcomes, strict=True)
+        if 13_900_000 < time_us < 14_200_000
+    )
+    assert "000" in has_hints
+    assert all(result.status != "fail" for result in check_run(tmp_path).promises.values())

@@ -282,6 +282,7 @@ class Simulation:
         """Apply the transitions that are due, then start each node that no fault keeps down."""
         now_us, schedule, kernel = self.now_us, self._schedule, self._kernel
         self._advice.process_reports()
+        paused_nodes = self._conditions.paused_nodes
         while schedule.next_time_us == now_us:
             transition = schedule.pop_transition(self._find_leader)
             fault, self._conditions = transition.fault, transition.conditions
@@ -306,6 +307,8 @@ class Simulation:
         processes["hold_us"] = self._transition_us
         processes["hold_us"][list(conditions.paused_nodes)] = now_us
         self._resume_held_effects()
+        for node in paused_nodes - conditions.paused_nodes:
+            kernel.group_held_input(node)
         unavailable = conditions.down_nodes | conditions.paused_nodes | conditions.full_disk_nodes
         stopped_nodes = np.flatnonzero(processes["state"] == NONE).tolist()
         self._start_nodes([node for node in stopped_nodes if node not in unavailable])

@@ -23,6 +23,7 @@ def wait_for_sync(arrays: Arrays, node: int, size_bytes: int) -> None:
     process = arrays.processes[node]
     latency_us, transfer_us = draw_sync_us(arrays, node, size_bytes)
     process.clock_us += transfer_us
+    process.has_synced = 1
     if arrays.run[0].host_count:
         start_us = reserve_server(arrays, node, layout.FSYNCS, latency_us)
         process.clock_us = max(

@@ -110,6 +110,9 @@ WAITS_FOR_SYNC = 32
     CHECKPOINT_ENDED,
 ) = range(8)
 
+NEXT_REPORT = REPORT_WIDTH
+"""The column that links the unused pending reports, and each node's without an early copy."""
+
 # Why the kernel returns.
 (
     FINISHED,
@@ -151,11 +154,13 @@ PROCESS = _create_dtype(
     # and it starts no work at or after `hold_us`.
     "state clock_us hold_us drift_ppm deadline_us timer_us later_timer_us reported_round "
     "unsynced_bytes fsync_delay_us busy_until_us last_arrival_us bulk_end_us bulk_queued_us "
-    "excess_count checkpoint_delay_us held_bytes crash_us proposal_key timeout_key",
+    "excess_count checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
+    "evaluation_us",
     "disk_bytes_per_us",
     "has_report hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
     "bulk_last incarnation is_compacted held_first held_last last_destination arrival_row "
-    "host_index link_fault_count first_table_offset pending_report",
+    "host_index link_fault_count first_table_offset first_report last_report "
+    "has_synced",
 )
 EVENT = _create_dtype(
     "time_us departure_us", "", "next kind stage destination sender signer message tag"
@@ -186,7 +191,7 @@ class Arrays(NamedTuple):
     effects: NDArray[np.int64]  # those of the current step, or a command's arguments
     rows: NDArray[np.int64]  # trace records, as (entry << 32 | node, value)
     reports: NDArray[np.int64]
-    pending_reports: NDArray[np.int64]  # an unused row starts with the index of the next one
+    pending_reports: NDArray[np.int64]  # each followed by its NEXT_REPORT
     report_counts: NDArray[np.int64]  # a ring with rows of (round, nodes that have entered it)
     disk_logs: NDArray[np.int32]  # by node
     region_delays_us: NDArray[np.int64]
@@ -229,7 +234,7 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         effects=create_integers(1 << 8, 4),
         rows=create_integers(1 << 10, 2),
         reports=create_integers(1, REPORT_WIDTH),
-        pending_reports=create_integers(0, REPORT_WIDTH),
+        pending_reports=create_integers(0, REPORT_WIDTH + 1),
         report_counts=create_integers(1 << 10, 2),
         disk_logs=np.zeros((node_count, 1, 3), np.int32),
         region_delays_us=create_integers(1, 1),

@@ -91,7 +91,7 @@ def lacks_space(arrays: Arrays) -> bool:
         or run.free_event_count < run.margin
         or run.free_report_count < run.margin
         or run.row_count + run.margin > len(arrays.rows)
-        or run.report_count + run.margin > len(arrays.reports)
+        or run.report_count + len(arrays.pending_reports) > len(arrays.reports)
         or run.max_disk_count + run.disk_margin > arrays.disk_logs.shape[1]
         or run.arena_count + run.arena_margin > len(arrays.arena)
         or 2 * run.memo_count > len(arrays.memo)
@@ -120,7 +120,7 @@ def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> i
             if run.node >= run.node_count:
                 return layout.HAS_REPLY
             run.is_pending = 1
-            reports.send_early_report(arrays, run.node)
+            reports.send_early_reports(arrays, run.node)
         _load_values(arrays)
         reason, state, effect_count = look_up_step(arrays)
         if reason != layout.FINISHED:

@@ -38,7 +38,7 @@ class Kernel:
             "held_first",
             "arrival_row",
             "host_index",
-            "pending_report",
+            "first_report",
         ):
             arrays.processes[name] = NONE
         for name in ("deadline_us", "timer_us", "later_timer_us"):
@@ -120,6 +120,18 @@ class Kernel:
         """Return the last arrival time by session and destination. It is valid until a `call`."""
         return self.arrays.last_arrivals_us
 
+    def group_held_input(self, node: int) -> None:
+        """Order the input that waits for `node` by connection, as it lies in its sockets."""
+        process, events = self.arrays.processes[node], self.arrays.events
+        indexes_by_sender: dict[int, list[int]] = {}
+        index = int(process["held_first"])
+        while index != NONE:
+            indexes_by_sender.setdefault(int(events["sender"][index]), []).append(index)
+            index = int(events["next"][index])
+        if indexes := [index for group in indexes_by_sender.values() for index in group]:
+            process["held_first"], process["held_last"] = indexes[0], indexes[-1]
+            events["next"][indexes] = [*indexes[1:], NONE]
+
     def clear_memo(self) -> None:
         self.arrays.memo.fill(0)
         self.run["memo_count"] = 0
@@ -127,7 +139,6 @@ class Kernel:
     def _grow_arrays(self) -> None:
         run, margin = self.run, self.run["margin"]
         self.grow_array("rows", run["row_count"] + margin)
-        self.grow_array("reports", run["report_count"] + margin)
         self.grow_array("arena", run["arena_count"] + run["arena_margin"])
         self.grow_array("disk_logs", run["max_disk_count"] + run["disk_margin"], axis=1)
         if run["spare_arrival_row"] == NONE:
@@ -146,7 +157,8 @@ class Kernel:
         if run["free_report_count"] < margin:
             count = len(self.arrays.pending_reports)
             reports = self.grow_array("pending_reports", count + margin)
-            self._extend_free_list("free_report", reports[:, 0], count)
+            self._extend_free_list("free_report", reports[:, layout.NEXT_REPORT], count)
+        self.grow_array("reports", run["report_count"] + len(self.arrays.pending_reports))
 
     def _extend_free_list(self, name: str, links: NDArray[Any], start: int) -> None:
         """Add the items from `start` on to the list whose head is the field `name` of `run`."""

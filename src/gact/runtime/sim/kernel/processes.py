@@ -75,10 +75,9 @@ def deliver_hints(arrays: Arrays, count: int) -> None:
         process = arrays.processes[node]
         if process.state == NONE:
             continue
-        arrival_us, index = (
-            convert_to_local_us(arrays, node, arrays.effects[row, 1]),
-            process.hint_count,
-        )
+        # The node may have run ahead. As in `MIN_DELAY_US`, its clock may run at half speed.
+        time_us = max(arrays.effects[row, 1], process.evaluation_us + 2)
+        arrival_us, index = convert_to_local_us(arrays, node, time_us), process.hint_count
         add_trace_row(arrays, node, arrays.effects[row, 3], arrival_us)
         omitted_count = arrays.objects[hint].size_bytes
         if omitted_count or index == arrays.mailboxes.shape[1]:

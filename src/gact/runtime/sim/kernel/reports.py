@@ -1,8 +1,8 @@
 """The nodes' reports to the advisor, which receives them in the order of their times.
 
 A busy node runs ahead of the event queue, so its report is *pending* until an event at the report's
-time. If the node runs again before that, it may read its mailbox at a time when the hints for that
-report have arrived. An *early* copy of the report then fetches those, and counts for nothing else.
+time. A node reads hints only while it is idle or waits for a sync. If it has synced and runs again
+before that event, an *early* copy of the report fetches its hints, and counts for nothing else.
 """
 
 from gact.advisors.calls.report_layout import (
@@ -19,15 +19,14 @@ from gact.advisors.calls.report_layout import (
 )
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.events import create_event, push_event
-from gact.runtime.sim.kernel.layout import NONE, Arrays
+from gact.runtime.sim.kernel.layout import NEXT_REPORT, NONE, Arrays
 
 
 def create_report(arrays: Arrays, effect_row: int) -> None:
     """Perform the REPORT effect in that row, with the REPORT_VALUES that follow it."""
     run, effects, pending = arrays.run[0], arrays.effects, arrays.pending_reports
-    send_early_report(arrays, run.node)
-    row = run.free_report
-    run.free_report = pending[row, 0]
+    process, row = arrays.processes[run.node], run.free_report
+    run.free_report, pending[row, NEXT_REPORT] = pending[row, NEXT_REPORT], NONE
     run.free_report_count -= 1
     pending[row, REPORT_NODE], pending[row, REPORT_TIME] = run.node, run.time_us
     pending[row, REPORT_DECISION] = effects[effect_row, 1]
@@ -37,18 +36,24 @@ def create_report(arrays: Arrays, effect_row: int) -> None:
         value = effects[effect_row + 1 + offset // 3, 1 + offset % 3]
         pending[row, REPORT_FIRST_VALUE + offset] = value
     if pending[row, REPORT_KIND] == ENTRY_REPORT:
-        arrays.processes[run.node].pending_report = row
+        if process.first_report == NONE:
+            process.first_report = row
+        else:
+            pending[process.last_report, NEXT_REPORT] = row
+        process.last_report = row
+    process.evaluation_us = run.time_us
     index = create_event(arrays, layout.REPORT_ARRIVAL, run.node)
     arrays.events[index].message, arrays.events[index].tag = effects[effect_row, 1], row
     push_event(arrays, run.time_us, index)
 
 
-def send_early_report(arrays: Arrays, node: int) -> None:
+def send_early_reports(arrays: Arrays, node: int) -> None:
     """Call this before the node runs again."""
     process = arrays.processes[node]
-    if process.pending_report != NONE:
-        _append_report(arrays, process.pending_report, EARLY_REPORT)
-        process.pending_report = NONE
+    while process.has_synced and process.first_report != NONE:
+        _append_report(arrays, process.first_report, EARLY_REPORT)
+        process.first_report = arrays.pending_reports[process.first_report, NEXT_REPORT]
+    process.has_synced = 0
 
 
 def receive_report(arrays: Arrays, node: int, row: int) -> None:
@@ -56,10 +61,10 @@ def receive_report(arrays: Arrays, node: int, row: int) -> None:
     run, process, pending = arrays.run[0], arrays.processes[node], arrays.pending_reports
     kind, round_number = pending[row, REPORT_KIND], pending[row, REPORT_ROUND]
     _append_report(arrays, row, kind)
-    pending[row, 0], run.free_report = run.free_report, row
+    if process.first_report == row:
+        process.first_report = pending[row, NEXT_REPORT]
+    pending[row, NEXT_REPORT], run.free_report = run.free_report, row
     run.free_report_count += 1
-    if process.pending_report == row:
-        process.pending_report = NONE
     if kind == TIMEOUT_REPORT:
         if round_number == run.due_round and run.time_us > run.timeout_expiry_us:
             run.missing_timeout_count -= 1
