@@ -78,3 +78,12 @@ def test_empty_node_verifies_the_stored_snapshot_and_blocks_of_its_peers(directo
     kill_nodes(directory, [0])
     values = load_values(directory)
     assert read_values(directory, values) == values
+
+
+def test_halted_cluster_is_recovered_from_the_stored_blocks(directory):
+    for node in (0, 1):
+        shutil.rmtree(directory / f"nodes/{node}")
+    run_command(directory, "cluster", "recover", "--accept-data-loss")
+    run_command(directory, "cluster", "up")
+    values = load_values(directory)
+    assert read_values(directory, values) == values

@@ -11,14 +11,23 @@ from msgspec.structs import replace
 
 from gact.consensus import effects, rounds
 from gact.consensus.effects import Transmission
+from gact.consensus.epochs import (
+    SurvivingBlocks,
+    build_epoch_checkpoint,
+    build_initial_state,
+    count_guaranteed_copies,
+)
 from gact.consensus.messages import Certificates, Proposal, Submit
 from gact.consensus.records import RecoveredState
 from gact.consensus.rounds import adopt_entry
+from gact.consensus.shared import SharedWork
+from gact.crypto.hashing import hash_fields
 from gact.guard.policy import build_policy
 from gact.guard.records import Decision
 from gact.node.node import Node
 from gact.node.step import CorrectLogic
 from gact.spec.guard import GuardSpec
+from gact.state.commands import build_request_statement
 from gact.storage.memory import MemoryDirectory
 from gact.storage.store import NodeStore
 from tests.support.scripted_network import ScriptedNetwork, list_destinations
@@ -32,7 +41,7 @@ LATENCY_US = 10_000
 
 
 class ViolationError(Exception):
-    """The first argument is the property: "agreement" or "recovery"."""
+    """The first argument is the property: "agreement", "durability" or "recovery"."""
 
 
 @dataclass(frozen=True)
@@ -47,7 +56,9 @@ class Phase:
     isolated: tuple[int, ...] = ()  # these instances reach each other and no other
     is_delaying: bool = False  # the partition holds messages until it ends, instead of dropping
     parameters: tuple[tuple[int, str, object], ...] = ()  # (instance, field, value)
-    restarts: tuple[tuple[int, str], ...] = ()  # (instance, disk status), at the start
+    # (instance, disk status), at the start. "forgotten" is an empty disk that counts as intact.
+    restarts: tuple[tuple[int, str], ...] = ()
+    starts_epoch: bool = False  # the operator stops every node and runs `cluster recover`
 
 
 class OverridingLogic(CorrectLogic):
@@ -126,12 +137,15 @@ class TwinsCluster:
         self._node_ids = [*range(NODE_COUNT), self._byzantine]
         self._correct = [node for node in range(NODE_COUNT) if node != self._byzantine]
         self._directories = [MemoryDirectory() for _ in INSTANCES]
+        self._initial = RecoveredState()
         self._overrides = [{} for _ in INSTANCES]
         self._nodes, self._stores = {}, {}
         self._phase = Phase(0)
         self._now_us = 0
         self._queue, self._held, self._order = [], [], count()
         self._commits, self._proposals = {}, {}  # by height; by round
+        self._headers = {}  # by digest
+        self._acknowledged = []  # the headers that any instance committed in this epoch
         self.coverage = Counter()
 
     def run_phase(self, phase):
@@ -145,8 +159,10 @@ class TwinsCluster:
         """Heal the network, restore the baseline and stop the twins, so that every vote is needed.
 
         Return the time until each correct node has committed a request that is submitted now.
+        A lost disk cannot rejoin without the twins, so the operator recovers the cluster.
         """
-        self._begin_phase(Phase(0))
+        replicas = [self._nodes[node].state.replica for node in self._correct if self._nodes]
+        self._begin_phase(Phase(0, starts_epoch=any(r.restart.has_lost_disk for r in replicas)))
         del self._nodes[self._byzantine], self._nodes[SECOND_TWIN]
         start_us = resend_us = self._now_us
         for node in self._correct:
@@ -168,17 +184,70 @@ class TwinsCluster:
         if not self._nodes:
             for instance in INSTANCES:
                 self._start_instance(instance, None)
-            # Different payloads make the twins' blocks differ.
-            self._submit_request(self._byzantine, self._requests[0])
-            self._submit_request(SECOND_TWIN, self._requests[1])
+            self._submit_twin_requests()
+        if phase.starts_epoch:
+            self._start_epoch()
         for instance, status in phase.restarts:
-            if status == "empty":
+            if status != "intact":
                 self._directories[instance] = MemoryDirectory()
+            if status == "forgotten":
+                NodeStore(self._directories[instance]).initialize(self._initial)
             self._directories[instance].lose_power()
             self._start_instance(instance, b"%d" % next(self._order))
         held, self._held = self._held, []
         for delivery in held:
             self._enqueue_message(*delivery)
+
+    def _submit_twin_requests(self):
+        """Different payloads make the twins' blocks differ."""
+        self._submit_request(self._byzantine, self._requests[0])
+        self._submit_request(SECOND_TWIN, self._requests[1])
+
+    def _start_epoch(self):
+        """The Byzantine disk shows nothing, and the keys stay, which helps only the twins.
+
+        No connection spans two epochs, so the Byzantine node replays the messages in flight.
+        """
+        self._queue = [(*item[:2], SECOND_TWIN, *item[3:]) for item in self._queue]
+        blocks, intact_count = SurvivingBlocks(self._shared), 0
+        blocks.add_disk(self._initial)
+        for node in self._correct:
+            self._directories[node].lose_power()
+            blocks.add_disk(state := NodeStore(self._directories[node]).recover())
+            intact_count += state.status == "intact"
+        kept = blocks.execute_highest_chain()
+        self._check_kept_chain(kept.tip.block.header, intact_count)
+        config, scheme = self._shared.config, self._network.scheme
+        config = replace(config, cluster_id=hash_fields("epoch", config.cluster_id))
+        self._shared = SharedWork(config, scheme)
+        signers = [scheme.get_signer(node) for node in range(NODE_COUNT)]
+        checkpoint = build_epoch_checkpoint(kept, self._shared, signers)
+        self._initial = build_initial_state(checkpoint)
+        self._headers[checkpoint.offer.certified_header.digest] = checkpoint.offer.certified_header
+        self._requests = [self._sign_request(request) for request in self._requests]
+        self._commits, self._proposals, self._acknowledged = {}, {}, []
+        for instance in INSTANCES:
+            self._directories[instance] = MemoryDirectory()
+            NodeStore(self._directories[instance]).initialize(self._initial)
+            self._start_instance(instance, b"%d" % next(self._order))
+        self.coverage["epoch"] = 1
+
+    def _check_kept_chain(self, header, intact_count):
+        kept_digests = set()
+        while header is not None:
+            kept_digests.add(header.digest)
+            header = self._headers.get(header.parent_qc.block_digest)
+        if lost := [item.height for item in self._acknowledged if item.digest not in kept_digests]:
+            self.coverage["announced_loss"] = 1
+            # With the Byzantine disk counted as intact, `cluster recover` would report no risk.
+            config = self._shared.config
+            if count_guaranteed_copies(config, intact_count + 1) > config.f:
+                raise ViolationError("durability", f"recovery lost the blocks at heights {lost}")
+
+    def _sign_request(self, request):
+        signer = self._network.scheme.get_signer(NODE_COUNT + request.session)
+        statement = build_request_statement(self._shared.config.cluster_id, request.digest)
+        return replace(request, signature=signer.sign(statement))
 
     def _start_instance(self, instance, nonce):
         node_id = self._node_ids[instance]
@@ -232,6 +301,10 @@ class TwinsCluster:
                         self._enqueue_message(instance, SECOND_TWIN, effect.message)
                 continue
             apply_disk_effect(self._stores[instance], effect)
+            if type(effect) is effects.Persist and type(effect.record) is Proposal:
+                self._headers[effect.record.header.digest] = effect.record.header
+            elif type(effect) is effects.Commit:
+                self._acknowledged.append(effect.proposal.header)
             if instance in self._correct:
                 self._check_effect(instance, effect)
 
@@ -250,5 +323,7 @@ class TwinsCluster:
                 raise ViolationError("agreement", f"node {node} forked at height {header.height}")
         elif type(effect) is effects.Milestone:
             self.coverage[effect.kind] = 1
+            if effect.kind == "node_banned" and effect.value != self._byzantine:
+                raise ViolationError("recovery", f"node {node} banned correct node {effect.value}")
             if effect.kind == "commit_conflict":
                 raise ViolationError("agreement", f"node {node} holds a conflicting commit proof")

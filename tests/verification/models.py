@@ -116,6 +116,27 @@ def list_restart_phases(setup):
     ]
 
 
+def list_operator_phases(setup, replaced_status="empty"):
+    """A host is replaced while the twins forget their votes; two disks are wiped; a recovery."""
+    correct, twins = list_correct_nodes(setup), (get_byzantine_node(setup), SECOND_TWIN)
+    forgetting = tuple((twin, "forgotten") for twin in twins)
+    replacements = [
+        Phase(
+            2 * VIEW_CHANGE_MS,
+            () if isolated == node else (isolated,),
+            restarts=((node, replaced_status), *forgetting),
+        )
+        for node, isolated in product(correct, correct)
+    ]
+    wipes = [
+        Phase(ROUND_MS, restarts=tuple((node, "empty") for node in group))
+        for size in (1, 2)
+        for group in combinations(correct, size)
+    ]
+    isolations = [Phase(VIEW_CHANGE_MS, (node,)) for node in correct]
+    return [*isolations, *replacements, *wipes, Phase(VIEW_CHANGE_MS, starts_epoch=True)]
+
+
 def list_mixed_phases(setup):
     return list_partition_phases(setup) + list_parameter_phases(setup) + list_restart_phases(setup)
 
@@ -128,5 +149,6 @@ MODELS = {
     "parameters": Model(list_parameter_phases),
     "signals": Model(list_signal_phases, stale_qc_round=1),
     "restarts": Model(list_restart_phases),
+    "operator": Model(list_operator_phases),
     "mixed": Model(list_mixed_phases),
 }

@@ -130,6 +130,39 @@ def stop_standing_cluster(directory: _Directory, host: _Host = None) -> None:
     typer.echo(f"Stopped {process_count} processes.", err=True)
 
 
+@cluster_app.command("recover")
+def recover_standing_cluster(
+    directory: _Directory,
+    copy_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--from",
+            exists=True,
+            file_okay=False,
+            help="A copy of another host's cluster or data directory. Repeatable.",
+        ),
+    ] = None,
+    accepts_loss: Annotated[
+        bool,
+        typer.Option("--accept-data-loss", help="Confirm that acknowledged commands may be lost."),
+    ] = False,
+) -> None:
+    """Start a new epoch of a halted, stopped cluster from its surviving disks."""
+    from gact.runtime.launcher.standing_recovery import recover_cluster
+    from gact.transport.membership import MEMBERSHIP_FILE_NAME, ClusterDirectory
+
+    result = recover_cluster(ClusterDirectory(directory), copy_paths or (), accepts_loss)
+    epoch = result.cluster.membership.epoch
+    print(*result.summary, f"Epoch {epoch} is ready, and clients must reconnect.", sep="\n")
+    if result.needs_first_start:
+        print(
+            f"Copy epochs/{epoch}/ and then {MEMBERSHIP_FILE_NAME} to every other copy of the "
+            "directory. Then run `gact cluster up --first-start` on every host."
+        )
+    else:
+        print("Run `gact cluster up`.")
+
+
 def run_node(
     directory: _Directory,
     node: Annotated[int, typer.Option("--id", help="The node's id.")],

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, msgpack
 
 from gact.consensus.messages import SnapshotOffer
-from gact.consensus.records import Checkpoint, SafetyRecord
+from gact.consensus.records import Checkpoint, RecoveredState, SafetyRecord
 from gact.crypto.hashing import hash_bytes
 from gact.state.digests import Snapshot
 from gact.storage.files import Directory, Extent, replace_file
@@ -39,6 +39,13 @@ def write_checkpoint(directory: Directory, stored: StoredCheckpoint) -> None:
     extents = cache.get("extents") or cache.setdefault("extents", _encode_shared(stored.checkpoint))
     node_frame = encode_frame((stored.safety, stored.first_segment))
     replace_file(directory, CHECKPOINT_NAME, [node_frame, *extents])
+
+
+def write_initial_checkpoint(directory: Directory, initial: RecoveredState) -> None:
+    """Store the checkpoint of a first start, if its epoch has one."""
+    if initial.checkpoint is not None:
+        safety = next(item for item in initial.records if isinstance(item, SafetyRecord))
+        write_checkpoint(directory, StoredCheckpoint(initial.checkpoint, safety, 0))
 
 
 def read_checkpoint(directory: Directory) -> StoredCheckpoint | None:

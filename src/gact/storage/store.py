@@ -11,7 +11,12 @@ from msgspec.structs import replace
 from gact.consensus.records import Checkpoint, LogRecord, RecoveredState, SafetyRecord
 from gact.core.effects import Counters
 from gact.errors import InputError
-from gact.storage.checkpoints import CHECKPOINT_NAME, StoredCheckpoint, write_checkpoint
+from gact.storage.checkpoints import (
+    CHECKPOINT_NAME,
+    StoredCheckpoint,
+    write_checkpoint,
+    write_initial_checkpoint,
+)
 from gact.storage.files import Directory, Extent, File, StorageError
 from gact.storage.genesis import GENESIS_NAME, Genesis, write_genesis
 from gact.storage.recovery import MARKER_NONCE_BYTES, recover_directory
@@ -127,12 +132,11 @@ class NodeStore:
             self._identity, secrets.token_bytes(MARKER_NONCE_BYTES), "intact", 0
         )
         self._create_segment(0)
-        if initial is not None and initial.checkpoint is not None:
+        if initial is not None and initial.records:
             for record in initial.records:
                 self.append(record)
             self.sync_log()
-            safety = next(item for item in initial.records if isinstance(item, SafetyRecord))
-            write_checkpoint(self._directory, StoredCheckpoint(initial.checkpoint, safety, 0))
+            write_initial_checkpoint(self._directory, initial)
         write_genesis(self._directory, self._genesis)
 
     def recover(self) -> RecoveredState:

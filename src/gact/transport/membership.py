@@ -5,6 +5,7 @@ keys/ADDRESS.key    one member's secret, readable by its owner only
 keys/N.signed       the signing record of node N, which its process creates
 locks/              one lock file per session and per node
 nodes/N/            the data directory of node N, unless `data_root` is set
+epochs/E/           after E recoveries: the nodes' keys/ and nodes/, and the initial checkpoint
 """
 
 import fcntl
@@ -16,13 +17,14 @@ from typing import BinaryIO
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.core.config import ClusterConfig
 from gact.crypto.keys import SECRET_BYTES, PrivateKeys, PublicKeys, PublicKeyScheme
 from gact.durable_files import write_durably
 from gact.errors import InputError, RunError, VersionError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # version 1 has no epoch
 MEMBERSHIP_FILE_NAME = "cluster.json"
 
 # Cached, like the decoded file, so that forked nodes share what their fork server has built.
@@ -42,7 +44,8 @@ class Membership(_Versioned, frozen=True, kw_only=True):
     config: ClusterConfig
     endpoints: tuple[Endpoint, ...]  # per node; it listens on exactly this address
     public_keys: tuple[PublicKeys, ...]  # per address: nodes, then sessions
-    data_root: str = "nodes"  # relative to the cluster directory, or absolute
+    data_root: str = "nodes"  # relative to the epoch's directory, or absolute
+    epoch: int = 0  # the number of recoveries
 
     def create_scheme(self) -> PublicKeyScheme:
         return _create_scheme(self.public_keys, self.config.node_count)
@@ -51,10 +54,13 @@ class Membership(_Versioned, frozen=True, kw_only=True):
 class ClusterDirectory:
     """An existing cluster directory. Opening it reads `cluster.json` only."""
 
-    def __init__(self, path: str | os.PathLike[str]) -> None:
+    def __init__(self, path: str | os.PathLike[str], membership: Membership | None = None) -> None:
+        """`membership` is one that is not stored yet."""
         self.path = Path(path).absolute()
-        self.membership = _read_membership(self.path / MEMBERSHIP_FILE_NAME)
+        self.membership = membership or _read_membership(self.path / MEMBERSHIP_FILE_NAME)
         self.config = self.membership.config
+        epoch = self.membership.epoch
+        self.epoch_path = self.path / "epochs" / str(epoch) if epoch else self.path
 
     def load_private_keys(self, address: int) -> PrivateKeys:
         path = self.get_key_path(address)
@@ -70,10 +76,11 @@ class ClusterDirectory:
         return keys
 
     def get_key_path(self, address: int) -> Path:
-        return get_key_path(self.path, address)
+        is_node = address < self.config.node_count
+        return get_key_path(self.epoch_path if is_node else self.path, address)
 
     def get_data_directory(self, node: int) -> Path:
-        return self.path / self.membership.data_root / str(node)
+        return self.epoch_path / self.membership.data_root / str(node)
 
     def get_signing_path(self, node: int) -> Path:
         return self.get_key_path(node).with_suffix(".signed")
@@ -114,11 +121,8 @@ def create_cluster_directory(
 ) -> ClusterDirectory:
     """Draw every key from the operating system. `cluster.json` appears last, atomically."""
     (path / "keys").mkdir(mode=0o700, parents=True, exist_ok=True)
-    public_keys = []
-    for address in range(config.node_count + config.session_count):
-        secret = os.urandom(SECRET_BYTES)
-        write_durably(get_key_path(path, address), secret, mode=0o600)
-        public_keys.append(PrivateKeys(secret).derive_public_keys())
+    addresses = range(config.node_count + config.session_count)
+    public_keys = [create_key(get_key_path(path, item)).derive_public_keys() for item in addresses]
     membership = Membership(
         config=config,
         endpoints=tuple(endpoints),
@@ -128,7 +132,14 @@ def create_cluster_directory(
     return write_membership(path, membership)
 
 
+def create_key(path: Path) -> PrivateKeys:
+    secret = os.urandom(SECRET_BYTES)
+    write_durably(path, secret, mode=0o600)
+    return PrivateKeys(secret)
+
+
 def write_membership(path: Path, membership: Membership) -> ClusterDirectory:
+    membership = replace(membership, format_version=FORMAT_VERSION)
     write_durably(path / MEMBERSHIP_FILE_NAME, msgspec.json.format(msgspec.json.encode(membership)))
     return ClusterDirectory(path)
 
@@ -140,8 +151,8 @@ def get_key_path(directory: Path, address: int) -> Path:
 @lru_cache(maxsize=1)
 def _decode_membership(path: Path, content: bytes) -> Membership:
     version = msgspec.json.decode(content, type=_Versioned).format_version
-    if version != FORMAT_VERSION:
-        raise VersionError(f"{path}: format_version is {version}; expected {FORMAT_VERSION}")
+    if not 1 <= version <= FORMAT_VERSION:
+        raise VersionError(f"{path}: format_version is {version}; expected 1 to {FORMAT_VERSION}")
     return msgspec.json.decode(content, type=Membership)
 
 

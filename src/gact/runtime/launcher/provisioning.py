@@ -4,6 +4,7 @@ import os
 from collections.abc import Sequence
 from pathlib import Path
 
+from gact.core.config import ClusterConfig
 from gact.errors import InputError
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.transport.membership import ClusterDirectory, Endpoint, create_cluster_directory
@@ -19,8 +20,12 @@ def provision_cluster(
     config = build_cluster_config(spec, os.urandom(32), list_host_indexes(endpoints))
     if spec.live.data_directory is None:
         return create_cluster_directory(path, config, endpoints)
-    data_root = Path(spec.live.data_directory).absolute() / f"gact-{config.cluster_id[:8].hex()}"
-    return create_cluster_directory(path, config, endpoints, str(data_root))
+    data_root = name_data_root(Path(spec.live.data_directory), config)
+    return create_cluster_directory(path, config, endpoints, data_root)
+
+
+def name_data_root(parent: Path, config: ClusterConfig) -> str:
+    return str(parent.absolute() / f"gact-{config.cluster_id[:8].hex()}")
 
 
 def list_host_indexes(endpoints: Sequence[Endpoint]) -> tuple[int, ...]:

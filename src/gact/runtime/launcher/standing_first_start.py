@@ -12,6 +12,7 @@ import time
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
 
+from gact.consensus.epochs import build_initial_state
 from gact.consensus.messages import Certificates, RestartAnswer, RestartQuery
 from gact.consensus.records import RecoveredState
 from gact.consensus.shared import SharedWork
@@ -19,6 +20,7 @@ from gact.crypto.bitmaps import has_node
 from gact.errors import InputError
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.ports import reserve_ports
+from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.damage import erase_files
 from gact.storage.disk import DiskDirectory
 from gact.storage.inspection import read_disk
@@ -33,9 +35,21 @@ _ADVICE = "run the command without --first-start: a node with a lost disk then r
 _logger = logging.getLogger(__name__)
 
 
+def read_initial_state(cluster: ClusterDirectory) -> RecoveredState:
+    """Return what each node's disk holds at its first start in the current epoch."""
+    if cluster.membership.epoch == 0:
+        return RecoveredState()
+    path = cluster.epoch_path / CHECKPOINT_NAME
+    if not path.is_file() or (stored := read_checkpoint(DiskDirectory(path.parent))) is None:
+        raise InputError(
+            f"{path} is missing or damaged; copy it from the directory of `gact cluster recover`"
+        )
+    return build_initial_state(stored.checkpoint)
+
+
 def check_unused_disks(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
     """Refuse a node whose files show that it has run. An interrupted first start has not."""
-    initial = RecoveredState()
+    initial = read_initial_state(cluster)
     for node in nodes:
         identity = cluster.get_disk_identity(node)
         signed = read_signing_record(cluster.get_signing_path(node), identity) or SigningRecord()
@@ -61,12 +75,10 @@ def initialize_nodes(
         with ExitStack() as stack:  # the node may be running from another copy of the directory
             reserve_ports(endpoint.host, endpoint.port, 1, stack)
     check_unused_disks(cluster, nodes)
-    initial = RecoveredState()
-    if (
-        should_ask_peers
-        and len(nodes) < cluster.config.node_count
-        and _has_running_quorum(cluster, nodes, 0)
-    ):
+    initial = read_initial_state(cluster)
+    first_round = initial.checkpoint.offer.qc.round if initial.checkpoint else 0
+    has_peers = should_ask_peers and len(nodes) < cluster.config.node_count
+    if has_peers and _has_running_quorum(cluster, nodes, first_round):
         _logger.warning(
             "note: a quorum already commits, and cannot show that these nodes have never signed; "
             "they join as nodes with lost disks do"
@@ -78,7 +90,7 @@ def initialize_nodes(
 
 
 def _has_running_quorum(cluster: ClusterDirectory, nodes: Sequence[int], first_round: int) -> bool:
-    """Raise InputError if a peer shows a certificate that one of `nodes` has signed."""
+    """Raise InputError if a peer shows that one of `nodes` has signed after `first_round`."""
     answers = asyncio.run(_query_peers(cluster, nodes))
     verifier = SharedWork(cluster.config, cluster.membership.create_scheme()).verifier
     has_certified = False

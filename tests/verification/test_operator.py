@@ -1,0 +1,31 @@
+"""Replacing a host, and recovering a halted cluster."""
+
+from functools import partial
+
+import pytest
+
+from gact.consensus.epochs import SurvivingBlocks
+from tests.verification.cluster import ViolationError
+from tests.verification.models import MODELS, Model, list_operator_phases
+from tests.verification.search import search_model
+
+
+def test_every_two_operator_steps_keep_agreement_and_acknowledged_blocks():
+    summary = search_model("operator", 2, [1])
+    assert summary.schedule_count == 4 * (1 + 19 + 19**2)
+    expected = {"epoch", "rejoined", "snapshot_installed", "announced_loss"}
+    assert expected <= set(summary.coverage)
+
+
+def test_search_finds_the_fork_of_a_replaced_host_that_starts_as_intact(monkeypatch):
+    model = Model(partial(list_operator_phases, replaced_status="forgotten"))
+    monkeypatch.setitem(MODELS, "operator", model)
+    with pytest.raises(ViolationError, match="agreement"):
+        search_model("operator", 2, [1])
+
+
+def test_search_finds_the_loss_of_a_recovery_without_the_uncommitted_block(monkeypatch):
+    original = SurvivingBlocks._select_chain
+    monkeypatch.setattr(SurvivingBlocks, "_select_chain", lambda *args: original(*args)[:-1])
+    with pytest.raises(ViolationError, match="durability"):
+        search_model("operator", 2, [1])
