@@ -69,7 +69,7 @@ def test_healthy_nodes_run_and_the_broken_one_is_named(directory, break_node):
     run_command(directory, "cluster", "down")
     expected_error, expected_status = break_node(directory)
     error = run_command(directory, "cluster", "up", expected_status=3)
-    assert error.count("exited") == 1 and "node 2 exited" in error and expected_error in error
+    assert error.count("gact: node 2 ") == 1 and expected_error in error
     assert [bool(row["pid"]) for row in read_statuses(directory)] == [True, True, False, True]
     status = run_process(directory, "cluster", "status")
     assert expected_status in status.stdout + status.stderr and "halted" not in status.stdout

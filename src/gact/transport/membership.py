@@ -65,15 +65,20 @@ class ClusterDirectory:
     def load_private_keys(self, address: int) -> PrivateKeys:
         path = self.get_key_path(address)
         try:
-            keys = PrivateKeys(path.read_bytes())
+            return PrivateKeys(path.read_bytes())
         except (OSError, ValueError) as error:
             raise InputError(f"{path}: cannot load the key of member {address}: {error}") from error
-        if not self.membership.create_scheme().verify(address, b"key", keys.sign(b"key")):
+
+    def check_private_key(self, address: int) -> None:
+        """Raise InputError if the key is corrupt. Its member would never get a connection."""
+        if (
+            self.load_private_keys(address).derive_public_keys()
+            != self.membership.public_keys[address]
+        ):
             raise InputError(
-                f"{path}: the key of member {address} does not match its public key in "
-                f"{MEMBERSHIP_FILE_NAME}; restore the file from another copy of the directory"
+                f"{self.get_key_path(address)}: the key of member {address} does not match its "
+                f"public key in {MEMBERSHIP_FILE_NAME}; restore it from another copy"
             )
-        return keys
 
     def get_key_path(self, address: int) -> Path:
         is_node = address < self.config.node_count

@@ -82,10 +82,8 @@ def start_cluster(
             if name not in running:
                 group.spawn_process(name, msgpack.encode(job), dies_with_server=False)
         group.wait_until_ready(spec.live.start_timeout_s)
-        for node in stopped_nodes:
-            job = _build_node_job(cluster, spec, node, is_new)
-            group.spawn_process(get_node_name(node), msgpack.encode(job), dies_with_server=False)
-        failures = _wait_until_ready(group, spec.live.start_timeout_s)
+        failures = _spawn_nodes(cluster, spec, stopped_nodes, is_new, group)
+        failures += _wait_until_ready(group, spec.live.start_timeout_s)
         settings.time_zero_ns = settings.time_zero_ns or time.time_ns()
         write_settings(cluster.path, settings)
         group.release_processes(settings.time_zero_ns)
@@ -125,6 +123,7 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
         )
     settings = read_settings(cluster)
     check_public_keys(cluster)
+    cluster.check_private_key(node)
     with hold_process_lock(cluster.path, get_node_name(node)):
         check_host_limits(settings.spec, 1, cluster.path)
         if is_first_start:
@@ -163,6 +162,26 @@ def _build_service_jobs(
 def _find_processes(cluster: ClusterDirectory, nodes: Sequence[int]) -> dict[str, int]:
     names = (*map(get_node_name, nodes), ADVISOR_PROCESS, METRICS_PROCESS)
     return {name: pid for name in names if (pid := find_process(cluster.path, name))}
+
+
+def _spawn_nodes(
+    cluster: ClusterDirectory,
+    spec: ExperimentSpec,
+    nodes: Sequence[int],
+    is_new: bool,
+    group: ProcessGroup,
+) -> list[str]:
+    """Return a message for each node that has no usable key."""
+    failures = []
+    for node in nodes:
+        try:
+            cluster.check_private_key(node)
+        except InputError as error:
+            failures.append(f"node {node} cannot start: {error}")
+        else:
+            job = _build_node_job(cluster, spec, node, is_new)
+            group.spawn_process(get_node_name(node), msgpack.encode(job), dies_with_server=False)
+    return failures
 
 
 def _wait_until_ready(group: ProcessGroup, timeout_s: float) -> list[str]:

@@ -29,7 +29,7 @@ def list_node_warnings(cluster: ClusterDirectory, reports: Sequence[NodeReport])
     for report in reports:
         try:
             if not report.pid and cluster.get_key_path(report.node).exists():
-                cluster.load_private_keys(report.node)
+                cluster.check_private_key(report.node)
         except InputError as error:
             warnings.append(f"node {report.node} cannot start: {error}")
     return warnings
