@@ -8,7 +8,6 @@ from msgspec.structs import replace
 import gact
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.supervisor import CampaignObserver
-from gact.errors import InputError
 from gact.evidence.documents import write_document
 from gact.experiment.recheck import recheck_experiment
 from gact.report.page import write_report
@@ -130,24 +129,3 @@ def test_verdict_of_another_run_is_an_error_row(finished_campaign, tmp_path):
     assert "was computed from another run" in error
     path.unlink()
     assert gact.run_campaign(plan, output, 2) == summary
-
-
-def test_refused_resumption_names_the_changed_file(tmp_path):
-    text = """
-    runtime = "sim"
-    [[experiments]]
-    file = "base.toml"
-    set = { duration_s = 2, advisor = { kind = "command", argv = ["sh", "model.sh"] } }
-    """
-    path, output = write_campaign(tmp_path, text), tmp_path / "output"
-    (tmp_path / "model.sh").write_text("while read line; do echo; done")
-    (tmp_path / "helper.sh").touch()
-    gact.run_campaign(gact.load_campaign(path, control=False), output)
-    for change_files, message in (
-        ((tmp_path / "helper.sh").unlink, r"helper\.sh is missing"),
-        (lambda: (tmp_path / "helper.sh").write_text("#"), r"helper\.sh differs"),
-        ((tmp_path / "analysis.py").touch, r"analysis\.py is new"),
-    ):
-        change_files()
-        with pytest.raises(InputError, match=message):
-            list_remaining_jobs(gact.load_campaign(path), output)

@@ -4,12 +4,11 @@ import shutil
 from contextlib import suppress
 from pathlib import Path
 
-from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.advisors import copy_advisors, try_advisors
 from gact.campaign.backend import Backend, LocalBackend
 from gact.campaign.layout import PLAN_BACKUP_FILE, PLAN_FILE, STAGING_DIRECTORY
 from gact.campaign.plan import CampaignPlan, refresh_digests, write_plan
-from gact.campaign.resumption import list_remaining_jobs
+from gact.campaign.resumption import create_copier, list_remaining_jobs
 from gact.campaign.scheduler import Scheduler
 from gact.campaign.summary import CampaignSummary, write_results
 from gact.campaign.supervisor import CampaignObserver, Supervisor
@@ -30,7 +29,7 @@ def run_campaign(
     observer = observer or CampaignObserver()
     marker_file = PLAN_BACKUP_FILE if (directory / PLAN_BACKUP_FILE).exists() else PLAN_FILE
     with lock_output_directory(directory, marker_file):
-        copier = AdvisorCopier()
+        copier = create_copier(plan, directory)
         plan = refresh_digests(plan, copier, directory)
         jobs = list_remaining_jobs(plan, directory)
         backend = create_backend(plan.code_digest, directory, ray_address if jobs else None)

@@ -9,7 +9,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from gact.advisors.hosting.copies import AdvisorCopier
+from gact.advisors.hosting.copies import create_run_copier
 from gact.errors import EvidenceError, InputError
 from gact.evidence.documents import Document, read_document, write_document
 from gact.evidence.integrity import list_run_mismatches
@@ -64,7 +64,7 @@ def run_experiment(
             "or `gact campaign --ray` to distribute sim experiments"
         )
     directory = Path(output_directory).absolute()
-    copier = AdvisorCopier()
+    copier = create_run_copier(spec.advisor, directory)
     advisor_digest = copier.compute_digest(spec.advisor, directory)
     identity = ExperimentIdentity(
         input_digest=compute_input_digest(spec, runtime, advisor_digest),

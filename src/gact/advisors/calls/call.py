@@ -103,6 +103,12 @@ class Call:
             self._hints.append(hint)
         return added_count
 
+    def count_undecoded_lines(self, line_count: int) -> None:
+        """Their targets are unknown, so they count at every node, as malformed lines do."""
+        if line_count:
+            self._table[OMITTED_COUNT * self._node_count :][: self._node_count] += line_count
+            self._may_have_omitted = True
+
     def add_omissions(self) -> None:
         """Tell each node how many of its lines were not queued, so that it traces the count."""
         if not self._may_have_omitted:

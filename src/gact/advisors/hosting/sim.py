@@ -105,6 +105,7 @@ class SimAdvisor:
         self._busy_until_us = start_us + max(MIN_DELAY_US, answer.latency_us)
         self._schedule_waiting_call()
         self._scheduler.add_lines(call, answer.lines, self._busy_until_us)
+        call.count_undecoded_lines(answer.discarded_count)
         call.add_omissions()
         return call.take_deliveries()
 
