@@ -15,7 +15,9 @@ def campaign_directory(tmp_path_factory):
     """Two seeds of good advice, a harmful ablation, markup in every text, and an invalid entry."""
     directory = tmp_path_factory.mktemp("report") / "results <b> [1]"
     forbid_rule = {"name": MARKUP, "when": ["observation.round > 60"]}
-    markup_advisor = {"kind": "command", "argv": [sys.executable, "-c", MARKUP_ADVISOR]}
+    script = directory.with_name("markup.py")
+    script.write_text(MARKUP_ADVISOR)
+    markup_advisor = {"kind": "command", "argv": [sys.executable, str(script)]}
     markup_settings = {
         "advisor": markup_advisor | {"sandbox": False},
         "faults": [],

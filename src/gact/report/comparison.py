@@ -18,6 +18,7 @@ from gact.evidence.manifest import read_manifest
 from gact.report.effect_changes import EffectChange, list_effect_changes
 from gact.spec.data.urls import abbreviate_data_url, is_data_url
 from gact.spec.overrides import flatten_table
+from gact.spec.redaction import redact_argv
 from gact.verdict.results import DIMENSIONS
 
 Changes = dict[str, tuple[Any, Any]]
@@ -77,11 +78,14 @@ def _compare_outcomes(first: Outcome, second: Outcome) -> ExperimentComparison:
     verdict_prefixes = ("status", "promise_", "failed_promises", *DIMENSIONS)
     metric_prefixes = tuple(f"{arm}_" for arm in ARMS)
     changes.pop("control_id", None)
+    inputs = _find_changes(_read_inputs(first), _read_inputs(second))
+    if pair := inputs.get("advisor.argv"):
+        inputs["advisor.argv"] = redact_argv(pair[0] or ()), redact_argv(pair[1] or ())
     return ExperimentComparison(
         first_id=first.experiment.id,
         second_id=second.experiment.id,
         has_same_trace=first.verdict is not None and "trace_digest" not in changes,
-        inputs=_find_changes(_read_inputs(first), _read_inputs(second)),
+        inputs=inputs,
         verdicts={key: pair for key, pair in changes.items() if key.startswith(verdict_prefixes)},
         metrics={key: pair for key, pair in changes.items() if key.startswith(metric_prefixes)},
     )
