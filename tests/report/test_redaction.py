@@ -1,7 +1,9 @@
 import base64
 import gzip
 import re
+import sys
 
+import polars as pl
 import tomli_w
 
 import gact
@@ -53,3 +55,38 @@ def test_page_has_swept_option_values_only(tmp_path):
     pages = list(map(read_page_with_payloads, (output, output / "experiments" / results["id"][0])))
     assert "options.mode.failure = in-advise" in pages[0]
     assert [re.findall("private-text|918273645", page) for page in pages] == [[], []]
+
+
+def test_no_value_in_argv_reaches_the_page_or_the_tables(tmp_path):
+    (tmp_path / "model.py").write_text(
+        "import sys\nif '--fail' not in sys.argv: input(); print(sys.argv, end='\\n\\n'); input()"
+        "\nsys.exit(' '.join(sys.argv))"
+    )
+    commands = [
+        [sys.executable, "-u", "model.py", *arguments]
+        for arguments in (
+            ["--api-key=private-1"],
+            ["--api-key=private-2"],
+            ["--fail", "-k", "private-3", "-kprivate-4", "https://user:private-5@host/a.py"],
+            ["--api-key=private-6", 1],
+        )
+    ]
+    campaign = {
+        "runtime": "sim",
+        "retry_count": 0,
+        "set": {"duration_s": 5, "load.rate_per_s": 100, "advisor.kind": "command"},
+        "experiments": [{"sweep": {"advisor.argv": commands}}],
+    }
+    path, output = tmp_path / "campaign.toml", tmp_path / "output"
+    path.write_text(tomli_w.dumps(campaign))
+    gact.run_campaign(gact.load_campaign(path), output, 2)
+    results = gact.load_results(output)
+    assert results["status"].to_list() == ["finished", "finished", "failed", "invalid"]
+    assert results["advisor"][1].endswith("-u model.py --api-key=<redacted> (variant 2)")
+    assert "exited with status 1" in results["error"][2]
+
+    texts = list(map(read_page_with_payloads, (output, output / "experiments" / results["id"][0])))
+    texts += [path.read_text() for path in output.glob("*.csv")]
+    texts += [str(pl.read_parquet(path).to_dicts()) for path in output.glob("*.parquet")]
+    assert len(texts) > 3
+    assert [re.findall(r".{0,60}private-\d", text) for text in texts] == [[]] * len(texts)

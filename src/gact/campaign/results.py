@@ -1,19 +1,26 @@
 """The result tables: one row per experiment, and one row per harm."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import polars as pl
 from msgspec.structs import asdict, fields
 
 from gact.campaign.outcomes import Outcome, read_outcomes
+from gact.campaign.plan import PlannedExperiment
 from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS, Recovery, RunMetrics
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec
+from gact.spec.redaction import REDACTED, redact_argv, redact_quotations
 from gact.verdict.results import DIMENSIONS, Harm, Verdict
 
+ARGV_PARAMETER = "advisor.argv"
 ARMS = ("advised", "control")
+_MESSAGE_COLUMNS = ("error", "warnings", "untested_reasons")
+_REDACTED_ERROR = "The error may quote advisor.argv, so only `gact status` prints it."
 _HARM_EXPERIMENT_COLUMNS = ("id", "name", "runtime", "advisor", "guard_level", "seed", "node_count")
 _HARM_SCHEMA: dict[str, Any] = {
     **dict.fromkeys(("dimension", "metric"), str),
@@ -50,7 +57,7 @@ def load_results(directory: str | Path) -> pl.DataFrame:
 
 
 def build_results_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
-    rows = [build_row(outcome) for outcome in outcomes]
+    rows = _build_rows(outcomes)
     extra_columns = {name: str for row in rows for name in row if name not in _SCHEMA}
     return pl.DataFrame(rows, schema=_SCHEMA | extra_columns)
 
@@ -59,9 +66,8 @@ def build_harms_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
     """`id` joins it with the results table."""
     schema = {name: _SCHEMA[name] for name in _HARM_EXPERIMENT_COLUMNS} | _HARM_SCHEMA
     rows = []
-    for outcome in outcomes:
-        if outcome.verdict and outcome.verdict.harms:
-            row = build_row(outcome)
+    for outcome, row in zip(outcomes, _build_rows(outcomes), strict=True):
+        if outcome.verdict:
             rows += [row | _build_harm_columns(harm) for harm in outcome.verdict.harms]
     return pl.DataFrame({name: [row.get(name) for row in rows] for name in schema}, schema=schema)
 
@@ -73,7 +79,7 @@ def format_csv(table: pl.DataFrame) -> str:
 
 def describe_advisor(advisor: AdvisorSpec) -> str:
     """Return the kind, or for an external advisor the text that tells it from others."""
-    names = {"python": advisor.target, "command": " ".join(advisor.argv)}
+    names = {"python": advisor.target, "command": " ".join(redact_argv(advisor.argv))}
     if name := names.get(advisor.kind):
         return " ".join(
             [name, *(f"{key}={advisor.options[key]}" for key in sorted(advisor.options))]
@@ -90,9 +96,35 @@ def list_failed_promises(verdict: Verdict) -> list[str]:
     return list(dict.fromkeys(name for name, result in results if result.status == "fail"))
 
 
+def redact_parameters(experiment: PlannedExperiment) -> dict[str, str]:
+    """Return the case and sweep values, with a swept `advisor.argv` redacted."""
+    if ARGV_PARAMETER not in experiment.parameters:
+        return experiment.parameters
+    argv = redact_argv(experiment.spec.advisor.argv) if experiment.spec else (REDACTED,)
+    return experiment.parameters | {ARGV_PARAMETER: msgspec.json.encode(argv).decode()}
+
+
+def _build_rows(outcomes: Sequence[Outcome]) -> list[dict[str, Any]]:
+    """Command lines that differ only in redacted values get numbers."""
+    rows = list(map(build_row, outcomes))
+    numbers: dict[tuple[str, ...], dict[tuple[str, ...], int]] = defaultdict(dict)
+    commands = [
+        (row, spec.advisor.argv, numbers[redact_argv(spec.advisor.argv)])
+        for row, outcome in zip(rows, outcomes, strict=True)
+        if (spec := outcome.experiment.spec) and spec.advisor.kind == "command"
+    ]
+    for _, argv, variants in commands:
+        variants.setdefault(argv, len(variants) + 1)
+    for row, argv, variants in commands:
+        for column in ("advisor", f"sweep.{ARGV_PARAMETER}"):
+            if column in row and len(variants) > 1:
+                row[column] += f" (variant {variants[argv]})"
+    return rows
+
+
 def build_row(outcome: Outcome) -> dict[str, Any]:
     experiment = outcome.experiment
-    return {
+    row: dict[str, Any] = {
         "id": experiment.id,
         "name": experiment.name,
         "status": outcome.status,
@@ -102,8 +134,14 @@ def build_row(outcome: Outcome) -> dict[str, Any]:
         **(_build_spec_columns(experiment.spec) if experiment.spec else {}),
         **(_build_verdict_columns(outcome.verdict) if outcome.verdict else {}),
         **{f"label.{key}": value for key, value in experiment.labels.items()},
-        **{f"sweep.{key}": value for key, value in experiment.parameters.items()},
+        **{f"sweep.{key}": value for key, value in redact_parameters(experiment).items()},
     }
+    if experiment.spec is None and "argv" in (outcome.error or ""):
+        row["error"] = _REDACTED_ERROR
+    for column in _MESSAGE_COLUMNS:
+        if experiment.spec and row.get(column):
+            row[column] = redact_quotations(row[column], experiment.spec.advisor.argv)
+    return row
 
 
 def _build_spec_columns(spec: ExperimentSpec) -> dict[str, Any]:

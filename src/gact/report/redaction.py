@@ -1,29 +1,33 @@
-"""Keeps the values of `advisor.options` out of the report, unless they are swept."""
+"""Keeps the values of `advisor.options` that are not swept, and of `argv`, out of the report."""
 
 from typing import Any
 
 from msgspec.structs import replace
 
 from gact.campaign.outcomes import Outcome
+from gact.campaign.results import redact_parameters
 from gact.spec.overrides import flatten_table
+from gact.spec.redaction import REDACTED, redact_argv
 from gact.verdict.results import Harm, Verdict
 
-REDACTED = "<redacted>"
 _PREFIX = "advisor.options."
-_REDACTED_ERROR = "The error may quote advisor.options, so only `gact status` prints it."
-_REDACTED_MESSAGE = "its message may quote advisor.options, so only verdict.json has it"
+_REDACTED_ERROR = "The error may quote advisor.options or argv, so only `gact status` prints it."
+_REDACTED_MESSAGE = "its message may quote advisor.options or argv, so only verdict.json has it"
 
 
 def redact_outcome(outcome: Outcome) -> Outcome:
     """Also omit what such an advisor wrote, which can hold a value in any encoding."""
     experiment, spec = outcome.experiment, outcome.experiment.spec
+    experiment = replace(experiment, parameters=redact_parameters(experiment))
+    outcome = replace(outcome, experiment=experiment)
     if spec is None:
-        may_quote_option = "options" in (outcome.error or "")
-        return replace(outcome, error=_REDACTED_ERROR) if may_quote_option else outcome
+        may_quote_value = any(key in (outcome.error or "") for key in ("options", "argv"))
+        return replace(outcome, error=_REDACTED_ERROR) if may_quote_value else outcome
     private_keys = flatten_table(spec.advisor.options, _PREFIX).keys() - experiment.parameters
-    if not private_keys:
+    options = _redact_table(spec.advisor.options, private_keys)
+    advisor = replace(spec.advisor, options=options, argv=redact_argv(spec.advisor.argv))
+    if advisor == spec.advisor:
         return outcome
-    advisor = replace(spec.advisor, options=_redact_table(spec.advisor.options, private_keys))
     outcome = replace(outcome, experiment=replace(experiment, spec=replace(spec, advisor=advisor)))
     if not advisor.is_external:
         return outcome
