@@ -289,7 +289,7 @@ for line in sys.stdin:
 """
     rounds = GuardGroup(tmp_path, **create_command(source)).run_and_close(3)
     for outcome in (*rounds[1], *rounds[2]):
-        assert len(outcome.hint_decisions) + outcome.excess_count == min(line_count, 7 * 16)
+        assert len(outcome.hint_decisions) + outcome.excess_count == line_count
     for answer in read_answers(tmp_path):
         assert set(answer.lines) == {b'{"observed_round": %d}' % answer.round}
         assert len(answer.lines) + answer.discarded_count == line_count

@@ -45,7 +45,6 @@ class Episode:
         self.has_ended = False
         config = build_cluster_config(spec)
         context = build_context(spec, config)
-        self._max_line_count = context.max_line_count
         self._latency = LatencyModel(replace(spec.advisor, kind="silent"), context.seed)
         self._directory = TemporaryDirectory(prefix="gact-gym-")  # for the clients' records
         # `send_hints` answers every call, so the source is never asked.
@@ -73,7 +72,7 @@ class Episode:
 
     def send_hints(self, hints: object, round_number: int) -> None:
         lines = [line.encode() for line in encode_hints(hints, round_number)]
-        self._simulation.answer_call(lines[: self._max_line_count], self._latency.draw_latency_us())
+        self._simulation.answer_call(lines, self._latency.draw_latency_us())
 
     def close(self) -> None:
         self._directory.cleanup()

@@ -69,10 +69,12 @@ def test_every_node_gets_one_hint_per_round(tmp_path, start_host, advisor):
     assert (tmp_path / "advisor" / "stderr.log").read_text() == ""
 
 
-def test_lines_beyond_the_limit_reach_each_node_as_a_count(tmp_path, start_host):
-    start_host(**create_command("""while input(): print('{"observed_round":0}\\n' * 40)"""))
+@pytest.mark.parametrize("line_count", [40, 200, 3000])
+def test_lines_beyond_the_limit_reach_each_node_as_a_count(tmp_path, start_host, line_count):
+    source = f"""while input(): print('{{"observed_round":0}}\\n' * {line_count})"""
+    start_host(**create_command(source))
     frames = asyncio.run(exchange_rounds(tmp_path, 3, frame_count=17))
-    assert [item.omitted_count for item in frames] == [24] * len(NODES)
+    assert [item.omitted_count for item in frames] == [line_count - 16] * len(NODES)
 
 
 def test_paused_advisor_answers_after_its_window(tmp_path, start_host):

@@ -164,6 +164,7 @@ class ExternalCaller(LiveCaller):
             self._router.route_lines(call, [line])
         else:
             answer.discarded_count += 1
+            call.count_undecoded_lines(1)
 
     def _open_answer(self, observation: Observation) -> Answer:
         """Return the log's open answer, which is that of the newest observation so far."""
