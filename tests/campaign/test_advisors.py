@@ -5,6 +5,7 @@ import pytest
 
 import gact
 from gact.campaign import advisors
+from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.supervisor import CampaignObserver
 from gact.errors import InputError
 from tests.campaign.support import MODEL, run_gact, write_campaign, write_model
@@ -95,3 +96,53 @@ def test_infinite_option_costs_neither_the_report_nor_a_resumption(path):
         run_gact("campaign", path, "-o", output)
         (output / "report.html").unlink()
     assert gact.load_results(output)["status"].to_list() == ["finished"] * 2
+
+
+@pytest.mark.parametrize("files", ["[]", '["."]'])
+def test_campaign_resumes_from_its_copy_unless_the_model_was_edited(path, files, caplog):
+    path.write_text(CAMPAIGN.replace('["."]', files))
+    output, notes = path.with_name("output"), path.with_name("notes.py")
+    notes.touch()
+    gact.run_campaign(gact.load_campaign(path, control=False), output)
+    expected = gact.load_results(output)["trace_digest"].to_list()
+    shutil.rmtree(output / "experiments/0001-second")
+    path.with_name("plot.py").touch()
+    if files == "[]":
+        notes.write_text("# edited")
+    else:
+        notes.unlink()
+    assert len(list_remaining_jobs(gact.load_campaign(path, control=False), output)) == 2
+    gact.run_campaign(gact.load_campaign(path, control=False), output)
+    assert gact.load_results(output)["trace_digest"].to_list() == expected
+    assert len(list(output.glob("advisors/*"))) == 1
+    assert "resumes from its copy" in caplog.text
+    path.with_name("settings.py").write_text("TIMEOUT_MS = 3000")
+    with pytest.raises(InputError, match=r"settings\.py differs"):
+        gact.run_campaign(gact.load_campaign(path, control=False), output)
+
+
+@pytest.mark.parametrize("key", ["environment", "read_paths"])
+def test_model_on_another_path_is_edited_during_the_campaign(path, monkeypatch, key):
+    library, output = path.with_name("library"), path.with_name("output")
+    library.mkdir()
+    settings = path.with_name("settings.py").rename(library / "settings.py")
+    monkeypatch.setenv("PYTHONPATH", str(library))
+    value = "PYTHONPATH"
+    if key == "read_paths":
+        value, prelude = "library", f"import sys; sys.path.append({str(library)!r})"
+        path.with_name("model.py").write_text(prelude + MODEL)
+    path.write_text(CAMPAIGN.replace('files = ["."]', f'{key} = ["{value}"]'))
+
+    class ModelSavingObserver(CampaignObserver):
+        def handle_verdict(self, experiment_directory):
+            settings.write_text("TIMEOUT_MS = 3000")
+
+    plan = gact.load_campaign(path, control=False)
+    gact.run_campaign(plan, output, 1, observer=ModelSavingObserver())
+    first, second = gact.load_results(output).sort("error").to_dicts()
+    if key == "environment":
+        assert first["trace_digest"] == second["trace_digest"] is not None
+    else:
+        assert first["status"] == "finished" and "advisor.read_paths" in second["error"]
+    with pytest.raises(InputError, match=r"cannot resume.*library"):
+        gact.run_campaign(gact.load_campaign(path, control=False), output)

@@ -10,6 +10,7 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.guard import GuardSpec
 
 FORMAT_VERSION = 1
+_MIN_LINE_LIMIT = 1024
 
 
 class AdvisorContext(Struct, frozen=True, kw_only=True):
@@ -29,13 +30,13 @@ class AdvisorContext(Struct, frozen=True, kw_only=True):
 
     @property
     def max_line_count(self) -> int:
-        """The most lines that are read per call: enough to overfill every node's mailbox."""
-        return 2 * self.policy.max_hint_count * self.node_count
+        """The most lines that are decoded per call: enough to overfill every mailbox."""
+        return max(_MIN_LINE_LIMIT, 2 * self.policy.max_hint_count * self.node_count)
 
 
 def build_context(spec: ExperimentSpec, config: ClusterConfig) -> AdvisorContext:
     return AdvisorContext(
-        seed=spec.seed if spec.advisor.seed is None else spec.advisor.seed,
+        seed=_select_seed(spec),
         node_count=config.node_count,
         f=config.f,
         quorum=config.quorum,
@@ -48,6 +49,13 @@ def build_context(spec: ExperimentSpec, config: ClusterConfig) -> AdvisorContext
         policy=spec.guard,
         options=spec.advisor.options,
     )
+
+
+def _select_seed(spec: ExperimentSpec) -> int:
+    """A replicate has fresh draws of the advisor too, from a seed that every library accepts."""
+    if spec.advisor.seed is not None:
+        return spec.advisor.seed
+    return spec.compute_timing_seed() % 2**31 if spec.replicate else spec.seed
 
 
 def _knows_byzantine(spec: AdvisorSpec) -> bool:

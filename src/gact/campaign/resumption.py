@@ -1,14 +1,11 @@
 """Decides whether a plan continues the campaign in a directory, and which jobs remain."""
 
-import filecmp
-from collections.abc import Iterator
 from pathlib import Path
 
-from gact.advisors.hosting.copies import COPIES_DIRECTORY
-from gact.advisors.hosting.sources import find_sources
+from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.jobs import Job, build_jobs
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
-from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan
+from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan, refresh_digests
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.manifest import read_replay_result
@@ -17,19 +14,31 @@ from gact.verdict.experiment import read_verdict
 from gact.verdict.timeseries import has_intact_series
 
 
+def create_copier(plan: CampaignPlan, directory: Path) -> AdvisorCopier:
+    """Return a copier that keeps the copies which the results in `directory` have used."""
+    copier = AdvisorCopier()
+    if is_campaign_directory(directory):
+        previous, started_ids = read_plan(directory).experiments, _list_started_ids(directory)
+        used_digests = {item.advisor_digest for item in previous if item.id in started_ids}
+        for old, new in zip(previous, plan.experiments, strict=False):
+            if new.spec and old.advisor_digest in used_digests and old.spec == new.spec:
+                copier.resume_copy(new.spec.advisor, old.advisor_digest, directory)
+    return copier
+
+
 def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
     """Raise InputError if `directory` holds a campaign that `plan` does not continue."""
     if is_campaign_directory(directory):
-        started_ids = {path.name for path in directory.glob(f"{EXPERIMENTS_DIRECTORY}/*")}
-        previous = read_plan(directory)
-        change = find_plan_change(previous, plan, started_ids)
-        if change is not None:
-            if file_change := next(_iterate_file_changes(previous, plan, directory), None):
-                change += f"; {file_change}"
-            raise InputError(
-                f"{directory}: cannot resume the campaign, because {change}; "
-                "expected the original inputs, or a new output directory"
-            )
+        previous, started_ids = read_plan(directory), _list_started_ids(directory)
+        if find_plan_change(previous, plan, started_ids):
+            copier = create_copier(plan, directory)
+            plan = refresh_digests(plan, copier, directory)
+            if change := find_plan_change(previous, plan, started_ids):
+                change += _describe_file_change(previous, plan, copier, directory)
+                raise InputError(
+                    f"{directory}: cannot resume the campaign, because {change}; "
+                    "expected the original inputs, or a new output directory"
+                )
     # Only unfinished verdicts need runs, so the traces of finished experiments may be deleted.
     required_ids: set[str] = set()
     remaining_jobs = []
@@ -41,25 +50,19 @@ def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
     return remaining_jobs[::-1]
 
 
-def _iterate_file_changes(
-    previous: CampaignPlan, current: CampaignPlan, directory: Path
-) -> Iterator[str]:
-    """Describe each difference between an advisor's files and its copy in `directory`."""
+def _list_started_ids(directory: Path) -> set[str]:
+    return {path.name for path in directory.glob(f"{EXPERIMENTS_DIRECTORY}/*")}
+
+
+def _describe_file_change(
+    previous: CampaignPlan, current: CampaignPlan, copier: AdvisorCopier, directory: Path
+) -> str:
     for old, new in zip(previous.experiments, current.experiments, strict=False):
-        if new.spec is None or not new.advisor_digest or old.advisor_digest == new.advisor_digest:
-            continue
-        for root in directory.glob(f"{COPIES_DIRECTORY}/*"):
-            if not old.advisor_digest.startswith(root.name):
-                continue
-            sources = find_sources(new.spec.advisor, directory).paths_by_name
-            for name, source in sorted(sources.items()):
-                if not (root / name).is_file():
-                    yield f"{source} is new"
-                elif not filecmp.cmp(source, root / name, shallow=False):
-                    yield f"{source} differs from {root / name}"
-            for path in sorted(root.glob("*/**/*")):
-                if path.is_file() and str(path.relative_to(root)) not in sources:
-                    yield f"the original of {path} is missing"
+        digest = old.advisor_digest
+        if new.spec and digest and new.advisor_digest not in ("", digest):
+            for difference in copier.list_differences(new.spec.advisor, digest, directory):
+                return f"; {difference.description}"
+    return ""
 
 
 def is_job_finished(job: Job, campaign_directory: Path) -> bool:

@@ -6,8 +6,16 @@ from gact.evidence.documents import Document
 
 ADVISOR_DIRECTORY = "advisor"
 STATUS_FILE = "status.json"
+PACKAGES_FILE = "packages.json"
 HOST_NAME = "the advisor host"
-State = Literal["ok", "crashed", "not_started", "unresponsive"]
+State = Literal["ok", "crashed", "not_started", "unresponsive", "changed"]
+
+
+class AdvisorPackages(Document, kw_only=True):
+    """What an external advisor's Python interpreter had installed during one run."""
+
+    site_directories: list[str]
+    versions: dict[str, str]
 
 
 class AdvisorStatus(Document, kw_only=True):

@@ -167,7 +167,7 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     sandbox: bool = True
     environment: tuple[_VariableName, ...] = ()  # the variables that the sandbox passes
     allow_network: bool = False
-    read_paths: tuple[str, ...] = ()  # readable in the sandbox, and neither copied nor digested
+    read_paths: tuple[str, ...] = ()  # readable in the sandbox, and fingerprinted instead of copied
     max_memory_bytes: _ByteCount = 4 << 30
     max_scratch_bytes: _ByteCount = 1 << 30
     max_log_bytes: _ByteCount = 8 << 20

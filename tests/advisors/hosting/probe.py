@@ -9,7 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-options = json.loads(os.environ["GACT_ADVISOR_CONTEXT"])["options"]
+options = json.loads(json.loads(os.environ["GACT_ADVISOR_CONTEXT"])["options"]["resources"])
 evidence = Path(options["evidence"])
 
 

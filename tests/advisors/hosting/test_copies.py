@@ -4,9 +4,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from gact.advisors.hosting import copies
 from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root, rebase_copy
 from gact.errors import InputError
+from gact.pinning import copies
 from gact.spec.loading import format_experiment, load_experiment
 from tests.advisors.builders import create_spec, write_files
 
@@ -86,9 +86,9 @@ def test_digest_does_not_depend_on_the_directory(tmp_path):
 
 def test_sweep_reads_shared_weights_once_and_ignores_a_later_save(tmp_path, monkeypatch):
     write_files(tmp_path, MODULES | {"weights.bin": "first", "other.bin": ""})
-    hashed_paths, hash_file = [], copies._hash_file
+    hashed_paths, hash_file = [], copies.hash_file
     monkeypatch.setattr(
-        copies, "_hash_file", lambda path: hashed_paths.append(path) or hash_file(path)
+        copies, "hash_file", lambda path: hashed_paths.append(path) or hash_file(path)
     )
     copier = AdvisorCopier()
     for seed in range(6):

@@ -1,4 +1,5 @@
 import asyncio
+import json
 import os
 import pwd
 import shutil
@@ -58,6 +59,7 @@ def probe_keys(tmp_path, monkeypatch):
             "socket": socket_path,
             "pid": node.pid,
         }
+        options = {"resources": json.dumps(options)}  # an option may not name an unlisted file
         yield {"kind": "command", "argv": [sys.executable, "probe.py"], "options": options}
 
 
@@ -79,7 +81,7 @@ def test_advisor_can_use_only_what_is_allowed(tmp_path, probe_keys, keys, expect
     assert set(run_one_call(tmp_path, **probe_keys, **keys)) == expected
     if keys.get("sandbox", True):
         assert (tmp_path / "trace/nodes.trace").read_text() == "evidence"
-        assert not has_exited(psutil.Process(probe_keys["options"]["pid"]))
+        assert not has_exited(psutil.Process(json.loads(probe_keys["options"]["resources"])["pid"]))
 
 
 def test_live_advisor_is_confined(tmp_path, probe_keys):

@@ -1,21 +1,27 @@
 """Builds the command line, the environment and the sandbox policy of an external advisor."""
 
 import os
-import sys
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from gact.advisors.context import AdvisorContext
-from gact.advisors.hosting.copies import read_aliases
-from gact.advisors.hosting.installations import get_user_base, list_installed_paths
+from gact.advisors.hosting.copies import describe_program
 from gact.advisors.hosting.protocol import SCRATCH_DIRECTORY, Command, SandboxPolicy
+from gact.advisors.hosting.startup.sitecustomize import COUNTER_VARIABLE, SEED_VARIABLE
 from gact.errors import InputError
+from gact.pinning.copies import CopyIndex
+from gact.pinning.installations import get_search_path as get_search_path
+from gact.pinning.installations import get_user_base, list_installed_paths
+from gact.pinning.packages import PYTHON_PATH, has_own_package, list_unpinned_modules
+from gact.pinning.sources import translate_path
 from gact.spec.advisor import AdvisorSpec
 
 _WORKER_PATH = Path(__file__).resolve().with_name("python_worker.py")
+_STARTUP_DIRECTORY = _WORKER_PATH.with_name("startup")
 _NETWORK_FILES = ("/etc/hosts", "/etc/resolv.conf", "/etc/nsswitch.conf", "/etc/services")
 _SANDBOX_ENVIRONMENT = {
     "HOME": SCRATCH_DIRECTORY,
@@ -28,31 +34,38 @@ _SANDBOX_ENVIRONMENT = {
 
 
 def build_command(
-    spec: AdvisorSpec, copy_root: Path, context: AdvisorContext, run_directory: Path
+    spec: AdvisorSpec,
+    copy_root: Path,
+    index: CopyIndex,
+    context: AdvisorContext,
+    run_directory: Path,
+    temporary_directory: str,
 ) -> Command:
     """Raise InputError if the sandbox could not hide `run_directory`."""
-    aliases = read_aliases(copy_root)
-
-    def translate_path(text: str) -> str:
-        flag, separator, value = text.partition("=")
-        return aliases.get(text) or flag + separator + aliases.get(value, value)
-
-    argv = list(map(translate_path, spec.argv))
+    program = describe_program(spec)
+    aliases = {path: str(copy_root / name) for path, name in index.aliases.items()}
+    argv = [_translate_argument(item, aliases) for item in spec.argv]
     if spec.kind == "python":
-        target = (spec.target or "").replace(spec.target_file, translate_path(spec.target_file), 1)
-        argv = [spec.python or sys.executable, "-u", str(_WORKER_PATH), target]
-    options = {
-        key: aliases.get(value, value) if isinstance(value, str) else value
-        for key, value in context.options.items()
-    }
+        target_file = _translate_value(spec.target_file, aliases)
+        target = (spec.target or "").replace(spec.target_file, target_file, 1)
+        argv = [*program.argv, "-u", str(_WORKER_PATH), target]
+    options = _translate_value(context.options, aliases)
+    counter_path = Path(SCRATCH_DIRECTORY if spec.sandbox else temporary_directory, ".interpreters")
     environment = _select_environment(spec) | {
         "GACT_ADVISOR_CONTEXT": msgspec.json.encode(replace(context, options=options)).decode(),
+        SEED_VARIABLE: str(context.seed),
+        COUNTER_VARIABLE: str(counter_path),
         "PYTHONHASHSEED": "0",
         "PYTHONDONTWRITEBYTECODE": "1",
     }
+    unpinned_paths = list_unpinned_modules(program, environment, index.search_paths is not None)
+    environment |= _build_search_paths(copy_root, index, environment)
+    entries = (str(_STARTUP_DIRECTORY), environment.get(PYTHON_PATH))
+    environment[PYTHON_PATH] = os.pathsep.join(filter(None, entries))
     policy = None
     if spec.sandbox:
-        paths = list_installed_paths(argv, Path(spec.directory), environment)
+        paths = [*list_installed_paths(argv, Path(spec.directory)), *unpinned_paths]
+        paths += map(Path, filter(os.path.exists, index.in_place_paths))
         policy = _build_policy(spec, [*paths, copy_root, _WORKER_PATH.parents[2]], aliases)
         for path in filter(run_directory.resolve().is_relative_to, policy.mounts.values()):
             raise InputError(
@@ -68,6 +81,37 @@ def build_command(
     )
 
 
+def _translate_value(value: Any, aliases: dict[str, str]) -> Any:
+    """Replace each absolute path of a copied file by the path of its copy."""
+    if isinstance(value, dict):
+        return {key: _translate_value(item, aliases) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return [_translate_value(item, aliases) for item in value]
+    path = translate_path(value, aliases) if isinstance(value, str) else None
+    return path if path and os.path.exists(path) else value
+
+
+def _translate_argument(argument: str, aliases: dict[str, str]) -> str:
+    flag, separator, value = argument.partition("=")
+    if os.path.isabs(argument):
+        flag, separator, value = "", "", argument
+    return f"{flag}{separator}{_translate_value(value, aliases)}"
+
+
+def _build_search_paths(
+    copy_root: Path, index: CopyIndex, environment: dict[str, str]
+) -> dict[str, str]:
+    """The pinned values replace this host's, except for the entry that provides gact itself."""
+    variables = {}
+    for variable, names in (index.search_paths or {}).items():
+        entries = [str(copy_root / name) for name in names]
+        if variable == PYTHON_PATH:
+            entries += filter(has_own_package, environment.get(variable, "").split(os.pathsep))
+        if entries or variable in environment:
+            variables[variable] = os.pathsep.join(entries)
+    return variables
+
+
 def _select_environment(spec: AdvisorSpec) -> dict[str, str]:
     if not spec.sandbox:
         return dict(os.environ)
@@ -80,11 +124,6 @@ def _select_environment(spec: AdvisorSpec) -> dict[str, str]:
     }
 
 
-def get_search_path() -> str:
-    """Return a value of PATH that also has the system's programs."""
-    return os.pathsep.join([*os.get_exec_path(), os.defpath])
-
-
 def _build_policy(spec: AdvisorSpec, paths: list[Path], aliases: dict[str, str]) -> SandboxPolicy:
     for name in spec.read_paths:
         if not os.path.exists(name):
@@ -93,9 +132,16 @@ def _build_policy(spec: AdvisorSpec, paths: list[Path], aliases: dict[str, str])
     unique_paths = {*paths, *map(Path, filter(os.path.exists, names))}
     sources = {path: str(path) for path in map(Path.resolve, unique_paths)}
     # Code that opens a copied file by its original absolute path reads the copy.
-    sources |= {
-        Path(name).resolve(): copy for name, copy in aliases.items() if os.path.exists(copy)
+    copies = {Path(name).resolve(): copy for name, copy in aliases.items() if os.path.exists(copy)}
+    # Inside another mount, a mount point cannot be created.
+    overlays = {
+        str(path): copy
+        for path, copy in sorted(copies.items())
+        if copies.keys().isdisjoint(path.parents)
+        and os.path.exists(path)
+        and os.path.isdir(path) == os.path.isdir(copy)
     }
+    sources |= copies
 
     def omit_nested(values: dict[Path, str]) -> dict[str, str]:
         return {
@@ -105,7 +151,7 @@ def _build_policy(spec: AdvisorSpec, paths: list[Path], aliases: dict[str, str])
         }
 
     return SandboxPolicy(
-        mounts=omit_nested(sources),
+        mounts=omit_nested(sources) | overlays,
         links=omit_nested(_find_links([*unique_paths, *map(Path, aliases)])),
         allow_network=spec.allow_network,
         max_memory_bytes=spec.max_memory_bytes,

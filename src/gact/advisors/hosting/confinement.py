@@ -71,7 +71,7 @@ def _build_root(policy: SandboxPolicy) -> None:
         target = Path(_NEW_ROOT + path)
         target.parent.mkdir(parents=True, exist_ok=True)
         if os.path.isdir(source):
-            target.mkdir()
+            target.mkdir(exist_ok=True)
         else:
             target.touch()
         # A user namespace may not clear these flags of the source's mount.

@@ -1,155 +1,160 @@
-"""The immutable copy of an advisor's files, which is the only one that runs.
+"""Pins an advisor: `OUTPUT/advisors/DIGEST/` is the copy that its runs use."""
 
-OUTPUT/advisors/DIGEST/copy.json    the digest of each file
-OUTPUT/advisors/DIGEST/files/       the files that have relative paths
-OUTPUT/advisors/DIGEST/absolute/    the files outside that tree
-"""
-
+import logging
 import os
-import shutil
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from typing import Any
 
 import msgspec
-from blake3 import blake3
 from msgspec.structs import replace
 
-from gact.advisors.hosting.installations import is_installed_program
-from gact.advisors.hosting.sources import RECORDED_SOURCE, Sources, find_sources
-from gact.durable_files import rename_durably
-from gact.errors import InputError, RunError
-from gact.evidence.documents import Document, read_document, write_document
+from gact.advisors.answers import ANSWERS_FILE
+from gact.errors import GactError, InputError
+from gact.evidence.advisor_status import ADVISOR_DIRECTORY
+from gact.evidence.integrity import require_intact_file
+from gact.evidence.layout import ADVISED_DIRECTORY
+from gact.evidence.manifest import read_manifest
+from gact.pinning.copies import (
+    NAME_LENGTH,
+    Copier,
+    Difference,
+    Pin,
+    find_copy_root,
+    iterate_differences,
+    read_index,
+)
+from gact.pinning.installations import is_installed_program
+from gact.pinning.packages import PYTHON_PATH, SEARCH_PATH_VARIABLES
+from gact.pinning.program import Program
+from gact.pinning.sources import (
+    FILES_DIRECTORY,
+    Sources,
+    find_sources,
+    list_path_parameters,
+    require_pinned_parameters,
+)
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.loading import FILE_ADVISOR_KINDS
 
 COPIES_DIRECTORY = "advisors"
-_INDEX_FILE = "copy.json"
-_NAME_LENGTH = 16
-_CHUNK_BYTES = 1 << 20
-
-
-class CopyIndex(Document, kw_only=True):
-    working_directory: str
-    aliases: dict[str, str]
-    file_digests: dict[str, str]
-
-    def compute_digest(self) -> str:
-        content = (self.working_directory, self.aliases, self.file_digests)
-        return blake3(msgspec.json.encode(content, order="deterministic")).hexdigest()
+_RECORDED_SOURCE = "recorded"  # the value of `advisor.source` in the copy of a "recorded" advisor
+_logger = logging.getLogger(__name__)
 
 
 class AdvisorCopier:
-    """Digests and copies each source file once, however many specifications name it."""
+    """Specifications that name the same files get the same version of them."""
 
     def __init__(self) -> None:
-        self._indexes: dict[bytes, tuple[CopyIndex, Sources]] = {}
-        self._file_digests: dict[Path, str] = {}
-        self._copied_paths: dict[Path, Path] = {}
-        self._complete_roots: set[Path] = set()
+        self._copier = Copier()
+        self._pins: dict[bytes, Pin] = {}
+        self._resumed_roots: set[Path] = set()
 
     def compute_digest(self, spec: AdvisorSpec, output_directory: Path | None = None) -> str:
         """Return "" for a kind without files. Raise InputError if a file is missing."""
         if spec.kind not in FILE_ADVISOR_KINDS:
             return ""
-        return self._build_index(spec, output_directory)[0].compute_digest()
+        return self._get_pin(spec, output_directory).index.compute_digest()
 
     def copy_files(self, spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
         """Return the specification that runs the copy. An existing copy is verified or repaired."""
         if spec.kind not in FILE_ADVISOR_KINDS:
             return spec
-        index, sources = self._build_index(spec, output_directory)
-        digest = index.compute_digest()
-        root = output_directory.resolve() / COPIES_DIRECTORY / digest[:_NAME_LENGTH]
-        if root not in self._complete_roots:
-            try:
-                if not _is_intact(root, index):
-                    self._write_copy(root, index, sources)
-            except OSError as error:
-                raise RunError(f"{root}: cannot copy the advisor's files: {error}") from error
-            self._complete_roots.add(root)
-            for name, source in sources.paths_by_name.items():
-                self._copied_paths[source] = root / name
-        for name in sources.directories:
-            (root / name).mkdir(parents=True, exist_ok=True)
+        pin = self._get_pin(spec, output_directory)
+        root = self._copier.write_copy(pin, output_directory.resolve() / COPIES_DIRECTORY)
         return replace(
             _resolve_uncopied_paths(spec),
-            directory=str(root / index.working_directory),
-            source=RECORDED_SOURCE if spec.kind == "recorded" else spec.source,
-            digest=digest,
+            directory=str(root / pin.index.working_directory),
+            source=_RECORDED_SOURCE if spec.kind == "recorded" else spec.source,
+            digest=pin.index.compute_digest(),
         )
 
-    def _build_index(
-        self, spec: AdvisorSpec, output_directory: Path | None
-    ) -> tuple[CopyIndex, Sources]:
-        names = (spec.kind, spec.directory, spec.target, spec.argv, spec.files, spec.source)
-        option_paths = [item for item in spec.options.values() if str(item).startswith("/")]
-        key = msgspec.json.encode((names, option_paths, spec.digest))
-        if key not in self._indexes:
-            root = get_copy_root(spec)
+    def resume_copy(self, spec: AdvisorSpec, digest: str, output_directory: Path) -> None:
+        """Use the copy that earlier runs of `spec` used, unless the advisor itself was edited."""
+        if not spec.is_external or self.compute_digest(spec, output_directory) == digest:
+            return
+        differences = self.list_differences(spec, digest, output_directory)
+        if differences and differences[0].is_relevant:
+            return
+        root = _get_root(output_directory, digest)
+        with suppress(InputError, OSError):  # a damaged copy cannot be resumed
+            program = describe_program(spec)
+            pin = self._copier.open_copy(program, root, digest)
+            require_pinned_parameters(program, pin.sources)
+            self._pins[_build_key(spec)] = pin
+            if differences and root not in self._resumed_roots:
+                self._resumed_roots.add(root)
+                message = "warning: the advisor resumes from its copy in %r, although %r"
+                _logger.warning(message, str(root), differences[0].description)
+
+    def list_differences(
+        self, spec: AdvisorSpec, digest: str, output_directory: Path
+    ) -> list[Difference]:
+        """Compare the advisor's files with the copy `digest`. Relevant differences come first."""
+        root = _get_root(output_directory, digest)
+        try:
+            differences = list(iterate_differences(root, self._get_pin(spec, output_directory)))
+        except InputError as error:
+            return [Difference(str(error), True)]
+        return sorted(differences, key=lambda item: not item.is_relevant)
+
+    def _get_pin(self, spec: AdvisorSpec, output_directory: Path | None) -> Pin:
+        if (key := _build_key(spec)) not in self._pins:
+            program = describe_program(spec)
             try:
-                sources = _list_copy(spec, root) if root else find_sources(spec, output_directory)
-                for path in set(sources.paths_by_name.values()).difference(self._file_digests):
-                    self._file_digests[path] = _hash_file(path)
+                if root := get_copy_root(spec):
+                    _require_copied_files(spec, root)
+                    pin = self._copier.open_copy(program, root, spec.digest or "")
+                elif spec.kind == "recorded":
+                    pin = self._copier.build_pin(program, _find_recorded_sources(spec))
+                else:
+                    pin = self._copier.build_pin(program, find_sources(program, output_directory))
+                require_pinned_parameters(program, pin.sources)
             except OSError as error:
                 raise InputError(f"cannot read the advisor's files: {error}") from error
-            index = CopyIndex(
-                working_directory=sources.working_directory,
-                aliases=sources.aliases,
-                file_digests={
-                    name: self._file_digests[path]
-                    for name, path in sorted(sources.paths_by_name.items())
-                },
-            )
-            if root and index.compute_digest() != spec.digest:
-                raise InputError(
-                    f"advisor.digest = {spec.digest!r}: the files in {root} have changed; "
-                    "restore them, or remove advisor.digest to run them as a new advisor"
-                )
-            self._indexes[key] = index, sources
-        return self._indexes[key]
+            self._pins[key] = pin
+        return self._pins[key]
 
-    def _write_copy(self, root: Path, index: CopyIndex, sources: Sources) -> None:
-        root.parent.mkdir(parents=True, exist_ok=True)
-        with TemporaryDirectory(prefix=".", dir=root.parent) as staging_name:
-            staging_root = Path(staging_name, "copy")
-            (staging_root / index.working_directory).mkdir(parents=True)
-            for name, source in sources.paths_by_name.items():
-                self._copy_file(source, staging_root / name)
-            write_document(staging_root / _INDEX_FILE, index)
-            shutil.rmtree(root, ignore_errors=True)
-            rename_durably(staging_root, root)
 
-    def _copy_file(self, source: Path, destination: Path) -> None:
-        destination.parent.mkdir(parents=True, exist_ok=True)
-        if source in self._copied_paths:
-            try:
-                destination.hardlink_to(self._copied_paths[source])
-            except OSError:  # the file system has no hard links
-                shutil.copy(self._copied_paths[source], destination)
-            return
-        shutil.copyfile(source, destination)
-        destination.chmod(0o755 if source.stat().st_mode & 0o111 else 0o644)
-        if _hash_file(destination) != self._file_digests[source]:
-            raise InputError(f"{source} changed while the advisor's files were copied; start again")
+def create_run_copier(spec: AdvisorSpec, output_directory: Path) -> AdvisorCopier:
+    """Return a copier that keeps the copy which a finished advised run has used."""
+    copier = AdvisorCopier()
+    if spec.is_external:
+        with suppress(GactError):
+            digest = read_manifest(output_directory / ADVISED_DIRECTORY).advisor_digest
+            copier.resume_copy(spec, digest, output_directory)
+    return copier
+
+
+def describe_program(spec: AdvisorSpec) -> Program:
+    if not spec.is_external:
+        return Program(table="advisor", directory=spec.directory)
+    inherited_names = (*spec.environment, *(() if spec.sandbox else (PYTHON_PATH, "NODE_PATH")))
+    return Program(
+        table="advisor",
+        directory=spec.directory,
+        scripts=(("target", spec.target_file),) if spec.kind == "python" else (),
+        argv=(spec.python or sys.executable,) if spec.kind == "python" else spec.argv,
+        files=spec.files,
+        read_paths=spec.read_paths,
+        parameters=tuple(_iterate_texts("options", spec.options)),
+        variables=tuple(name for name in SEARCH_PATH_VARIABLES if name in inherited_names),
+        is_confined=spec.sandbox,
+    )
 
 
 def get_copy_root(spec: AdvisorSpec) -> Path | None:
     """Return the self-contained directory of the copy that `spec` runs, if it runs one."""
     if spec.digest is None or spec.kind not in FILE_ADVISOR_KINDS:
         return None
-    return next(
-        (
-            path
-            for path in Path(spec.directory).parents
-            if path.name == spec.digest[:_NAME_LENGTH] or os.path.isfile(path / _INDEX_FILE)
-        ),
-        None,
-    )
+    return find_copy_root(spec.directory, spec.digest)
 
 
 def relocate_copy(spec: AdvisorSpec, root: Path) -> AdvisorSpec:
     """Return the specification that runs the same copy from `root`."""
-    return replace(spec, directory=str(root.resolve() / _read_index(root).working_directory))
+    return replace(spec, directory=str(root.resolve() / read_index(root).working_directory))
 
 
 def rebase_copy(spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
@@ -161,19 +166,40 @@ def rebase_copy(spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
     return replace(spec, directory=str(output_directory.resolve() / COPIES_DIRECTORY / directory))
 
 
-def read_aliases(root: Path) -> dict[str, str]:
-    """Map the absolute paths of the specification to the paths of their copies."""
-    return {path: str(root / name) for path, name in _read_index(root).aliases.items()}
+def _get_root(output_directory: Path, digest: str) -> Path:
+    return output_directory.resolve() / COPIES_DIRECTORY / digest[:NAME_LENGTH]
 
 
-def _read_index(root: Path) -> CopyIndex:
-    if not (root / _INDEX_FILE).is_file():
-        raise InputError(f"advisor.directory: expected the copy of the advisor's files at {root}")
-    return read_document(root / _INDEX_FILE, CopyIndex)
+def _build_key(spec: AdvisorSpec) -> bytes:
+    """A sweep over options that are not paths shares one pin."""
+    program = describe_program(spec)
+    paths = list_path_parameters(program)
+    key = (spec.kind, spec.source, spec.digest, replace(program, parameters=()), paths)
+    return msgspec.json.encode(key)
 
 
-def _list_copy(spec: AdvisorSpec, root: Path) -> Sources:
-    index = _read_index(root)
+def _iterate_texts(key: str, value: Any) -> Iterator[tuple[str, str]]:
+    if isinstance(value, str):
+        yield key, value
+    elif isinstance(value, dict):
+        for name, item in value.items():
+            yield from _iterate_texts(f"{key}.{name}", item)
+    elif isinstance(value, list | tuple):
+        for index, item in enumerate(value):
+            yield from _iterate_texts(f"{key}[{index}]", item)
+
+
+def _find_recorded_sources(spec: AdvisorSpec) -> Sources:
+    answers = Path(ADVISED_DIRECTORY, ADVISOR_DIRECTORY, ANSWERS_FILE)
+    path = Path(spec.directory, spec.source or "", answers).absolute()
+    if not path.is_file():
+        raise InputError(f"advisor.source = {spec.source!r}: expected a file at {path}")
+    require_intact_file(path.parents[1], f"{ADVISOR_DIRECTORY}/{ANSWERS_FILE}")
+    return Sources(paths_by_name={f"{FILES_DIRECTORY}/{_RECORDED_SOURCE}/{answers}": path})
+
+
+def _require_copied_files(spec: AdvisorSpec, root: Path) -> None:
+    index = read_index(root)
     names = {"python": [spec.target_file, *spec.files], "recorded": [spec.source or ""]}
     for name in names.get(spec.kind, spec.files):
         path = Path(os.path.normpath(Path(spec.directory, name)))
@@ -182,24 +208,6 @@ def _list_copy(spec: AdvisorSpec, root: Path) -> Sources:
                 f"advisor.digest = {spec.digest!r}: the copy at {root} does not contain {name!r}; "
                 "set advisor.directory to use other files"
             )
-    directories = tuple(str(path.relative_to(root)) for path in root.glob("*/**/"))
-    return Sources(_list_files(root), index.working_directory, index.aliases, directories)
-
-
-def _list_files(root: Path) -> dict[str, Path]:
-    return {
-        str(path.relative_to(root)): path
-        for path in root.glob("*/**/*")
-        if path.is_file() and "__pycache__" not in path.parts
-    }
-
-
-def _is_intact(root: Path, index: CopyIndex) -> bool:
-    try:
-        digests = {name: _hash_file(path) for name, path in _list_files(root).items()}
-        return _read_index(root) == index and digests == index.file_digests
-    except (InputError, OSError):
-        return False
 
 
 def _resolve_uncopied_paths(spec: AdvisorSpec) -> AdvisorSpec:
@@ -216,12 +224,3 @@ def _resolve_uncopied_paths(spec: AdvisorSpec) -> AdvisorSpec:
         for item in spec.argv
     ]
     return replace(spec, argv=tuple(argv), read_paths=tuple(map(resolve_path, spec.read_paths)))
-
-
-def _hash_file(path: Path) -> str:
-    """A memory mapping would raise SIGBUS if the user saved the file meanwhile."""
-    hasher = blake3()
-    with path.open("rb") as file:
-        while chunk := file.read(_CHUNK_BYTES):
-            hasher.update(chunk)
-    return hasher.hexdigest()

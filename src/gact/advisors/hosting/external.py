@@ -16,16 +16,22 @@ from tempfile import TemporaryDirectory
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting import json_kernels
 from gact.advisors.hosting.command import build_command
-from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
+from gact.advisors.hosting.copies import AdvisorCopier, describe_program, get_copy_root
 from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.process import AdvisorProcess, describe_sandbox_failure
 from gact.advisors.hosting.start_failures import describe_start_failure
 from gact.advisors.observation import Observation
 from gact.advisors.status import STDERR_FILE, AdvisorStartError, StatusTracker
-from gact.evidence.advisor_status import State
+from gact.errors import InputError
+from gact.evidence.advisor_status import PACKAGES_FILE, AdvisorPackages, State
+from gact.evidence.documents import write_document
 from gact.guard.hints import MAX_HINT_BYTES
 from gact.native.loader import load_kernels
+from gact.pinning.checks import InPlaceCheck
+from gact.pinning.copies import read_index
+from gact.pinning.packages import list_package_versions
 from gact.spec.advisor import AdvisorSpec
+from gact.system import Stopwatch
 
 _READ_BYTES = 1 << 16
 _START_POLL_S = 0.02
@@ -43,6 +49,7 @@ class ExternalAdvisor:
         self._tracker = tracker
         self._has_network = spec.allow_network
         self._has_started = False
+        self._is_closed = False
         self._has_answered = False
         self._is_answering = False
         self._unanswered_since_s: float | None = None
@@ -52,10 +59,16 @@ class ExternalAdvisor:
         tracker.status.is_sandboxed = spec.sandbox
         load_kernels(json_kernels.__name__)  # a compilation must not count as response time
         with ExitStack() as resources:
-            while (copy_root := get_copy_root(spec)) is None:
+            directory = ""
+            if not (spec.sandbox and get_copy_root(spec)):
                 directory = resources.enter_context(TemporaryDirectory(prefix="gact-advisor-"))
+            while (copy_root := get_copy_root(spec)) is None:
                 spec = AdvisorCopier().copy_files(spec, Path(directory))
-            command = build_command(spec, copy_root, context, tracker.directory.parent)
+            index = read_index(copy_root)
+            run_directory = tracker.directory.parent
+            command = build_command(spec, copy_root, index, context, run_directory, directory)
+            self.in_place_check = InPlaceCheck(describe_program(spec), index)
+            _write_packages(tracker.directory, self.in_place_check.site_directories)
             try:
                 self._process = AdvisorProcess(command, tracker.directory / STDERR_FILE)
             except FileNotFoundError as error:
@@ -144,6 +157,9 @@ class ExternalAdvisor:
         if is_overdue and not self.is_idle(has_answered=False):
             self.report_hang(timeout_s)
 
+    def measure_memory_bytes(self) -> int:
+        return self._process.measure_memory_bytes()
+
     def report_hang(self, timeout_s: float) -> None:
         self._report_failure(
             "unresponsive",
@@ -152,7 +168,13 @@ class ExternalAdvisor:
         )
 
     def close(self) -> None:
-        """Close standard input, allow an idle advisor a moment to exit, then kill it."""
+        """Close standard input, allow an idle advisor a moment to exit, then kill it.
+
+        Raise InputError if what it reads in place has changed, which invalidates the run.
+        """
+        if self._is_closed:
+            return
+        self._is_closed = True
         if self._tracker.status.call_count > 1 and not self._has_answered:
             self._report_failure(
                 "unresponsive", "the advisor never answered; it must flush each line"
@@ -161,13 +183,23 @@ class ExternalAdvisor:
             if self.is_running:
                 self.is_running = False
                 self._process.wait_for_exit(1)
+        try:
+            self.in_place_check.require_unchanged()
+        except InputError as error:
+            self.report_change(error)
+            raise
+
+    def report_change(self, error: InputError) -> None:
+        """Stop the calls. This replaces an earlier failure, which the change may have caused."""
+        self._tracker.status.state = "ok"
+        self._report_failure("changed", str(error))
 
     def _wait_for_setup(self, spec: AdvisorSpec) -> None:
         """A command advisor has started when it waits for input, or writes hints of its own.
 
         Its other output is a banner, whose empty lines do not show that it ends its answers.
         """
-        deadline_s = time.monotonic() + spec.setup_timeout_s
+        stopwatch = Stopwatch()
         lines: list[bytes] = []
         banner_bytes = 0
         while self.is_running and not self._has_started:
@@ -175,7 +207,7 @@ class ExternalAdvisor:
             new_lines = self.read_lines(0 if is_waiting else _START_POLL_S)
             lines += new_lines
             banner_bytes += sum(map(len, new_lines)) + len(new_lines)
-            is_overdue = time.monotonic() > deadline_s
+            is_overdue = stopwatch.read_elapsed_s() > spec.setup_timeout_s
             has_hint = any(b'"observed_round"' in line for line in new_lines)
             self._has_answered = has_hint or banner_bytes > _MAX_BANNER_BYTES
             self._has_started = self.is_running and (
@@ -207,3 +239,11 @@ class ExternalAdvisor:
     def _report_failure(self, state: State, message: str) -> None:
         self.is_running = False
         self._tracker.report_failure(state, message)
+
+
+def _write_packages(directory: Path, site_directories: list[Path]) -> None:
+    packages = AdvisorPackages(
+        site_directories=list(map(str, site_directories)),
+        versions=list_package_versions(site_directories),
+    )
+    write_document(directory / PACKAGES_FILE, packages)

@@ -9,7 +9,6 @@ import gc
 import importlib.util
 import json
 import os
-import random
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -49,9 +48,10 @@ def serve_advisor(target: str) -> None:
     ]
     import_file("gact", worker_path.parents[2] / "__init__.py")
     from gact.advisors.conversion import decode_context, encode_hints, wrap_observation
+    from gact.advisors.hosting.startup.sitecustomize import seed_generators
 
     context = decode_context(os.environ["GACT_ADVISOR_CONTEXT"])
-    random.seed(context.seed)
+    seed_generators(context.seed)
     module_name = "gact_advisor" if path.stem in sys.modules else path.stem
     advisor = getattr(import_file(module_name, path), class_name)()
     advisor.setup(context)

@@ -1,5 +1,6 @@
 """Starts an advisor once, to find a broken one before any experiment runs."""
 
+from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -14,15 +15,16 @@ from gact.spec.experiment import ExperimentSpec, build_cluster_config
 _QUOTED_LINE_COUNT = 20
 
 
-def try_advisor(spec: ExperimentSpec) -> None:
-    """Raise AdvisorStartError unless an external advisor finishes its setup."""
+def try_advisor(spec: ExperimentSpec) -> int:
+    """Return an external advisor's memory in bytes after its setup, or raise AdvisorStartError."""
     if not spec.advisor.is_external:
-        return
+        return 0
     with TemporaryDirectory(prefix="gact-trial-") as directory:
         tracker = StatusTracker(spec.advisor.kind, Path(directory))
         context = build_context(spec, build_cluster_config(spec))
         try:
-            ExternalAdvisor(spec.advisor, context, tracker).close()
+            with closing(ExternalAdvisor(spec.advisor, context, tracker)) as advisor:
+                return advisor.measure_memory_bytes()
         except AdvisorStartError as error:  # the log is deleted, so the message quotes its end
             lines = (tracker.directory / STDERR_FILE).read_text(errors="replace").splitlines()
             quoted = [f"\n  | {repr(line[:300])[1:-1]}" for line in lines[-_QUOTED_LINE_COUNT:]]

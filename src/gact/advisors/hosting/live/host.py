@@ -8,7 +8,8 @@ import os
 import signal
 import socket
 import sys
-from contextlib import ExitStack, closing
+import time
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 
@@ -31,9 +32,11 @@ from gact.advisors.scripted.advisor import ScriptedFailure
 from gact.advisors.status import StatusTracker
 from gact.crypto.hashing import DIGEST_BYTES
 from gact.durable_files import write_durably
-from gact.errors import GactError
+from gact.errors import GactError, InputError
 
 _RESPONSE_TIMEOUT_S = 3.0
+_CHECK_INTERVAL_S = 2.0
+_CHECK_TIME_FRACTION = 0.01
 
 
 async def run_host(job: HostJob, resources: ExitStack) -> None:
@@ -89,6 +92,8 @@ def _create_caller(
         resources.callback(caller.record_last_answer)
         timeout_s = spec.advisor.response_timeout_s or _RESPONSE_TIMEOUT_S
         resources.callback(advisor.check_responsiveness, timeout_s)
+        if not job.is_recorded:
+            resources.callback(asyncio.create_task(_watch_in_place_files(advisor)).cancel)
         return caller
 
     def inject_failure(failure: ScriptedFailure) -> None:
@@ -99,6 +104,19 @@ def _create_caller(
     return BuiltinCaller(router, create_builtin_advisor(spec, context), inject_failure)
 
 
+async def _watch_in_place_files(advisor: ExternalAdvisor) -> None:
+    """A standing cluster has no end of the run at which to check them."""
+    try:
+        while True:
+            start_s = time.monotonic()
+            await asyncio.to_thread(advisor.in_place_check.require_unchanged)
+            await asyncio.sleep(
+                _CHECK_INTERVAL_S + (time.monotonic() - start_s) / _CHECK_TIME_FRACTION
+            )
+    except InputError as error:
+        advisor.report_change(error)
+
+
 if __name__ == "__main__":
-    with ExitStack() as stack:
+    with suppress(InputError), ExitStack() as stack:  # the status has a change's message
         uvloop.run(run_host(msgspec.json.decode(sys.stdin.buffer.readline(), type=HostJob), stack))

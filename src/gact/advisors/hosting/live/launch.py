@@ -12,7 +12,7 @@ from gact.advisors.hosting.live.wire import LINK_FILE
 from gact.advisors.hosting.supervised import SupervisedProcess
 from gact.advisors.status import STDERR_FILE, AdvisorStartError, describe_exit
 from gact.core.config import ClusterConfig
-from gact.errors import RunError
+from gact.errors import InputError, RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, HOST_NAME, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document, write_document
 from gact.spec.experiment import ExperimentSpec
@@ -35,6 +35,7 @@ class AdvisorHost:
 
     def __init__(self, job: HostJob) -> None:
         self._directory = Path(job.run_directory, ADVISOR_DIRECTORY)
+        self._is_recorded = job.is_recorded
         self._directory.mkdir(parents=True, exist_ok=True)
         with (self._directory / STDERR_FILE).open("ab") as stderr:
             self._process = SupervisedProcess(
@@ -70,6 +71,7 @@ class AdvisorHost:
         return cpu_s
 
     def stop(self) -> None:
+        """Raise InputError if the advisor of a recorded run was changed meanwhile."""
         exit_status = self._child.poll()
         try:
             if exit_status is None and psutil.Process(self.pid).status() != psutil.STATUS_STOPPED:
@@ -79,6 +81,8 @@ class AdvisorHost:
         finally:
             self._process.kill_group()
         status = read_document(self._directory / STATUS_FILE, AdvisorStatus)
+        if status.state == "changed" and self._is_recorded:
+            raise InputError(status.message)
         if exit_status == 0 or status.state != "ok":
             return
         if exit_status is None:

@@ -1,10 +1,9 @@
-"""Finds the installed software that an advisor may read, without executing any of it."""
+"""Finds the installed software that a program may read, without executing any of it."""
 
 import os
-import re
 import shutil
 import sys
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 from glob import glob
 from pathlib import Path
 
@@ -27,8 +26,7 @@ _SYSTEM_PATTERNS = (
     "/etc/pki/ca-trust",
     "/sys/devices/system/cpu",
 )
-_SEARCH_PATH_VARIABLES = ("PYTHONPATH", "NODE_PATH", "LD_LIBRARY_PATH")
-_WRAPPED_PROGRAMS = ("python", "python3", "node")  # which a shell script or `env` may start
+_WRAPPED_PROGRAMS = ("python3", "python", "node")  # which a shell script or `env` may start
 
 
 def is_environment(directory: Path) -> bool:
@@ -51,24 +49,71 @@ def is_installed_program(name: str, directory: Path) -> bool:
     )
 
 
-def list_installed_paths(
-    argv: Sequence[str], directory: Path, environment: Mapping[str, str]
-) -> list[Path]:
+def list_installed_paths(argv: Sequence[str], directory: Path) -> list[Path]:
     """Return the system's libraries and the installations of the programs that `argv` can start."""
     paths = [Path(prefix, name) for prefix in _SYSTEM_PREFIXES for name in _PREFIX_ENTRIES]
     paths += [Path(name) for pattern in _SYSTEM_PATTERNS for name in glob(pattern)]
-    for variable in _SEARCH_PATH_VARIABLES:
-        for name in filter(os.path.isabs, environment.get(variable, "").split(os.pathsep)):
-            paths += _list_importable(Path(name)) if variable == "PYTHONPATH" else [Path(name)]
-    names = [argv[0], sys.executable, *_WRAPPED_PROGRAMS]
-    names += [item for item in argv[1:] if "/" in item and is_installed_program(item, directory)]
+    for program in (*list_programs(argv, directory), *list_default_programs()):
+        for path in _follow_links(program):
+            paths += _list_installation(path)
+        paths += list_site_directories(program)
+    return [path for path in paths if os.path.exists(path)]
+
+
+def list_programs(argv: Sequence[str], directory: Path) -> list[Path]:
+    """Return the programs that `argv` names, and the interpreters in their #! lines."""
+    names = [*argv[:1], *(item for item in argv[1:] if is_installed_program(item, directory))]
+    programs = []
     for name in names:  # grows by the interpreters of scripts
         command = str(directory / name) if "/" in name else name
-        if program := shutil.which(command, path=environment["PATH"]):
+        if program := shutil.which(command, path=get_search_path()):
             names += [item for item in _read_shebang(Path(program)) if item not in names]
-            for path in _follow_links(Path(os.path.abspath(program))):
-                paths += _list_installation(path)
-    return [path for path in paths if os.path.exists(path)]
+            programs.append(Path(os.path.abspath(program)))
+    return programs
+
+
+def list_default_programs() -> list[Path]:
+    """Return the interpreters that a script can start without any declaration."""
+    names = (*_WRAPPED_PROGRAMS, sys.executable)
+    return [program for name in names for program in list_programs([name], Path())]
+
+
+def list_site_directories(program: Path) -> list[Path]:
+    """Return the directories of installed packages, if `program` is a Python interpreter."""
+    if not program.name.startswith("python"):
+        return []
+    directories: list[Path] = []
+    for path in _follow_links(program):
+        prefix = path.parent.parent
+        if path.parent.name == "shims":  # pyenv
+            version = os.environ.get("PYENV_VERSION") or read_text(prefix / "version")
+            prefix = prefix / "versions" / "".join(version.replace(":", " ").split()[:1])
+        libraries = sorted(prefix.glob("lib/python3*"))
+        # A prefix can have several versions of Python, and the executable's name tells which.
+        libraries = [item for item in libraries if item.name == path.resolve().name] or libraries
+        configuration = read_text(prefix / "pyvenv.cfg").replace(" ", "").lower()
+        is_isolated = "include-system-site-packages=false" in configuration
+        for library in libraries:
+            if not is_isolated:
+                directories.append(Path(get_user_base(), "lib", library.name, "site-packages"))
+            directories += [library / "site-packages", library / "dist-packages"]
+            if prefix == Path("/usr"):  # Debian
+                directories.append(Path("/usr/local/lib", library.name, "dist-packages"))
+                directories.append(Path("/usr/lib/python3/dist-packages"))
+        if is_isolated:
+            break
+    return list(filter(os.path.isdir, dict.fromkeys(directories)))
+
+
+def read_text(path: Path) -> str:
+    """Return "" unless `path` is a readable file."""
+    is_readable = os.path.isfile(path) and os.access(path, os.R_OK)
+    return path.read_text(errors="replace") if is_readable else ""
+
+
+def get_search_path() -> str:
+    """Return a value of PATH that also has the system's programs."""
+    return os.pathsep.join([*os.get_exec_path(), os.defpath])
 
 
 def get_user_base() -> str:
@@ -108,30 +153,3 @@ def _list_installation(program: Path) -> Iterator[Path]:
         return
     names = _PREFIX_ENTRIES if is_environment(prefix) else _LIBRARY_DIRECTORIES
     yield from (prefix / name for name in names)
-    for library in prefix.glob("lib/python3*"):
-        site_directories = [library / "site-packages"]
-        if not (prefix / "pyvenv.cfg").exists():
-            site_directories.append(Path(get_user_base(), "lib", library.name, "site-packages"))
-        for site_directory in filter(os.path.isdir, site_directories):
-            yield site_directory
-            yield from _list_editable_packages(site_directory)
-
-
-def _list_editable_packages(site_directory: Path) -> Iterator[Path]:
-    """Yield the packages that `pip install --editable` and .pth files add."""
-    for path in site_directory.glob("*.pth"):
-        for line in path.read_text(errors="replace").splitlines():
-            if line.strip() and os.path.isdir(site_directory / line.strip()):
-                yield from _list_importable(Path(os.path.normpath(site_directory / line.strip())))
-    for path in site_directory.glob("*_editable_*.py"):  # an import hook with a table of paths
-        yield from map(
-            Path, re.findall(r"""['"](/[^'"\n]+)['"]""", path.read_text(errors="replace"))
-        )
-
-
-def _list_importable(root: Path) -> list[Path]:
-    """`root` can be a project's directory, with results beside the packages."""
-    if root.name in ("src", "site-packages", "dist-packages") or glob("*.dist-info", root_dir=root):
-        return [root]
-    patterns = ("*.py", "*.so", "*/__init__.py")
-    return [root / Path(name).parts[0] for item in patterns for name in glob(item, root_dir=root)]

@@ -1,0 +1,93 @@
+# One model per experiment
+
+## The problem
+
+An advisor's copy held its script, the modules beside it and `files`. A model on `PYTHONPATH`, in an
+editable install or in `read_paths` was read in place, so saving it during a campaign mixed two
+models under one digest. The copy also held too much: every script beside the advisor, as mode 0644.
+And a resumption compared the whole directory, so a new `plot.py` blocked it.
+
+The code is now the package `gact.pinning`. It takes a `Program` (scripts, files, parameters,
+variables), and knows nothing of advisors.
+
+## Modules on the search path
+
+| Option | Result |
+|---|---|
+| Fingerprint them | An edit of any editable project would end a campaign. |
+| Copy only those that the advisor names | Misses a class that only a pickle names, as with `torch.load`. |
+| Copy all, and mount the copies at the original paths | Not without the sandbox, nor on a host that lacks the install |
+| Copy all, put the copies on `PYTHONPATH`, and mount them too | Chosen |
+
+`PYTHONPATH` precedes the standard library and a `.pth` file does not, so a project's module is
+omitted if its name is found earlier. The copy keeps the directory layout, because packages open
+data relative to `__file__`. A package that an import hook renames cannot be found through
+`PYTHONPATH`, so it is fingerprinted. Real installs by setuptools (flat and `src` layouts) and by
+Hatchling (exact mode) all imported from the copy.
+
+The first version pinned the versions of editable packages too. That would have refused a host
+that has the copy but not the install.
+
+## What stays in place
+
+Sizes and times alone are cheap, but differ between Ray hosts with equal content. Content alone
+would be read twice per run. So the fingerprint is of the content, and each host caches it under a
+key of every file's size, mtime, ctime and inode. As in Git, a digest is not cached while a further
+write could fall into the same timestamp.
+
+For 5.0 GB in 16,853 files (a PyTorch environment and 4 GiB of weights, in the page cache, at a load
+of 19 on 32 cores), the first digest took 5.3 s. Each later check took 0.19 to 0.22 s in three
+repetitions, so a run pays 0.4 s.
+
+After a run, a changed mtime is refused even if the content has been restored, since the run may
+have read the other version. A changed ctime alone is decided by the content: package managers
+create hard links, which change it.
+
+Only the versions of directly imported packages are enforced. Enforcing all would end a campaign at
+an unrelated `pip install`. A package that is reinstalled with other content under the same version
+is not noticed, unless its environment is in `read_paths`.
+
+## Private files
+
+"Not readable by the group or others" fails under a umask of 077, where every module is private.
+The directory's mode is no better a signal, because `mkdtemp` makes 0700. The script's own mode is:
+if it is private too, the private modules that it names are copied.
+
+## Resumption
+
+Always resuming from the copy would give the old model's verdicts to a user who edited the model and
+ran the same command again. Always refusing was the fault. The scan therefore separates the modules
+that are named, transitively from the script, from the rest. An edit of the former is refused, and
+anything else resumes with a warning. A wrong guess is safe in both directions, because no run ever
+uses the edited files.
+
+Matching a copy by its files alone was rejected: in a sweep over `files`, a second checkpoint looks
+like a new file. The stored plan says which copy an experiment used. A copy that no result used is
+not kept, so a missing module can still be added.
+
+## Seeds
+
+An import hook seeds `random`, `numpy.random` and `torch` after each is executed, so nothing is
+imported for it. It is a `sitecustomize` module, which also reaches command advisors. With PyTorch
+2.13.0 and an advisor that draws from both libraries, two runs of one seed had different traces
+before, and equal ones afterwards, also without the sandbox.
+
+Seeding only the first interpreter misses a model that a Python launcher starts. One seed for all
+makes a process per call draw the same value each time. So interpreters are numbered by appending to
+a file.
+
+A replicate gets another advisor seed. Otherwise the pairs that confirm a harm would repeat the very
+draws for which it was screened.
+
+## Credentials in `argv`
+
+Recognizing names such as `key` and `token` misses `-k VALUE` and URLs. All values are redacted
+instead, and command lines that then look equal are numbered. A short hash would tell them apart
+across campaigns too, but would help to guess a password. The stored specification keeps the values,
+because it must run again.
+
+## Lines beyond the limit
+
+With 4 nodes, only 2 × 8 × 4 = 64 lines per call were decoded, and the rest were counted in
+`status.json` alone: 2,560 of 4,000 hints reached the trace. The limit is now at least 1,024, so
+such answers are attributed exactly, and further lines count at every node.

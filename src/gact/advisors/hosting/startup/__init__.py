@@ -1,0 +1,1 @@
+"""This directory is on the PYTHONPATH of an external advisor."""

@@ -1,0 +1,1 @@
+"""Makes all runs of an experiment use one version of a user's program."""

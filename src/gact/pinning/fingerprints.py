@@ -1,0 +1,113 @@
+"""Digests the content of paths that are too large to copy.
+
+A host reads the content once. Afterwards the files' metadata, which every write changes, is the key
+of a cached digest.
+"""
+
+import os
+import stat
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from blake3 import blake3
+
+from gact.durable_files import write_durably
+from gact.pinning.outputs import LOCK_FILE, is_output_directory
+
+IGNORED_NAMES = (".git", "__pycache__", LOCK_FILE)
+_KERNEL_DIRECTORIES = ("/proc", "/sys")  # their files have no stored content
+_CHUNK_BYTES = 1 << 20
+_THREAD_COUNT = 4
+_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # of the coarsest file systems
+
+
+class FileStatus(NamedTuple):
+    size: int
+    modified_ns: int
+    changed_ns: int  # a new hard link or mode changes it too
+    inode: int
+    link_target: str = ""  # of a symbolic link to anything but a regular file
+
+
+class Snapshot:
+    """The metadata of the files at or below `path`, at the time of construction."""
+
+    def __init__(self, path: str) -> None:
+        self.path = path
+        self._time_ns = time.time_ns()
+        self._statuses = dict(sorted(_iterate_statuses(os.path.realpath(path), "")))
+
+    def compute_digest(self) -> str:
+        """The digest covers names and content only, so it is equal on every host."""
+        key = _hash_value((os.uname().nodename, self.path, list(self._statuses.items())))
+        cache_directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+        cache_path = Path(cache_directory, "gact", "fingerprints", key)
+        with suppress(OSError, ValueError):
+            if len(digest := cache_path.read_text()) == len(key):
+                return digest
+        with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+            digests = list(executor.map(self._hash_entry, self._statuses))
+        digest = _hash_value((list(self._statuses), digests))
+        # A further write within the resolution could leave the metadata as it is.
+        changed_ns = max((status.changed_ns for status in self._statuses.values()), default=0)
+        is_settled = changed_ns + _TIMESTAMP_RESOLUTION_NS < self._time_ns
+        if is_settled and Snapshot(self.path)._statuses == self._statuses:
+            with suppress(OSError):
+                cache_path.parent.mkdir(parents=True, exist_ok=True)
+                write_durably(cache_path, digest.encode())
+        return digest
+
+    def find_change(self, digest: str) -> str | None:
+        """Return a path that was written since this snapshot, even if it has been restored."""
+        current = Snapshot(self.path)
+        for name in sorted(self._statuses.keys() | current._statuses.keys()):
+            old, new = self._statuses.get(name), current._statuses.get(name)
+            if not old or not new or (old.size, old.modified_ns) != (new.size, new.modified_ns):
+                return self.path + os.fsdecode(name)
+        return None if current.compute_digest() == digest else self.path
+
+    def _hash_entry(self, name: bytes) -> str:
+        try:
+            return self._statuses[name].link_target or hash_file(self.path + os.fsdecode(name))
+        except (FileNotFoundError, PermissionError):  # the program cannot read it either
+            return ""
+
+
+def hash_file(path: str | Path) -> str:
+    """A memory mapping would raise SIGBUS if the user saved the file meanwhile."""
+    hasher = blake3()
+    with open(path, "rb") as file:
+        while chunk := file.read(_CHUNK_BYTES):
+            hasher.update(chunk)
+    return hasher.hexdigest()
+
+
+def _iterate_statuses(root: str, name: str) -> Iterator[tuple[bytes, FileStatus]]:
+    """Names are bytes, because they need not be valid UTF-8."""
+    path = root + name
+    if not name and any(map(Path(root).is_relative_to, _KERNEL_DIRECTORIES)):
+        return
+    with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+        status, link_target = os.lstat(path), ""
+        if stat.S_ISLNK(status.st_mode):
+            if os.path.isfile(path):
+                status = os.stat(path)
+            else:
+                link_target = ascii(os.readlink(path))
+        if stat.S_ISDIR(status.st_mode):
+            entry_names = set(os.listdir(path))
+            if not is_output_directory(path, entry_names):
+                for entry_name in entry_names.difference(IGNORED_NAMES):
+                    yield from _iterate_statuses(root, f"{name}/{entry_name}")
+        elif link_target or stat.S_ISREG(status.st_mode):
+            values = (status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
+            yield os.fsencode(name), FileStatus(*values, link_target)
+
+
+def _hash_value(value: object) -> str:
+    return blake3(msgspec.msgpack.encode(value)).hexdigest()

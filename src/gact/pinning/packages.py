@@ -1,0 +1,143 @@
+"""Finds what a program's Python interpreter can import, without executing it."""
+
+import os
+import re
+import sys
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from glob import glob
+from pathlib import Path
+
+from msgspec import Struct, field
+
+from gact.pinning.installations import (
+    is_environment,
+    list_default_programs,
+    list_programs,
+    list_site_directories,
+    read_text,
+)
+from gact.pinning.program import Program
+
+PYTHON_PATH = "PYTHONPATH"
+SEARCH_PATH_VARIABLES = (PYTHON_PATH, "NODE_PATH", "LD_LIBRARY_PATH")
+OWN_PACKAGE = "gact"  # the code digest covers it
+# An entry in the table of an import hook: a module's name, then one or more absolute paths.
+_HOOK_ENTRY = re.compile(r"""(?:['"]([\w.]+)['"][:,] ?)?['"](/[^'"\n]+)['"]""")
+
+
+class ImportRoot(Struct, frozen=True):
+    """A directory in which the interpreter looks for modules."""
+
+    path: Path
+    only_name: str | None = None  # an import hook exposes only this entry
+    shadowed_names: frozenset[str] = frozenset()  # the modules that are found elsewhere first
+
+    def is_visible(self, name: str) -> bool:
+        is_shadowed = name.partition(".")[0] in self.shadowed_names
+        return self.only_name in (None, name) and not is_shadowed
+
+
+class Environment(Struct):
+    site_directories: list[Path]
+    editable_roots: list[ImportRoot] = field(default_factory=list)
+    hook_paths: list[Path] = field(default_factory=list)  # which only their import hook can import
+
+
+def find_environment(program: Program) -> Environment:
+    environment = Environment(_find_site_directories(program))
+    directories = environment.site_directories
+    module_names = {path.name.partition(".")[0] for item in directories for path in item.iterdir()}
+    shadowed_names = frozenset(module_names | sys.stdlib_module_names)
+    for directory in list(directories):
+        for path in sorted(directory.glob("*.pth")):
+            for line in filter(None, map(str.strip, read_text(path).splitlines())):
+                root = Path(os.path.normpath(directory / line))
+                if root.name in ("site-packages", "dist-packages") and os.path.isdir(root):
+                    directories.append(root)
+                elif os.path.isdir(root) and not root.is_relative_to(directory):
+                    environment.editable_roots.append(ImportRoot(root, None, shadowed_names))
+        for path in sorted(directory.glob("*_editable_*.py")):
+            for name, text in _HOOK_ENTRY.findall(read_text(path)):
+                _add_hook_entry(environment, name, text.removesuffix("/__init__.py"))
+    return environment
+
+
+def is_installation(path: Path) -> bool:
+    """Whether an entry of PYTHONPATH is an archive, a part of Python, or was written by pip."""
+    is_part_of_python = any(item.match("lib/python3*") for item in (path, *path.parents))
+    return is_part_of_python or path.is_file() or bool(glob("*.dist-info", root_dir=path))
+
+
+def has_own_package(directory: str) -> bool:
+    return os.path.isabs(directory) and os.path.isfile(Path(directory, OWN_PACKAGE, "__init__.py"))
+
+
+def list_unpinned_modules(
+    program: Program, variables: Mapping[str, str], has_pinned_modules: bool
+) -> list[Path]:
+    """Return what stays in place on the search paths: gact, or for a copy of format 1, all."""
+    environment = find_environment(program)
+    entries = {name: variables.get(name, "").split(os.pathsep) for name in SEARCH_PATH_VARIABLES}
+    roots = [ImportRoot(Path(entry)) for entry in filter(os.path.isabs, entries.pop(PYTHON_PATH))]
+    paths = [
+        path
+        for root in (*roots, *environment.editable_roots)
+        for path in root.path.glob(OWN_PACKAGE if has_pinned_modules else root.only_name or "*")
+        if path.suffix in (".py", ".so")
+        or os.path.isfile(path / "__init__.py")
+        or root.path.name == "src"
+        or is_installation(root.path)
+    ]
+    if not has_pinned_modules:
+        names = [entry for values in entries.values() for entry in filter(os.path.isabs, values)]
+        paths += (*map(Path, filter(os.path.exists, names)), *environment.hook_paths)
+    return paths
+
+
+def list_package_versions(directories: Sequence[Path]) -> dict[str, str]:
+    """Return the version of each installed distribution. Earlier directories take precedence."""
+    return dict(sorted(dict(map(_parse_name, _list_metadata(reversed(directories)))).items()))
+
+
+def find_distributions(directories: Sequence[Path], module_names: Collection[str]) -> set[str]:
+    """Return the names of the distributions that provide any of these top-level modules."""
+    names = set()
+    for path in _list_metadata(directories if module_names else ()):
+        listing = read_text(path / "top_level.txt") or read_text(path / "RECORD")
+        if any(name in module_names for name in set(re.findall(r"(?m)^\w+", listing))):
+            names.add(_parse_name(path)[0])
+    return names - {OWN_PACKAGE}
+
+
+def _find_site_directories(program: Program) -> list[Path]:
+    """A wrapper's interpreter is unknown: it is in `read_paths`, or else any default one."""
+    environments = filter(is_environment, map(program.locate_path, program.read_paths))
+    for programs in (
+        list_programs(program.argv, Path(program.directory)),
+        [path / "bin" / "python" for path in environments],
+        list_default_programs(),
+    ):
+        if directories := [item for path in programs for item in list_site_directories(path)]:
+            return list(dict.fromkeys(directories))
+    return []
+
+
+def _add_hook_entry(environment: Environment, name: str, text: str) -> None:
+    path = Path(text if os.path.exists(text) else f"{text}.py")
+    if name == path.name.removesuffix(".py"):
+        environment.editable_roots.append(ImportRoot(path.parent, path.name))
+    elif os.path.exists(path) and not any(
+        path.is_relative_to(root.path / root.only_name)
+        for root in environment.editable_roots
+        if root.only_name
+    ):
+        environment.hook_paths.append(path)
+
+
+def _list_metadata(directories: Iterable[Path]) -> list[Path]:
+    return [path for item in directories for path in sorted(item.glob("*-*.*-info"))]
+
+
+def _parse_name(metadata_path: Path) -> tuple[str, str]:
+    name, version = metadata_path.stem.split("-")[:2]
+    return re.sub(r"[_.]+", "-", name).lower(), version

@@ -1,0 +1,251 @@
+"""Finds the files that make up a program, and their names in its copy."""
+
+import os
+import re
+from collections.abc import Collection
+from pathlib import Path
+
+from msgspec import Struct, field
+
+from gact.errors import InputError
+from gact.pinning.installations import SOURCE_SUFFIXES, is_installed_program, list_installed_paths
+from gact.pinning.modules import ModuleSelector, TreeLister
+from gact.pinning.outputs import is_output_directory
+from gact.pinning.packages import (
+    PYTHON_PATH,
+    ImportRoot,
+    find_distributions,
+    find_environment,
+    is_installation,
+)
+from gact.pinning.program import Program
+
+FILES_DIRECTORY = "files"
+_ABSOLUTE_DIRECTORY = "absolute"
+
+
+class Sources(Struct, frozen=True, kw_only=True):
+    """Every name is relative to the root of the copy."""
+
+    paths_by_name: dict[str, Path]
+    working_directory: str = FILES_DIRECTORY
+    aliases: dict[str, str] = field(default_factory=dict)  # from original absolute paths to names
+    directories: tuple[str, ...] = ()  # those that `files` names, which may be empty
+    # By variable: names, and the absolute paths of what stays in place.
+    search_paths: dict[str, tuple[str, ...]] | None = None
+    in_place_paths: tuple[str, ...] = ()  # other than `read_paths`
+    distributions: Collection[str] = ()  # the installed ones that it imports
+    unreferenced_names: Collection[str] = ()
+    omitted_paths: tuple[Path, ...] = ()  # private files whose names it contains
+
+
+def find_sources(program: Program, output_directory: Path | None) -> Sources:
+    """Raise InputError if a file is missing, or is listed and is a result or a key."""
+    lister = TreeLister(Path(program.directory), output_directory)
+    selector = ModuleSelector(lister)
+    listed_names = _add_listed_files(program, lister, selector)
+    for _, text in program.parameters:
+        selector.add_text(text)
+    environment = find_environment(program)
+    entries = {name: _parse_search_path(program, name) for name in program.variables}
+    python_paths = list(map(program.locate_path, entries.pop(PYTHON_PATH, ())))
+    installed_paths = list(filter(is_installation, python_paths))
+    roots = [ImportRoot(path) for path in python_paths if path not in installed_paths]
+    for root in (*roots, *environment.editable_roots):
+        if os.access(root.path, os.R_OK):
+            selector.add_root(root)
+    selector.select_modules()
+
+    root_entries = selector.list_root_entries()
+    copied_roots = [path.parent for path in root_entries]
+    layout = _Layout(program, listed_names, copied_roots, selector.sources)
+    working_directory = layout.get_name(program.locate_path("."))
+    search_paths = {
+        variable: tuple(os.path.normpath(os.path.join(working_directory, text)) for text in texts)
+        for variable, texts in entries.items()
+    }
+    search_paths[PYTHON_PATH] = tuple(
+        str(path) if path in installed_paths else layout.get_name(path)
+        for path in dict.fromkeys((*python_paths, *copied_roots))
+        if path in installed_paths or path in copied_roots
+    )
+    in_place_paths = [name for names in search_paths.values() for name in names if name[0] == "/"]
+    in_place_paths += map(str, environment.hook_paths if selector.can_import_python() else ())
+    installed_names = selector.imported_names - {path.stem for path in root_entries}
+    aliased_texts = _list_aliased_texts(program, listed_names, root_entries, selector.sources)
+    return Sources(
+        paths_by_name={layout.get_name(path): item for path, item in selector.sources.items()},
+        working_directory=working_directory,
+        aliases={text: layout.get_name(program.locate_path(text)) for text in aliased_texts},
+        directories=tuple(
+            layout.get_name(path)
+            for path in map(program.locate_path, program.files)
+            if path.is_dir()
+        ),
+        search_paths=search_paths,
+        in_place_paths=tuple(in_place_paths),
+        distributions=find_distributions(environment.site_directories, installed_names),
+        unreferenced_names=set(
+            map(layout.get_name, selector.sources.keys() - selector.referenced_paths)
+        ),
+        omitted_paths=tuple(set(selector.omitted_paths).difference(selector.sources.values())),
+    )
+
+
+def list_path_parameters(program: Program) -> list[tuple[str, str]]:
+    """Return the keys and values of the parameters and arguments that name an existing path."""
+    arguments = [(f"argv[{index}]", _remove_flag(item)) for index, item in enumerate(program.argv)]
+    return [
+        (key, text)
+        for key, text in (*program.parameters, *arguments[1:])
+        if text and os.path.exists(program.locate_path(os.path.expanduser(text)))
+    ]
+
+
+def require_pinned_parameters(program: Program, sources: Sources) -> None:
+    """Refuse a parameter that names a file which is neither copied nor fingerprinted.
+
+    A program that loads such a file only if it exists would silently run without it.
+    """
+    for key, text in list_path_parameters(program):
+        path = program.locate_path(os.path.expanduser(text))
+        if path.is_dir():
+            is_writable = os.path.isabs(text) and not program.is_confined  # such as one for logs
+            if is_writable or is_output_directory(path) or not os.access(path, os.R_OK):
+                continue
+            if not any(path.iterdir()):
+                continue
+        elif not path.is_file():
+            continue
+        if not _is_pinned(program, sources, text):
+            raise InputError(
+                f"{program.table}.{key} = {text!r} names {path}, which is not among the copied "
+                f"files; expected it in {program.table}.files or, by its absolute path, in "
+                f"{program.table}.read_paths. Pass any other path in an environment variable"
+            )
+
+
+def _is_pinned(program: Program, sources: Sources, text: str) -> bool:
+    directory = Path(program.directory)
+    name = translate_path(text, sources.aliases) or os.path.join(sources.working_directory, text)
+    if any(Path(item).is_relative_to(os.path.normpath(name)) for item in sources.paths_by_name):
+        return True
+    if not os.path.isabs(text):  # the working directory is in the copy
+        return "/" in text and is_installed_program(text, directory)
+    readable_paths = [
+        *map(program.locate_path, (*program.read_paths, *sources.in_place_paths)),
+        *list_installed_paths(program.argv, directory),
+    ]
+    return any(Path(text).resolve().is_relative_to(path.resolve()) for path in readable_paths)
+
+
+def translate_path(text: str, aliases: dict[str, str]) -> str | None:
+    """Return the counterpart of an absolute path that is, or is inside, a key of `aliases`."""
+    if text in aliases or not os.path.isabs(text):
+        return aliases.get(text)
+    path = Path(os.path.normpath(text))
+    for original, name in aliases.items():
+        if path.is_relative_to(parent := os.path.normpath(original)):
+            return str(name / path.relative_to(parent))
+    return None
+
+
+def _list_aliased_texts(
+    program: Program, listed_names: list[str], root_entries: list[Path], files: Collection[Path]
+) -> list[str]:
+    """Return the absolute paths by which the program may open something that is copied."""
+    listed_paths = list(map(program.locate_path, listed_names))
+    read_paths = list(map(program.locate_path, program.read_paths))
+    texts = listed_names + [
+        text
+        for _, text in list_path_parameters(program)
+        if (path := program.locate_path(text)) in files
+        or any(map(path.is_relative_to, listed_paths))
+    ]
+    # The copy of a namespace package lacks its data, so it must not hide one of `read_paths`.
+    return list(filter(os.path.isabs, texts)) + [
+        str(path)
+        for path in root_entries
+        if not any(path.is_relative_to(item) or item.is_relative_to(path) for item in read_paths)
+    ]
+
+
+def _add_listed_files(program: Program, lister: TreeLister, selector: ModuleSelector) -> list[str]:
+    """Return the paths of the added files and directories, as the specification spells them."""
+    listed = (*program.scripts, *(("files", name) for name in program.files))
+    for key, name in listed:
+        path, assignment = program.locate_path(name), f"{program.table}.{key} = {name!r}"
+        if lister.is_inside_output(path):
+            raise InputError(
+                f"{assignment}: {path} is in an output or cluster directory, which is never "
+                "copied; expected a path outside it"
+            )
+        if not (path.is_file() or (key == "files" and path.is_dir())):
+            raise InputError(f"{assignment}: expected a file at {path}")
+        if key == "files":
+            for item in lister.list_tree(path):
+                selector.add_file(item, item)
+        else:
+            selector.add_script(path)
+    names = [name for _, name in listed]
+    return names if program.scripts else names + _add_arguments(program, lister, selector)
+
+
+def _add_arguments(program: Program, lister: TreeLister, selector: ModuleSelector) -> list[str]:
+    argv, directory = program.argv, program.locate_path(".")
+    arguments = [
+        _remove_flag(item)
+        for item in (argv if "/" in argv[0] else argv[1:])
+        if not is_installed_program(item, directory)
+    ]
+    names, has_script = [], False
+    for name in arguments:
+        path = program.locate_path(name)
+        if os.path.isfile(path) and not lister.is_inside_output(path):
+            names.append(name)
+            if path.suffix in SOURCE_SUFFIXES or name == argv[0]:
+                selector.add_script(path)
+                has_script = True
+            else:
+                selector.add_file(path, path)
+    text = os.fsencode("\n".join(arguments)).decode(errors="replace")
+    if has_script:
+        selector.add_text(text)
+    else:
+        selector.add_command(directory, text)
+    return names
+
+
+class _Layout:
+    """Keeps relative paths valid, those with ".." too, and those from a module's own file."""
+
+    def __init__(
+        self, program: Program, listed_names: list[str], roots: list[Path], files: Collection[Path]
+    ) -> None:
+        listed_paths = list(map(program.locate_path, listed_names))
+        relative_paths = [
+            path
+            for text in (*listed_names, *(text for _, text in program.parameters))
+            if not os.path.isabs(text)
+            and ((path := program.locate_path(text)) in files or path in listed_paths)
+        ]
+        base = os.path.commonpath([program.locate_path("."), *roots, *relative_paths])
+        self._prefixes = {Path(base): FILES_DIRECTORY}
+        for path in sorted(listed_paths, key=lambda path: len(path.parts)):
+            if not any(map(path.is_relative_to, self._prefixes)):
+                self._prefixes[path.parent] = f"{_ABSOLUTE_DIRECTORY}/{len(self._prefixes)}"
+
+    def get_name(self, path: Path) -> str:
+        base = next(filter(path.is_relative_to, self._prefixes))
+        return str(self._prefixes[base] / path.relative_to(base))
+
+
+def _parse_search_path(program: Program, variable: str) -> list[str]:
+    """A relative entry starts at the program's working directory."""
+    value = os.environ.get(variable)
+    entries = value.split(os.pathsep) if value else []
+    return [entry for entry in entries if os.path.exists(program.locate_path(entry))]
+
+
+def _remove_flag(argument: str) -> str:
+    return re.sub(r"^--?[\w-]+=", "", argument)

@@ -1,0 +1,271 @@
+"""A model that is edited during an experiment: its runs use one version, or are refused."""
+
+import asyncio
+import json
+import os
+import shutil
+import tomllib
+import venv
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+import gact
+from gact.advisors.answers import read_answers
+from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
+from gact.advisors.hosting.live.launch import start_advisor_host
+from gact.campaign.ray_task import pack_archive, unpack_archive
+from gact.errors import InputError
+from gact.pinning.copies import read_index
+from gact.spec.experiment import build_cluster_config
+from gact.spec.loading import format_experiment
+from tests.advisors.builders import GuardGroup, create_spec, read_status, write_files
+from tests.advisors.hosting.test_host import exchange_rounds
+from tests.runtime.launcher.processes import wait_until
+
+MODEL = """
+import gact
+
+class Model(gact.Advisor):
+    def setup(self, context):
+        self.options = context.options
+
+    def advise(self, observation):
+        return {"timeout_ms": int(%s)}
+"""
+PYTHON = {"kind": "python", "target": "model.py:Model"}
+# As setuptools writes it, which appends the finder too.
+FINDER = """
+import importlib.util, sys
+MAPPING = {'%s': '%s'}
+class Finder:
+    def find_spec(name, path=None, target=None):
+        if name in MAPPING:
+            return importlib.util.spec_from_file_location(name, MAPPING[name] + '/__init__.py')
+sys.meta_path.append(Finder)
+"""
+
+
+def pin_advisor(tmp_path, expression, **keys):
+    write_files(tmp_path / "advisor", {"model.py": MODEL % expression})
+    spec = create_spec(tmp_path / "advisor", **PYTHON | keys)
+    copy = AdvisorCopier().copy_files(spec.advisor, tmp_path / "output")
+    return replace(spec, advisor=copy)
+
+
+def start_group(tmp_path, spec):
+    (tmp_path / "run").mkdir(exist_ok=True)
+    table = tomllib.loads(format_experiment(spec))["advisor"]
+    return GuardGroup(tmp_path / "run", **table)
+
+
+def read_timeout_ms(tmp_path, spec):
+    start_group(tmp_path, spec).run_and_close(1)
+    return json.loads(next(read_answers(tmp_path / "run")).lines[0])["timeout_ms"]
+
+
+def create_environment(tmp_path, files):
+    venv.create(tmp_path / "environment", symlinks=True)
+    site_directory = next(tmp_path.glob("environment/lib/*/site-packages"))
+    write_files(site_directory, files)
+    return {"python": str(tmp_path / "environment/bin/python")}, site_directory
+
+
+def install_project(tmp_path, monkeypatch, method):
+    """Return the keys with which the advisor imports from `tmp_path / "project"`."""
+    project = tmp_path / "project"
+    if method == "PYTHONPATH":
+        monkeypatch.setenv("PYTHONPATH", str(project))
+        return {"environment": ["PYTHONPATH"]}
+    files = {"project.pth": str(project)}
+    if method != "pth":
+        name = "library" if method == "hook" else "renamed"
+        files = {
+            "project.pth": "import __editable___project_finder",
+            "__editable___project_finder.py": FINDER % (name, project / "library"),
+        }
+    return create_environment(tmp_path, files)[0]
+
+
+@pytest.mark.parametrize("sandbox", [True, False])
+@pytest.mark.parametrize("method", ["PYTHONPATH", "pth", "hook"])
+def test_modules_on_the_search_path_are_copied(tmp_path, monkeypatch, method, sandbox):
+    files = {
+        "library/__init__.py": "VALUE = open(__path__[0] + '/../data/weights').read()",
+        "data/weights": "1000",
+    }
+    write_files(tmp_path / "project", files)
+    keys = install_project(tmp_path, monkeypatch, method) | {"sandbox": sandbox}
+    # The name is computed, as in a pickle.
+    arguments = tmp_path, "__import__('lib' + 'rary').VALUE"
+    spec = pin_advisor(*arguments, files=["../project/data/weights"], **keys)
+    write_files(tmp_path / "project", {"library/__init__.py": "VALUE = 2000"})
+    assert read_timeout_ms(tmp_path, spec) == 1000
+    edited = pin_advisor(*arguments, files=["../project/data/weights"], **keys)
+    assert edited.advisor.digest != spec.advisor.digest
+
+    # A Ray worker has only the archive of the copy.
+    root = get_copy_root(spec.advisor)
+    archive = pack_archive({root.name: root})
+    for path in (root, tmp_path / "project"):
+        shutil.rmtree(path)
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    unpack_archive(archive, root.parent)
+    assert read_timeout_ms(tmp_path, spec) == 1000
+
+
+def test_editable_project_does_not_shadow_installed_modules(tmp_path):
+    write_files(tmp_path / "project", {"colorsys.py": "raise SystemExit", "other.py": "VALUE = 1"})
+    files = {"project.pth": str(tmp_path / "project"), "other.py": "VALUE = 1000"}
+    keys, _ = create_environment(tmp_path, files)
+    spec = pin_advisor(tmp_path, "__import__('colorsys') and __import__('other').VALUE", **keys)
+    assert read_timeout_ms(tmp_path, spec) == 1000
+
+
+def test_copy_of_format_1_imports_in_place(tmp_path, monkeypatch):
+    spec = pin_advisor(tmp_path, "__import__('library').VALUE", environment=["PYTHONPATH"])
+    root = get_copy_root(spec.advisor)
+    index = read_index(root)
+    names = ("working_directory", "aliases", "file_digests")
+    table = {"format_version": 1, **{name: getattr(index, name) for name in names}}
+    (root / "copy.json").write_text(json.dumps(table))
+    write_files(tmp_path / "project", {"library/__init__.py": "VALUE = 1000"})
+    install_project(tmp_path, monkeypatch, "PYTHONPATH")
+    assert AdvisorCopier().compute_digest(spec.advisor) == spec.advisor.digest
+    assert read_timeout_ms(tmp_path, spec) == 1000
+
+
+@pytest.mark.parametrize("method", ["read_paths", "pip --target", "renaming hook"])
+def test_change_in_place_is_refused_during_a_run_and_before_the_next(tmp_path, monkeypatch, method):
+    path = tmp_path / "project/library/__init__.py"
+    write_files(path.parent, {path.name: "VALUE = 1000"})
+    if method == "read_paths":
+        expression, keys = f"open({str(path)!r}).read()[-4:]", {"read_paths": ["../project"]}
+    elif method == "pip --target":
+        write_files(tmp_path, {"project/library-1.0.dist-info/RECORD": ""})
+        keys = install_project(tmp_path, monkeypatch, "PYTHONPATH")
+        expression = "__import__('library').VALUE"
+    else:
+        expression, keys = "__import__('renamed').VALUE", install_project(tmp_path, None, method)
+    spec = pin_advisor(tmp_path, expression, **keys)
+    group = start_group(tmp_path, spec)
+    path.write_text("VALUE = 20000")
+    with pytest.raises(InputError, match=r"__init__\.py changed during the run"):
+        group.run_and_close(1)
+    with pytest.raises(InputError, match=r"not those that were pinned.*advisor\.read_paths"):
+        start_group(tmp_path, spec)
+    with pytest.raises(InputError, match=r"advisor\.digest.*have changed"):
+        AdvisorCopier().compute_digest(spec.advisor)
+    path.write_text("VALUE = 1000")
+    assert read_timeout_ms(tmp_path, spec) == 1000
+
+
+def test_listed_file_inside_read_paths_is_read_from_the_copy_or_refused(tmp_path):
+    path = tmp_path / "project/weights"
+    write_files(path.parent, {path.name: "1000"})
+    keys = {"files": [str(path)], "read_paths": [str(path.parent)]}
+    spec = pin_advisor(tmp_path, f"open({str(path)!r}).read()", **keys)
+    group = start_group(tmp_path, spec)
+    path.write_text("20000")
+    with pytest.raises(InputError, match="weights changed"):
+        group.run_and_close(1)
+    assert json.loads(next(read_answers(tmp_path / "run")).lines[0])["timeout_ms"] == 1000
+
+
+@pytest.mark.parametrize("is_standing", [False, True])
+def test_change_in_place_is_noticed_live(tmp_path, is_standing):
+    write_files(tmp_path, {"project/weights": "1", "run/.keep": ""})
+    spec, directory = pin_advisor(tmp_path, 1000, read_paths=["../project"]), tmp_path / "run"
+    config = build_cluster_config(spec)
+    host = start_advisor_host(spec, config, directory, directory, is_recorded=not is_standing)
+    try:
+        asyncio.run(exchange_rounds(directory, 1))
+        (tmp_path / "project/weights").write_text("22")
+        if is_standing:
+            wait_until(lambda: read_status(directory)["state"] == "changed")
+    finally:
+        if is_standing:
+            host.stop()
+        else:
+            with pytest.raises(InputError, match="weights changed during the run"):
+                host.stop()
+    assert (directory / "advisor/stderr.log").read_text() == ""
+
+
+def test_refused_run_leaves_no_result(tmp_path):
+    write_files(tmp_path, {"project/weights": "1"})
+    spec = replace(pin_advisor(tmp_path, 1000, read_paths=["../project"]), duration_s=3)
+
+    def edit_model(fraction, step):
+        if fraction > 0:
+            (tmp_path / "project/weights").write_text("22")
+
+    with pytest.raises(InputError, match="weights changed"):
+        gact.run_experiment(spec, tmp_path / "run", "sim", False, report_progress=edit_model)
+    assert not (tmp_path / "run/advised/manifest.json").exists()
+
+
+def test_versions_are_recorded_and_those_of_imported_packages_are_pinned(tmp_path):
+    files = {
+        "library.py": "",
+        "My_Library-1.0.dist-info/RECORD": "library.py,,",
+        "plotting-2.0.dist-info/RECORD": "plotting.py,,",
+    }
+    keys, site_directory = create_environment(tmp_path, files)
+    write_files(tmp_path, {"advisor/helper.py": "import os, library as other"})
+    spec = pin_advisor(tmp_path, "__import__('helper') and 1000", **keys)
+    (site_directory / "plotting-2.0.dist-info").rename(site_directory / "plotting-3.0.dist-info")
+    assert read_timeout_ms(tmp_path, spec) == 1000
+    packages = json.loads((tmp_path / "run/advisor/packages.json").read_text())
+    assert packages["versions"] == {"my-library": "1.0", "plotting": "3.0"}
+    os.rename(*(site_directory / f"My_Library-{version}.dist-info" for version in (1.0, 1.1)))
+    with pytest.raises(InputError, match=r"my-library has version '1\.1'; expected '1\.0'"):
+        start_group(tmp_path, spec)
+    # Another output directory is another experiment, whose digest shows the new version.
+    repeated = AdvisorCopier().copy_files(spec.advisor, tmp_path / "other")
+    assert repeated.digest != spec.advisor.digest
+    assert read_timeout_ms(tmp_path, replace(spec, advisor=repeated)) == 1000
+
+
+@pytest.mark.parametrize("sandbox", [True, False])
+@pytest.mark.parametrize("name", ["weights/last", "../shared/last", "{root}/shared/last"])
+def test_option_that_names_an_unlisted_file_is_refused(tmp_path, name, sandbox):
+    name = name.format(root=tmp_path)
+    path = Path(os.path.normpath(tmp_path / "advisor" / name))
+    write_files(path.parent, {path.name: "1000"})
+    expression = "open(self.options['models'][1]['path']).read()"
+    keys = {"options": {"models": ["", {"path": name}], "mode": "absent"}, "sandbox": sandbox}
+    with pytest.raises(InputError, match=r"advisor\.options\.models\[1\]\.path = .*advisor\.files"):
+        pin_advisor(tmp_path, expression, **keys)
+    for listed_name in (name, str(path), str(path.parent), os.path.dirname(name)):
+        spec = pin_advisor(tmp_path, expression, files=[listed_name], **keys)
+        path.write_text("2000")
+        assert read_timeout_ms(tmp_path, spec) == 1000
+        path.write_text("1000")
+
+
+def test_directory_in_an_option_or_an_argument_must_be_listed_or_in_read_paths(tmp_path):
+    write_files(tmp_path, {"advisor/checkpoint/weights": "1000"})
+    directory = str(tmp_path / "advisor/checkpoint")
+    expression = "open(self.options['path'] + '/weights').read()"
+    for keys, key in (
+        ({"options": {"path": "checkpoint"}}, r"options\.path"),
+        ({"options": {"path": "checkpoint"}, "read_paths": [directory]}, r"options\.path"),
+        ({"kind": "command", "argv": ["python3", "model.py", "--load=checkpoint"]}, r"argv\[2\]"),
+    ):
+        with pytest.raises(InputError, match=rf"advisor\.{key} = 'checkpoint'"):
+            pin_advisor(tmp_path, expression, **keys)
+    for keys in ({"read_paths": ["checkpoint"]}, {"files": ["checkpoint"]}):
+        spec = pin_advisor(tmp_path, expression, options={"path": directory}, **keys)
+        assert read_timeout_ms(tmp_path, spec) == 1000
+
+
+def test_interrupted_run_resumes_from_its_copy(tmp_path):
+    write_files(tmp_path, {"model.py": MODEL % 1000})
+    spec, output = replace(create_spec(tmp_path, **PYTHON), duration_s=3), tmp_path / "output"
+    first = gact.run_experiment(spec, output, "sim", control=False)
+    (output / "verdict.json").unlink()
+    (tmp_path / "plot.py").touch()
+    assert gact.run_experiment(spec, output, "sim").trace_digest == first.trace_digest
+    assert len(list(output.glob("advisors/*"))) == 1
