@@ -14,9 +14,9 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from gact.checks.run import check_run
-from gact.explore.findings import open_workers
 from gact.guard.window import decrease_window
 from gact.runtime.sim.experiment import run_sim
+from gact.runtime.workers.pool import open_workers
 from gact.spec.loading import build_experiment, load_experiment
 
 CASES = Path(__file__).parents[1] / "tests/faults/congestion"

@@ -20,10 +20,10 @@ from gact.advisors.scripted.presets import PRESET_PHASES
 from gact.checks.run import check_run
 from gact.experiment.output import write_spec_file
 from gact.explore.conditions import Conditions, draw_conditions, draw_log_uniform
-from gact.explore.findings import open_workers
 from gact.load.capacity import describe_capacity_warning
 from gact.load.outcomes import RequestOutcomes, read_request_outcomes
 from gact.runtime.sim.experiment import run_sim
+from gact.runtime.workers.pool import open_workers
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import build_experiment
 from gact.spec.schema import Table

@@ -20,10 +20,8 @@ from scipy.optimize import nnls
 
 import gact
 from gact.campaign import costs
-from gact.evidence.manifest import get_versions, read_manifest
-from gact.experiment.worker import execute_job
-from gact.experiment.worker_process import WorkerRequest
-from gact.experiment.worker_server import prepare_job
+from gact.evidence.manifest import read_manifest
+from gact.experiment.worker import RUN_MODULES, execute_checked_run, preload_code
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 MODELS = ("SIM_CPU_S", "CHECK_CPU_S", "SIM_MEMORY_BYTES", "SIM_RETAINED_BYTES")
@@ -75,15 +73,7 @@ def build_spec(case):
 def measure_case(case):
     with TemporaryDirectory() as directory:
         spec, start_s = build_spec(case), time.monotonic()
-        request = WorkerRequest(
-            id="run",
-            kind="run",
-            directory=directory,
-            spec=spec,
-            runtime="sim",
-            code_digest=get_versions().code_digest,
-        )
-        execute_job(request, lambda _: None)
+        execute_checked_run(spec, Path(directory), "sim")
         total_s, sim_s = time.monotonic() - start_s, read_manifest(Path(directory)).wall_s
         files = filter(Path.is_file, Path(directory).rglob("*"))
         retained_bytes = sum(path.stat().st_size for path in files)
@@ -126,7 +116,7 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
-    prepare_job(b"run sim")
+    preload_code(RUN_MODULES, "sim")
     context = multiprocessing.get_context("fork")
     with context.Pool(arguments.workers, maxtasksperchild=1) as pool:
         for row in pool.imap_unordered(

@@ -20,9 +20,9 @@ from msgspec.structs import replace
 from gact.evidence.clients import get_evidence_path
 from gact.evidence.compare import find_first_difference
 from gact.evidence.manifest import read_manifest
-from gact.explore.findings import open_workers
 from gact.explore.search import build_schedule
 from gact.runtime.sim.experiment import run_sim
+from gact.runtime.workers.pool import open_workers
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import build_experiment
 

@@ -13,7 +13,7 @@ import gact
 from gact.spec.loading import build_experiment
 
 GACT = [sys.executable, "-m", "gact"]
-WORKER_SERVER = "gact.experiment.worker_server"
+WORKER_SERVER = "gact.runtime.workers"
 EXPERIMENT = """
 duration_s = 12
 [load]
@@ -87,7 +87,9 @@ def list_processes(ancestor, module):
 
 
 def list_workers(ancestor):
-    """A forked worker has the command line of its server, which is a child of the campaign."""
-    forked, servers = list_processes(ancestor, WORKER_SERVER), ancestor.children()
-    spawned = list_processes(ancestor, "gact.experiment.worker")
-    return spawned + [process for process in forked if process not in servers]
+    """A worker has the command line of its server, which is its parent."""
+    processes, workers = list_processes(ancestor, WORKER_SERVER), []
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            workers += [process] if process.parent() in processes else []
+    return workers

@@ -36,11 +36,13 @@ def test_replicates_are_shared_and_checked_once(finished_campaign):
     _, output, summary = finished_campaign
     results = pl.read_parquet(output / "results.parquet")
     assert results["liveness"].to_list() == ["harmed"] * 2
-    replicates = set(output.glob("replicates/*"))
+    links = list(output.glob("experiments/*/replicates/?"))
+    replicates = {link.resolve() for link in links}
     assert len(replicates) == summary.replicate_count == results["replicate_count"].max()
     assert len(replicates) < results["replicate_count"].sum()
-    links = list(output.glob("experiments/*/replicates/?"))
-    assert {link.resolve() for link in links} == replicates
+    used_runs = {link.resolve() for link in output.glob("experiments/*/replicates/*")}
+    assert set(output.glob("replicates/*")) == used_runs
+    assert len(used_runs) == len(replicates) + results["replicate_count"].sum()
     assert all(link.with_name(f"{link.name}-advised").is_dir() for link in links)
     for link in (*output.glob("experiments/*/control"), *links):
         assert (link / "summary.json.zst").stat().st_mtime_ns <= link.lstat().st_mtime_ns

@@ -58,13 +58,13 @@ def test_killed_worker_and_runner_resume_to_the_same_results(tmp_path):
         gact.run_campaign(gact.load_campaign(path, {"seed": 2}), output)
 
 
-def test_killed_fork_server_costs_one_retry_and_leaves_no_process(tmp_path):
+def test_killed_fork_server_costs_no_result_and_leaves_no_process(tmp_path):
     killed_workers, retries = [], []
 
     class ServerKillingObserver(CampaignObserver):
         def handle_progress(self, progress):
             if not killed_workers:
-                killed_workers.extend(list_workers(psutil.Process()))
+                killed_workers.extend(wait_until(lambda: list_workers(psutil.Process())))
                 killed_workers[0].parent().kill()
 
         def handle_failure(self, job, failure, will_retry):
@@ -72,7 +72,7 @@ def test_killed_fork_server_costs_one_retry_and_leaves_no_process(tmp_path):
 
     plan, output = gact.load_campaign(write_campaign(tmp_path)), tmp_path / "output"
     summary = gact.run_campaign(plan, output, worker_count=1, observer=ServerKillingObserver())
-    assert (summary.finished_count, retries) == (2, [True])
+    assert (summary.finished_count, retries) == (2, [])
     wait_until(lambda: has_exited(killed_workers[0]))
     assert list_processes(psutil.Process(), WORKER_SERVER) == []
     assert list(output.glob("logs/*")) == []

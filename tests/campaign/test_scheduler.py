@@ -1,14 +1,17 @@
 from math import inf
 
 import pytest
+from msgspec.structs import replace
 
-from gact.campaign.jobs import Job
+from gact.campaign.forecast import Forecast, estimate_wall_s
+from gact.campaign.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.jobs import Job, JobFailure
 from gact.campaign.resources import Capacity, Estimate
-from gact.campaign.scheduler import Scheduler, estimate_wall_s
-from gact.experiment.worker_process import JobFailure
+from gact.campaign.scheduler import Scheduler
+from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec
 
-CAPACITY = Capacity(core_count=4, memory_bytes=100)
+MACHINE = {LOCAL_HOST_ID: HostState(Capacity(core_count=4, memory_bytes=100))}
 
 
 def create_job(job_id, wall_s=1, kind="run", runtime="sim", dependency_ids=(), **estimate):
@@ -25,16 +28,37 @@ def create_job(job_id, wall_s=1, kind="run", runtime="sim", dependency_ids=(), *
     )
 
 
+def create_cluster(host_ids, silent_ids="", core_count=1):
+    capacity = Capacity(core_count, 100)
+    hosts = {key: HostState(capacity, is_silent=key in silent_ids) for key in host_ids}
+    return hosts | {LOCAL_HOST_ID: HostState(capacity, is_worker=False)}
+
+
+def create_scheduler(jobs, retry_count=0, worker_count=None, hosts=MACHINE):
+    scheduler = Scheduler(jobs, retry_count, worker_count)
+    scheduler.update_hosts(hosts, 0)
+    return scheduler
+
+
+def start_attempts(scheduler, free_disk_bytes=inf):
+    return list(iter(lambda: scheduler.start_attempt(free_disk_bytes), None))
+
+
 def start_jobs(scheduler, free_disk_bytes=inf):
-    started = iter(lambda: scheduler.start_next_job(CAPACITY, free_disk_bytes), None)
-    return [job.id for job in started]
+    return [attempt.job.id for attempt in start_attempts(scheduler, free_disk_bytes)]
+
+
+def finish_job(scheduler, job_id):
+    attempt = scheduler.attempts[job_id][-1]
+    assert scheduler.accept_result(attempt)
+    scheduler.record_success(attempt)
 
 
 def test_longest_path_starts_first():
     jobs = [create_job("short", 1), create_job("long", 5), create_job("replayed", 3)]
     jobs.append(create_job("replay", 3, "replay", dependency_ids=("replayed",)))
-    assert start_jobs(Scheduler(jobs, 0, None)) == ["replayed", "long", "short"]
-    assert estimate_wall_s(jobs, CAPACITY, 2) == 6
+    assert start_jobs(create_scheduler(jobs)) == ["replayed", "long", "short"]
+    assert estimate_wall_s(jobs, MACHINE, 2) == 6
 
 
 @pytest.mark.parametrize(
@@ -42,7 +66,6 @@ def test_longest_path_starts_first():
     [
         ({}, None, 4),
         ({}, 3, 3),
-        ({"is_exclusive": True}, 3, 1),
         ({}, 6, 6),
         ({"memory_bytes": 40}, None, 2),
         ({"memory_bytes": 400}, None, 1),
@@ -52,51 +75,150 @@ def test_longest_path_starts_first():
 )
 def test_concurrency_is_limited_by_cores_memory_and_disk(estimate, worker_count, expected_count):
     jobs = [create_job(str(index), **estimate) for index in range(8)]
-    assert len(start_jobs(Scheduler(jobs, 0, worker_count), 100)) == expected_count
+    assert len(start_jobs(create_scheduler(jobs, 0, worker_count), 100)) == expected_count
 
 
 def test_control_starts_with_its_longest_advised_run():
     jobs = [create_job("control", 1), create_job("advised", 5), create_job("other", 3)]
     jobs.append(create_job("verdict", kind="verdict", dependency_ids=("control", "advised")))
-    assert start_jobs(Scheduler(jobs, 0, None)) == ["control", "advised", "other"]
+    assert start_jobs(create_scheduler(jobs)) == ["control", "advised", "other"]
 
 
-def test_live_run_is_neither_oversubscribed_nor_starved():
-    first, live = create_job("first", 9), create_job("live", 5, runtime="live", core_count=4)
-    scheduler = Scheduler([first, live, create_job("last")], 0, worker_count=100)
-    assert start_jobs(scheduler) == ["first"]
-    scheduler.record_success(first)
-    assert start_jobs(scheduler) == ["live"]
-    scheduler.record_success(live)
-    assert start_jobs(scheduler) == ["last"]
+@pytest.mark.parametrize(("hosts", "core_count"), [(MACHINE, 4), (create_cluster("ab", "", 4), 1)])
+def test_live_run_is_neither_oversubscribed_nor_starved(hosts, core_count):
+    live = create_job("live", 5, runtime="live", core_count=core_count)
+    scheduler = create_scheduler([create_job("first", 9), live, create_job("last")], 0, 100, hosts)
+    for job_id in ("first", "live", "last"):
+        assert start_jobs(scheduler) == [job_id]
+        finish_job(scheduler, job_id)
 
 
 @pytest.mark.parametrize(("is_bad_input", "attempt_count"), [(False, 3), (True, 1)])
 def test_failure_is_retried_and_then_fails_only_its_dependents(is_bad_input, attempt_count):
     run = create_job("run", 5)
     verdict = create_job("verdict", kind="verdict", dependency_ids=("run",))
-    scheduler = Scheduler([run, verdict, create_job("other")], retry_count=2, worker_count=1)
+    scheduler = create_scheduler([run, verdict, create_job("other")], 2, 1)
     for _ in range(attempt_count):
-        assert start_jobs(scheduler) == ["run"]
-        scheduler.record_failure(run, JobFailure("cause", is_bad_input))
+        (attempt,) = start_attempts(scheduler)
+        assert attempt.job == run
+        scheduler.record_failure(attempt, JobFailure("cause", is_bad_input))
     assert start_jobs(scheduler) == ["other"]
-    assert scheduler.failures["verdict"] == JobFailure("run: cause", is_bad_input)
+    assert scheduler.graph.failures["verdict"] == JobFailure("run: cause", is_bad_input)
 
 
 @pytest.mark.parametrize("is_successful", [True, False])
 def test_verdicts_wait_for_one_shared_replicate_which_precedes_other_runs(is_successful):
     verdicts = [create_job(name, kind="verdict") for name in "ab"]
-    replicate = create_job("replicate")
-    scheduler = Scheduler([*verdicts, create_job("long", 100)], retry_count=0, worker_count=2)
-    assert start_jobs(scheduler) == ["a", "b"]
-    for verdict in verdicts:
-        scheduler.repeat_job(verdict, [replicate])
+    scheduler = create_scheduler([*verdicts, create_job("long", 100)], 0, 2)
+    for attempt in start_attempts(scheduler):
+        scheduler.repeat_job(attempt, attempt.job, [create_job("replicate")], [])
     assert start_jobs(scheduler) == ["replicate", "long"]
     if is_successful:
-        scheduler.record_success(replicate)
-        scheduler.record_success(scheduler.running["long"])
-        assert sorted(start_jobs(scheduler)) == ["a", "b"]
+        finish_job(scheduler, "replicate")
+        finish_job(scheduler, "long")
+        assert start_jobs(scheduler) == ["a", "b"]
     else:
-        scheduler.record_failure(replicate, JobFailure("cause"))
-        assert list(scheduler.unfinished) == ["long"]
-        assert scheduler.failures["a"] == scheduler.failures["b"] == JobFailure("replicate: cause")
+        scheduler.record_failure(scheduler.attempts["replicate"][0], JobFailure("cause"))
+        assert list(scheduler.graph.unfinished) == ["long"]
+        failures = scheduler.graph.failures
+        assert failures["a"] == failures["b"] == JobFailure("replicate: cause")
+
+
+def test_screening_does_not_wait_for_the_replay_but_the_verdict_does():
+    jobs = [create_job("run"), create_job("replay", 1, "replay", dependency_ids=("run",))]
+    verdict = create_job("verdict", kind="verdict", dependency_ids=("run", "replay"))
+    scheduler = create_scheduler([*jobs, replace(verdict, replay_id="replay")])
+    assert start_jobs(scheduler) == ["run"]
+    finish_job(scheduler, "run")
+    screening, _ = start_attempts(scheduler)
+    scheduler.repeat_job(screening, screening.job, [create_job("pair")], [])
+    assert start_jobs(scheduler) == ["pair"]
+    finish_job(scheduler, "pair")
+    assert start_jobs(scheduler) == []
+    finish_job(scheduler, "replay")
+    assert start_jobs(scheduler) == ["verdict"]
+
+
+def test_further_pairs_use_idle_cores_yield_them_and_end_with_their_verdict():
+    scheduler = create_scheduler([create_job(name, kind="verdict") for name in "ab"])
+    first, second = start_attempts(scheduler)
+    scheduler.repeat_job(first, first.job, [create_job("a1")], list(map(create_job, "234")))
+    assert start_jobs(scheduler) == ["a1", "2", "3"]
+    scheduler.repeat_job(second, second.job, [create_job("b1"), create_job("b2")], [])
+    assert start_jobs(scheduler) == ["b1", "b2"]
+    assert [attempt.job.id for attempt in scheduler.cancelled] == ["3"]
+    finish_job(scheduler, "a1")
+    assert start_jobs(scheduler) == ["a"]
+    finish_job(scheduler, "a")
+    assert start_jobs(scheduler) == []
+    assert list(scheduler.attempts) == ["b1", "b2"]
+
+
+@pytest.mark.parametrize(
+    ("advisor", "expected_ids"),
+    [
+        ({}, ["run"]),
+        ({"kind": "python"}, ["run"]),
+        ({"kind": "python", "allow_network": True}, []),
+        ({"kind": "python", "sandbox": False}, []),
+        ({"kind": "python", "latency": "measured"}, []),
+    ],
+)
+def test_job_on_a_silent_host_gets_a_second_attempt_if_that_is_safe(advisor, expected_ids):
+    job = replace(create_job("run"), spec=ExperimentSpec(advisor=AdvisorSpec(**advisor)))
+    scheduler = create_scheduler([job], 1, hosts=create_cluster("a"))
+    (first,) = start_attempts(scheduler)
+    scheduler.update_hosts(create_cluster("ab", silent_ids="a"), 1)
+    assert start_jobs(scheduler) == expected_ids
+    assert scheduler.update_hosts(create_cluster("b"), 1) == [first]
+    assert scheduler.record_failure(first, JobFailure("lost"))
+    assert len(start_jobs(scheduler) + expected_ids) == 1
+
+
+@pytest.mark.parametrize(("slowdown", "is_late"), [(10, True), (1.5, False)])
+def test_job_on_a_slow_host_gets_a_second_attempt_on_an_idle_core(slowdown, is_late):
+    jobs = [create_job(name, 60) for name in ("slow", "fast")]
+    scheduler = create_scheduler(jobs, hosts=create_cluster("ab", core_count=2))
+    slow, fast = start_attempts(scheduler)
+    for time_s in range(1, 60):
+        speed = 1 if time_s <= 12 else 1 / slowdown
+        slow.host.record_progress(slow, slow.fraction + speed / 60, time_s)
+        fast.host.record_progress(fast, time_s / 60, time_s)
+        scheduler.update_hosts(create_cluster("ab", core_count=2), 1)
+        if attempts := start_attempts(scheduler):
+            assert [(item.job, item.host) for item in attempts] == [(slow.job, fast.host)]
+            assert is_late and 12 < time_s <= 20
+            finish_job(scheduler, "slow")
+            assert not scheduler.accept_result(slow)
+            return
+    assert not is_late
+
+
+def test_retry_waits_for_a_host_that_has_not_failed():
+    jobs = [create_job(name) for name in "xyz"]
+    scheduler = create_scheduler(jobs, 1, hosts=create_cluster("abc"))
+    *failing, healthy = start_attempts(scheduler)
+    for attempt in failing:
+        scheduler.record_failure(attempt, JobFailure("defect"))
+    assert start_jobs(scheduler) == []
+    finish_job(scheduler, "z")
+    assert [attempt.host for attempt in start_attempts(scheduler)] == [healthy.host]
+
+
+def test_time_left_follows_the_longest_chain_at_the_measured_speed():
+    jobs = [create_job(str(index), 10) for index in range(3)]
+    jobs += [create_job("run", 30), create_job("replay", 20, "replay", dependency_ids=("run",))]
+    scheduler = create_scheduler(jobs)
+    forecast, attempts = Forecast(scheduler), start_attempts(scheduler)
+    assert forecast.estimate_remaining_s() is None  # the kernels may be compiling
+    for attempt in attempts:
+        attempt.host.record_progress(attempt, 10 / attempt.job.estimate.wall_s, 20)
+    assert forecast.estimate_remaining_s() == pytest.approx(2 * (20 + 20))
+
+
+def test_time_left_of_many_jobs_is_their_work_per_core():
+    scheduler = create_scheduler([create_job(str(index), 10) for index in range(41)])
+    forecast, attempts = Forecast(scheduler), start_attempts(scheduler)
+    forecast.record_duration(attempts[0].job, 30)
+    finish_job(scheduler, attempts[0].job.id)
+    assert forecast.estimate_remaining_s() == pytest.approx(40 * 30 / 4)

@@ -8,6 +8,7 @@ from gact.errors import InputError
 from gact.evidence.manifest import read_manifest
 from gact.spec.loading import build_experiment
 from tests.campaign.support import list_workers
+from tests.runtime.launcher.processes import wait_until
 
 TABLE = {"duration_s": 12, "load": {"rate_per_s": 200}}
 SPEC = build_experiment(TABLE)
@@ -59,7 +60,7 @@ def test_overlapped_runs_equal_sequential_runs(tmp_path, is_worker_killed):
 
     def find_worker(fraction, step):
         if not workers:
-            workers.extend(list_workers(psutil.Process()))
+            workers.extend(wait_until(lambda: list_workers(psutil.Process())))
             for worker in workers if is_worker_killed else ():
                 worker.kill()
 
@@ -82,8 +83,8 @@ def test_cpu_time_of_the_worker_is_not_charged_to_the_advised_run(tmp_path):
 
     def wait_for_worker(fraction, step):
         if step == "both runs":
-            for worker in list_workers(psutil.Process()):
-                os.waitid(os.P_PID, worker.pid, os.WEXITED | os.WNOWAIT)
+            wait_until((tmp_path / "control" / "summary.json.zst").exists)
+            wait_until(lambda: not list_workers(psutil.Process()))
             child_cpu_times_s.append(os.times().children_user)
 
     gact.run_experiment(SPEC, tmp_path, "sim", report_progress=wait_for_worker, overlap_runs=True)

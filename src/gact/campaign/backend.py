@@ -1,100 +1,96 @@
 """Where jobs execute: the interface, and its implementation for one machine."""
 
+from concurrent.futures import Future
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
-from gact.campaign.jobs import Job
-from gact.campaign.resources import Capacity, measure_local_capacity
-from gact.campaign.staging import create_staging_directory, publish_path
-from gact.experiment.forked_workers import WorkerServers
-from gact.experiment.worker_process import JobFailure, WorkerProcess, WorkerStarter
-from gact.verdict.pairs import PairRequest
+from msgspec.structs import replace
+
+from gact.campaign.execution import get_job_result, submit_job
+from gact.campaign.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.jobs import Job, JobContext, JobResult
+from gact.campaign.resources import measure_local_capacity
+from gact.campaign.staging import create_staging_directory, publish_outputs
+from gact.runtime.workers.pool import WorkerPool
 
 
-class Attempt(Protocol):
-    """One execution of a job."""
-
-    @property
-    def fraction(self) -> float: ...
-
-    @property
-    def failure(self) -> JobFailure | None: ...
+class Execution(Protocol):
+    """The process of an attempt. Only `store_outputs` blocks."""
 
     @property
-    def pair_request(self) -> PairRequest | None:
-        """The pairs that a verdict job needs before it can write the verdict."""
+    def end(self) -> Future[Any]:
+        """It is done when the process has ended."""
 
-    def poll_completion(self) -> bool:
-        """Return whether it has ended. Without a failure, its outputs are then published."""
+    @property
+    def transfer(self) -> Future[Any]:
+        """It is done when the outputs are on this host, or have been lost."""
 
-    def cancel(self) -> None:
-        """Request a stop, without waiting."""
+    def get_progress(self) -> tuple[float, float]:
+        """Return the completed fraction, and the time that it took."""
+
+    def get_result(self) -> JobResult:
+        """Call this after `end`."""
+
+    def store_outputs(self) -> None:
+        """Call this after `transfer`. When it returns, they are durable in the campaign."""
 
     def close(self) -> None:
-        """Stop it if necessary, and delete its unpublished outputs."""
+        """Stop the process if necessary, and delete the outputs that are not stored."""
 
 
 class Backend(Protocol):
-    def get_capacity(self) -> Capacity: ...
+    def list_hosts(self) -> dict[str, HostState]:
+        """Return the hosts by id, among them LOCAL_HOST_ID. Call it about once a second."""
 
-    def adapt_job(self, job: Job) -> Job:
-        """Return `job` with the resources that it occupies on this backend."""
-
-    def start_attempt(self, job: Job) -> Attempt: ...
+    def start_job(self, job: Job, host_id: str) -> Execution: ...
 
     def close(self) -> None:
-        """Call this after every attempt is closed."""
+        """Wait until the local processes have ended."""
 
 
 class LocalBackend:
     def __init__(self, directory: Path, code_digest: str, ray_address: str | None = None) -> None:
-        self._directory = directory
-        self._code_digest = code_digest
-        self._ray_address = ray_address
-        self._capacity = measure_local_capacity()
-        self._servers = WorkerServers()
+        self._context = JobContext(
+            code_digest=code_digest,
+            campaign_directory=directory.resolve(),
+            root_directory=directory,
+            ray_address=ray_address,
+        )
+        self._state = HostState(measure_local_capacity(), is_worker=ray_address is None)
+        self._pool = WorkerPool()
 
-    def get_capacity(self) -> Capacity:
-        return self._capacity
+    def list_hosts(self) -> dict[str, HostState]:
+        return {LOCAL_HOST_ID: self._state}
 
-    def adapt_job(self, job: Job) -> Job:
-        return job
-
-    def start_attempt(self, job: Job) -> Attempt:
-        fork_worker = self._servers.fork_worker
-        if job.kind in ("run", "forks"):
-            return _StagedRun(
-                job, self._directory, self._code_digest, self._ray_address, fork_worker
-            )
-        # A replay or a verdict replaces its own result file atomically.
-        request = job.build_request(self._directory, self._code_digest)
-        return WorkerProcess(request, job.get_log_path(self._directory), fork_worker)
+    def start_job(self, job: Job, host_id: str) -> Execution:
+        return _LocalExecution(self._pool, job, self._context)
 
     def close(self) -> None:
-        self._servers.close()
+        self._pool.close()
 
 
-class _StagedRun(WorkerProcess):
-    def __init__(
-        self,
-        job: Job,
-        directory: Path,
-        code_digest: str,
-        ray_address: str | None,
-        start_worker: WorkerStarter,
-    ) -> None:
-        self._staging = create_staging_directory(directory)
-        self._source = Path(self._staging.name, job.directory)
-        self._destination = directory / job.directory
-        request = job.build_request(Path(self._staging.name), code_digest, ray_address)
-        super().__init__(request, job.get_log_path(directory), start_worker)
+class _LocalExecution:
+    """A job that creates no directory replaces its own result files atomically."""
 
-    def poll_completion(self) -> bool:
-        has_ended = super().poll_completion()
-        if has_ended and self.failure is None:
-            publish_path(self._source, self._destination)
-        return has_ended
+    def __init__(self, pool: WorkerPool, job: Job, context: JobContext) -> None:
+        self._job, self._directory, self._staging = job, context.root_directory, None
+        if job.creates_directory:
+            self._staging = create_staging_directory(self._directory)
+            context = replace(context, root_directory=Path(self._staging.name))
+        self._task = submit_job(pool, job, context)
+        self.end = self.transfer = self._task.future
+
+    def get_progress(self) -> tuple[float, float]:
+        return self._task.fraction, self._task.elapsed_s
+
+    def get_result(self) -> JobResult:
+        return get_job_result(self._task)
+
+    def store_outputs(self) -> None:
+        if self._staging is not None:
+            publish_outputs(self._job, Path(self._staging.name), self._directory)
 
     def close(self) -> None:
-        super().close()
-        self._staging.cleanup()
+        self._task.stop()
+        if (staging := self._staging) is not None:
+            self.end.add_done_callback(lambda _: staging.cleanup())

@@ -1,9 +1,7 @@
 """Writes the advisor calls of a run or a campaign as one Parquet file."""
 
-import multiprocessing
-import signal
-from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable, Generator
+from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -18,6 +16,7 @@ from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import ADVISED_DIRECTORY, MODES_FILE, TIMESERIES_FILE
 from gact.evidence.manifest import read_manifest
 from gact.experiment.calls import tabulate_calls
+from gact.runtime.workers.pool import open_workers
 from gact.system import count_available_cores
 
 _RESULT_FILES = (EFFECTS_FILE, HARMS_FILE, PARQUET_FILE, MODES_FILE, TIMESERIES_FILE)
@@ -54,10 +53,11 @@ def export_calls(
     with TemporaryDirectory(prefix=".gact-export-", dir=output_path.parent) as scratch_directory:
         paths = [Path(scratch_directory, f"{index}.parquet") for index in range(len(outcomes))]
         errors = []
-        for index, error in enumerate(_write_parts(outcomes, paths, worker_count)):
-            if error:
-                errors.append(f"{outcomes[index].experiment.id} is omitted: {error}")
-            report_progress((index + 1) / len(outcomes))
+        with closing(_write_parts(outcomes, paths, worker_count)) as results:
+            for index, error in enumerate(results):
+                if error:
+                    errors.append(f"{outcomes[index].experiment.id} is omitted: {error}")
+                report_progress((index + 1) / len(outcomes))
         if len(errors) == len(outcomes):
             raise EvidenceError(errors[0])
         merged_path = Path(scratch_directory, "calls.parquet")
@@ -77,18 +77,15 @@ def _check_output_path(directory: Path, path: Path) -> None:
 
 def _write_parts(
     outcomes: list[Outcome], paths: list[Path], worker_count: int | None
-) -> Iterator[str | None]:
+) -> Generator[str | None, None, None]:
     count = min(worker_count or count_available_cores(), len(outcomes) // _RUNS_PER_PROCESS)
-    if count <= 1:
-        yield from map(_write_part, outcomes, paths)
-        return
-    context, handler = multiprocessing.get_context("spawn"), (signal.SIGINT, signal.SIG_IGN)
-    with ProcessPoolExecutor(count, context, signal.signal, handler) as pool:
-        yield from pool.map(_write_part, outcomes, paths)
+    with open_workers(count) as map_function:
+        yield from map_function(_write_part, zip(outcomes, paths, strict=True))
 
 
-def _write_part(outcome: Outcome, path: Path) -> str | None:
+def _write_part(part: tuple[Outcome, Path]) -> str | None:
     """Return the reason if the run's evidence cannot be used."""
+    outcome, path = part
     run_directory = outcome.directory / ADVISED_DIRECTORY
     if mismatches := list_run_mismatches(run_directory):
         return mismatches[0]

@@ -1,22 +1,29 @@
 """The graph of jobs that a campaign still has to run."""
 
+from collections.abc import Callable
 from pathlib import Path
+from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gact.campaign.layout import CONTROLS_DIRECTORY, EXPERIMENTS_DIRECTORY, LOGS_DIRECTORY
 from gact.campaign.plan import CampaignPlan, PlannedExperiment
 from gact.campaign.resources import Estimate, estimate_replay, estimate_run, estimate_verdict
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
-from gact.experiment.worker_process import JobKind, WorkerRequest
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.pairs import PairRequest
 
+JobKind = Literal["run", "replay", "verdict", "forks", "explain"]
 # The default timeout only ends a hung job. Faults can make a run many times slower than estimated.
 _TIMEOUT_FACTOR = 30
 _TIMEOUT_MARGIN_S = 900
+
+
+class JobFailure(Struct, frozen=True):
+    message: str
+    is_bad_input: bool = False  # a retry would fail in the same way
 
 
 class Job(Struct, frozen=True, kw_only=True):
@@ -24,7 +31,7 @@ class Job(Struct, frozen=True, kw_only=True):
 
     id: str
     kind: JobKind
-    directory: str  # a run directory; for a verdict, the experiment directory
+    directory: str  # a run directory; for "verdict" and "explain", the experiment directory
     control_directory: str | None
     spec: ExperimentSpec
     runtime: Runtime
@@ -32,31 +39,63 @@ class Job(Struct, frozen=True, kw_only=True):
     timeout_s: float
     dependency_ids: tuple[str, ...] = ()
     advisors: tuple[AdvisorSpec, ...] = ()  # of a "forks" job
-    # Of a verdict job: its latest request, and the timeout of each requested run.
-    pair_request: PairRequest | None = None
-    run_timeout_s: float = 0
+    # It is pickled, and receives the directory: in an "explain" job, or after a written verdict.
+    function: Callable[[Path], object] | None = None
+    # The other fields are those of a verdict job.
+    run_timeout_s: float = 0  # of each run of a pair
+    advisor_memory_bytes: int = 0  # in each advised run of a pair
+    pair_request: PairRequest | None = None  # its latest one
+    pair_directories: dict[str, str] = field(default_factory=dict)  # finished runs, by their link
+    replay_id: str | None = None  # until that job ends, this one can only request pairs
+    needs_evidence: bool = False  # the summaries of its runs do not suffice
 
     @property
     def is_live_run(self) -> bool:
         return self.kind == "run" and self.runtime == "live"
 
+    @property
+    def creates_directory(self) -> bool:
+        return self.kind in ("run", "forks")
+
+    @property
+    def is_local(self) -> bool:
+        """Whether it must run on the host of the campaign directory."""
+        return self.is_live_run or self.needs_evidence
+
+    @property
+    def is_repeatable(self) -> bool:
+        """Whether a second attempt has no side effect, and gives an equally valid result."""
+        advisor = self.spec.advisor
+        is_isolated = not advisor.is_external or (advisor.sandbox and not advisor.allow_network)
+        is_safe_run = self.runtime == "sim" and is_isolated and advisor.latency != "measured"
+        return self.kind != "run" or is_safe_run
+
+    @property
+    def is_deterministic_run(self) -> bool:
+        return self.kind == "run" and self.is_repeatable and not self.spec.advisor.is_external
+
     def get_log_path(self, campaign_directory: Path) -> Path:
         return campaign_directory / LOGS_DIRECTORY / f"{self.id}.log"
 
-    def build_request(
-        self, root_directory: Path, code_digest: str, ray_address: str | None = None
-    ) -> WorkerRequest:
-        return WorkerRequest(
-            id=self.id,
-            kind=self.kind,
-            directory=str(root_directory / self.directory),
-            spec=self.spec,
-            runtime=self.runtime,
-            code_digest=code_digest,
-            timeout_s=self.timeout_s,
-            ray_address=ray_address,
-            advisors=self.advisors,
-        )
+
+class JobContext(Struct, frozen=True, kw_only=True):
+    code_digest: str
+    campaign_directory: Path  # on the runner's host
+    root_directory: Path  # the job's paths start here
+    has_evidence: bool = True  # otherwise a verdict job has only the summaries of its runs
+    ray_address: str | None = None
+    advisor_copy_root: Path | None = None
+
+
+class JobResult(Struct, frozen=True, kw_only=True):
+    failure: JobFailure | None = None
+    log: bytes = b""
+    wall_s: float = 0
+    trace_digest: str = ""  # of a run
+    # A verdict job has to be repeated: after these pairs, with its evidence, or after its replay.
+    is_unfinished: bool = False
+    pair_request: PairRequest | None = None
+    needs_evidence: bool = False
 
 
 def build_jobs(plan: CampaignPlan) -> list[Job]:
@@ -69,30 +108,32 @@ def build_jobs(plan: CampaignPlan) -> list[Job]:
     return list(jobs.values())
 
 
-def build_pair_jobs(verdict_job: Job, request: PairRequest, pair_count: int) -> dict[str, Job]:
-    """Return the runs of the first `pair_count` pairs, by their path in the experiment directory.
+def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[str, Job]:
+    """Return the two runs of pair `index`, by the paths of their links in the experiment directory.
 
     Experiments that share a control get equal jobs for the controls of their pairs.
     """
     jobs = {}
-    for index in range(1, pair_count + 1):
-        for run in request.list_runs(verdict_job.spec, index):
-            name = f"{Path(verdict_job.directory).name}-{index}"
-            directory = f"{verdict_job.directory}/{run.path}"
-            if run.shared_suffix is not None:
-                name = f"{Path(verdict_job.control_directory or '').name}-{run.shared_suffix}"
-                directory = f"{REPLICATES_DIRECTORY}/{name}"
-            jobs[run.path] = Job(
-                id=f"{name}.replicate",
-                kind="run",
-                directory=directory,
-                control_directory=verdict_job.control_directory,
-                spec=run.spec,
-                runtime=verdict_job.runtime,
-                estimate=estimate_run(run.spec, verdict_job.runtime),
-                timeout_s=verdict_job.run_timeout_s,
-            )
+    for run in request.list_runs(verdict_job.spec, index):
+        name = f"{Path(verdict_job.directory).name}-{index}"
+        estimate = estimate_run(run.spec, verdict_job.runtime, verdict_job.advisor_memory_bytes)
+        if run.shared_suffix is not None:
+            name = f"{Path(verdict_job.control_directory or '').name}-{run.shared_suffix}"
+        jobs[run.path] = Job(
+            id=f"{name}.replicate",
+            kind="run",
+            directory=f"{REPLICATES_DIRECTORY}/{name}",
+            control_directory=verdict_job.control_directory,
+            spec=run.spec,
+            runtime=verdict_job.runtime,
+            estimate=estimate,
+            timeout_s=verdict_job.run_timeout_s,
+        )
     return jobs
+
+
+def compute_default_timeout_s(estimate: Estimate) -> float:
+    return _TIMEOUT_FACTOR * estimate.wall_s + _TIMEOUT_MARGIN_S
 
 
 def get_verdict_job_id(experiment: PlannedExperiment) -> str:
@@ -113,8 +154,8 @@ def _build_experiment_jobs(
 
     def get_timeout_s(kind: JobKind) -> float:
         # A verdict job checks its runs again if their summaries are lost.
-        wall_s = estimates["run" if kind == "verdict" else kind].wall_s
-        return experiment.timeout_s or _TIMEOUT_FACTOR * wall_s + _TIMEOUT_MARGIN_S
+        estimate = estimates["run" if kind == "verdict" else kind]
+        return experiment.timeout_s or compute_default_timeout_s(estimate)
 
     def build_job(job_id: str, kind: JobKind, job_directory: str, *dependencies: Job) -> Job:
         return Job(
@@ -136,4 +177,5 @@ def _build_experiment_jobs(
     jobs = [control, advised] if has_control else [advised]
     if experiment.is_replayed:
         jobs.append(build_job(f"{experiment.id}.replay", "replay", advised_directory, advised))
-    return [*jobs, build_job(get_verdict_job_id(experiment), "verdict", directory, *jobs)]
+    verdict = build_job(get_verdict_job_id(experiment), "verdict", directory, *jobs)
+    return [*jobs, replace(verdict, replay_id=jobs[-1].id if experiment.is_replayed else None)]

@@ -14,6 +14,8 @@ EXPERIMENTS_DIRECTORY = "experiments"
 CONTROLS_DIRECTORY = "controls"  # each experiment's `control` is a symbolic link into it
 STAGING_DIRECTORY = "staging"  # outputs of running jobs, renamed when they are complete
 LOGS_DIRECTORY = "logs"  # what workers wrote to standard error
+DAMAGED_INFIX = ".damaged-"  # in the new name of a run that was repeated
+MISMATCH_SUFFIX = ".mismatch"  # among the logs: two attempts of a deterministic run differed
 
 
 def is_campaign_directory(directory: Path) -> bool:

@@ -5,14 +5,13 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gact.campaign.jobs import get_verdict_job_id
+from gact.campaign.jobs import JobFailure, get_verdict_job_id
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, PLAN_FILE, is_campaign_directory
 from gact.campaign.plan import PlannedExperiment, read_plan
 from gact.campaign.progress import read_progress
 from gact.errors import GactError, InputError
 from gact.evidence.layout import ADVISED_DIRECTORY, VERDICT_FILE
 from gact.evidence.manifest import read_manifest
-from gact.experiment.worker_process import JobFailure
 from gact.verdict.experiment import read_verdict
 from gact.verdict.results import Verdict
 

@@ -21,6 +21,7 @@ from gact.campaign.resources import estimate_run
 from gact.campaign.scheduler import Scheduler
 from gact.campaign.supervisor import CampaignObserver, Supervisor
 from gact.evidence.manifest import get_versions, read_manifest
+from gact.experiment.worker import SIMULATION_FRACTION
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 
 _ROUND_COUNT = 200
@@ -118,9 +119,9 @@ def _measure_runs(specs: Sequence[ExperimentSpec], worker_count: int) -> list[fl
             Supervisor(scheduler, backend, Path(name), observer).run_jobs()
 
         def read_wall_s(job: Job) -> float | None:
-            if job.id not in scheduler.failures:
+            if job.id not in scheduler.graph.failures:
                 return read_manifest(Path(name, job.directory)).wall_s
             fraction = observer.fractions.get(job.id)
-            return job.timeout_s / fraction if fraction else None
+            return job.timeout_s * SIMULATION_FRACTION / fraction if fraction else None
 
         return list(map(read_wall_s, jobs))

@@ -58,33 +58,59 @@ class PlannedExperiment(Struct, kw_only=True):
 
 
 class CampaignPlan(SealedDocument, kw_only=True):
-    format_version: int = 2
+    format_version: int = 3
     name: str
     code_digest: str
     retry_count: int
     experiments: list[PlannedExperiment]
     has_controls: bool = True
+    # Only in the stored form: each distinct embedded file, by the name that replaces it in `spec`.
+    data_urls: dict[str, str] = field(default_factory=dict)
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
-        for experiment in table["experiments"]:
+        for experiment in table["experiments"] if version == 1 else ():
             if experiment["spec"] is not None:
                 upgrade_spec_table(experiment["spec"])
 
 
 def write_plan(directory: Path, plan: CampaignPlan) -> None:
     """Write two copies, because neither the report nor a resumption is possible without one."""
+    names: dict[str, str] = {}
+    plan = _replace_data(plan, lambda url: names.setdefault(url, f"data-{len(names)}"))
+    plan = replace(plan, data_urls={name: url for url, name in names.items()})
     for name in (PLAN_FILE, PLAN_BACKUP_FILE):
         write_document(directory / name, plan)
 
 
 def read_plan(directory: Path) -> CampaignPlan:
     try:
-        return read_document(directory / PLAN_FILE, CampaignPlan)
+        return _read_plan_file(directory / PLAN_FILE)
     except GactError:
         with suppress(GactError):
-            return read_document(directory / PLAN_BACKUP_FILE, CampaignPlan)
+            return _read_plan_file(directory / PLAN_BACKUP_FILE)
         raise
+
+
+def _read_plan_file(path: Path) -> CampaignPlan:
+    """Experiments with equal data share one string, also if an earlier format repeats it."""
+    plan = read_document(path, CampaignPlan)
+    urls = plan.data_urls
+    return _replace_data(replace(plan, data_urls={}), lambda name: urls.setdefault(name, name))
+
+
+def _replace_data(plan: CampaignPlan, convert: Callable[[str], str]) -> CampaignPlan:
+    def convert_spec(spec: ExperimentSpec) -> ExperimentSpec:
+        if url := spec.load.rate_file:
+            spec = replace(spec, load=replace(spec.load, rate_file=convert(url)))
+        if url := spec.network.round_trip_file:
+            spec = replace(spec, network=replace(spec.network, round_trip_file=convert(url)))
+        return spec
+
+    experiments = [
+        replace(item, spec=item.spec and convert_spec(item.spec)) for item in plan.experiments
+    ]
+    return replace(plan, experiments=experiments)
 
 
 def load_campaign(

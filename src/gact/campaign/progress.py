@@ -4,17 +4,18 @@ from pathlib import Path
 
 from msgspec import field
 
+from gact.campaign.jobs import JobFailure
 from gact.campaign.layout import PROGRESS_FILE
 from gact.errors import GactError
 from gact.evidence.documents import Document, read_document
-from gact.experiment.worker_process import JobFailure
 
 
 class CampaignProgress(Document, kw_only=True):
     """Covers the latest invocation of the campaign."""
 
     elapsed_s: float = 0.0
-    fraction: float = 0.0  # of the estimated work that remained at its start
+    remaining_s: float | None = None  # an estimate, once a job has made progress
+    fraction: float = 0.0  # of the elapsed and the remaining time
     running: dict[str, float] = field(default_factory=dict)  # completed fraction by job id
     failures: dict[str, JobFailure] = field(default_factory=dict)  # by job id; not retried again
     retry_count: int = 0

@@ -1,44 +1,30 @@
-"""Executes jobs as Ray tasks. A live run spreads its nodes over the cluster's hosts instead."""
+"""Executes jobs on one Ray actor per host. A live run spreads its nodes over the hosts instead."""
 
-import time
-from collections.abc import Callable
-from concurrent.futures import Future
-from functools import cache
+import threading
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import cache, partial
+from itertools import count
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import ray
-from msgspec.structs import replace
-from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
 from gact.advisors.hosting.copies import get_copy_root
-from gact.campaign.backend import Attempt, LocalBackend
-from gact.campaign.jobs import Job
-from gact.campaign.ray_hosts import HostPool
-from gact.campaign.ray_task import (
-    ADVISOR_COPY_DIRECTORY,
-    TaskResult,
-    execute_task,
-    get_output_path,
-    pack_archive,
-    unpack_archive,
-)
-from gact.campaign.resources import Capacity
-from gact.campaign.staging import create_staging_directory, publish_path
-from gact.experiment.worker_process import JobFailure
+from gact.campaign.backend import Execution, LocalBackend
+from gact.campaign.execution import describe_failure
+from gact.campaign.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
+from gact.campaign.ray_hosts import HostMonitor, RemoteHost
+from gact.campaign.ray_task import pack_archive, pack_inputs, unpack_archive
+from gact.campaign.staging import create_staging_directory, publish_outputs
 
-_MAX_ESTIMATED_FRACTION = 0.9
-# The task enforces the job's timeout. This further time covers queueing and transfers.
-_TIMEOUT_MARGIN_S = 3600
+_SUBMISSION_THREAD_COUNT = 4
 
 
-@ray.remote
-def _execute_remotely(job: Job, code_digest: str, input_archive: bytes) -> TaskResult:
-    return execute_task(job, code_digest, input_archive)
-
-
-def _store_advisor_copy(copy_root: Path) -> Any:
-    return ray.put(pack_archive({ADVISOR_COPY_DIRECTORY: copy_root}))
+class _Submission(NamedTuple):
+    agent: Any
+    result_reference: Any
+    outputs_reference: Any
 
 
 class RayBackend:
@@ -46,118 +32,103 @@ class RayBackend:
 
     def __init__(self, directory: Path, code_digest: str) -> None:
         self._directory = directory
-        self._code_digest = code_digest
         self._local = LocalBackend(directory, code_digest, ray.get_runtime_context().gcs_address)
-        self._pool = HostPool()
-        self._store_copy = cache(_store_advisor_copy)  # one transfer per host, not per job
-
-    def get_capacity(self) -> Capacity:
-        hosts = self._pool.list_hosts().values()
-        return Capacity(
-            sum(host.core_count for host in hosts), sum(host.memory_bytes for host in hosts)
+        self._context = JobContext(
+            code_digest=code_digest, campaign_directory=directory.resolve(), root_directory=Path()
         )
+        self._monitor = HostMonitor()
+        self._threads = ThreadPoolExecutor(_SUBMISSION_THREAD_COUNT)  # they read the inputs
+        self._keys = count()
+        self._copy_lock = threading.Lock()
+        self._store_copy = cache(lambda root: ray.put(pack_archive({root.name: root})))
 
-    def adapt_job(self, job: Job) -> Job:
-        """A live run uses every host, so nothing else may run beside it."""
-        return replace(job, estimate=replace(job.estimate, is_exclusive=job.is_live_run))
+    def list_hosts(self) -> dict[str, HostState]:
+        return self._local.list_hosts() | self._monitor.list_states()
 
-    def start_attempt(self, job: Job) -> Attempt:
-        # A verdict job only compares summaries, which costs less than transferring its runs.
-        if job.is_live_run or job.kind == "verdict":
-            return self._local.start_attempt(job)
-        return _RayAttempt(job, self._directory, self._code_digest, self._pool, self._store_copy)
+    def start_job(self, job: Job, host_id: str) -> Execution:
+        if host_id == LOCAL_HOST_ID:
+            return self._local.start_job(job, host_id)
+        host, key = self._monitor.get_host(host_id), next(self._keys)
+        submission = self._threads.submit(self._submit_job, job, host, key)
+        return _RayExecution(job, self._directory, host, key, submission)
 
     def close(self) -> None:
+        self._threads.shutdown(cancel_futures=True)
+        self._monitor.close()
         self._local.close()
 
+    def _submit_job(self, job: Job, host: RemoteHost, key: int) -> _Submission:
+        copies = []
+        if job.kind == "run" and (copy_root := get_copy_root(job.spec.advisor)):
+            with self._copy_lock:
+                copies.append(self._store_copy(copy_root))
+        agent, inputs = host.get_agent(), pack_inputs(job, self._directory)
+        return _Submission(
+            agent,
+            *agent.execute_job.options(num_returns=2).remote(
+                key, job, self._context, inputs, copies
+            ),
+        )
 
-class _RayAttempt:
-    """Its task is submitted by the first poll at which the cluster has a host."""
 
-    pair_request = None
+class _RayExecution:
+    """The result is small, so it arrives before the outputs, which Ray's object store transfers."""
 
     def __init__(
         self,
         job: Job,
         directory: Path,
-        code_digest: str,
-        pool: HostPool,
-        store_copy: Callable[[Path], Any],
+        host: RemoteHost,
+        key: int,
+        submission: Future[_Submission],
     ) -> None:
-        self.failure: JobFailure | None = None
+        self.end: Future[JobResult] = Future()
+        self.transfer: Future[bytes] = Future()
         self._job = job
         self._directory = directory
-        self._code_digest = code_digest
-        self._pool = pool
-        self._store_copy = store_copy
-        self._start_s = time.monotonic()
-        self._host_id: str | None = None
-        self._reference: Any = None  # of the task, while it can be cancelled
-        self._future: Future[TaskResult] = Future()
+        self._submission = submission
+        self._host = host
+        self._key = key
+        submission.add_done_callback(self._await_references)
 
-    @property
-    def fraction(self) -> float:
-        elapsed_s = time.monotonic() - self._start_s
-        return min(elapsed_s / self._job.estimate.wall_s, _MAX_ESTIMATED_FRACTION)
+    def get_progress(self) -> tuple[float, float]:
+        return self._host.progress.get(self._key, (0, 0))
 
-    def poll_completion(self) -> bool:
-        if self._host_id is None and (assignment := self._pool.assign_job(self._job)):
-            self._submit_task(*assignment)
-        elapsed_s = time.monotonic() - self._start_s
-        if self._future.done():
-            self._reference = None
-            try:
-                self._store_result(self._future.result())
-            except ray.exceptions.RayError as error:
-                self.failure = JobFailure(f"{type(error).__name__}: {error}")
-        elif self._host_id is not None and self._host_id not in self._pool.list_hosts():
-            self._reference = None
-            self.failure = JobFailure(f"its host was lost (Ray node {self._host_id[:12]})")
-        elif elapsed_s > self._job.timeout_s + _TIMEOUT_MARGIN_S:
-            self.failure = JobFailure(f"Ray returned no result in {elapsed_s:.0f} s")
-        else:
-            return False
-        return True
+    def get_result(self) -> JobResult:
+        if isinstance(error := self.end.exception(), ray.exceptions.RayActorError):
+            self._host.report_death(self._submission.result().agent)
+            return JobResult(failure=JobFailure(f"its host was lost, or its agent: {error}"))
+        if isinstance(error, ray.exceptions.RayError):
+            return JobResult(failure=JobFailure(f"{type(error).__name__}: {error}"))
+        return JobResult(failure=describe_failure(error)) if error else self.end.result()
 
-    def cancel(self) -> None:
-        if self._reference is not None:
-            ray.cancel(self._reference)
-            self._reference = None
+    def store_outputs(self) -> None:
+        with create_staging_directory(self._directory) as staging_name:
+            unpack_archive(self.transfer.result(), Path(staging_name))
+            publish_outputs(self._job, Path(staging_name), self._directory)
 
     def close(self) -> None:
-        self.cancel()
-        if self._host_id is not None:
-            self._pool.release_job(self._job, self._host_id)
+        if not self.end.done() and not self._submission.cancel():
+            self._submission.add_done_callback(_cancel_task)
 
-    def _submit_task(self, host_id: str, host: Capacity) -> None:
-        self._host_id = host_id
-        task = _execute_remotely.options(
-            name=self._job.id,
-            num_cpus=min(self._job.estimate.core_count, host.core_count),
-            memory=min(self._job.estimate.memory_bytes, host.memory_bytes),
-            max_retries=0,  # the campaign's scheduler retries
-            scheduling_strategy=NodeAffinitySchedulingStrategy(host_id, soft=False),
-        )
-        self._reference = task.remote(self._job, self._code_digest, self._pack_inputs())
-        self._future = self._reference.future()
+    def _await_references(self, submission: Future[_Submission]) -> None:
+        if submission.cancelled():
+            return
+        if error := submission.exception():
+            self.end.set_exception(error)
+            return
+        _, result, outputs = submission.result()
+        result.future().add_done_callback(partial(_copy_outcome, self.end))
+        outputs.future().add_done_callback(partial(_copy_outcome, self.transfer))
 
-    def _pack_inputs(self) -> Any:
-        """Return an archive, or a reference that Ray resolves to one."""
-        job = self._job
-        if job.kind == "replay":
-            return pack_archive({job.directory: self._directory / job.directory})
-        copy_root = get_copy_root(job.spec.advisor)
-        return self._store_copy(copy_root) if copy_root else pack_archive({})
 
-    def _store_result(self, result: TaskResult) -> None:
-        self.failure = result.failure
-        if result.log:
-            log_path = self._job.get_log_path(self._directory)
-            log_path.parent.mkdir(exist_ok=True)
-            with log_path.open("ab") as log_file:
-                log_file.write(result.log)
-        if result.failure is None:
-            with create_staging_directory(self._directory) as staging_name:
-                unpack_archive(result.output_archive, Path(staging_name))
-                name = get_output_path(self._job)
-                publish_path(Path(staging_name, name), self._directory / name)
+def _cancel_task(submission: Future[_Submission]) -> None:
+    if submission.exception() is None:
+        ray.cancel(submission.result().result_reference)
+
+
+def _copy_outcome(destination: Future[Any], source: Future[Any]) -> None:
+    if error := source.exception():
+        destination.set_exception(error)
+    else:
+        destination.set_result(source.result())

@@ -1,57 +1,129 @@
-"""The hosts of a Ray cluster, and the jobs that a campaign has assigned to them."""
+"""The hosts of a Ray cluster, each with an agent, and whether they answer.
 
-import time
-from collections import defaultdict
+A host that loses power closes no connection. Ray declares it dead only after a minute.
+"""
+
+import threading
+from concurrent.futures import Future, wait
+from math import inf
+from typing import Any
 
 import ray
+from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from gact.campaign.jobs import Job
+from gact.campaign.hosts import HostState
+from gact.campaign.ray_task import HostAgent
 from gact.campaign.resources import Capacity
+from gact.errors import RunError
+from gact.system import Stopwatch
 
 _REFRESH_INTERVAL_S = 2.0
+_POLL_INTERVAL_S = 1.0
+_SILENCE_TIMEOUT_S = 8.0
+_TICK_INTERVAL_S = 0.1
+_CLOSE_TIMEOUT_S = 1.0
+# The scheduler accounts for the cores, so that a job can be preempted without a round trip.
+_AgentActor: Any = ray.remote(num_cpus=0)(HostAgent)
 
 
-class HostPool:
-    """Assigns jobs itself, because it must know which ones to give up when a host is lost.
+class RemoteHost:
+    def __init__(self, host_id: str, capacity: Capacity) -> None:
+        self.capacity = capacity
+        self.progress: dict[int, tuple[float, float]] = {}  # by the key of an execution
+        self.last_answer_s = -inf
+        self._id = host_id
+        self._lock = threading.Lock()
+        self._agent = self._create_agent()
+        self._death_s = inf  # when its agent was found dead
+        self._now_s = self._next_poll_s = 0.0
+        self._poll: Future[dict[int, tuple[float, float]]] | None = None
 
-    A host that loses power closes no connection, so Ray does not fail the tasks that it had.
-    """
+    def get_agent(self) -> Any:
+        """Replace an agent that has died. If the new one cannot start, its jobs say why."""
+        with self._lock:
+            if self._death_s < inf:
+                self._agent, self._death_s, self._poll = self._create_agent(), inf, None
+            return self._agent
+
+    def report_death(self, agent: Any) -> None:
+        if agent is self._agent:
+            self._death_s = min(self._death_s, self._now_s)
+
+    def poll_agent(self, now_s: float) -> None:
+        with self._lock:
+            self._now_s = now_s
+            if self._poll is not None and self._poll.done():
+                if self._poll.exception() is None:
+                    self.progress, self.last_answer_s = self._poll.result(), now_s
+                else:
+                    self.report_death(self._agent)
+                self._poll = None
+            if now_s > self._death_s + 2 * _REFRESH_INTERVAL_S:  # Ray still lists the host
+                self.last_answer_s = now_s
+            elif self._poll is None and now_s >= self._next_poll_s:
+                self._poll = self._agent.report_progress.remote().future()
+                self._next_poll_s = now_s + _POLL_INTERVAL_S
+
+    def close_agent(self) -> Future[None]:
+        future: Future[None] = self._agent.close.remote().future()
+        return future
+
+    def _create_agent(self) -> Any:
+        strategy = NodeAffinitySchedulingStrategy(self._id, soft=False)
+        return _AgentActor.options(scheduling_strategy=strategy).remote()
+
+
+class HostMonitor:
+    """A thread lists and polls the hosts. Its clock stops while this process is suspended."""
 
     def __init__(self) -> None:
-        self._hosts: dict[str, Capacity] = {}
-        self._next_refresh_s = 0.0
-        self._jobs: dict[str, list[Job]] = defaultdict(list)  # by host id
-        self._used_host_ids: dict[str, set[str]] = defaultdict(set)  # by job id
+        self._hosts: dict[str, RemoteHost] = {}
+        self._listed_hosts = self._hosts  # as of the latest `list_states`
+        self._now_s = 0.0
+        self._error: Exception | None = None
+        self._is_closed = threading.Event()
+        self._refresh_hosts()
+        threading.Thread(target=self._monitor_hosts, daemon=True).start()
 
-    def list_hosts(self) -> dict[str, Capacity]:
-        """Return the hosts that are alive and have cores, by id."""
-        if time.monotonic() >= self._next_refresh_s:
-            self._next_refresh_s = time.monotonic() + _REFRESH_INTERVAL_S
-            self._hosts = {
-                host["NodeID"]: Capacity(int(resources["CPU"]), int(resources["memory"]))
-                for host in ray.nodes()  # type: ignore[no-untyped-call]
-                if host["Alive"] and (resources := host["Resources"]).get("CPU", 0) >= 1
-            }
-        return self._hosts
+    def list_states(self) -> dict[str, HostState]:
+        if self._error is not None:
+            raise RunError(f"the connection to the Ray cluster failed: {self._error}")
+        self._listed_hosts = self._hosts
+        return {
+            host_id: HostState(host.capacity, self._is_silent(host))
+            for host_id, host in self._listed_hosts.items()
+        }
 
-    def assign_job(self, job: Job) -> tuple[str, Capacity] | None:
-        """Return the least loaded host, or None if there is no host."""
-        hosts = self.list_hosts()
+    def get_host(self, host_id: str) -> RemoteHost:
+        return self._listed_hosts[host_id]
 
-        def compute_load(host_id: str) -> float:
-            estimates = [item.estimate for item in (job, *self._jobs[host_id])]
-            return max(
-                sum(estimate.core_count for estimate in estimates) / hosts[host_id].core_count,
-                sum(estimate.memory_bytes for estimate in estimates) / hosts[host_id].memory_bytes,
-            )
+    def close(self) -> None:
+        """Let the agents delete their files. Ray ends an actor that has no handle left."""
+        self._is_closed.set()
+        hosts, self._hosts, self._listed_hosts = self._hosts, {}, {}
+        closings = [(host, host.close_agent()) for host in hosts.values()]
+        wait([future for host, future in closings if not self._is_silent(host)], _CLOSE_TIMEOUT_S)
 
-        if not hosts:
-            return None
-        # A retry prefers another host: a defective one fails fast, so it is always the free one.
-        host_id = min(hosts.keys() - self._used_host_ids[job.id] or hosts, key=compute_load)
-        self._used_host_ids[job.id].add(host_id)
-        self._jobs[host_id].append(job)
-        return host_id, hosts[host_id]
+    def _is_silent(self, host: RemoteHost) -> bool:
+        return self._now_s - host.last_answer_s > _SILENCE_TIMEOUT_S
 
-    def release_job(self, job: Job, host_id: str) -> None:
-        self._jobs[host_id].remove(job)
+    def _refresh_hosts(self) -> None:
+        self._hosts = {
+            host["NodeID"]: self._hosts.get(host["NodeID"])
+            or RemoteHost(host["NodeID"], Capacity(int(resources["CPU"]), int(resources["memory"])))
+            for host in ray.nodes()  # type: ignore[no-untyped-call]
+            if host["Alive"] and (resources := host["Resources"]).get("CPU", 0) >= 1
+        }
+
+    def _monitor_hosts(self) -> None:
+        stopwatch, refresh_s = Stopwatch(), 0.0
+        try:
+            while not self._is_closed.wait(_TICK_INTERVAL_S):
+                self._now_s = stopwatch.read_elapsed_s()
+                if self._now_s >= refresh_s + _REFRESH_INTERVAL_S:
+                    self._refresh_hosts()
+                    refresh_s = self._now_s
+                for host in self._hosts.values():
+                    host.poll_agent(self._now_s)
+        except Exception as error:
+            self._error = error

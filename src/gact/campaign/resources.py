@@ -5,6 +5,7 @@ from math import ceil
 
 import psutil
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.campaign import costs
 from gact.campaign.cgroups import list_available_memory_bytes, list_core_limits
@@ -28,7 +29,6 @@ class Estimate(Struct, frozen=True, kw_only=True):
     memory_bytes: int
     retained_bytes: int = 1_000
     temporary_bytes: int = 0
-    is_exclusive: bool = False  # no other job may run beside it
 
 
 def measure_local_capacity() -> Capacity:
@@ -46,7 +46,13 @@ def can_overlap_runs(spec: ExperimentSpec, runtime: Runtime) -> bool:
     return runtime == "sim" and capacity.core_count >= 2 and has_memory
 
 
-def estimate_run(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
+def estimate_run(spec: ExperimentSpec, runtime: Runtime, advisor_memory_bytes: int = 0) -> Estimate:
+    estimate = _estimate_run(spec, runtime)
+    memory_bytes = estimate.memory_bytes + advisor_memory_bytes * spec.advisor.is_external
+    return replace(estimate, memory_bytes=memory_bytes)
+
+
+def _estimate_run(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     node_count, quantities = spec.cluster.node_count, costs.count_quantities(spec)
     check_s = costs.CHECK_CPU_S.compute_cost(quantities)
     if runtime == "sim":

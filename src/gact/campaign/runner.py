@@ -1,17 +1,27 @@
 """Runs or resumes a campaign."""
 
 import shutil
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from gact.campaign.advisors import copy_advisors, try_advisors
+from gact.campaign.advisors import prepare_advisors
 from gact.campaign.backend import Backend, LocalBackend
-from gact.campaign.layout import PLAN_BACKUP_FILE, PLAN_FILE, STAGING_DIRECTORY
+from gact.campaign.layout import (
+    DAMAGED_INFIX,
+    EXPERIMENTS_DIRECTORY,
+    LOGS_DIRECTORY,
+    MISMATCH_SUFFIX,
+    PLAN_BACKUP_FILE,
+    PLAN_FILE,
+    STAGING_DIRECTORY,
+)
 from gact.campaign.plan import CampaignPlan, refresh_digests, write_plan
 from gact.campaign.resumption import create_copier, list_remaining_jobs
 from gact.campaign.scheduler import Scheduler
 from gact.campaign.summary import CampaignSummary, write_results
 from gact.campaign.supervisor import CampaignObserver, Supervisor
+from gact.errors import EvidenceError
+from gact.evidence.layout import REPLICATES_DIRECTORY
 from gact.evidence.source import store_source
 from gact.experiment.output import lock_output_directory
 from gact.runtime.ray_connection import connect_to_ray
@@ -32,28 +42,45 @@ def run_campaign(
         copier = create_copier(plan, directory)
         plan = refresh_digests(plan, copier, directory)
         jobs = list_remaining_jobs(plan, directory)
-        backend = create_backend(plan.code_digest, directory, ray_address if jobs else None)
-        jobs = [backend.adapt_job(job) for job in jobs]
-        shutil.rmtree(directory / STAGING_DIRECTORY, ignore_errors=True)
-        write_plan(directory, plan)
-        jobs = copy_advisors(jobs, copier, directory)
-        store_source(directory)
-        observer.handle_start(sum(job.kind == "verdict" for job in jobs))
-        try:
-            if jobs:
-                scheduler = Scheduler(jobs, plan.retry_count, worker_count)
-                for job_id, failure in try_advisors(jobs, worker_count).items():
-                    observer.handle_failure(scheduler.unfinished[job_id], failure, False)
-                    scheduler.abandon_job(scheduler.unfinished[job_id], failure)
-                Supervisor(scheduler, backend, directory, observer).run_jobs()
-        except BaseException:
-            with suppress(OSError):  # a full disk must not replace the original error
-                write_results(directory)
-            raise
-        finally:
-            backend.close()
+        with ExitStack() as resources:
+            resources.callback(shutil.rmtree, directory / STAGING_DIRECTORY, ignore_errors=True)
+            backend = create_backend(plan.code_digest, directory, ray_address if jobs else None)
+            resources.callback(backend.close)
             shutil.rmtree(directory / STAGING_DIRECTORY, ignore_errors=True)
-        return write_results(directory)
+            write_plan(directory, plan)
+            store_source(directory)
+            observer.handle_start(sum(job.kind == "verdict" for job in jobs))
+            try:
+                if jobs:
+                    jobs, failures = prepare_advisors(jobs, worker_count, copier, directory)
+                    scheduler = Scheduler(jobs, plan.retry_count, worker_count)
+                    for job_id, failure in failures.items():
+                        if job := scheduler.graph.unfinished.get(job_id):
+                            observer.handle_failure(job, failure, False)
+                            scheduler.abandon_job(job_id, failure)
+                    Supervisor(scheduler, backend, directory, observer).run_jobs()
+            except BaseException:
+                with suppress(OSError):  # a full disk must not replace the original error
+                    write_results(directory)
+                raise
+        summary = write_results(directory)
+        if not (summary.failed_count or summary.pending_count):
+            _delete_unused_pairs(directory)
+        for path in sorted(directory.glob(f"{LOGS_DIRECTORY}/*{MISMATCH_SUFFIX}")):
+            raise EvidenceError(
+                f"{path}: {path.read_text().strip()}; expected equal digests. A host may be "
+                "defective. Run `gact replay` on the stored run, then delete that file and resume"
+            )
+        return summary
+
+
+def _delete_unused_pairs(directory: Path) -> None:
+    """Idle cores ran them in case a verdict needed them."""
+    links = directory.glob(f"{EXPERIMENTS_DIRECTORY}/*/{REPLICATES_DIRECTORY}/*")
+    used_names = {link.resolve().name for link in links}
+    for path in directory.glob(f"{REPLICATES_DIRECTORY}/*"):
+        if path.name not in used_names and DAMAGED_INFIX not in path.name:
+            shutil.rmtree(path, ignore_errors=True)
 
 
 def create_backend(code_digest: str, directory: Path, ray_address: str | None) -> Backend:

@@ -1,141 +1,293 @@
-"""Decides which job starts next. It does no I/O, so the dry run uses it too."""
+"""Decides which job starts next, and on which host. It does no I/O, so the dry run uses it too."""
 
 import heapq
-from bisect import insort
-from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from enum import IntEnum, auto
+from itertools import count
 from math import inf
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gact.campaign.jobs import Job
-from gact.campaign.resources import Capacity
-from gact.experiment.worker_process import JobFailure
+from gact.campaign.graph import JobGraph
+from gact.campaign.hosts import LOCAL_HOST_ID, Attempt, Host, HostSet, HostState
+from gact.campaign.jobs import Job, JobFailure
+
+# An attempt is late if it needs so much longer than a new one would.
+_LATENESS_FACTOR = 1.25
+_LATENESS_MARGIN_S = 3
+
+
+class _Rank(IntEnum):
+    VERDICT = auto()  # first, so that results appear while the campaign is running
+    PAIR = auto()  # more pairs may follow it
+    RUN = auto()
+    SECOND_ATTEMPT = auto()  # this rank and the next use only idle cores
+    SPECULATIVE_PAIR = auto()
+
+
+class _Entry(NamedTuple):
+    rank: _Rank
+    order: float
+    sequence: int
+    job_id: str
 
 
 class Scheduler:
-    """Starts the job with the longest estimated path to the end of the campaign first.
+    """Within a rank, starts the job with the longest estimated path to the end of the campaign.
 
-    Verdicts precede all runs, so that results appear while the campaign is running. A job that
-    does not fit blocks those after it: smaller jobs would starve a live run that needs many cores.
+    A job that does not fit blocks those after it: smaller jobs would starve a live run that needs
+    many cores. Attempts that nothing waits for are preempted to make room.
     """
 
     def __init__(self, jobs: Sequence[Job], retry_count: int, worker_count: int | None) -> None:
-        """`jobs` are in dependency order. A dependency that is not among them has finished."""
-        self.running: dict[str, Job] = {}
-        self.failures: dict[str, JobFailure] = {}
-        self.unfinished = {job.id: job for job in jobs}
+        self.graph = JobGraph(jobs)
+        self.hosts = HostSet(worker_count)
+        self.worker_count = worker_count
+        self.attempts: dict[str, list[Attempt]] = {}  # by job id, until their outputs are stored
+        self.cancelled: list[Attempt] = []  # the caller stops these, and clears the list
         self._retry_count = retry_count
-        self._worker_count = worker_count
-        self._failure_counts: Counter[str] = Counter()
-        self._dependents: dict[str, list[Job]] = defaultdict(list)
-        self._path_lengths_s: dict[str, float] = {}
-        for job in reversed(jobs):
-            following_s = (self._path_lengths_s[other.id] for other in self._dependents[job.id])
-            self._path_lengths_s[job.id] = job.estimate.wall_s + max(following_s, default=0)
-            for dependency_id in job.dependency_ids:
-                self._dependents[dependency_id].append(job)
+        self._failed_host_ids: dict[str, list[str]] = defaultdict(list)  # by job id
+        self._accepted: dict[str, Attempt] = {}  # by job id; their outputs are being stored
+        self._reserved_disk_bytes = 0
+        self._heap: list[_Entry] = []
+        self._entries: dict[str, _Entry] = {}  # by job id; the heap's other entries are obsolete
+        self._sequence = count()
+        self._pair_orders: dict[str, int] = {}  # by job id; pairs with a lower index come first
+        self._orders = {key: -length_s for key, length_s in self.graph.path_lengths_s.items()}
         for job in jobs:
-            self._path_lengths_s |= self._align_controls(job)
-        self._ready = sorted(filter(self._is_ready, reversed(jobs)), key=self._get_priority)
+            self._align_control(job)
+        for job in filter(self.graph.is_ready, jobs):
+            self._queue_job(job)
 
-    def start_next_job(self, capacity: Capacity, free_disk_bytes: float) -> Job | None:
-        if not self._ready or not self._can_start(self._ready[-1], capacity, free_disk_bytes):
+    def update_hosts(self, states: Mapping[str, HostState], duration_s: float) -> list[Attempt]:
+        """Queue second attempts, and return the attempts whose host is lost."""
+        self.hosts.update_hosts(states, duration_s)
+        lost = []
+        for job_id, attempts in self.attempts.items():
+            if job_id not in self._accepted:
+                lost += [item for item in attempts if item.host.id not in states]
+                self._queue_second_attempt(job_id, attempts)
+        return lost
+
+    def get_next_job(self) -> Job | None:
+        while self._heap:
+            entry = self._heap[0]
+            if self._entries.get(entry.job_id) is entry:
+                if job := self._get_job(entry.job_id):
+                    return job
+                del self._entries[entry.job_id]
+            heapq.heappop(self._heap)
+        return None
+
+    def start_attempt(self, free_disk_bytes: float) -> Attempt | None:
+        if (job := self.get_next_job()) is None:
             return None
-        job = self._ready.pop()
-        self.running[job.id] = job
-        return job
+        if (host := self._make_room(job, self._heap[0].rank, free_disk_bytes)) is None:
+            return None
+        del self._entries[job.id]
+        attempt = Attempt(job, host)
+        host.add_attempt(attempt)
+        self.attempts.setdefault(job.id, []).append(attempt)
+        self._reserved_disk_bytes += _get_disk_bytes(job, host)
+        return attempt
 
-    def record_success(self, job: Job) -> None:
-        del self.running[job.id], self.unfinished[job.id]
-        for dependent in filter(self._is_ready, self._dependents[job.id]):
-            insort(self._ready, dependent, key=self._get_priority)
+    def accept_result(self, attempt: Attempt) -> bool:
+        """Return whether it is the first result of its job. Otherwise the attempt is over.
 
-    def record_failure(self, job: Job, failure: JobFailure) -> bool:
-        """Return whether the job will be retried. Otherwise its dependents fail too."""
-        del self.running[job.id]
-        self._failure_counts[job.id] += 1
-        if not failure.is_bad_input and self._failure_counts[job.id] <= self._retry_count:
-            insort(self._ready, job, key=self._get_priority)
-            return True
-        self.abandon_job(job, failure)
-        return False
+        Other attempts of a deterministic run continue on idle cores, to compare their digests.
+        """
+        job_id = attempt.job.id
+        if job_id in self._accepted or self._get_job(job_id) is None:
+            self._remove_attempt(attempt)
+            return False
+        self._accepted[job_id] = attempt
+        self._entries.pop(job_id, None)
+        if not attempt.job.is_deterministic_run:
+            self._cancel_attempts(job_id)
+        return True
 
-    def abandon_job(self, job: Job, failure: JobFailure) -> None:
-        """Fail `job`, which is not running, and drop the waiting jobs that are then needless."""
-        self._propagate_failure(
-            job, JobFailure(f"{job.id}: {failure.message}", failure.is_bad_input)
-        )
-        self._ready = [item for item in self._ready if item.id in self.unfinished]
+    def record_success(self, attempt: Attempt) -> None:
+        self._remove_attempt(attempt)
+        attempt.host.failure_age_s = inf
+        for job in self.graph.finish_job(attempt.job.id):
+            self._queue_job(job)
+        self._cancel_speculation(attempt.job.id)
 
-    def repeat_job(self, job: Job, dependencies: Sequence[Job]) -> None:
-        """Queue the running job with the id of `job` again, after `dependencies`."""
-        del self.running[job.id]
-        job = replace(job, dependency_ids=tuple(item.id for item in dependencies))
-        self.unfinished[job.id] = job
-        if failed_ids := self.failures.keys() & job.dependency_ids:
-            self._propagate_failure(job, self.failures[min(failed_ids)])
+    def record_failure(self, attempt: Attempt, failure: JobFailure) -> bool | None:
+        """Return whether the job gets another attempt, or None if nothing waits for it."""
+        job_id = attempt.job.id
+        self._remove_attempt(attempt)
+        if not failure.is_bad_input:
+            attempt.host.failure_age_s = 0
+        if job_id not in self.graph.unfinished or job_id in self._accepted:
+            if job_id not in self.attempts:
+                self.graph.speculative.pop(job_id, None)
+            return None
+        self._failed_host_ids[job_id].append(attempt.host.id)
+        if failure.is_bad_input or not (job_id in self.attempts or self._has_retry(job_id)):
+            self.abandon_job(job_id, failure)
+            return False
+        if job_id not in self.attempts:
+            self._queue_job(self.graph.unfinished[job_id])
+        return True
+
+    def abandon_job(self, job_id: str, failure: JobFailure | None) -> None:
+        """Drop the job, its dependents and the waiting jobs that are then needless.
+
+        Without `failure`, they remain pending.
+        """
+        jobs = list(self.graph.remove_dependents(job_id))
+        for job in jobs:
+            if failure is not None:
+                self.graph.failures[job.id] = replace(
+                    failure, message=f"{job_id}: {failure.message}"
+                )
+            self._cancel_attempts(job.id)
+            self._cancel_speculation(job.id)
+        for dependency_id in {item for job in jobs for item in job.dependency_ids}:
+            if dependency_id not in self.attempts and not self.graph.has_dependent(dependency_id):
+                self.graph.unfinished.pop(dependency_id, None)
+
+    def repeat_job(
+        self, attempt: Attempt, job: Job, required: Sequence[Job], speculative: Sequence[Job]
+    ) -> None:
+        """Queue `job` in place of the job of `attempt`, after its replay and after `required`."""
+        self._remove_attempt(attempt)
+        self._cancel_attempts(job.id)
+        self._entries.pop(job.id, None)
+        if job.id not in self.graph.unfinished:  # its replay has failed meanwhile
             return
-        for dependency in dependencies:
-            self._dependents[dependency.id].append(job)
-            if dependency.id not in self.unfinished:
-                self.unfinished[dependency.id] = dependency
-                self._path_lengths_s[dependency.id] = inf  # further dependencies may follow it
-                insort(self._ready, dependency, key=self._get_priority)
-        if not dependencies:
-            insort(self._ready, job, key=self._get_priority)
+        dependency_ids = (*job.dependency_ids, *(item.id for item in required))
+        job = replace(job, dependency_ids=dependency_ids, replay_id=None)
+        if failed_ids := self.graph.failures.keys() & dependency_ids:
+            failure = self.graph.failures[min(failed_ids)]
+            self.abandon_job(job.id, failure)
+            self.graph.failures[job.id] = failure
+            return
+        self.graph.extend_job(job, required, speculative)
+        for order, item in enumerate((*required, *speculative)):
+            self._pair_orders[item.id] = order
+            if item.id not in self.attempts and self._get_job(item.id):
+                self._queue_job(item)
+        if self.graph.is_ready(job):
+            self._queue_job(job)
 
-    def _align_controls(self, job: Job) -> dict[str, float]:
-        """Return the longest path of a job's dependencies for the control among them.
+    def _get_job(self, job_id: str) -> Job | None:
+        return self.graph.unfinished.get(job_id) or self.graph.speculative.get(job_id)
+
+    def _has_retry(self, job_id: str) -> bool:
+        return len(self._failed_host_ids.get(job_id, ())) <= self._retry_count
+
+    def _align_control(self, job: Job) -> None:
+        """Give the control among the dependencies of `job` the order of the first of them.
 
         A control is cheaper than its advised runs. If it started after them, its verdicts would
-        request their replicates only at the end of the campaign, when most cores are idle.
+        request their pairs only at the end of the campaign.
         """
-        runs = [self.unfinished[item] for item in job.dependency_ids if item in self.unfinished]
-        length_s = max((self._path_lengths_s[run.id] for run in runs), default=0)
-        return {run.id: length_s for run in runs if run.directory == run.control_directory}
+        runs = list(filter(None, map(self.graph.unfinished.get, job.dependency_ids)))
+        for run in runs:
+            if run.directory == run.control_directory:
+                self._orders[run.id] = min(self._orders[item.id] for item in runs)
 
-    def _propagate_failure(self, job: Job, failure: JobFailure) -> None:
-        if not self.unfinished.pop(job.id, None):
+    def _queue_job(self, job: Job, rank: _Rank | None = None) -> None:
+        order = self._orders.get(job.id, -self.graph.path_lengths_s[job.id])
+        if job.id in self.graph.speculative:
+            rank, order = _Rank.SPECULATIVE_PAIR, self._pair_orders[job.id]
+        elif job.kind == "verdict":
+            rank = rank or _Rank.VERDICT
+        rank = rank or (_Rank.PAIR if job.id in self._pair_orders else _Rank.RUN)
+        if (entry := self._entries.get(job.id)) is None or entry.rank != rank:
+            entry = self._entries[job.id] = _Entry(rank, order, next(self._sequence), job.id)
+            heapq.heappush(self._heap, entry)
+
+    def _queue_second_attempt(self, job_id: str, attempts: list[Attempt]) -> None:
+        """A silent host is probably lost, so its jobs do not wait for idle cores."""
+        job = self.graph.unfinished.get(job_id)
+        if job is None or not (job.is_repeatable and self._has_retry(job_id)):
             return
-        self.failures[job.id] = failure
-        for dependent in self._dependents[job.id]:
-            self._propagate_failure(dependent, failure)
-        for dependency_id in set(job.dependency_ids).difference(self.running):
-            if not any(item.id in self.unfinished for item in self._dependents[dependency_id]):
-                self.unfinished.pop(dependency_id, None)
+        responsive = [attempt for attempt in attempts if not attempt.host.state.is_silent]
+        if not responsive:
+            self._queue_job(job)
+        elif len(responsive) == 1 and self._is_late(responsive[0]):
+            self._queue_job(job, _Rank.SECOND_ATTEMPT)
+        else:
+            self._entries.pop(job_id, None)
 
-    def _is_ready(self, job: Job) -> bool:
-        return job.id in self.unfinished and self.unfinished.keys().isdisjoint(job.dependency_ids)
+    def _is_late(self, attempt: Attempt) -> bool:
+        wall_s, host = attempt.job.estimate.wall_s, attempt.host
+        limit_s = _LATENESS_FACTOR * wall_s * self.hosts.typical_slowdown + _LATENESS_MARGIN_S
+        remaining_s = (1 - attempt.fraction) * wall_s * host.slowdown
+        return host.id != LOCAL_HOST_ID and remaining_s > limit_s
 
-    def _get_priority(self, job: Job) -> tuple[bool, float]:
-        return job.kind == "verdict", self._path_lengths_s[job.id]
+    def _make_room(self, job: Job, rank: _Rank, free_disk_bytes: float) -> Host | None:
+        used_hosts = {attempt.host for attempt in self.attempts.get(job.id, ())}
+        hosts = self.hosts.list_candidates(job, self._failed_host_ids.get(job.id, ()))
+        hosts = [host for host in hosts if host not in used_hosts]
 
-    def _can_start(self, job: Job, capacity: Capacity, free_disk_bytes: float) -> bool:
-        jobs = [job, *self.running.values()]
-        disk_bytes = sum(item.estimate.retained_bytes for item in jobs)
-        if not self.running:  # alone, a job may exceed the other estimates
-            return disk_bytes <= free_disk_bytes
-        # An explicit worker count may oversubscribe virtual time, but never a live run.
-        has_live_run = any(item.is_live_run for item in jobs)
-        core_limit = capacity.core_count if has_live_run or not self._worker_count else inf
-        return (
-            len(jobs) <= (self._worker_count or inf)
-            and not any(item.estimate.is_exclusive for item in jobs)
-            and sum(item.estimate.core_count for item in jobs) <= core_limit
-            and sum(item.estimate.memory_bytes for item in jobs) <= capacity.memory_bytes
-            and disk_bytes + sum(item.estimate.temporary_bytes for item in jobs) <= free_disk_bytes
+        def find_host(allows_slow_host: bool) -> Host | None:
+            host = self.hosts.find_host(job, hosts, allows_slow_host)
+            disk_bytes = job.estimate.retained_bytes  # alone, it may exceed the other estimates
+            if host and self.attempts:
+                disk_bytes = self._reserved_disk_bytes + _get_disk_bytes(job, host)
+            return host if disk_bytes <= free_disk_bytes else None
+
+        host = find_host(False)
+        if host is None and rank != _Rank.SPECULATIVE_PAIR:
+            victims = self._list_preemptible_attempts(None if job.is_live_run else set(hosts))
+            while host is None and victims:
+                self._preempt_attempt(victims.pop())
+                host = find_host(False)
+        return host or (find_host(True) if rank < _Rank.SECOND_ATTEMPT else None)
+
+    def _list_preemptible_attempts(self, hosts: set[Host] | None) -> list[Attempt]:
+        """The last one is the least likely to be needed."""
+        attempts = [
+            attempt
+            for job_id in self.attempts.keys() - self.graph.unfinished.keys()
+            for attempt in self.attempts[job_id]
+            if hosts is None or (attempt.host in hosts and not self.hosts.is_slow(attempt.host))
+            if attempt in attempt.host.attempts and attempt is not self._accepted.get(job_id)
+        ]
+        return sorted(
+            attempts,
+            key=lambda item: (
+                item.job.id not in self.graph.speculative,
+                self._pair_orders.get(item.job.id, 0),
+                -item.fraction,
+            ),
         )
 
+    def _preempt_attempt(self, attempt: Attempt) -> None:
+        self._remove_attempt(attempt)
+        self.cancelled.append(attempt)
+        if attempt.job.id in self.graph.speculative and attempt.job.id not in self.attempts:
+            self._queue_job(attempt.job)
 
-def estimate_wall_s(jobs: Sequence[Job], capacity: Capacity, worker_count: int | None) -> float:
-    """Run the schedule with each job's estimated duration."""
-    scheduler = Scheduler(jobs, 0, worker_count)
-    now_s = 0.0
-    completions: list[tuple[float, str]] = []
-    while scheduler.unfinished:
-        while job := scheduler.start_next_job(capacity, inf):
-            heapq.heappush(completions, (now_s + job.estimate.wall_s, job.id))
-        now_s, job_id = heapq.heappop(completions)
-        scheduler.record_success(scheduler.running[job_id])
-    return now_s
+    def _cancel_speculation(self, verdict_job_id: str) -> None:
+        for job_id in self.graph.release_speculative_jobs(verdict_job_id):
+            if job_id in self.graph.speculative and job_id not in self._accepted:
+                del self.graph.speculative[job_id]
+                self._cancel_attempts(job_id)
+
+    def _cancel_attempts(self, job_id: str) -> None:
+        for attempt in list(self.attempts.get(job_id, ())):
+            if attempt is not self._accepted.get(job_id):
+                self._remove_attempt(attempt)
+                self.cancelled.append(attempt)
+
+    def _remove_attempt(self, attempt: Attempt) -> None:
+        job_id = attempt.job.id
+        attempt.host.remove_attempt(attempt)
+        self._reserved_disk_bytes -= _get_disk_bytes(attempt.job, attempt.host)
+        self.attempts[job_id].remove(attempt)
+        if not self.attempts[job_id]:
+            del self.attempts[job_id]
+        if self._accepted.get(job_id) is attempt:
+            del self._accepted[job_id]
+
+
+def _get_disk_bytes(job: Job, host: Host) -> int:
+    """Return what an attempt needs on the disk of the campaign directory."""
+    return job.estimate.retained_bytes + job.estimate.temporary_bytes * (host.id == LOCAL_HOST_ID)

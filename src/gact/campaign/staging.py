@@ -1,14 +1,12 @@
-"""Prepares a job's directory, and publishes its outputs atomically and durably."""
+"""Publishes the outputs of a job atomically and durably."""
 
-import os
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 
-from gact.campaign.jobs import Job, build_pair_jobs
-from gact.campaign.layout import STAGING_DIRECTORY
-from gact.durable_files import rename_durably, sync_path
-from gact.evidence.layout import CONTROL_DIRECTORY, REPLICATES_DIRECTORY
-from gact.experiment.output import write_spec_file
+from gact.campaign.jobs import Job
+from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
+from gact.durable_files import sync_path, sync_tree
+from gact.evidence.layout import VERDICT_FILE
 
 
 def create_staging_directory(campaign_directory: Path) -> TemporaryDirectory[str]:
@@ -18,27 +16,27 @@ def create_staging_directory(campaign_directory: Path) -> TemporaryDirectory[str
     return TemporaryDirectory(prefix="", dir=parent, ignore_cleanup_errors=True)
 
 
-def prepare_experiment_directory(verdict_job: Job, root_directory: Path) -> None:
-    """Complete the layout of `gact run`: the specification, and links to the shared controls."""
-    directory = root_directory / verdict_job.directory
-    write_spec_file(directory, verdict_job.spec)
-    for link in directory.glob(f"{REPLICATES_DIRECTORY}/*"):
-        if link.is_symlink():  # an earlier invocation's replicate is verified before it is reused
-            link.unlink()
-    targets = {directory / CONTROL_DIRECTORY: verdict_job.control_directory}
-    if request := verdict_job.pair_request:
-        runs = build_pair_jobs(verdict_job, request, request.needed_count)
-        targets |= {directory / path: run.directory for path, run in runs.items()}
-    for link, target in targets.items():
-        if target is not None and not os.path.lexists(link):
-            link.parent.mkdir(exist_ok=True)
-            link.symlink_to(os.path.relpath(root_directory / target, link.parent))
-            sync_path(link.parent)
+def publish_outputs(job: Job, staging_directory: Path, campaign_directory: Path) -> None:
+    """Move a new run directory as a whole, or else each new file, with the verdict last.
 
-
-def publish_path(source: Path, destination: Path) -> None:
-    """A run directory at `destination` is a damaged one, which is renamed and not deleted."""
-    destination.parent.mkdir(parents=True, exist_ok=True)
-    if destination.is_dir():
-        destination.replace(mkdtemp(prefix=f"{destination.name}.damaged-", dir=destination.parent))
-    rename_durably(source, destination)
+    A run directory at the destination is a damaged one, which is renamed and not deleted.
+    """
+    source, destination = staging_directory / job.directory, campaign_directory / job.directory
+    sync_tree(source)
+    paths = [source]
+    if not job.creates_directory:
+        paths = [path for path in source.rglob("*") if path.is_symlink() or path.is_file()]
+    elif destination.is_dir():
+        destination.replace(
+            mkdtemp(prefix=f"{destination.name}{DAMAGED_INFIX}", dir=destination.parent)
+        )
+    for is_verdict in (False, True):
+        directories: set[Path] = set()
+        for path in (path for path in paths if (path.name == VERDICT_FILE) == is_verdict):
+            name = path.relative_to(staging_directory)
+            (campaign_directory / name).parent.mkdir(parents=True, exist_ok=True)
+            path.replace(campaign_directory / name)
+            # Another thread may have created an ancestor of a run, and not synced it yet.
+            directories.update(name.parents if job.creates_directory else [name.parent])
+        for directory in directories:
+            sync_path(campaign_directory / directory)

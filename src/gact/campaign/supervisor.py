@@ -1,26 +1,35 @@
-"""The loop that starts jobs, collects their outcomes and reports progress."""
+"""The loop that starts jobs and reacts to their results. Threads do its I/O, and workers the rest.
+
+An attempt passes through three events: its process ends, its outputs arrive, and they are durable.
+"""
 
 import shutil
 import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from queue import Empty, SimpleQueue
+from typing import Any
 
 from msgspec.structs import replace
 
-from gact.campaign.backend import Attempt, Backend
-from gact.campaign.jobs import Job, build_pair_jobs
-from gact.campaign.layout import PROGRESS_FILE
+from gact.campaign.backend import Backend, Execution
+from gact.campaign.execution import describe_failure
+from gact.campaign.forecast import Forecast
+from gact.campaign.hosts import LOCAL_HOST_ID, Attempt
+from gact.campaign.jobs import Job, JobFailure, JobResult
+from gact.campaign.layout import MISMATCH_SUFFIX, PROGRESS_FILE
+from gact.campaign.pairs import PairPlanner
 from gact.campaign.progress import CampaignProgress
-from gact.campaign.resumption import is_job_finished
 from gact.campaign.scheduler import Scheduler
-from gact.campaign.staging import prepare_experiment_directory
-from gact.errors import GactError, RunError
+from gact.errors import RunError
 from gact.evidence.documents import write_document
-from gact.experiment.worker_process import JobFailure
-from gact.verdict.pairs import PairRequest
 
-_POLL_INTERVAL_S = 0.05
 _PROGRESS_INTERVAL_S = 1.0
+_STORAGE_THREAD_COUNT = 16  # the file system commits their concurrent syncs together
+_MIN_STORAGE_BACKLOG = 64
 
 
 class CampaignObserver:
@@ -37,108 +46,236 @@ class CampaignObserver:
 
 class Supervisor:
     def __init__(
-        self, scheduler: Scheduler, backend: Backend, directory: Path, observer: CampaignObserver
+        self,
+        scheduler: Scheduler,
+        backend: Backend,
+        directory: Path,
+        observer: CampaignObserver,
+        writes_progress: bool = True,
     ) -> None:
         self._scheduler = scheduler
         self._backend = backend
         self._directory = directory
         self._observer = observer
-        self._attempts: dict[str, Attempt] = {}
+        self._writes_progress = writes_progress
+        self._pairs = PairPlanner(scheduler.graph, directory)
+        self._forecast = Forecast(scheduler)
+        self._executions: dict[Attempt, Execution] = {}
+        self._storing: set[Attempt] = set()
+        self._trace_digests: dict[str, str] = {}  # by the id of a run with several attempts
+        self._events: SimpleQueue[Callable[[], None]] = SimpleQueue()
+        self._storage = ThreadPoolExecutor(_STORAGE_THREAD_COUNT)
+        self._progress_write: Future[None] | None = None
         self._retry_count = 0
-        self._start_s = time.monotonic()
-        self._total_work = self._compute_remaining_work()
+        self._is_disk_full = False
+        self._start_s = self._last_update_s = time.monotonic()
 
     def run_jobs(self) -> None:
-        next_report_s = 0.0
+        """Raise RunError at the end if the disk had no space left for some jobs."""
         try:
-            while self._scheduler.unfinished:
-                self._start_jobs()
+            self._reject_oversized_jobs()
+            self._update_hosts()
+            next_report_s = 0.0
+            while self._start_attempts():
                 if time.monotonic() >= next_report_s:
+                    self._update_hosts()
                     self._report_progress()
                     next_report_s = time.monotonic() + _PROGRESS_INTERVAL_S
-                time.sleep(_POLL_INTERVAL_S)
-                self._collect_outcomes()
+                    self._start_attempts()
+                self._handle_events(next_report_s)
         finally:
-            for attempt in self._attempts.values():
-                attempt.cancel()
-            while self._attempts:
-                self._attempts.popitem()[1].close()
-            self._report_progress()
-
-    def _start_jobs(self) -> None:
-        free_bytes = shutil.disk_usage(self._directory).free
-        while job := self._scheduler.start_next_job(self._backend.get_capacity(), free_bytes):
-            try:
-                if job.kind == "verdict":
-                    prepare_experiment_directory(job, self._directory)
-                self._attempts[job.id] = self._backend.start_attempt(job)
-            except (OSError, GactError) as error:
-                self._record_outcome(job, JobFailure(str(error)))
-        if self._scheduler.unfinished and not self._attempts:
+            for attempt, execution in self._executions.items():
+                if attempt not in self._storing:
+                    execution.close()
+            self._storage.shutdown(cancel_futures=True)
+            self._executions.clear()
+            self._write_progress(progress := self._build_progress())
+        self._observer.handle_progress(progress)
+        if self._is_disk_full:
             raise RunError(
-                f"{self._directory}: the disk is full ({free_bytes} bytes free). Finished "
-                "experiments are kept; free some space and run the same command to resume"
+                f"{self._directory}: the disk is full ({self._measure_free_bytes()} bytes free). "
+                "Finished experiments are kept; free some space and run the same command to resume"
             )
 
-    def _collect_outcomes(self) -> None:
-        for job_id, attempt in list(self._attempts.items()):
-            try:
-                if not attempt.poll_completion():
-                    continue
-                failure = attempt.failure
-            except (OSError, GactError) as error:
-                failure = JobFailure(str(error))
-            self._attempts.pop(job_id).close()
-            job = self._scheduler.running[job_id]
-            if failure is None and attempt.pair_request is not None:
-                self._request_pairs(job, attempt.pair_request)
-            else:
-                self._record_outcome(job, failure)
+    def _measure_free_bytes(self) -> int:
+        return shutil.disk_usage(self._directory).free
 
-    def _request_pairs(self, verdict_job: Job, request: PairRequest) -> None:
-        previous = verdict_job.pair_request
-        if previous and request.needed_count <= previous.needed_count:
+    def _reject_oversized_jobs(self) -> None:
+        free_bytes, unfinished = self._measure_free_bytes(), self._scheduler.graph.unfinished
+        for job in list(unfinished.values()):
+            if job.id in unfinished and job.estimate.retained_bytes > free_bytes:
+                failure = JobFailure(
+                    f"its results need about {job.estimate.retained_bytes:,} bytes, and the disk "
+                    f"of {self._directory} has {free_bytes:,} free"
+                )
+                self._scheduler.abandon_job(job.id, failure)
+                self._observer.handle_failure(job, failure, False)
+
+    def _start_attempts(self) -> bool:
+        """Return whether a job is unfinished."""
+        scheduler, free_bytes = self._scheduler, self._measure_free_bytes()
+        # A slow disk holds back new jobs, so that waiting outputs cannot exhaust the memory.
+        while 2 * len(self._storing) < len(self._executions) + _MIN_STORAGE_BACKLOG:
+            attempt = scheduler.start_attempt(free_bytes)
+            self._stop_cancelled_attempts()
+            if attempt is not None:
+                self._start_execution(attempt)
+                continue
+            job = scheduler.get_next_job()
+            if not job or scheduler.attempts or job.estimate.retained_bytes <= free_bytes:
+                break
+            if job.id not in scheduler.graph.unfinished:
+                break
+            scheduler.abandon_job(job.id, None)  # smaller jobs may still fit
+            self._is_disk_full = True
+        return bool(scheduler.graph.unfinished)
+
+    def _start_execution(self, attempt: Attempt) -> None:
+        try:
+            execution = self._backend.start_job(self._pairs.link_job(attempt.job), attempt.host.id)
+        except OSError as error:
+            self._record_failure(attempt, describe_failure(error))
+            return
+        self._executions[attempt] = execution
+        self._subscribe(execution.end, attempt, self._handle_end)
+
+    def _stop_cancelled_attempts(self) -> None:
+        while self._scheduler.cancelled:
+            self._executions.pop(self._scheduler.cancelled.pop()).close()
+
+    def _subscribe(
+        self, future: Future[Any], attempt: Attempt, handler: Callable[[Attempt], None]
+    ) -> None:
+        def handle_event() -> None:
+            if attempt in self._executions:
+                handler(attempt)
+                self._stop_cancelled_attempts()
+
+        future.add_done_callback(lambda _: self._events.put(handle_event))
+
+    def _handle_events(self, deadline_s: float) -> None:
+        with suppress(Empty):
+            self._events.get(timeout=max(0.01, deadline_s - time.monotonic()))()
+        for _ in range(self._events.qsize()):
+            self._events.get()()
+
+    def _handle_end(self, attempt: Attempt) -> None:
+        job, execution = attempt.job, self._executions[attempt]
+        result = execution.get_result()
+        if result.log:
+            with suppress(OSError):
+                _append_log(job.get_log_path(self._directory), result.log)
+        if result.failure is None:
+            attempt.host.record_progress(attempt, 1, result.wall_s)
+        if result.needs_evidence:
+            self._executions.pop(attempt).close()
+            self._scheduler.repeat_job(attempt, replace(job, needs_evidence=True), (), ())
+        elif result.failure:
+            self._record_failure(attempt, result.failure)
+        elif result.is_unfinished:
+            self._request_pairs(attempt, result)
+        else:
+            if attempt.host.id != LOCAL_HOST_ID:  # its next job overlaps the transfer
+                attempt.host.remove_attempt(attempt)
+            self._subscribe(execution.transfer, attempt, partial(self._handle_transfer, result))
+
+    def _request_pairs(self, attempt: Attempt, result: JobResult) -> None:
+        previous, request = attempt.job.pair_request, result.pair_request
+        if previous and request and request.needed_count <= previous.needed_count:
             failure = JobFailure(f"replicate pair {request.needed_count} is missing after its runs")
-            self._record_outcome(verdict_job, failure)
+            self._record_failure(attempt, failure)
             return
-        runs = build_pair_jobs(verdict_job, request, request.needed_count).values()
-        jobs = [
-            self._backend.adapt_job(job)
-            for job in runs
-            if job.id in self._scheduler.unfinished or not is_job_finished(job, self._directory)
-        ]
-        for job in jobs:
-            if job.id not in self._scheduler.unfinished:
-                self._total_work += job.estimate.wall_s * job.estimate.core_count
-        self._scheduler.repeat_job(replace(verdict_job, pair_request=request), jobs)
+        self._executions.pop(attempt).close()
+        job = replace(attempt.job, pair_request=request)
+        self._scheduler.repeat_job(attempt, job, *self._pairs.list_missing_runs(job))
 
-    def _record_outcome(self, job: Job, failure: JobFailure | None) -> None:
-        if failure is not None:
-            will_retry = self._scheduler.record_failure(job, failure)
+    def _handle_transfer(self, result: JobResult, attempt: Attempt) -> None:
+        job, execution = attempt.job, self._executions[attempt]
+        if not self._scheduler.accept_result(attempt):
+            self._executions.pop(attempt).close()
+            self._compare_digests(attempt, result.trace_digest)
+            return
+        if len(self._scheduler.attempts[job.id]) > 1:
+            self._trace_digests[job.id] = result.trace_digest
+        self._forecast.record_duration(job, result.wall_s)
+        self._storing.add(attempt)
+        future = self._storage.submit(_store_outputs, execution)
+        self._subscribe(future, attempt, partial(self._handle_storage, future))
+
+    def _compare_digests(self, attempt: Attempt, digest: str) -> None:
+        job = attempt.job
+        if job.is_deterministic_run and self._trace_digests.get(job.id, digest) != digest:
+            text = (
+                f"the stored run {job.directory} has the trace digest "
+                f"{self._trace_digests[job.id]}, and a second attempt on the Ray node "
+                f"{attempt.host.id[:12]} had {digest}\n"
+            )
+            path = job.get_log_path(self._directory).with_suffix(MISMATCH_SUFFIX)
+            _append_log(path, text.encode())
+
+    def _handle_storage(self, future: Future[None], attempt: Attempt) -> None:
+        self._storing.remove(attempt)
+        if error := future.exception():
+            self._record_failure(attempt, describe_failure(error))
+            return
+        del self._executions[attempt]
+        self._scheduler.record_success(attempt)
+        if attempt.job.kind == "verdict":
+            self._observer.handle_verdict(self._directory / attempt.job.directory)
+
+    def _record_failure(self, attempt: Attempt, failure: JobFailure) -> None:
+        if execution := self._executions.pop(attempt, None):
+            execution.close()
+        will_retry = self._scheduler.record_failure(attempt, failure)
+        self._stop_cancelled_attempts()
+        if will_retry is not None:
             self._retry_count += will_retry
-            self._observer.handle_failure(job, failure, will_retry)
-            return
-        self._scheduler.record_success(job)
-        if job.kind == "verdict":
-            self._observer.handle_verdict(self._directory / job.directory)
+            self._observer.handle_failure(attempt.job, failure, will_retry)
 
-    def _compute_remaining_work(self) -> float:
-        """Return estimated core-seconds."""
-        return sum(
-            job.estimate.wall_s
-            * job.estimate.core_count
-            * (1 - self._attempts[job.id].fraction if job.id in self._attempts else 1)
-            for job in self._scheduler.unfinished.values()
+    def _update_hosts(self) -> None:
+        previous_s, self._last_update_s = self._last_update_s, time.monotonic()
+        states = self._backend.list_hosts()
+        for attempt, execution in self._executions.items():
+            fraction, elapsed_s = execution.get_progress()
+            if fraction >= attempt.fraction:
+                attempt.host.record_progress(attempt, fraction, elapsed_s)
+        for attempt in self._scheduler.update_hosts(states, self._last_update_s - previous_s):
+            if attempt in self._executions:
+                message = f"its host was lost (Ray node {attempt.host.id[:12]})"
+                self._record_failure(attempt, JobFailure(message))
+
+    def _build_progress(self) -> CampaignProgress:
+        elapsed_s = time.monotonic() - self._start_s
+        remaining_s = self._forecast.estimate_remaining_s()
+        return CampaignProgress(
+            elapsed_s=elapsed_s,
+            remaining_s=remaining_s,
+            fraction=0 if remaining_s is None else elapsed_s / (elapsed_s + remaining_s),
+            running={attempt.job.id: attempt.fraction for attempt in self._executions},
+            failures=dict(self._scheduler.graph.failures),
+            retry_count=self._retry_count,
         )
 
     def _report_progress(self) -> None:
-        progress = CampaignProgress(
-            elapsed_s=time.monotonic() - self._start_s,
-            fraction=1 - self._compute_remaining_work() / (self._total_work or 1),
-            running={job_id: attempt.fraction for job_id, attempt in self._attempts.items()},
-            failures=self._scheduler.failures,
-            retry_count=self._retry_count,
-        )
-        with suppress(OSError):  # on a full disk, the running jobs may still finish
-            write_document(self._directory / PROGRESS_FILE, progress)
+        progress = self._build_progress()
+        if self._progress_write is None or self._progress_write.done():
+            self._progress_write = self._storage.submit(self._write_progress, progress)
         self._observer.handle_progress(progress)
+
+    def _write_progress(self, progress: CampaignProgress) -> None:
+        with suppress(OSError):  # on a full disk, the running jobs may still finish
+            if self._writes_progress:
+                write_document(self._directory / PROGRESS_FILE, progress)
+
+
+def _store_outputs(execution: Execution) -> None:
+    try:
+        execution.store_outputs()
+    finally:
+        execution.close()
+
+
+def _append_log(path: Path, content: bytes) -> None:
+    path.parent.mkdir(exist_ok=True)
+    with path.open("ab") as log_file:
+        log_file.write(content)

@@ -68,8 +68,10 @@ def run_campaign_file(
         observer = TerminalObserver(plan, display)
         summary = run_campaign(plan, output_directory, worker_count, ray_address, observer)
     if summary.harmed and explanation_count:
-        with show_progress("explaining the worst harms") as display:
-            for note in explain_worst_harms(output_directory, explanation_count, worker_count):
+        with show_progress("explaining the worst harms") as display, redirect_stdout(sys.stderr):
+            for note in explain_worst_harms(
+                output_directory, explanation_count, worker_count, ray_address, display
+            ):
                 display.print_line(f"note: {note}")
     report_path = write_report(output_directory)  # first, because standard output may be closed
     print_summary(output_directory)

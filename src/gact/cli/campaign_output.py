@@ -2,13 +2,16 @@
 
 import sys
 from collections.abc import Iterable, Sequence
+from contextlib import closing
 from pathlib import Path
 
 import msgspec
 from rich.filesize import decimal as format_bytes
 
 from gact.campaign.advisors import try_advisors
-from gact.campaign.jobs import Job, build_jobs
+from gact.campaign.forecast import estimate_wall_s
+from gact.campaign.hosts import sum_capacities
+from gact.campaign.jobs import Job, JobFailure, build_jobs
 from gact.campaign.outcomes import Outcome, read_outcomes
 from gact.campaign.pilots import correct_estimates
 from gact.campaign.plan import CampaignPlan
@@ -17,15 +20,13 @@ from gact.campaign.resources import estimate_campaign_overhead, measure_local_ca
 from gact.campaign.results import list_failed_promises
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.runner import create_backend
-from gact.campaign.scheduler import estimate_wall_s
 from gact.campaign.summary import summarize_outcomes
 from gact.campaign.supervisor import CampaignObserver
-from gact.cli.progress import ProgressDisplay
+from gact.cli.progress import ProgressDisplay, format_timing
 from gact.errors import InputError, RunError
 from gact.experiment.output import is_locked
-from gact.experiment.worker_process import JobFailure
 from gact.load.capacity import describe_capacity_warning
-from gact.report.formatting import escape_controls, format_duration, format_timing
+from gact.report.formatting import escape_controls, format_duration
 from gact.report.ranking import rank_outcomes
 from gact.system import measure_free_bytes
 from gact.verdict.experiment import read_verdict
@@ -54,7 +55,8 @@ class TerminalObserver(CampaignObserver):
 
     def handle_progress(self, progress: CampaignProgress) -> None:
         label = f"{self._finished_count}/{self._valid_count} finished"
-        self._display(progress.fraction, f"{label}, {len(progress.running)} running")
+        label += f", {len(progress.running)} running"
+        self._display.show_estimate(progress.fraction, label, progress.remaining_s)
 
     def handle_verdict(self, experiment_directory: Path) -> None:
         self._finished_count += 1
@@ -106,7 +108,7 @@ def print_summary(directory: Path) -> None:
     for dimension in DIMENSIONS if rows else ():
         lines.append(f"  {dimension}: {', '.join(_format_counts(getattr(summary, dimension)))}")
     if summary.replicate_count:
-        lines.append(f"  replicate controls: {summary.replicate_count}")
+        lines.append(f"  replicate pairs: {summary.replicate_count}")
     errors = [f"{experiment_id}: {error}" for experiment_id, error in summary.errors.items()]
     errors += [f"{name}: advisor: {message}" for name, message in summary.advisor_failures.items()]
     _print_lines([*lines, *errors[:_MAX_ROW_COUNT]])
@@ -116,7 +118,9 @@ def print_status(directory: Path) -> None:
     print_summary(directory)
     progress = read_progress(directory)
     if is_locked(directory):
-        print(f"Running: {format_timing(progress.fraction, progress.elapsed_s)}")
+        print(
+            f"Running: {format_timing(progress.fraction, progress.elapsed_s, progress.remaining_s)}"
+        )
         _print_lines(f"  {part:4.0%}  {job_id}" for job_id, part in progress.running.items())
     elif any(item.status in ("pending", "failed") for item in read_outcomes(directory).outcomes):
         print("Not running. The same `gact campaign` command resumes it.")
@@ -143,7 +147,7 @@ def execute_dry_run(
             rows.append([experiment.id, experiment.runtime, *size, *advice, replay])
     _print_table(rows)
     _print_lines(f"{item.id} is invalid: {item.error}" for item in plan.experiments if item.error)
-    failures = try_advisors(jobs, worker_count)
+    jobs, failures = try_advisors(jobs, worker_count)
     _print_lines(f"{job_id} would fail: {item.message}" for job_id, item in failures.items())
     _print_estimates(plan, jobs, (directory or Path()).absolute(), worker_count, ray_address)
     if not all(failure.is_bad_input for failure in failures.values()):
@@ -159,8 +163,9 @@ def _print_estimates(
     worker_count: int | None,
     ray_address: str | None,
 ) -> None:
-    backend = create_backend(plan.code_digest, directory, ray_address)
-    jobs, capacity = [backend.adapt_job(job) for job in jobs], backend.get_capacity()
+    with closing(create_backend(plan.code_digest, directory, ray_address)) as backend:
+        hosts = backend.list_hosts()
+    capacity = sum_capacities(hosts)
     local_core_count = measure_local_capacity().core_count
     jobs = correct_estimates(jobs, min(worker_count or local_core_count, local_core_count))
     estimates = [job.estimate for job in jobs]
@@ -169,9 +174,10 @@ def _print_estimates(
     replay_count = sum(job.kind == "replay" for job in jobs)
     core_hours = sum(estimate.wall_s * estimate.core_count for estimate in estimates) / 3600
     overhead = estimate_campaign_overhead(experiment_count)
-    wall_s = overhead.wall_s + estimate_wall_s(jobs, capacity, worker_count)
+    wall_s = overhead.wall_s + estimate_wall_s(jobs, hosts, worker_count)
     retained_bytes = sum(estimate.retained_bytes for estimate in (overhead, *estimates))
     memory_bytes = max((estimate.memory_bytes for estimate in estimates), default=0)
+    temporary_bytes = max((estimate.temporary_bytes for estimate in estimates), default=0)
     print(
         f"\nTo run: {experiment_count} experiments, {control_count} controls, "
         f"{replay_count} replays\n"
@@ -179,11 +185,12 @@ def _print_estimates(
         f"({core_hours:.2f} core-hours; {capacity.core_count} cores available)\n"
         f"Estimated memory: up to {format_bytes(memory_bytes)} per job "
         f"({format_bytes(capacity.memory_bytes)} available)\n"
-        f"Estimated disk: {format_bytes(retained_bytes)} "
+        f"Estimated disk: {format_bytes(retained_bytes)}, "
+        f"and up to {format_bytes(temporary_bytes)} per running job "
         f"({format_bytes(measure_free_bytes(directory))} free)"
     )
     if control_count:
-        print("Not included: replicate controls, which run only where a margin is exceeded")
+        print("Not included: replicate pairs, which run only where a margin is exceeded")
     if any(estimate.core_count > capacity.core_count for estimate in estimates):
         print("Warning: a live run may need more cores than are available, and be inconclusive")
     if any(estimate.memory_bytes > capacity.memory_bytes for estimate in estimates):

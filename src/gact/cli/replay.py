@@ -40,7 +40,7 @@ def replay_experiment(context: typer.Context, directory: ExperimentArgument) -> 
         with show_progress(f"replay of the {name} run") as display:
             result = None
             if name == CONTROL_DIRECTORY and worker and wait_for_success(worker, display):
-                result = worker.replay_result
+                result = worker.future.result()
             results[name] = result = result or replay_run(directory / name, display)
         if result.difference is None:
             typer.echo(f"{name}: identical ({result.checked_count:,} records compared)")

@@ -1,14 +1,8 @@
 """Runs a specification in a temporary directory, and names what went wrong in it."""
 
-import multiprocessing
-import signal
-import tempfile
 import traceback
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory
-from typing import Any
 
 from gact.checks.results import PromiseResult
 from gact.checks.run import check_run
@@ -26,7 +20,6 @@ HARM_PREFIX = "harm:"
 
 Findings = dict[str, str]
 """Descriptions by name: a failed promise, HARM_PREFIX plus a dimension, or ERROR."""
-MapFunction = Callable[[Callable[[Any], Any], Iterable[Any]], Iterator[Any]]
 
 
 def list_verdict_findings(verdict: Verdict) -> Findings:
@@ -70,20 +63,6 @@ def run_for_findings(
             return {ERROR: traceback.format_exc(limit=-2)}
 
 
-@contextmanager
-def open_workers(worker_count: int) -> Iterator[MapFunction]:
-    """Yield a lazy, order-preserving `map`. The workers exit when this process does."""
-    if worker_count == 1:
-        yield map
-        return
-    context = multiprocessing.get_context("spawn")
-    with (
-        TemporaryDirectory(prefix="gact-workers-") as directory,
-        context.Pool(worker_count, _initialize_worker, (directory,)) as pool,
-    ):
-        yield pool.imap
-
-
 def _link_control(
     spec: ExperimentSpec, runtime: Runtime, cache_directory: Path, link: Path
 ) -> None:
@@ -96,11 +75,6 @@ def _link_control(
             unfinished_directory.rename(run_directory)
     link.parent.mkdir(exist_ok=True)
     link.symlink_to(run_directory)
-
-
-def _initialize_worker(temporary_directory: str) -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    tempfile.tempdir = temporary_directory  # the parent deletes what a terminated worker leaves
 
 
 def _list_failures(promises: dict[str, PromiseResult]) -> Findings:

@@ -8,8 +8,9 @@ from typing import Any
 
 from gact.experiment.output import write_spec_file
 from gact.experiment.runner import run_experiment
-from gact.explore.findings import ERROR, Findings, open_workers, run_for_findings
+from gact.explore.findings import ERROR, Findings, run_for_findings
 from gact.explore.schedules import draw_schedule
+from gact.runtime.workers.pool import open_workers
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import build_experiment
 from gact.spec.overrides import apply_overrides

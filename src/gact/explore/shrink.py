@@ -15,10 +15,10 @@ from gact.evidence.manifest import read_manifest
 from gact.explore.findings import (
     HARM_PREFIX,
     list_verdict_findings,
-    open_workers,
     run_for_findings,
 )
 from gact.explore.reductions import list_reductions
+from gact.runtime.workers.pool import open_workers
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.loading import format_experiment

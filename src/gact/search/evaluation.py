@@ -11,7 +11,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.campaign.backend import Backend
-from gact.campaign.jobs import Job
+from gact.campaign.hosts import sum_capacities
+from gact.campaign.jobs import Job, JobFailure
 from gact.campaign.progress import CampaignProgress
 from gact.campaign.resources import estimate_run
 from gact.campaign.scheduler import Scheduler
@@ -20,7 +21,6 @@ from gact.errors import GactError, InputError, RunError
 from gact.evidence.documents import hash_table, read_document
 from gact.experiment.forks import RESULTS_FILE, ForkResult, ForkResults
 from gact.experiment.identity import compute_input_digest
-from gact.experiment.worker_process import JobFailure
 from gact.search.results import MAXIMIZED_METRICS, Objective
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_control_spec
@@ -87,7 +87,8 @@ class Evaluator:
 
     def _build_jobs(self, specs: Sequence[ExperimentSpec]) -> list[Job]:
         """Runs that differ only in their advisor share a job, as far as all cores stay busy."""
-        worker_count = self._worker_count or max(1, self._backend.get_capacity().core_count)
+        capacity = sum_capacities(self._backend.list_hosts())
+        worker_count = self._worker_count or max(1, capacity.core_count)
         groups: dict[str, list[ExperimentSpec]] = defaultdict(list)
         for spec in specs:
             scenario = replace(spec, advisor=AdvisorSpec(kind=spec.advisor.kind))

@@ -47,7 +47,7 @@ class ProcessGroup:
         self._starting: set[str] = set()
         self._log_directory = log_directory
         self._is_detached = False
-        self._last_pid = 0
+        self.last_pid = 0
         self.server_log_path = self._get_log_path("fork server")
         log_directory.mkdir(parents=True, exist_ok=True)
         self._connection, server_connection = Pipe()
@@ -72,7 +72,7 @@ class ProcessGroup:
         log_path = str(self._get_log_path(name))
         request = Spawn(name, job, log_path, dies_with_server, len(descriptors))
         self._send_request(request, descriptors)
-        return self._last_pid
+        return self.last_pid
 
     def send_signal(self, names: Iterable[str], signal_number: signal.Signals) -> None:
         self._send_request(SendSignal(tuple(names), signal_number))
@@ -151,7 +151,7 @@ class ProcessGroup:
             raise RunError(f"the fork server has exited: {reason}") from None
         for event in events:
             if isinstance(event, Spawned):
-                self._last_pid = event.pid
+                self.last_pid = event.pid
                 continue
             self._starting.discard(event.name)
             if isinstance(event, Exit):

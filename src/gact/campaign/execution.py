@@ -1,0 +1,74 @@
+"""Executes a job in a worker process, on this host or on another."""
+
+import os
+import time
+from functools import partial
+
+from msgspec.structs import replace
+
+from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
+from gact.errors import GactError, InputError, RunError
+from gact.evidence.manifest import get_versions, read_manifest
+from gact.experiment.worker import RUN_MODULES, execute_checked_run, preload_code
+from gact.runtime.workers.child import send_progress
+from gact.runtime.workers.pool import Task, WorkerPool
+
+# Each kind loads only its own code. Its own server also gives a replay other hash seeds.
+_MODULES = {
+    "run": RUN_MODULES,
+    "replay": ("gact.runtime.replay.experiment",),
+    "forks": ("gact.experiment.forks",),
+    "verdict": ("gact.campaign.verdict_job", "scipy.special"),
+    "explain": ("gact.explain.runner",),
+}
+_PRELOADS = {
+    (kind, runtime): partial(
+        preload_code, (__name__, *modules), None if kind == "verdict" else runtime
+    )
+    for kind, modules in _MODULES.items()
+    for runtime in ("sim", "live")
+}
+
+
+def submit_job(pool: WorkerPool, job: Job, context: JobContext) -> Task[JobResult]:
+    preload = _PRELOADS[job.kind, job.runtime]
+    return pool.submit_task(partial(execute_job, job, context), preload, job.timeout_s)
+
+
+def get_job_result(task: Task[JobResult]) -> JobResult:
+    """`task` has ended. Its exception becomes a failure."""
+    if error := task.future.exception():
+        return JobResult(failure=describe_failure(error), log=task.log)
+    return replace(task.future.result(), log=task.log)
+
+
+def describe_failure(error: BaseException) -> JobFailure:
+    message = str(error) if isinstance(error, GactError | OSError) else repr(error)
+    return JobFailure(message, isinstance(error, InputError))
+
+
+def execute_job(job: Job, context: JobContext) -> JobResult:
+    if get_versions().code_digest != context.code_digest:
+        raise RunError(f"the code of gact on {os.uname().nodename} differs from the campaign's")
+    directory, start_s = context.root_directory / job.directory, time.monotonic()
+    result = JobResult()
+    if job.kind == "run":
+        execute_checked_run(
+            job.spec, directory, job.runtime, context.ray_address, context.advisor_copy_root
+        )
+        result = JobResult(trace_digest=read_manifest(directory).trace.digest)
+    elif job.kind == "forks":
+        from gact.experiment.forks import run_forks
+
+        run_forks(job.spec, job.advisors, directory, send_progress)
+    elif job.kind == "replay":
+        from gact.runtime.replay.experiment import replay_run
+
+        replay_run(directory, send_progress)
+    elif job.kind == "verdict":
+        from gact.campaign.verdict_job import decide_verdict
+
+        result = decide_verdict(job, context)
+    if job.function is not None and not result.is_unfinished:
+        job.function(directory)
+    return replace(result, wall_s=time.monotonic() - start_s)

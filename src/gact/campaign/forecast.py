@@ -1,0 +1,81 @@
+"""Estimates the duration of a campaign: before it starts, and while it runs."""
+
+import heapq
+from collections.abc import Mapping, Sequence
+from itertools import count
+from math import inf
+
+from msgspec.structs import replace
+
+from gact.campaign.hosts import Attempt, HostState, sum_capacities
+from gact.campaign.jobs import Job
+from gact.campaign.scheduler import Scheduler
+from gact.errors import RunError
+
+_MIN_EXTRAPOLATED_FRACTION = 0.1
+
+
+def estimate_wall_s(
+    jobs: Sequence[Job], hosts: Mapping[str, HostState], worker_count: int | None
+) -> float:
+    """Run the schedule with each job's estimated duration."""
+    scheduler = Scheduler([replace(job, replay_id=None) for job in jobs], 0, worker_count)
+    scheduler.update_hosts({key: replace(item, is_silent=False) for key, item in hosts.items()}, 0)
+    now_s, sequence = 0.0, count()
+    completions: list[tuple[float, int, Attempt]] = []
+    while scheduler.graph.unfinished:
+        while attempt := scheduler.start_attempt(inf):
+            end_s = now_s + attempt.job.estimate.wall_s
+            heapq.heappush(completions, (end_s, next(sequence), attempt))
+        if not completions:
+            raise RunError("the Ray cluster has no host with a CPU")
+        now_s, _, attempt = heapq.heappop(completions)
+        scheduler.record_success(attempt)
+    return now_s
+
+
+class Forecast:
+    """Scales the estimates of the remaining jobs by the speed that was measured so far."""
+
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._measured_s = self._estimated_s = 0.0  # of the finished sim jobs
+
+    def record_duration(self, job: Job, wall_s: float) -> None:
+        if job.runtime == "sim":
+            self._measured_s += wall_s
+            self._estimated_s += job.estimate.wall_s
+
+    def estimate_remaining_s(self) -> float | None:
+        """Return the work per core or the longest chain of jobs, whichever takes longer.
+
+        It is None until a job has made progress, because a compilation has no estimate.
+        """
+        scheduler, graph = self._scheduler, self._scheduler.graph
+        leading = {
+            job_id: max(attempts, key=lambda item: item.fraction)
+            for job_id, attempts in scheduler.attempts.items()
+        }
+        if not graph.finished_ids and not any(item.fraction for item in leading.values()):
+            return None
+        measured = [item for item in leading.values() if item.job.runtime == "sim"]
+        measured_s = self._measured_s + sum(item.elapsed_s for item in measured if item.fraction)
+        estimated_s = self._estimated_s + sum(x.fraction * x.job.estimate.wall_s for x in measured)
+        sim_slowdown = measured_s / estimated_s if estimated_s else 1
+        hosts = scheduler.hosts
+        states = {key: host.state for key, host in hosts.by_id.items() if not host.state.is_silent}
+        core_count = max(1, sum_capacities(states).core_count)
+        slot_count = min(scheduler.worker_count or inf, core_count)
+        work_s = chain_s = 0.0
+        for job in graph.unfinished.values():
+            slowdown = sim_slowdown if job.runtime == "sim" else 1
+            own_s = job.estimate.wall_s * slowdown
+            following_s = graph.path_lengths_s[job.id] * slowdown - own_s
+            if (attempt := leading.get(job.id)) is not None:
+                if attempt.fraction >= _MIN_EXTRAPOLATED_FRACTION:
+                    own_s = attempt.elapsed_s / attempt.fraction
+                own_s *= 1 - attempt.fraction
+            share = max(1 / slot_count, min(1, job.estimate.core_count / core_count))
+            work_s += own_s * (1 if job.is_live_run and hosts.is_distributed else share)
+            chain_s = max(chain_s, own_s + following_s)
+        return max(work_s, chain_s)

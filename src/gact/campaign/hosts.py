@@ -1,0 +1,145 @@
+"""The hosts of a campaign: what runs on each, how fast it is, and where a job fits."""
+
+from collections.abc import Collection, Iterable, Mapping
+from math import exp, inf
+from statistics import median_low
+
+from msgspec import Struct
+
+from gact.campaign.jobs import Job
+from gact.campaign.resources import Capacity
+
+LOCAL_HOST_ID = "local"
+_SPEED_WINDOW_S = 5
+_RETRY_DELAY_S = 3  # on the same remote host
+_SLOW_HOST_FACTOR = 2.5  # processors of one cluster differ by up to twice
+
+
+class HostState(Struct, frozen=True):
+    capacity: Capacity
+    is_silent: bool = False  # it has not answered recently, or not yet
+    is_worker: bool = True  # otherwise it takes only local jobs
+
+
+class Attempt:
+    """One execution of a job."""
+
+    def __init__(self, job: Job, host: "Host") -> None:
+        self.job = job
+        self.host = host
+        self.fraction = 0.0
+        self.elapsed_s = 0.0  # as its host reports it, without loading or compiling code
+
+
+class Host:
+    def __init__(self, host_id: str, state: HostState) -> None:
+        self.id = host_id
+        self.state = state
+        self.attempts: set[Attempt] = set()  # those that occupy its cores
+        self.failure_age_s = inf  # finite if its latest attempt failed
+        self.core_count = self.memory_bytes = 0  # in use
+        self._busy_s = self._work_s = 0.0  # recent time, and the estimate of what it achieved
+
+    @property
+    def slowdown(self) -> float:
+        """The recent ratio of the time that jobs take here to their estimates."""
+        return (self._busy_s + 0.1) / (self._work_s + 0.1)
+
+    def add_attempt(self, attempt: Attempt) -> None:
+        self.attempts.add(attempt)
+        self.core_count += attempt.job.estimate.core_count
+        self.memory_bytes += attempt.job.estimate.memory_bytes
+
+    def remove_attempt(self, attempt: Attempt) -> None:
+        if attempt in self.attempts:
+            self.attempts.remove(attempt)
+            self.core_count -= attempt.job.estimate.core_count
+            self.memory_bytes -= attempt.job.estimate.memory_bytes
+
+    def record_progress(self, attempt: Attempt, fraction: float, elapsed_s: float) -> None:
+        self._work_s += (fraction - attempt.fraction) * attempt.job.estimate.wall_s
+        attempt.fraction, attempt.elapsed_s = fraction, elapsed_s
+
+    def advance_time(self, duration_s: float) -> None:
+        """An idle host keeps its slowdown."""
+        self.failure_age_s += duration_s
+        if self.attempts:
+            decay = exp(-duration_s / _SPEED_WINDOW_S)
+            self._busy_s = decay * (self._busy_s + duration_s * len(self.attempts))
+            self._work_s *= decay
+
+    def compute_load(self, job: Job) -> float:
+        """Return the share of its cores that would be in use with `job`."""
+        return (self.core_count + job.estimate.core_count) / self.state.capacity.core_count
+
+
+class HostSet:
+    def __init__(self, worker_count: int | None) -> None:
+        self.by_id: dict[str, Host] = {}
+        self.typical_slowdown = 1.0
+        self._worker_count = worker_count
+        self._slow_hosts: set[Host] = set()
+
+    @property
+    def is_distributed(self) -> bool:
+        return not self.by_id[LOCAL_HOST_ID].state.is_worker
+
+    def update_hosts(self, states: Mapping[str, HostState], duration_s: float) -> None:
+        """`duration_s` is the time since the previous update."""
+        self.by_id = {key: self.by_id.get(key) or Host(key, item) for key, item in states.items()}
+        for host in self.by_id.values():
+            host.state = states[host.id]
+            host.advance_time(duration_s)
+        workers = [host for host in self.by_id.values() if host.state.is_worker]
+        slowdowns = [host.slowdown for host in workers if not host.state.is_silent]
+        self.typical_slowdown = median_low(slowdowns or [1.0])
+        limit = _SLOW_HOST_FACTOR * self.typical_slowdown
+        self._slow_hosts = {host for host in workers if host.slowdown > limit}
+
+    def is_slow(self, host: Host) -> bool:
+        return host in self._slow_hosts
+
+    def list_candidates(self, job: Job, failed_host_ids: Collection[str]) -> list[Host]:
+        if job.is_local or not self.is_distributed:
+            return [self.by_id[LOCAL_HOST_ID]]
+        hosts = [host for host in self.by_id.values() if host.state.is_worker]
+        if failed_host_ids:
+            # A defective host fails fast, so it always has a free core, and would take every retry.
+            hosts = [host for host in hosts if host.id not in failed_host_ids] or [
+                host for host in hosts if host.failure_age_s > _RETRY_DELAY_S
+            ]
+        hosts = [host for host in hosts if not host.state.is_silent]
+        healthy = [host for host in hosts if host.failure_age_s == inf] if failed_host_ids else []
+        return healthy or hosts
+
+    def find_host(self, job: Job, hosts: Iterable[Host], allows_slow_host: bool) -> Host | None:
+        """Return the least loaded of `hosts` on which `job` fits now."""
+        local_jobs = [attempt.job for attempt in self.by_id[LOCAL_HOST_ID].attempts]
+        has_live_run = any(item.is_live_run for item in (job, *local_jobs))
+        running_count = sum(len(host.attempts) for host in self.by_id.values())
+        # Under Ray a live run uses every host.
+        max_count = 1 if has_live_run and self.is_distributed else self._worker_count or inf
+        if running_count >= max_count:
+            return None
+        # An explicit worker count may oversubscribe one machine, but never with a live run.
+        may_oversubscribe = self._worker_count and not has_live_run and not self.is_distributed
+        max_load = inf if may_oversubscribe else 1
+        fitting = (
+            host
+            for host in hosts
+            if allows_slow_host or host not in self._slow_hosts
+            if not host.attempts  # alone, a job may exceed the capacity
+            or (
+                host.compute_load(job) <= max_load
+                and host.memory_bytes + job.estimate.memory_bytes
+                <= host.state.capacity.memory_bytes
+            )
+        )
+        return min(fitting, key=lambda host: host.compute_load(job), default=None)
+
+
+def sum_capacities(states: Mapping[str, HostState]) -> Capacity:
+    capacities = [state.capacity for state in states.values() if state.is_worker]
+    return Capacity(
+        sum(item.core_count for item in capacities), sum(item.memory_bytes for item in capacities)
+    )

@@ -1,0 +1,54 @@
+"""Turns a verdict's request for replicate pairs into jobs, and gives it those that finished."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from gact.campaign.graph import JobGraph
+from gact.campaign.jobs import Job, build_pair_jobs
+from gact.campaign.resumption import is_job_finished
+
+
+class PairPlanner:
+    def __init__(self, graph: JobGraph, directory: Path) -> None:
+        self._graph = graph
+        self._directory = directory
+        self._pairs: dict[str, list[dict[str, Job]]] = {}  # by the id of the verdict job
+
+    def list_missing_runs(self, verdict_job: Job) -> tuple[list[Job], list[Job]]:
+        """Return the runs that it needs now, and those that idle cores may start."""
+        required: list[Job] = []
+        speculative: list[Job] = []
+        if request := verdict_job.pair_request:
+            if verdict_job.id not in self._pairs:
+                indexes = range(1, request.max_count + 1)
+                pairs = [build_pair_jobs(verdict_job, request, index) for index in indexes]
+                self._pairs[verdict_job.id] = pairs
+            for index, pair in enumerate(self._pairs[verdict_job.id], 1):
+                for run in pair.values():
+                    is_required = index <= request.needed_count
+                    if (is_required or run.is_repeatable) and not self._is_finished(run):
+                        (required if is_required else speculative).append(run)
+        return required, speculative
+
+    def link_job(self, job: Job) -> Job:
+        """Return a verdict job with the results that it may use now, and any other unchanged."""
+        if job.kind != "verdict":
+            return job
+        directories: dict[str, str] = {}
+        for pair in self._pairs.get(job.id, ()):
+            if not all(run.id in self._graph.finished_ids for run in pair.values()):
+                break
+            directories |= {link: run.directory for link, run in pair.items()}
+        replay_id = job.replay_id if job.replay_id in self._graph.unfinished else None
+        return replace(job, pair_directories=directories, replay_id=replay_id)
+
+    def _is_finished(self, run: Job) -> bool:
+        """The run of an earlier invocation is verified once."""
+        graph = self._graph
+        is_known = any(
+            run.id in ids for ids in (graph.finished_ids, graph.unfinished, graph.speculative)
+        )
+        if not is_known and is_job_finished(run, self._directory):
+            graph.finished_ids.add(run.id)
+        return run.id in graph.finished_ids

@@ -1,0 +1,1 @@
+"""The pool of worker processes that every command uses for parallel work."""
