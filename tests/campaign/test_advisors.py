@@ -27,7 +27,13 @@ def path(tmp_path):
 
 def test_one_copy_is_tried_once_and_serves_the_campaign_and_a_colleague(path, monkeypatch):
     output, settings, trials = path.with_name("output"), path.with_name("settings.py"), []
-    monkeypatch.setattr(advisors, "try_advisor", trials.append)
+
+    class TrialCountingPool(advisors.WorkerPool):
+        def submit_task(self, function, **options):
+            trials.append(function)
+            return super().submit_task(function, **options)
+
+    monkeypatch.setattr(advisors, "WorkerPool", TrialCountingPool)
 
     class ModelSavingObserver(CampaignObserver):
         def handle_verdict(self, experiment_directory):

@@ -1,44 +1,73 @@
 """Copies and tries a campaign's advisors before its first job."""
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.advisors.hosting.trial import get_trial_key, try_advisor
-from gact.campaign.jobs import Job
-from gact.errors import GactError, InputError
-from gact.experiment.worker_process import JobFailure
-from gact.spec.experiment import ExperimentSpec
+from gact.campaign.execution import describe_failure
+from gact.campaign.jobs import Job, JobFailure
+from gact.campaign.resources import estimate_run
+from gact.errors import GactError
+from gact.runtime.workers.pool import RETRY_COUNT, WorkerPool
 from gact.system import count_available_cores
 
 _MAX_CONCURRENT_TRIAL_COUNT = 4  # each may load a large model
 
 
-def copy_advisors(jobs: Sequence[Job], copier: AdvisorCopier, directory: Path) -> list[Job]:
-    """Return `jobs` with specifications that run the copies in `directory`."""
-    return [
-        replace(job, spec=replace(job.spec, advisor=copier.copy_files(job.spec.advisor, directory)))
-        for job in jobs
-    ]
+def prepare_advisors(
+    jobs: Sequence[Job], worker_count: int | None, copier: AdvisorCopier, directory: Path
+) -> tuple[list[Job], dict[str, JobFailure]]:
+    """Like `try_advisors`, but the jobs run copies of the advisors, which are in `directory`."""
+    copied_jobs, failed_jobs, failures = [], [], {}
+    copy_failures: dict[bytes, JobFailure] = {}  # a large copy is attempted only once
+    for job in jobs:
+        if (key := get_trial_key(job.spec)) not in copy_failures:
+            try:
+                advisor = copier.copy_files(job.spec.advisor, directory)
+                copied_jobs.append(replace(job, spec=replace(job.spec, advisor=advisor)))
+                continue
+            except GactError as error:
+                copy_failures[key] = describe_failure(error)
+        failed_jobs.append(job)
+        failures[job.id] = copy_failures[key]
+    copied_jobs, trial_failures = try_advisors(copied_jobs, worker_count)
+    jobs_by_id = {job.id: job for job in (*copied_jobs, *failed_jobs)}
+    return [jobs_by_id[job.id] for job in jobs], failures | trial_failures
 
 
-def try_advisors(jobs: Sequence[Job], worker_count: int | None) -> dict[str, JobFailure]:
-    """Start each distinct external advisor once. Return the runs that would fail, by job id."""
-    runs = [job for job in jobs if job.kind == "run" and job.spec.advisor.is_external]
-    keys = {job.id: get_trial_key(job.spec) for job in runs}
+def try_advisors(
+    jobs: Sequence[Job], worker_count: int | None
+) -> tuple[list[Job], dict[str, JobFailure]]:
+    """Start each distinct external advisor once.
+
+    Return `jobs` with their advisors' memory, and the failure of each run that would fail, by id.
+    """
+    keys = {job.id: get_trial_key(job.spec) for job in jobs if job.spec.advisor.is_external}
+    runs = [job for job in jobs if job.kind == "run" and job.id in keys]
     specs = {keys[job.id]: job.spec for job in reversed(runs)}
-    thread_count = min(worker_count or count_available_cores(), _MAX_CONCURRENT_TRIAL_COUNT)
-    with ThreadPoolExecutor(thread_count) as executor:
-        failures = dict(zip(specs, executor.map(_find_failure, specs.values()), strict=True))
-    return {job_id: failure for job_id, key in keys.items() if (failure := failures[key])}
+    count = min(worker_count or count_available_cores(), _MAX_CONCURRENT_TRIAL_COUNT)
+    memory_bytes, failures = dict[bytes, int](), dict[bytes, JobFailure]()
+    with closing(WorkerPool(count, reuses_workers=True)) as pool:
+        tasks = {
+            key: pool.submit_task(partial(try_advisor, spec), retry_count=RETRY_COUNT)
+            for key, spec in specs.items()
+        }
+        for key, task in tasks.items():
+            if error := task.future.exception():
+                failures[key] = describe_failure(error)
+            else:
+                memory_bytes[key] = task.future.result()
 
+    def add_memory(job: Job) -> Job:
+        size_bytes = memory_bytes.get(keys.get(job.id, b""), 0)
+        if job.kind == "run" and size_bytes:
+            return replace(job, estimate=estimate_run(job.spec, job.runtime, size_bytes))
+        return replace(job, advisor_memory_bytes=size_bytes)
 
-def _find_failure(spec: ExperimentSpec) -> JobFailure | None:
-    try:
-        try_advisor(spec)
-    except (GactError, OSError) as error:
-        return JobFailure(str(error), isinstance(error, InputError))
-    return None
+    failed_runs = (job for job in runs if keys[job.id] in failures)
+    return list(map(add_memory, jobs)), {job.id: failures[keys[job.id]] for job in failed_runs}

@@ -107,8 +107,6 @@ def _execute_arms(
     def report_run_progress(name: str, fraction: float) -> None:
         fractions[name], step = min(fraction, 1.0), f"{name} run"
         if worker is not None and name != CONTROL_DIRECTORY:
-            # Reaping the worker now would add its CPU time to the advised run's cpu_s.
-            worker.read_messages()
             fractions[CONTROL_DIRECTORY], step = worker.fraction, "both runs"
         report_progress(sum(fractions.values()) / len(paths), step_prefix + step)
 
