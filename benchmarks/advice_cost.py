@@ -55,6 +55,9 @@ def measure_run(spec):
         "latency_mean_ms": verdict.advised.latency_mean_ms,
         "view_change_count": verdict.advised.view_change_count,
         "advised_leader_view_count": verdict.advice.advised_leader_view_count,
+        "withheld_percent": 100
+        * verdict.advice.limit_counts.get("cost-budget", 0)
+        / verdict.advice.evaluation_count,
         "failed_promises": list_failed_promises(verdict),
     }
 
@@ -94,8 +97,21 @@ def print_case(name, pairs):
         f"{compute_mean(advised_runs, 'view_change_count'):6} /",
         f"{compute_mean(control_runs, 'view_change_count'):4}",
         f"{compute_mean(advised_runs, 'advised_leader_view_count'):14}",
+        f"{max(run['withheld_percent'] for run in advised_runs):7.1f}%",
         *sorted({name for run in advised_runs + control_runs for name in run["failed_promises"]}),
     )
+
+
+def print_cases(cases, results):
+    """`cases` has, by name, the digests of the two arms of each seed."""
+    columns = "ratio lowest highest control_ms  view_changes  advised_views withheld"
+    print(f"{'':38} {columns} failed_promises")
+    for name, digest_pairs in cases.items():
+        pairs = [tuple(map(results.get, digests)) for digests in digest_pairs]
+        if all(map(all, pairs)):
+            print_case(name, pairs)
+        else:
+            print(f"{name:38} incomplete")
 
 
 def main(
@@ -121,14 +137,7 @@ def main(
         arms = {compute_input_digest(arm, "sim"): arm for arm in (spec, build_control_spec(spec))}
         specs |= arms
         cases[f"{scenario} {advisor}"].append(tuple(arms))
-    results = collect_results(specs, output, workers)
-    print(f"{'':38} ratio lowest highest control_ms  view_changes  advised_views failed_promises")
-    for name, digest_pairs in cases.items():
-        pairs = [tuple(map(results.get, digests)) for digests in digest_pairs]
-        if all(map(all, pairs)):
-            print_case(name, pairs)
-        else:
-            print(f"{name:38} incomplete")
+    print_cases(cases, collect_results(specs, output, workers))
 
 
 if __name__ == "__main__":
