@@ -176,7 +176,12 @@ def test_vote_against_the_lock_fails_agreement(evidence):
 
 def test_vote_after_a_timeout_in_the_same_view_fails_agreement(evidence):
     evidence.change_entry(2, Observation, lambda entry: entry.round % 4 == 1, trigger="timeout")
-    evidence.assert_failures(agreement="after a timeout in that view", trace="timer of node 2")
+    evidence.assert_failures(
+        agreement="after a timeout in that view",
+        trace="timer of node 2",
+        envelope="'timeout-hold' must withhold",
+        fallback="'premature-timeout' holds",
+    )
 
 
 def test_vote_before_rejoining_fails_agreement(evidence):
@@ -281,7 +286,7 @@ def test_shortened_timeout_after_a_long_round_fails_envelope(evidence):
         0, Outcome, lambda item: item.timeout_ms < item.baseline_timeout_ms
     )
     record[1] = 1000 * record[0].timeout_ms
-    evidence.assert_failures(envelope="after a certified round")
+    evidence.assert_failures(envelope="the bound of 'timeout-near-round-time' is 2000")
 
 
 @pytest.mark.parametrize(
@@ -395,7 +400,7 @@ def test_run_is_judged_by_the_constants_in_its_manifest(evidence, monkeypatch):
     evidence.assert_failures()
     protocol = evidence.manifest.protocol
     evidence.manifest.protocol = replace(protocol, reserved_view_period=3)
-    evidence.assert_failures(trace="neither the baseline nor an advised leader")
+    evidence.assert_failures(trace="neither the baseline nor an advised leader", budget="the log")
     evidence.manifest.protocol = replace(protocol, features=())
     assert evidence.check_promises()["budget"].status == "not_checked"
 

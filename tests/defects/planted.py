@@ -9,7 +9,7 @@ from gact.consensus import block_tree, blocks, chain, proposer, restart, safety_
 from gact.consensus.effects import Persist
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
-from gact.guard import budgets, control, measurements
+from gact.guard import budgets, control, decision, waits
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
 from gact.state import machine
@@ -145,7 +145,7 @@ ignore_window = change_arguments(
     proposer, "select_batch", lambda *arguments: (*arguments[:4], 1 << 40, *arguments[5:])
 )
 forgive_debt = change_arguments(
-    measurements,
+    budgets,
     "advance_balances",
     lambda policy, balances, *rest: (policy, tuple(max(item, 0) for item in balances), *rest),
 )
@@ -155,16 +155,21 @@ count_any_success_toward_the_streak = change_arguments(
 )
 
 
-def ignore_balance(**allowance):
-    def plant_defect(patch):
-        original = measurements.compute_allowance
-        patch.setattr(
-            measurements,
-            "compute_allowance",
-            lambda *arguments: replace(original(*arguments), **allowance),
-        )
+def ignore_balance(name):
+    return change_arguments(
+        decision,
+        "Allowance",
+        lambda balances_us, *rest: (balances_us._replace(**{name: 4_000_000}), *rest),
+    )
 
-    return plant_defect
+
+def ignore_waits(patch):
+    patch.setattr(waits, "measure_excess_wait", lambda *arguments: 0)
+
+
+def count_no_waits(patch):
+    original = blocks.count_waits
+    patch.setattr(blocks, "count_waits", lambda *arguments: original(*arguments)[:1])
 
 
 def reserve_no_view(patch):

@@ -12,6 +12,13 @@ DEAD_NODE = {"kind": "crash", "nodes": "3", "window_s": [0, 1000]}
 BASE = {"duration_s": 60, "guard": GUARD, "faults": [DEAD_NODE]}
 LONG_TIMEOUT = BASE | script_advice({"timeout_ms": 6000})
 DEAD_LEADER = BASE | script_advice({"leader_order": [3]})
+DEAD_LEADER["guard"] = GUARD | {"disabled_rules": ["silent-nominee", "failed-nominee"]}
+HELD_COMMANDS = script_advice({"leader_order": [0, 1]}) | {
+    "duration_s": 90,
+    "guard": GUARD | {"disabled_rules": ["recent-leader"]},
+    "cluster": {"node_count": 7},
+    "byzantine": [{"behavior": "censor", "nodes": "0-1", "sessions": [0, 1], "delay_ms": 500}],
+}
 SMALL_BATCH = script_advice({"batch_limit": 10}) | {
     "guard": GUARD | {"batch_limit_envelope": [10, 65536], "disabled_rules": ["batch-below-load"]}
 }
@@ -28,6 +35,8 @@ SLOW_PEERS = script_advice({"peers": [1]}) | {
 RESTART = {"kind": "crash", "nodes": "0", "window_s": [25, 26]}
 
 CASES = {
+    "waits-uncharged": (planted.ignore_waits, HELD_COMMANDS, "uses 'leader' advice"),
+    "waits-uncounted": (planted.count_no_waits, HELD_COMMANDS, "the log and the stamps give"),
     "debt-forgiven": (planted.forgive_debt, DEAD_LEADER, "uses 'leader' advice"),
     "debt-lost-at-restart": (
         planted.lose_debt_at_restart,
@@ -35,7 +44,7 @@ CASES = {
         "node 0 uses 'leader' advice",
     ),
     "extension-above-the-balance": (
-        planted.ignore_balance(max_extension_ms=4000),
+        planted.ignore_balance("longer_timeout"),
         LONG_TIMEOUT,
         "extends its timeout by 4000 ms",
     ),
@@ -45,17 +54,17 @@ CASES = {
         "extends its timeout",
     ),
     "batch-limit-unmetered": (
-        planted.ignore_balance(may_reduce_batch=True),
+        planted.ignore_balance("batch"),
         SMALL_BATCH,
         "uses 'batch-limit' advice",
     ),
     "peers-unmetered": (
-        planted.ignore_balance(may_use_peers=True),
+        planted.ignore_balance("peers"),
         SLOW_PEERS,
         "uses 'peers' advice",
     ),
     "shorter-timeout-unmetered": (
-        planted.ignore_balance(may_shorten_timeout=True),
+        planted.ignore_balance("shorter_timeout"),
         SHORT_TIMEOUT,
         "uses 'shorter-timeout' advice",
     ),

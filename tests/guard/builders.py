@@ -7,10 +7,12 @@ from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, NodeObservation
 from gact.crypto.tokens import TokenScheme
+from gact.guard.budgets import Balances
 from gact.guard.control import ControlState
 from gact.guard.decision import evaluate_advice, start_guard
 from gact.guard.facts import Facts
 from gact.guard.hints import decode_hint
+from gact.guard.limits import Allowance
 from gact.guard.policy import build_policy
 from gact.node.node import NodeEnvironment
 from gact.node.step import CorrectLogic
@@ -42,10 +44,10 @@ OBSERVATION = NodeObservation(
     voters=b"\x7f",
     leader_outcome=None,
     peer_delays=(NO_DELAY,) * PEER_DELAY_COUNT,
+    recent_voters=b"\x7f",
 )
-FACTS = Facts(
-    "qc", 21, 1, False, False, True, 0, 0, 8000, b"", False, 0, (1,), 400, 0, False, False
-)
+FACTS = Facts("qc", 21, 1, False, False, True, 0, 0, False, 0, (1,), 400, 0, False, False)
+ALLOWANCE = Allowance(Balances(*[2_000_000] * 5), lambda node: False)
 
 
 def assert_identical(actual, expected):
@@ -53,15 +55,17 @@ def assert_identical(actual, expected):
     assert repr(actual) == repr(expected)
 
 
-def create_policy(**keys):
-    return build_policy(convert_table(keys, GuardSpec, "guard"), CONFIG)
+def create_policy(session_count=1, **keys):
+    return build_policy(
+        convert_table(keys, GuardSpec, "guard"), replace(CONFIG, session_count=session_count)
+    )
 
 
 class Guard:
     """One node's guard. `debts_ms` are those of its disk, or None in a new cluster."""
 
-    def __init__(self, policy, node, debts_ms=None):
-        logic = CorrectLogic(SharedWork(CONFIG, TokenScheme(1, CONFIG.node_count)), policy)
+    def __init__(self, policy, node, debts_ms=None, config=CONFIG):
+        logic = CorrectLogic(SharedWork(config, TokenScheme(1, config.node_count)), policy)
         self.policy, self.state = policy, ControlState()
         self.environment = NodeEnvironment(node, logic, None)
         self.saved_debts_ms = [debts_ms or ()]

@@ -4,16 +4,17 @@ from crosshair import enforce
 from msgspec.structs import replace
 
 from gact.core.parameters import Parameters
+from gact.guard import accounting
 from gact.guard.baseline import BaselineState, advance_baseline, get_baseline_parameters
 from gact.guard.budgets import (
     Charge,
     advance_balances,
-    compute_allowance,
     list_debts_ms,
     restore_balances,
 )
 from gact.guard.charges import LeaderPace, Usage, list_charges
-from gact.guard.control import ControlState, advance_control
+from gact.guard.control import ControlState
+from gact.guard.decision import evaluate_advice
 from gact.guard.hints import Hint, ReceivedHint
 from gact.guard.mode import ModeState
 from gact.guard.records import Bounds
@@ -28,14 +29,40 @@ ENVELOPE_ONLY = create_policy(level="envelope-only")
 OFF = create_policy(level="off")
 BASELINE = Parameters(2000, 50000, -1, ())
 ADVISED = ControlState(mode=ModeState("advised", "success-streak"))
+FULL_BALANCES = (2_000_000,) * 5
 
 
 def build_hint(**fields):
     return ReceivedHint(b"", Hint(20, **fields), "")
 
 
-def decide_hint(policy, hint, state=ADVISED, facts=FACTS, rules=(), excess_count=0):
-    return advance_control(policy, state, facts, (hint,), (rules,), excess_count, False)[1]
+class ContractEnvironment(dict):
+    """Holds symbolic values, and a node's history with the observation of round 20 at time 0."""
+
+    def __init__(self, hints, excess_count, arrival_us):
+        self.arrived = hints, (arrival_us,) * len(hints), excess_count
+
+    def __missing__(self, register):
+        return register.initial
+
+    def take_hints(self):
+        return self.arrived
+
+    def load_value(self, table, index):
+        return 20 if table.name == "evaluation_rounds" else 0
+
+    def store_value(self, table, index, value):
+        pass
+
+
+def decide_hint(
+    policy, hint, state=ADVISED, balances_us=FULL_BALANCES, excess_count=0, is_late=False
+):
+    """`hint` is None if none has arrived."""
+    hints = () if hint is None else (hint,)
+    environment = ContractEnvironment(hints, excess_count, 10**6 if is_late else 0)
+    accounting.store_balances(environment, balances_us)
+    return evaluate_advice(policy, state, replace(OBSERVATION, round=21), environment)[1].outcome
 
 
 def is_in_envelope(parameters):
@@ -43,7 +70,7 @@ def is_in_envelope(parameters):
 
 
 def check_envelope(timeout_ms: int, batch_limit: int, is_full_level: bool) -> bool:
-    """A hint is applied unchanged inside the envelope, or rejected whole.
+    """A hint is applied unchanged inside the envelope and the budget, or rejected whole.
 
     post: __return__
     """
@@ -52,7 +79,8 @@ def check_envelope(timeout_ms: int, batch_limit: int, is_full_level: bool) -> bo
     parameters = outcome.parameters
     if outcome.hint_decisions[0].verdict == "rejected":
         return parameters is outcome.baseline and not outcome.is_success
-    is_unchanged = parameters.timeout_ms == timeout_ms and parameters.batch_limit == batch_limit
+    expected_ms = min(timeout_ms, 4000) if is_full_level else timeout_ms
+    is_unchanged = parameters.timeout_ms == expected_ms and parameters.batch_limit == batch_limit
     return is_unchanged and is_in_envelope(parameters)
 
 
@@ -83,7 +111,7 @@ def check_held_hint(timeout_ms: int, batch_limit: int) -> bool:
     post: __return__
     """
     state = replace(ADVISED, applied=build_hint(timeout_ms=timeout_ms, batch_limit=batch_limit))
-    return is_in_envelope(advance_control(FULL, state, FACTS, (), (), 0, False)[1].parameters)
+    return is_in_envelope(decide_hint(FULL, None, state).parameters)
 
 
 def check_fail_closed(timeout_ms: int, excess_count: int, is_late: bool, is_advised: bool) -> bool:
@@ -93,9 +121,8 @@ def check_fail_closed(timeout_ms: int, excess_count: int, is_late: bool, is_advi
     post: __return__
     """
     state = ADVISED if is_advised else ControlState()
-    rules = ("late",) if is_late else ()
     outcome = decide_hint(
-        FULL, build_hint(timeout_ms=timeout_ms), state, FACTS, rules, excess_count
+        FULL, build_hint(timeout_ms=timeout_ms), state, FULL_BALANCES, excess_count, is_late
     )
     return outcome.parameters is outcome.baseline
 
@@ -159,8 +186,8 @@ def check_timeout_budgets(timeout_ms: int, longer_us: int, shorter_us: int) -> b
 
     post: __return__
     """
-    facts = replace(FACTS, allowance=compute_allowance(FULL, (longer_us, shorter_us, 1, 1, 1)))
-    outcome = decide_hint(FULL, build_hint(timeout_ms=timeout_ms), facts=facts)
+    balances_us = (longer_us, shorter_us, 1, 1, 1)
+    outcome = decide_hint(FULL, build_hint(timeout_ms=timeout_ms), ADVISED, balances_us)
     extension_us = 1000 * (outcome.parameters.timeout_ms - 2000)
     is_withheld = outcome.is_success and outcome.parameters.timeout_ms != timeout_ms
     return (
@@ -176,9 +203,9 @@ def check_other_budgets(leader_us: int, batch_us: int, peers_us: int) -> bool:
 
     post: __return__
     """
-    facts = replace(FACTS, allowance=compute_allowance(FULL, (0, 0, leader_us, batch_us, peers_us)))
+    balances_us = (0, 0, leader_us, batch_us, peers_us)
     hint = build_hint(batch_limit=20000, leader_order=(2,), peers=(3,))
-    parameters = decide_hint(FULL, hint, facts=facts).parameters
+    parameters = decide_hint(FULL, hint, ADVISED, balances_us).parameters
     return (
         (parameters.nominee == 2) == (leader_us > 0)
         and (parameters.batch_limit == 20000) == (batch_us > 0)

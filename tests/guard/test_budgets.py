@@ -105,7 +105,7 @@ def test_shortened_timeout_is_not_binding(disabled_rules, expected_ms):
     assert (parameters.timeout_ms, parameters.binding_timeout_ms) == (1000, expected_ms)
 
 
-@pytest.mark.parametrize(("leader", "expected_debt_ms"), [(2, 5000), (3, 4000)])
+@pytest.mark.parametrize(("leader", "expected_debt_ms"), [(2, 4500), (3, 4000)])
 def test_endorser_carries_the_whole_loss_of_an_advised_view(leader, expected_debt_ms):
     driver = GuardDriver(disabled_rules=LEADER_ALARMS).earn_streak()
     run_advised_view(driver, (2000, 2000, 2000), leader)
@@ -132,16 +132,6 @@ def test_advised_leaders_are_compared_with_baseline_leaders(
         driver.evaluate("qc", baseline_round_ms)
     for round_ms in rounds_ms * 20:
         driver.evaluate("qc", round_ms, is_leader_advised=True)
-    assert ("leader" in get_debts_ms(driver)) == is_charged
-
-
-@pytest.mark.parametrize(("baseline_delay_us", "is_charged"), [(10_000, True), (250_000, False)])
-def test_advised_leaders_pay_for_slower_payloads(baseline_delay_us, is_charged):
-    driver = GuardDriver()
-    for _ in range(20):
-        driver.evaluate(payload_delay_us=baseline_delay_us)
-    for _ in range(80):
-        driver.evaluate(payload_delay_us=250_000, is_leader_advised=True)
     assert ("leader" in get_debts_ms(driver)) == is_charged
 
 

@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.core.parameters import Parameters
 from gact.guard import budgets
-from gact.guard.budgets import Allowance, Charge
+from gact.guard.budgets import Balances, Charge
 from gact.guard.charges import LeaderPace, Usage, list_charges
+from gact.guard.hints import Hint
+from gact.guard.limits import apply_hint
 from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
-from tests.guard.builders import OBSERVATION, create_policy
+from tests.guard.builders import ALLOWANCE, FACTS, OBSERVATION, create_policy
 
 POLICY = create_policy()
 USAGE = Usage("qc", round=0, committed_height=0, timeout_ms=2000, baseline_timeout_ms=2000)
@@ -48,8 +51,8 @@ def test_evaluation_after_2800_ms_is_charged(usage, observation, expected):
     [
         (False, 900_000, (600_000, 4, 50_000), []),
         (True, 400_000, (500_000, 3, 0), [0]),
-        (True, 600_000, (500_000, 3, 245_000), [0]),
-        (True, 900_000, (500_000, 3, 400_000), [245_000]),
+        (True, 600_000, (500_000, 3, 145_000), [0]),
+        (True, 900_000, (500_000, 3, 400_000), [45_000]),
     ],
 )
 def test_round_updates_the_pace(is_advised, round_us, expected_pace, expected_losses_us):
@@ -66,8 +69,14 @@ def test_refill_is_one_percent_of_the_time():
 
 @pytest.mark.parametrize("balance_us", [0, 1])
 def test_each_use_needs_a_positive_balance(balance_us):
-    expected = Allowance(0, *[balance_us == 1] * 4)
-    assert budgets.compute_allowance(POLICY, (balance_us,) * 5) == expected
+    hint = Hint(1, timeout_ms=1500, batch_limit=20000, leader_order=(2,), peers=(3,))
+    baseline = Parameters(2000, 50000, -1, ())
+    facts = replace(FACTS, recent_voters=0b100)
+    for index, field in enumerate(("timeout_ms", "nominee", "batch_limit", "peers"), 1):
+        balances_us = Balances(*[balance_us if use == index else 1 for use in range(5)])
+        allowance = replace(ALLOWANCE, balances_us=balances_us)
+        parameters = apply_hint(POLICY, hint, facts, baseline, False, allowance).parameters
+        assert (getattr(parameters, field) != getattr(baseline, field)) == (balance_us == 1)
 
 
 def test_debts_are_saved_if_and_only_if_their_steps_change():
@@ -90,10 +99,3 @@ def test_session_that_is_absent_for_over_32_blocks_has_stopped(absent_count, exp
             activity, is_omitted = take_omission(activity)
     assert is_omitted
     assert count_omitted_blocks(add_block(activity, bytes([1, 1]))) == expected_count
-
-
-def test_declared_delay_of_the_previous_leader_counts_once_per_view():
-    policy = replace(POLICY, leader_delays_us=(0, 0, 200_000, 0, 0, 0, 0))
-    observation = replace(COMMIT, previous_leader=2, payload_delay_us=40_000)
-    _, pace = list_charges(policy, USAGE, LeaderPace(), observation, 400_000)
-    assert pace.baseline_cost_us == 460_000

@@ -63,6 +63,7 @@ def test_debt_survives_a_restart_unless_the_disk_is_lost(tmp_path, restart_disk,
         tmp_path,
         duration_s=80,
         cluster={"node_count": 13},
+        guard={"disabled_rules": ["silent-nominee", "failed-nominee"]},
         advisor={
             "kind": "scripted",
             "phases": [{"leader_order": [1]}, {"window_s": [40, 80], "leader_order": [2, 3, 4]}],

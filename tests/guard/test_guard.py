@@ -8,7 +8,7 @@ from gact.core.config import NO_NODE
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.guard.hints import Hint, encode_omission
 from gact.guard.limits import apply_hint
-from tests.guard.builders import FACTS, GuardDriver, create_policy
+from tests.guard.builders import ALLOWANCE, FACTS, GuardDriver, create_policy
 
 
 def test_hints_are_shadowed_until_the_streak_completes():
@@ -201,7 +201,8 @@ def test_values_at_their_limits_are_not_reported_as_limited():
 
 def test_peer_slots_are_rounded_up():
     policy, baseline = replace(create_policy(), node_count=4), GuardDriver().decision.parameters
-    assert apply_hint(policy, Hint(1, peers=(1, 2, 3)), FACTS, baseline, False)[0].peers == (1, 2)
+    limited = apply_hint(policy, Hint(1, peers=(1, 2, 3)), FACTS, baseline, False, ALLOWANCE)
+    assert limited.parameters.peers == (1, 2)
 
 
 @pytest.mark.parametrize(
@@ -218,14 +219,15 @@ def test_peer_slots_are_rounded_up():
 def test_window_limits_an_advised_batch(
     batch_limit, is_full, window_bytes, disabled_rules, expected
 ):
-    parameters, limits = apply_hint(
+    limited = apply_hint(
         create_policy(disabled_rules=disabled_rules),
         Hint(1, batch_limit=batch_limit),
         replace(FACTS, was_previous_block_full=is_full),
         Parameters(2000, 50000, NO_NODE, (), window_bytes),
         is_timeout_held=False,
+        allowance=ALLOWANCE,
     )
-    assert (parameters.window_bytes, limits) == expected
+    assert (limited.parameters.window_bytes, limited.limits) == expected
 
 
 def test_full_previous_block_traces_the_window_as_a_limit():

@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.guard.measurements import load_balances, measure_facts
+from gact.guard.accounting import load_balances
+from gact.guard.history import BlockEvents
+from gact.guard.measurements import measure_facts
 from tests.guard.builders import OBSERVATION, GuardDriver, assert_identical
 
 
@@ -76,5 +78,6 @@ def test_epoch_without_a_certified_round_or_an_interval_has_no_longest_round():
     guard = GuardDriver().guard
     policy = replace(guard.policy, round_interval_us=0)
     observation = replace(OBSERVATION, trigger="tc", round=9)
-    facts = measure_facts(policy, guard.state.usage, observation, False, guard.environment)
+    events = BlockEvents(False, False, 0, None)
+    facts = measure_facts(policy, guard.state.usage, events, observation, False, guard.environment)
     assert facts.longest_round_ms == 0

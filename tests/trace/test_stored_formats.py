@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gact.evidence.entries import (
     ENTRY_TYPES,
     Backlog,
+    Balance,
     BlockHeader,
     CommittedBlock,
     LogSync,
@@ -66,10 +67,26 @@ VERSION_3_RECORDS = [
     [SentProposal(round=9, block_digest=b"block"), 0],
     [SentTimeout(round=12), 0],
 ]
+VERSION_4_RECORDS = [
+    *VERSION_3_RECORDS,
+    [Balance("leader"), -250],
+    [
+        replace(
+            OBSERVATION, block_round=7, block_session_counts=b"\5", block_wait_counts=((5,), (2,))
+        ),
+        990_000,
+    ],
+    [replace(OUTCOME, silent_nodes=(3,)), 0],
+]
+
+
+def test_version_4_archive_is_read():
+    assert {type(entry) for entry, _ in VERSION_4_RECORDS} == set(ENTRY_TYPES)
+    assert read_records(FIXTURES / "archive-v4") == {0: VERSION_4_RECORDS}
 
 
 def test_version_3_archive_is_read():
-    assert {type(entry) for entry, _ in VERSION_3_RECORDS} == set(ENTRY_TYPES)
+    assert {type(entry) for entry, _ in VERSION_3_RECORDS} == set(ENTRY_TYPES[:14])
     assert read_records(FIXTURES / "archive-v3") == {0: VERSION_3_RECORDS}
 
 

@@ -1,7 +1,7 @@
 """`budget`: no use of advice is in force while the time that it has lost exceeds its budget.
 
-The checker keeps its own token buckets, and charges them what the trace proves (`losses.py`). A
-bucket's *deficit* is its capacity minus its balance.
+The checker keeps its own token buckets, and charges them what the trace proves (`losses.py`
+and `waits.py`). A bucket's *deficit* is its capacity minus its balance.
 """
 
 import numpy as np
@@ -12,6 +12,7 @@ from gact.checks.faults import RollbackTracker
 from gact.checks.findings import Findings
 from gact.checks.losses import USES, LossMeter, Usage, Use
 from gact.checks.rules import is_rule_enabled
+from gact.checks.waits import WaitMeter
 from gact.evidence.entries import LogSync, LostTail, Start
 from gact.evidence.manifest import Manifest
 
@@ -32,6 +33,8 @@ class BudgetChecker:
         self._capacity_us = spec.cluster.base_timeout_ms * 1000
         self._refill_fraction = spec.guard.budget_percent / 100
         self._meter = LossMeter(manifest)
+        constants = manifest.get_protocol().waits
+        self.waits = None if constants is None else WaitMeter(manifest, constants, findings)
         self._rollbacks = RollbackTracker(manifest)
         self._buckets = {use: _Buckets(node_count) for use in USES}
         self._has_started = np.zeros(node_count, np.bool_)
@@ -45,7 +48,11 @@ class BudgetChecker:
         is_restart = is_start & decisions.shift_column(np.ones_like(is_start), self._has_started)
         is_debt_lost = self._match_lost_debts(decisions)
         is_synced = self._match_syncs(decisions)
-        for use, usage in self._meter.measure_losses(decisions).items():
+        usages = self._meter.measure_losses(decisions)
+        if self.waits is not None:
+            losses_us = usages["leader"].losses_us + self.waits.measure_losses(decisions)
+            usages["leader"] = usages["leader"]._replace(losses_us=losses_us)
+        for use, usage in usages.items():
             buckets = self._buckets[use]
             losses_us = decisions.shift_column(usage.losses_us, buckets.losses_us)
             if losses_us.any() or buckets.unsynced_us.any():

@@ -29,12 +29,23 @@ class Case(NamedTuple):
     offset: int  # of its rows, among the rows sorted by case
 
 
+class NodeValues(dict[str, IntArray]):
+    """The `last_values` of a checker's scans, by name."""
+
+    def __init__(self, node_count: int) -> None:
+        self._node_count = node_count
+
+    def __missing__(self, name: str) -> IntArray:
+        return self.setdefault(name, np.zeros(self._node_count, np.int64))
+
+
 class DecisionState:
     """By node, as of its latest evaluation."""
 
     def __init__(self, node_count: int) -> None:
         self.hints_in_force = [b""] * node_count
         self.times_us = np.zeros(node_count, np.int64)
+        self.heights = np.zeros(node_count, np.int64)
 
 
 class Decisions(NodeRows):
@@ -58,6 +69,9 @@ class Decisions(NodeRows):
         previous_times_us = self.shift_column(self.times_us, state.times_us)
         # Since the node's previous evaluation; 0 at a start.
         self.elapsed_us: IntArray = (self.times_us - previous_times_us) * ~self.is_start
+        heights = self.map_observations(lambda observation: observation.committed_height)
+        previous_heights = self.shift_column(heights, state.heights) * ~self.is_start
+        self.has_committed: BoolArray = heights > previous_heights  # also at a restart
         self.cases = self._list_cases(state.hints_in_force)
 
     def map_outcomes(
@@ -102,7 +116,7 @@ class Decisions(NodeRows):
     def get_case_column(self, case: Case, name: str) -> IntArray:
         """Return an observation field that varies between the evaluations of a case."""
         rows = self._rows_by_case[case.offset : case.offset + case.evaluation_count]
-        return self._varying_fields[name][rows]
+        return self.varying_fields[name][rows]
 
     def get_outcome(self, row: int) -> Outcome:
         outcome: Outcome = self.segment.entries[self.indexes[row]]
@@ -125,7 +139,8 @@ class Decisions(NodeRows):
         return self._case_keys.argsort(kind="stable")
 
     @cached_property
-    def _varying_fields(self) -> dict[str, IntArray]:
+    def varying_fields(self) -> dict[str, IntArray]:
+        """The observation fields that differ between the evaluations of a case."""
         backlog_counts, since_us = np.zeros_like(self.rows), self.times_us.copy()
         for entry_type, column in ((Backlog, backlog_counts), (PendingSince, since_us)):
             rows = self.segment.find_rows(entry_type)

@@ -1,14 +1,17 @@
-"""`fallback`: consecutive misses end advised mode, and exactly a full streak resumes it.
+"""`fallback`: exactly misses and alarms end advised mode, and exactly a full streak resumes it.
 
 Successes and misses are recomputed from the hints' verdicts and arrival times.
 """
 
 import numpy as np
 
-from gact.arrays import BoolArray
+from gact.arrays import BoolArray, IntArray
+from gact.checks.alarms import AlarmModel
+from gact.checks.compiled import guard_kernels
 from gact.checks.decisions import NO_ARRIVAL, Decisions
 from gact.checks.findings import Findings
 from gact.checks.hints import get_observed_round
+from gact.checks.rules import is_rule_enabled
 from gact.evidence.entries import Outcome
 from gact.evidence.manifest import Manifest
 
@@ -21,10 +24,15 @@ class FallbackChecker:
         self._interval_us = spec.cluster.min_round_interval_ms * 1000
         self._findings = findings
         node_count = spec.cluster.node_count
+        has_inputs = "guard-inputs" in manifest.get_protocol().features
+        self._alarms = AlarmModel(manifest) if has_inputs else None
         # Each node's state after its latest evaluation.
         self._is_advised = np.zeros(node_count, np.bool_)
         self._arrivals_us = np.full(node_count, NO_ARRIVAL)
         self._miss_counts = np.zeros(node_count, np.int64)
+        self._miss_windows = np.zeros(
+            node_count * (spec.guard.miss_window_round_count + 2), np.int64
+        )
         self._streak_counts = np.zeros(node_count, np.int64)
         self._observed_rounds = np.zeros(node_count, np.int64)
 
@@ -54,6 +62,11 @@ class FallbackChecker:
                 f"consecutive misses; fallback_round_count is {self._guard.fallback_round_count}",
                 decisions.times_us[row],
             )
+        if self._alarms is not None:
+            causes = self._alarms.match_alarms(decisions)
+            if is_rule_enabled(self._guard, "miss-window"):
+                causes["miss-window"] = self._match_miss_windows(decisions, is_success, was_advised)
+            self._check_causes(decisions, was_advised, causes, miss_counts)
         required_count = self._guard.success_streak_round_count
         for row in (~was_advised & (is_advised != (streak_counts >= required_count))).nonzero()[0]:
             action = "entered advised mode" if is_advised[row] else "stayed in baseline mode"
@@ -62,6 +75,43 @@ class FallbackChecker:
                 f"{streak_counts[row]}; success_streak_round_count is {required_count}",
                 decisions.times_us[row],
             )
+
+    def _check_causes(
+        self,
+        decisions: Decisions,
+        was_advised: BoolArray,
+        causes: dict[str, BoolArray],
+        miss_counts: IntArray,
+    ) -> None:
+        """`causes` are the conditions, other than consecutive misses, that end advised mode."""
+        for name, holds in causes.items():
+            for row in (holds & was_advised & decisions.is_advised).nonzero()[0]:
+                self._findings.add_violation(
+                    f"node {decisions.nodes[row]} stayed in advised mode, although {name!r} holds",
+                    decisions.times_us[row],
+                )
+        causes = causes | {"consecutive-misses": miss_counts >= self._guard.fallback_round_count}
+        for row in (was_advised & ~decisions.is_advised).nonzero()[0]:
+            name = decisions.get_outcome(int(row)).mode_reason
+            if name not in causes or not causes[name][row]:
+                self._findings.add_violation(
+                    f"node {decisions.nodes[row]} left advised mode, but {name!r} does not hold",
+                    decisions.times_us[row],
+                )
+
+    def _match_miss_windows(
+        self, decisions: Decisions, is_success: BoolArray, was_advised: BoolArray
+    ) -> BoolArray:
+        guard, counts = self._guard, (~is_success).astype(np.int64)
+        guard_kernels.count_in_window(
+            decisions.bounds,
+            len(decisions.bounds) - 1,
+            counts,
+            (~was_advised).view(np.uint8),
+            guard.miss_window_round_count,
+            self._miss_windows,
+        )
+        return counts >= (guard.miss_window_limit or 2 * guard.fallback_round_count)
 
     def _match_new_hints(self, decisions: Decisions) -> BoolArray:
         """Return the evaluations that accept a hint for a later round than all earlier ones."""

@@ -1,13 +1,12 @@
 """The time that each use of advice provably cost a node between two of its evaluations."""
 
-from collections import defaultdict
 from typing import Any, Literal, NamedTuple, get_args
 
 import numpy as np
 from numpy.typing import NDArray
 
 from gact.arrays import BoolArray, IntArray
-from gact.checks.decisions import Decisions
+from gact.checks.decisions import Decisions, NodeValues
 from gact.checks.rules import is_rule_enabled
 from gact.evidence.manifest import Manifest
 
@@ -28,9 +27,7 @@ class LossMeter:
         self._protocol = manifest.get_protocol()
         self._interval_us = spec.cluster.min_round_interval_ms * 1000
         self._needs_quorum = is_rule_enabled(spec.guard, "early-timeout-quorum")
-        self._last_values: dict[str, IntArray] = defaultdict(
-            lambda: np.zeros(spec.cluster.node_count, np.int64)
-        )
+        self._last_values = NodeValues(spec.cluster.node_count)
 
     def measure_losses(self, decisions: Decisions) -> dict[Use, Usage]:
         def get_previous(name: str, column: NDArray[Any]) -> NDArray[Any]:
@@ -64,8 +61,7 @@ class LossMeter:
         slow_us = np.maximum(waits_us - self._protocol.slow_round_us, 0)
         leader_us = np.where(decisions.is_certified, slow_us * is_next_round, waits_us * has_failed)
         is_endorsed = self._match_endorsed_leaders(decisions, get_previous("nominee", nominees))
-        heights = decisions.map_observations(lambda item: item.committed_height)
-        has_committed = (heights > get_previous("height", heights)) & ~decisions.is_start
+        has_committed = decisions.has_committed & ~decisions.is_start
         is_full = has_committed & decisions.match_observations(lambda item: item.is_block_full)
         was_certified = get_previous("certified", decisions.is_certified)
         lacks_block = decisions.is_certified & was_certified & ~has_committed

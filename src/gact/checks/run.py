@@ -42,7 +42,8 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
     lost_evidence = [] if damage is None else [damage]
     if scan.untraced_nodes:
         lost_evidence.append(f"nodes {format_node_set(scan.untraced_nodes)} have no trace")
-    has_client_evidence = read_client_evidence(run_directory, spec.load.session_count).is_complete
+    clients = read_client_evidence(run_directory, spec.load.session_count)
+    has_client_evidence = clients.is_complete
     if not has_client_evidence:
         lost_evidence.append("the clients' evidence ends before the run does")
 
@@ -53,6 +54,8 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
         byzantine_nodes = set(spec.list_byzantine_nodes())
         unobserved_count = len(byzantine_nodes | scan.lost_tail_nodes)
         scan.check_log(log, outcomes)
+        if scan.waits is not None and has_client_evidence:
+            scan.waits.check_log(log, clients.sessions, outcomes, commit_heights)
         scan.durability.check_acknowledgements(len(log), outcomes, commit_heights, unobserved_count)
         scan.progress.check_deadlines(
             commit_times_us,

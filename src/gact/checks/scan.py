@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from gact.checks.advice import AdviceStatistics
 from gact.checks.agreement import AgreementChecker
+from gact.checks.bounds import BoundChecker
 from gact.checks.budget import BudgetChecker, describe_missing_budgets
 from gact.checks.choices import ChoiceChecker
 from gact.checks.decisions import Decisions, DecisionState
@@ -25,6 +26,7 @@ from gact.checks.findings import Findings
 from gact.checks.heights import HeightRows
 from gact.checks.hint_ages import HintAgeChecker
 from gact.checks.limits import LimitChecker
+from gact.checks.nominees import NomineeChecker
 from gact.checks.progress import ProgressChecker
 from gact.checks.proposals import ProposalChecker
 from gact.checks.quorums import QuorumChecker
@@ -34,6 +36,7 @@ from gact.checks.syncs import SyncChecker
 from gact.checks.timers import TimerChecker
 from gact.checks.trace import TraceChecker
 from gact.checks.voting import VotingChecker
+from gact.checks.waits import WaitMeter
 from gact.evidence.entries import (
     NO_JOURNAL,
     CommittedBlock,
@@ -88,22 +91,34 @@ class TraceScan:
             self._proposals.check_decisions,
             LimitChecker(manifest, findings["envelope"]).check_decisions,
         ]
-        if spec.guard.level == "off":
-            findings["envelope"].note = findings["fallback"].note = 'guard.level is "off"'
-        else:
-            self._decision_checks += [
-                EnvelopeChecker(manifest, findings["envelope"]).check_decisions,
-                HintAgeChecker(manifest, findings["envelope"]).check_decisions,
-                FallbackChecker(manifest, findings["fallback"]).check_decisions,
-            ]
-        findings["budget"].note = describe_missing_budgets(manifest)
-        if not findings["budget"].note:
-            self._decision_checks.append(
-                BudgetChecker(manifest, findings["budget"]).check_decisions
-            )
+        self._nominees: NomineeChecker | None = None
+        self.waits: WaitMeter | None = None
+        self._add_guard_checks(findings)
         self._is_correct = np.ones(node_count, np.bool_)
         self._is_correct[list(spec.list_byzantine_nodes())] = False
         self._decision_state = DecisionState(node_count)
+
+    def _add_guard_checks(self, findings: dict[str, Findings]) -> None:
+        manifest, checks = self._manifest, self._decision_checks
+        features = manifest.get_protocol().features
+        findings["budget"].note = describe_missing_budgets(manifest)
+        if manifest.spec.guard.level == "off":
+            findings["envelope"].note = findings["fallback"].note = 'guard.level is "off"'
+            return
+        checks += [
+            EnvelopeChecker(manifest, findings["envelope"]).check_decisions,
+            HintAgeChecker(manifest, findings["envelope"]).check_decisions,
+            FallbackChecker(manifest, findings["fallback"]).check_decisions,
+        ]
+        if "cost-budgets" in features:  # an earlier version had other bounds
+            checks.append(BoundChecker(manifest, findings["envelope"]).check_decisions)
+        if "guard-inputs" in features:
+            self._nominees = NomineeChecker(manifest, findings["envelope"])
+            checks.append(self._nominees.check_decisions)
+        if not findings["budget"].note:
+            budget = BudgetChecker(manifest, findings["budget"])
+            self.waits = budget.waits
+            checks.append(budget.check_decisions)
 
     def check_segment(self, segment: Segment) -> None:
         if len(segment.row_counts) != len(self._is_correct):
@@ -139,6 +154,9 @@ class TraceScan:
         self._quorums.check_log(log, count_unobserved)
         self._restarts.check_log(log, self.agreement.first_commit_us)
         self._elections.check_elections(count_unobserved)
+        if self._nominees is not None:
+            byzantine_nodes = self._manifest.spec.list_byzantine_nodes()
+            self._nominees.check_votes(lost_tail_nodes.union(byzantine_nodes))
         self._proposals.check_full_blocks(int(outcomes.command_count.max(initial=0)))
 
     def count_untrusted_nodes(self) -> int:

@@ -12,10 +12,11 @@ from gact.consensus.pacemaker import ROUND_START
 from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.replica import Replica
 from gact.consensus.schedule import get_entered_round
+from gact.core.config import NO_NODE
 from gact.core.environment import Register
 from gact.core.local import get_maximum
-from gact.core.parameters import LeaderOutcome, NodeObservation, Trigger
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.parameters import VOTER_ROUND_COUNT, LeaderOutcome, NodeObservation, Trigger
+from gact.core.views import VIEW_ROUND_COUNT, get_view
 
 _VIEW_START = Register("view_start_us")
 
@@ -125,6 +126,7 @@ def _update_parameters(
     environment, entry, tree = replica.environment, replica.entry, replica.tree
     committed, header = tree.committed.header, replica.pacemaker.header
     has_header = header.round == previous.round
+    baseline_leader = replica.shared.schedule.get_baseline_leader(get_view(committed.round))
     backlog_count, oldest_pending_age_us = measure_backlog(environment)
     observation = NodeObservation(
         node=environment.node_id,
@@ -156,5 +158,20 @@ def _update_parameters(
         was_previous_block_full=has_header and header.is_full,
         is_timeout_forced=is_forced,
         payload_delay_us=environment[PAYLOAD_DELAY],
+        block_round=committed.round,
+        is_block_advised=committed.proposer not in (baseline_leader, NO_NODE),
+        block_wait_counts=tree.committed.wait_counts,
+        recent_voters=_merge_recent_voters(replica),
     )
     replica.parameters = replica.get_parameters(observation)
+
+
+def _merge_recent_voters(replica: Replica) -> bytes:
+    """Read the QCs from the chain, so that a leader and its voters agree on the result."""
+    tree, high_qc = replica.tree, replica.entry.high_qc
+    committed = [executed.block for executed in tree.history[-VOTER_ROUND_COUNT:]]
+    voters = int.from_bytes(high_qc.voters, "little")
+    for block in (*tree.pruned_blocks, *committed, tree.tip):
+        if (qc := block.header.parent_qc).round > high_qc.round - VOTER_ROUND_COUNT:
+            voters |= int.from_bytes(qc.voters, "little")
+    return voters.to_bytes((replica.config.node_count + 7) // 8, "little")

@@ -5,7 +5,11 @@ from typing import Literal
 
 from msgspec import Struct
 
+from gact.core.waits import WaitCounts
+
 UNLIMITED_BYTES = 1 << 40
+VOTER_ROUND_COUNT = 8
+"""A QC has only the first votes, so absence from a few means nothing."""
 
 Trigger = Literal["start", "qc", "tc", "timeout"]
 """The node started, entered a round on a QC or a TC, or its round timer fired (it then rearms)."""
@@ -68,6 +72,10 @@ class NodeObservation(Struct, frozen=True, array_like=True, gc=False):
     was_previous_block_full: bool = False
     is_timeout_forced: bool = False  # for "timeout": a quorum's signals ended the round, no timer
     payload_delay_us: int = 0  # from the header to the payload, for the last block that arrived
+    block_round: int = 0  # of the last committed block
+    is_block_advised: bool = False  # its proposer is not the baseline leader of its view
+    block_wait_counts: WaitCounts = ()
+    recent_voters: bytes = b""  # the signers of the known QCs of the last VOTER_ROUND_COUNT rounds
 
 
 class Parameters(Struct, frozen=True, gc=False):

@@ -2,7 +2,7 @@
 
 These types are the stored format, so they repeat fields of the node's types instead of embedding
 them. Each docstring gives the meaning of the record's value. A field with a default is absent from
-format version 2.
+an earlier format version.
 """
 
 from collections.abc import Callable
@@ -10,12 +10,11 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct, msgpack
 
-from gact.core.stamps import NO_STAMP
-
 Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 HintStatus = Literal["applied", "rejected", "shadow_accepted", "superseded"]
 NO_WINDOW_BYTES = 1 << 40
 UNKNOWN = -1
+_WaitRow = Annotated[tuple[Integer, ...], Meta(max_length=16)]
 
 
 class Stored(Struct, frozen=True, array_like=True, gc=False):
@@ -53,6 +52,11 @@ class Observation(Stored, frozen=True, tag=2):
     previous_block_bytes: Integer = UNKNOWN
     was_previous_block_full: bool = False
     is_timeout_forced: bool = False
+    has_failed_view_block: bool = False
+    block_round: Integer = 0
+    is_block_advised: bool = False
+    block_session_counts: bytes = b""
+    block_wait_counts: Annotated[tuple[_WaitRow, ...], Meta(max_length=4)] = ()
 
 
 class HintRecord(Stored, frozen=True):
@@ -80,6 +84,7 @@ class Outcome(Stored, frozen=True, tag=3):
     binding_timeout_ms: Integer = 0  # if above `timeout_ms`, the node only signals until then
     window_bytes: Integer = NO_WINDOW_BYTES
     baseline_window_bytes: Integer = NO_WINDOW_BYTES
+    silent_nodes: tuple[int, ...] = ()  # skipped nominees that had signed no recent QC
 
     def get_expiry_ms(self) -> int:
         """Return the time after which the node gives up the view by itself."""
@@ -111,7 +116,6 @@ class RequestSpan(Stored, frozen=True):
     last_sequence: Integer
     command_count: Integer
     last_digest: bytes
-    mean_stamp: Integer = NO_STAMP  # `compute_mean_stamp` of the requests
 
 
 class CommittedBlock(Stored, frozen=True, tag=4):
@@ -188,6 +192,12 @@ class SentTimeout(Stored, frozen=True, tag=13):
     round: Integer
 
 
+class Balance(Stored, frozen=True, tag=14):
+    """Precedes a start, and an evaluation that charged the use. Value: its balance after that."""
+
+    use: str
+
+
 Entry = (
     Delivery
     | Arrival
@@ -203,6 +213,7 @@ Entry = (
     | PendingSince
     | SentProposal
     | SentTimeout
+    | Balance
 )
 ENTRY_TYPES: tuple[type[Entry], ...] = get_args(Entry)
 TAGS: dict[type, int] = {entry_type: tag for tag, entry_type in enumerate(ENTRY_TYPES)}

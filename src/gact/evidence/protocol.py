@@ -10,10 +10,23 @@ from gact.spec.experiment import ExperimentSpec
 Feature = Literal[
     "cost-budgets",
     "distinct-streak",  # only a hint for a new round extends the success streak
+    "guard-inputs",  # the trace has every input of the guard, and its balances
     "late-timer-records",  # a node reports each event that runs after its deadline
     "signing-record",  # a node detects an old data directory
     "timeout-signals",  # a shortened timeout needs a quorum
 ]
+
+
+class WaitConstants(Struct, frozen=True):
+    """Of the charge for the wait that advised leaders add to commands."""
+
+    scale: int  # of fixed-point rounds
+    margin: int  # per command, in fixed-point rounds
+    carried_round_count: int
+    baseline_view_count: int
+    load_view_count: int
+    max_load_factor: int
+    min_carried_wait_count: int
 
 
 class ProtocolConstants(Struct, frozen=True, kw_only=True):
@@ -32,6 +45,13 @@ class ProtocolConstants(Struct, frozen=True, kw_only=True):
     hint_history_length: int  # a hint whose observation is more evaluations ago may count as late
     traced_prefix_bytes: int  # of a malformed hint
     features: tuple[Feature, ...]
+    round_time_epoch_round_count: int = 8
+    # A run without the feature "guard-inputs" lacks the rest.
+    busy_command_count: int = 0
+    voter_round_count: int = 0
+    nominee_backoff_us: int = 0
+    max_request_command_count: int = 0
+    waits: WaitConstants | None = None
 
     def get_view(self, round_number: int) -> int:
         return (round_number + self.view_round_count - 1) // self.view_round_count

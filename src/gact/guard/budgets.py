@@ -1,12 +1,11 @@
 """Cost budgets: one token bucket of lost time for each use of advice.
 
-Balances are exact and differ between nodes, so they are kept outside `ControlState`. The decision
-sees only an `Allowance`.
+Balances are exact and differ between nodes, so they are kept outside `ControlState`.
 """
 
 from collections.abc import Iterable, Sequence
 from functools import reduce
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 from msgspec import Struct
 
@@ -15,33 +14,28 @@ from gact.guard.policy import Policy
 
 Use = Literal["longer-timeout", "shorter-timeout", "leader", "batch-limit", "peers"]
 USES: tuple[Use, ...] = get_args(Use)
-Balances = tuple[int, ...]
-"""Microseconds, in the order of USES. A negative balance is a debt."""
 
 _SHARED_DEBT_CAPACITY_COUNT = 2
+
+
+class Balances(NamedTuple):
+    """Microseconds, in the order of USES. A negative balance is a debt."""
+
+    longer_timeout: int
+    shorter_timeout: int
+    leader: int
+    batch: int
+    peers: int
 
 
 class Charge(Struct, frozen=True, gc=False):
     use: Use
     lost_us: int
-    is_own: bool  # this node followed the advice; otherwise other nodes may have
-
-
-class Allowance(Struct, frozen=True, gc=False):
-    """What the balances permit at one evaluation."""
-
-    max_extension_ms: int
-    may_shorten_timeout: bool
-    may_nominate: bool
-    may_reduce_batch: bool
-    may_use_peers: bool
-
-
-UNLIMITED_ALLOWANCE = Allowance(2**63, True, True, True, True)
+    is_own: bool  # advice caused the loss; otherwise a fault may have
 
 
 def create_balances(policy: Policy) -> Balances:
-    return (policy.budget_capacity_us,) * len(USES)
+    return Balances(*[policy.budget_capacity_us] * len(USES))
 
 
 def advance_balances(
@@ -54,7 +48,7 @@ def advance_balances(
     for charge in charges:
         index = USES.index(charge.use)
         values_us[index] = deduct_charge(policy, values_us[index], charge)
-    return tuple(values_us)
+    return Balances(*values_us)
 
 
 def deduct_charge(policy: Policy, balance_us: int, charge: Charge) -> int:
@@ -65,11 +59,11 @@ def deduct_charge(policy: Policy, balance_us: int, charge: Charge) -> int:
     return get_maximum(balance_us - charge.lost_us, get_minimum(balance_us, floor_us))
 
 
-def compute_allowance(policy: Policy, balances_us: Balances) -> Allowance:
-    longer_us, shorter_us, leader_us, batch_us, peers_us = balances_us
+def limit_extension_ms(policy: Policy, extension_ms: int, balance_us: int) -> int:
+    """Return the part of a timeout's extension that whole steps of the balance cover."""
     step_ms = policy.budget_step_ms
-    extension_ms = int(get_maximum(longer_us, 0) // (step_ms * 1000)) * step_ms
-    return Allowance(extension_ms, shorter_us > 0, leader_us > 0, batch_us > 0, peers_us > 0)
+    step_count = get_maximum(balance_us, 0) // (step_ms * 1000)
+    return int(get_minimum(step_count * step_ms, extension_ms))
 
 
 def have_debts_changed(policy: Policy, previous_us: Balances, balances_us: Balances) -> bool:
@@ -94,4 +88,4 @@ def list_debts_ms(policy: Policy, balances_us: Balances) -> tuple[tuple[str, int
 def restore_balances(debts_ms: Iterable[tuple[str, int]]) -> Balances:
     """A restart keeps each debt and forfeits each credit."""
     debt_by_use = dict(debts_ms)
-    return tuple(-1000 * debt_by_use.get(use, 0) for use in USES)
+    return Balances(*[-1000 * debt_by_use.get(use, 0) for use in USES])

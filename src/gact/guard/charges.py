@@ -8,11 +8,10 @@ from msgspec import Struct
 
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation, Trigger
-from gact.core.views import VIEW_ROUND_COUNT
 from gact.guard.budgets import Charge
 from gact.guard.policy import Policy
 
-_MEAN_ROUND_COUNT = 64  # the time constant of the baseline leaders' mean round cost
+_MEAN_ROUND_COUNT = 64  # the time constant of the baseline leaders' mean round time
 LEADER_MARGIN_PERCENT = 1
 
 
@@ -30,12 +29,13 @@ class Usage(Struct, frozen=True, gc=False):
     is_batch_reduced: bool = False
     has_peers: bool = False
     omitted_block_count: int = 0  # that a session, now served, waited after an advised leader
+    baseline_window_bytes: int = 0
 
 
 class LeaderPace(Struct, frozen=True, gc=False):
     """Exact per-node counters that compare advised leaders with baseline leaders."""
 
-    baseline_cost_us: int = 0  # moving mean of the baseline leaders' certified rounds
+    baseline_round_us: int = 0  # moving mean of the baseline leaders' certified rounds
     baseline_round_count: int = 0  # in that mean, up to _MEAN_ROUND_COUNT
     excess_us: int = 0  # of advised leaders over that mean, not yet charged
 
@@ -61,8 +61,7 @@ def list_charges(
             charges += _list_failure_charges(usage, observation, waited_us)
     else:
         if observation.round == usage.round + 1:
-            cost_us = _compute_round_cost_us(policy, waited_us, observation)
-            pace, lost_us = _advance_pace(policy, pace, usage.is_leader_advised, cost_us)
+            pace, lost_us = _advance_pace(policy, pace, usage.is_leader_advised, waited_us)
             if usage.is_leader_advised:
                 charges.append(Charge("leader", lost_us, usage.is_leader_endorsed))
         is_block_missing = observation.committed_height == usage.committed_height
@@ -93,35 +92,23 @@ def _list_failure_charges(
     return charges
 
 
-def _compute_round_cost_us(policy: Policy, round_us: int, observation: NodeObservation) -> int:
-    """A delay that each block of a view has, and that pacing hides, counts once per view.
-
-    Late headers make a view's first round long and its last one short, so a short round earns
-    nothing. No node can measure a leader's distance from the clients, so the declared one counts.
-    """
-    delay_us = observation.payload_delay_us
-    if policy.leader_delays_us:
-        delay_us += policy.leader_delays_us[observation.previous_leader]
-    return get_maximum(round_us, policy.round_interval_us) + delay_us // VIEW_ROUND_COUNT
-
-
 def _advance_pace(
-    policy: Policy, pace: LeaderPace, is_leader_advised: bool, cost_us: int
+    policy: Policy, pace: LeaderPace, is_leader_advised: bool, round_us: int
 ) -> tuple[LeaderPace, int]:
     """Account for one certified round, and return the time that its leader has lost.
 
-    Up to one round interval of excess is carried uncharged, so that leaders above and below the
-    mean cancel out. Up to half an interval of a difference counts twice: a slow link or disk also
-    delays the leader's certificates and replies, which no round's length shows.
+    Late headers make a view's first round long and its last one short, so a short round earns
+    nothing. Up to one round interval of excess is carried uncharged, so that leaders above and
+    below the mean cancel out.
     """
-    mean_us = pace.baseline_cost_us or cost_us
+    round_us = get_maximum(round_us, policy.round_interval_us)
+    mean_us = pace.baseline_round_us or round_us
     if not is_leader_advised:
         count = get_minimum(pace.baseline_round_count + 1, _MEAN_ROUND_COUNT)
-        return LeaderPace(mean_us + (cost_us - mean_us) // count, count, pace.excess_us), 0
-    excess_us = pace.excess_us + cost_us - mean_us * (100 + LEADER_MARGIN_PERCENT) // 100
-    excess_us += get_minimum(cost_us - mean_us, policy.round_interval_us // 2)
-    lost_us = get_maximum(excess_us - policy.round_interval_us, cost_us - policy.slow_round_us)
+        return LeaderPace(mean_us + (round_us - mean_us) // count, count, pace.excess_us), 0
+    excess_us = pace.excess_us + round_us - mean_us * (100 + LEADER_MARGIN_PERCENT) // 100
+    lost_us = get_maximum(excess_us - policy.round_interval_us, round_us - policy.slow_round_us)
     lost_us = get_maximum(lost_us, 0)
     return LeaderPace(
-        pace.baseline_cost_us, pace.baseline_round_count, get_maximum(excess_us - lost_us, 0)
+        pace.baseline_round_us, pace.baseline_round_count, get_maximum(excess_us - lost_us, 0)
     ), lost_us

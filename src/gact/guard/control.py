@@ -1,20 +1,23 @@
-"""The time-independent step of an evaluation: verdicts, mode and parameters from the facts."""
+"""The time-independent part of an evaluation: verdicts, mode and parameters from the facts."""
+
+from collections.abc import Callable
 
 from msgspec import Struct
 
 from gact.core.parameters import Parameters
-from gact.core.views import VIEW_ROUND_COUNT, get_view
-from gact.guard.baseline import BaselineState, advance_baseline, get_baseline_parameters
+from gact.core.views import get_view
+from gact.guard.baseline import BaselineState
 from gact.guard.charges import Usage
 from gact.guard.facts import Facts
 from gact.guard.hints import ReceivedHint
-from gact.guard.limits import apply_hint
+from gact.guard.history import BlockHistory
 from gact.guard.mode import ModeState, advance_mode
 from gact.guard.monitor import detect_alarm
-from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
 from gact.guard.policy import Policy
-from gact.guard.records import HintDecision, HintStatus, Outcome
-from gact.guard.rules import compute_bounds, match_builtin_rules
+from gact.guard.records import HintDecision, HintStatus, Mode
+
+MatchRules = Callable[[ReceivedHint], tuple[str, ...]]
+"""Returns the names of the envelopes and forbid rules that reject a hint now."""
 
 _UNGUARDED = ModeState("advised", "guard-off")
 
@@ -25,113 +28,76 @@ class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
     applied: ReceivedHint | None = None  # the hint in force
     observed_round: int = 0  # the highest among each evaluation's last accepted hint
     usage: Usage = Usage()
-    block_command_counts: tuple[int, ...] = (0,)  # of the latest committed blocks
-    sessions: SessionActivity = SessionActivity()
+    history: BlockHistory = BlockHistory()
     is_timeout_held: bool = False  # a view timed out, and no block has committed since
 
 
-def compute_baseline_state(policy: Policy, state: ControlState, facts: Facts) -> BaselineState:
-    has_committed = facts.committed_height > state.usage.committed_height
-    return advance_baseline(policy, state.baseline, facts, has_committed)
+class Review(Struct, frozen=True, gc=False):
+    """The rules' result for the hints of one evaluation."""
+
+    hints: tuple[ReceivedHint, ...]
+    rules: tuple[tuple[str, ...], ...]  # per hint, sorted
+    accepted_index: int  # of the last accepted hint, or -1
+    observed_round: int  # of that hint, or 0
+    has_rejection: bool
 
 
-def advance_control(
+def review_hints(
     policy: Policy,
-    state: ControlState,
-    facts: Facts,
     hints: tuple[ReceivedHint, ...],
-    matched_rules: tuple[tuple[str, ...], ...],
+    age_rules: list[tuple[str, ...]],
     excess_count: int,
-    is_applied_forbidden: bool,
-) -> tuple[ControlState, Outcome, int]:
-    """Return the next state, the outcome, and the index of the last accepted hint or -1.
-
-    `matched_rules` has each hint's age rules and operator rules. `is_applied_forbidden` tells
-    whether an operator rule now matches `state.applied`.
-    """
-    has_committed = facts.committed_height > state.usage.committed_height
-    block_counts, sessions = state.block_command_counts, state.sessions
-    omitted_block_count = 0
-    if has_committed:
-        block_counts = (facts.block_command_count, *block_counts[: VIEW_ROUND_COUNT - 1])
-        sessions = add_block(sessions, facts.block_session_counts)
-        omitted_block_count = count_omitted_blocks(sessions)
-    is_session_omitted = False
-    if facts.was_previous_leader_advised and facts.round % VIEW_ROUND_COUNT == 1:
-        sessions, is_session_omitted = take_omission(sessions)
-    baseline_state = compute_baseline_state(policy, state, facts)
-    baseline = get_baseline_parameters(policy, baseline_state)
-    bounds = compute_bounds(policy, facts, baseline, max(block_counts))
-
+    match_rules: MatchRules,
+) -> Review:
     rate_rules = ("rate",) if excess_count and policy.spec.level != "off" else ()
-    rules = [
-        tuple(sorted({*names, *rate_rules, *match_builtin_rules(policy, hint, baseline, bounds)}))
-        for hint, names in zip(hints, matched_rules, strict=True)
-    ]
-    accepted_index = max((index for index, names in enumerate(rules) if not names), default=-1)
-    has_rejection = any(rules) or bool(rate_rules)
-    is_success = not has_rejection and (accepted_index >= 0 or facts.has_recent_hint)
-    observed_round = state.observed_round
-    if accepted_index >= 0 and (accepted := hints[accepted_index].hint) is not None:
-        observed_round = max(observed_round, accepted.observed_round)
+    rules = tuple(
+        [
+            tuple(sorted({*names, *rate_rules, *match_rules(hint)}))
+            for hint, names in zip(hints, age_rules, strict=True)
+        ]
+    )
+    index = max([index for index, names in enumerate(rules) if not names], default=-1)
+    accepted = hints[index].hint if index >= 0 else None
+    observed_round = 0 if accepted is None else accepted.observed_round
+    return Review(hints, rules, index, observed_round, any(rules) or bool(rate_rules))
 
+
+def is_successful(review: Review, facts: Facts) -> bool:
+    return not review.has_rejection and (review.accepted_index >= 0 or facts.has_recent_hint)
+
+
+def select_mode(policy: Policy, state: ControlState, review: Review, facts: Facts) -> ModeState:
     if policy.spec.level == "off":
-        mode = _UNGUARDED if accepted_index >= 0 else state.mode
-    else:
-        was_timeout_shortened = state.usage.timeout_ms < state.usage.baseline_timeout_ms
-        alarm = detect_alarm(policy, facts, was_timeout_shortened, is_session_omitted)
-        is_counted = facts.trigger == "qc" and observed_round > state.observed_round
-        mode = advance_mode(policy.mode_limits, state.mode, is_success, is_counted, alarm)
-
-    applied = state.applied
-    limits: tuple[str, ...] = ()
-    if mode.mode == "baseline":
-        applied = None
-    elif accepted_index >= 0:
-        applied = hints[accepted_index]
-    elif applied is not None and (
-        is_applied_forbidden or match_builtin_rules(policy, applied, baseline, bounds)
-    ):
-        applied, limits = None, ("held-hint-forbidden",)
-
-    is_timeout_held = facts.trigger in ("timeout", "tc") or (
-        state.is_timeout_held and not has_committed
-    )
-    parameters = baseline
-    if applied is not None and applied.hint is not None:
-        parameters, limits = apply_hint(policy, applied.hint, facts, baseline, is_timeout_held)
-
-    hint_decisions = tuple(
-        HintDecision(
-            hint.get_traced_bytes(), _get_hint_status(names, index == accepted_index, mode), names
-        )
-        for index, (hint, names) in enumerate(zip(hints, rules, strict=True))
-    )
-    next_state = ControlState(
-        mode=mode,
-        baseline=baseline_state,
-        applied=applied,
-        observed_round=observed_round,
-        usage=_build_usage(state.usage, facts, parameters, baseline, omitted_block_count),
-        block_command_counts=block_counts,
-        sessions=sessions,
-        is_timeout_held=is_timeout_held,
-    )
-    outcome = Outcome(
-        hint_decisions=hint_decisions,
-        excess_count=excess_count,
-        is_success=is_success,
-        mode=mode.mode,
-        mode_reason=mode.reason,
-        parameters=parameters,
-        baseline=baseline,
-        limits=limits,
-        bounds=bounds,
-    )
-    return next_state, outcome, accepted_index
+        return _UNGUARDED if review.accepted_index >= 0 else state.mode
+    was_timeout_shortened = state.usage.timeout_ms < state.usage.baseline_timeout_ms
+    alarm = detect_alarm(policy, facts, was_timeout_shortened)
+    is_counted = facts.trigger == "qc" and review.observed_round > state.observed_round
+    is_success = is_successful(review, facts)
+    return advance_mode(policy.mode_limits, state.mode, is_success, is_counted, alarm)
 
 
-def _build_usage(
+def select_hint(
+    held: ReceivedHint | None, review: Review, mode: Mode, match_rules: MatchRules
+) -> tuple[ReceivedHint | None, tuple[str, ...]]:
+    """Return the hint in force, and the limit that has dropped the `held` one, if any."""
+    if mode == "baseline":
+        return None, ()
+    if review.accepted_index >= 0:
+        return review.hints[review.accepted_index], ()
+    if held is not None and match_rules(held):
+        return None, ("held-hint-forbidden",)
+    return held, ()
+
+
+def list_hint_decisions(review: Review, mode: Mode) -> tuple[HintDecision, ...]:
+    statuses: list[HintStatus] = ["rejected" if names else "superseded" for names in review.rules]
+    if review.accepted_index >= 0:
+        statuses[review.accepted_index] = "applied" if mode == "advised" else "shadow_accepted"
+    raws = [hint.get_traced_bytes() for hint in review.hints]
+    return tuple(map(HintDecision, raws, statuses, review.rules))
+
+
+def build_usage(
     previous: Usage,
     facts: Facts,
     parameters: Parameters,
@@ -153,12 +119,5 @@ def _build_usage(
         is_batch_reduced=parameters.batch_limit < baseline.batch_limit,
         has_peers=bool(parameters.peers),
         omitted_block_count=omitted_block_count,
+        baseline_window_bytes=baseline.window_bytes,
     )
-
-
-def _get_hint_status(rules: tuple[str, ...], is_last_accepted: bool, mode: ModeState) -> HintStatus:
-    if rules:
-        return "rejected"
-    if not is_last_accepted:
-        return "superseded"
-    return "applied" if mode.mode == "advised" else "shadow_accepted"

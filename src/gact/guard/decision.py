@@ -1,23 +1,22 @@
 """The one decision point: a function from an observation and the arrived hints to parameters."""
 
-from gact.core.effects import Counters, Effect, SaveCounters
+from functools import partial
+
+from gact.core.effects import Counters, Effect
 from gact.core.environment import Environment
 from gact.core.parameters import NodeObservation
-from gact.guard import budgets, measurements
-from gact.guard.baseline import get_baseline_parameters
-from gact.guard.control import ControlState, advance_control, compute_baseline_state
-from gact.guard.hints import ReceivedHint
+from gact.guard import accounting, control, measurements, nominees, rules
+from gact.guard.baseline import advance_baseline, get_baseline_parameters
+from gact.guard.control import ControlState
+from gact.guard.history import advance_history
+from gact.guard.limits import Allowance, LimitedHint, apply_hint
 from gact.guard.policy import Policy
-from gact.guard.records import Decision
-from gact.guard.rules import match_operator_rules
+from gact.guard.records import Decision, Outcome
 
 
 def start_guard(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
     """`debts_ms` are those that a restarted node has stored, or None in a new cluster."""
-    if debts_ms is None:
-        measurements.store_balances(environment, budgets.create_balances(policy))
-    else:
-        measurements.store_balances(environment, budgets.restore_balances(debts_ms))
+    accounting.open_budgets(policy, debts_ms, environment)
 
 
 def evaluate_advice(
@@ -28,38 +27,59 @@ def evaluate_advice(
     The effects precede the decision's record.
     """
     hints, arrivals_us, excess_count = environment.take_hints()
-    previous_balances_us = measurements.load_balances(environment)
-    facts = measurements.measure_facts(policy, state.usage, observation, bool(hints), environment)
-
-    def match_forbid_rules(received: ReceivedHint | None) -> tuple[str, ...]:
-        if not policy.forbid_rules or received is None or received.hint is None:
-            return ()
-        baseline = get_baseline_parameters(policy, compute_baseline_state(policy, state, facts))
-        return match_operator_rules(policy, received.hint, observation, baseline)
-
-    def match_age_rules(received: ReceivedHint, arrival_us: int) -> tuple[str, ...]:
-        hint = received.hint
-        if hint is None or policy.spec.level == "off":
-            return ()
-        if hint.observed_round > observation.round:
-            return ("future-round",)
-        earliest_us = arrival_us - (hint.call_delay_ms * 1000 + policy.advice_deadline_us)
-        is_late = measurements.is_late(policy, hint.observed_round, earliest_us, environment)
-        return ("late",) if is_late else ()
-
-    matched_rules = tuple(
-        match_age_rules(received, arrival_us) + match_forbid_rules(received)
-        for received, arrival_us in zip(hints, arrivals_us, strict=True)
+    history, events = advance_history(policy, state.history, state.usage, observation)
+    balances_us, traced_balances, effects = accounting.charge_budgets(
+        policy, state.usage, events, observation, environment
     )
-    is_applied_forbidden = bool(match_forbid_rules(state.applied))
-    next_state, outcome, accepted_index = advance_control(
-        policy, state, facts, hints, matched_rules, excess_count, is_applied_forbidden
+    nominees.record_failure(policy, observation, environment)
+    facts = measurements.measure_facts(
+        policy, state.usage, events, observation, bool(hints), environment
     )
-    accepted_arrival_us = arrivals_us[accepted_index] if accepted_index >= 0 else None
-    measurements.record_evaluation(policy, observation, accepted_arrival_us, environment)
 
-    balances_us = measurements.load_balances(environment)
-    effects: list[Effect] = []
-    if budgets.have_debts_changed(policy, previous_balances_us, balances_us):
-        effects.append(SaveCounters(budgets.list_debts_ms(policy, balances_us)))
-    return next_state, Decision(observation, arrivals_us, outcome, outcome.parameters), effects
+    baseline_state = advance_baseline(policy, state.baseline, facts, events.has_committed)
+    baseline = get_baseline_parameters(policy, baseline_state)
+    bounds = rules.compute_bounds(policy, facts, baseline, max(history.command_counts))
+    match_rules = partial(rules.match_rules, policy, observation, baseline, bounds)
+    age_rules = [
+        measurements.match_age_rules(policy, hint, arrival_us, observation, environment)
+        for hint, arrival_us in zip(hints, arrivals_us, strict=True)
+    ]
+    review = control.review_hints(policy, hints, age_rules, excess_count, match_rules)
+    accepted_us = arrivals_us[review.accepted_index] if review.accepted_index >= 0 else None
+    measurements.record_evaluation(policy, observation, accepted_us, environment)
+
+    mode = control.select_mode(policy, state, review, facts)
+    applied, limits = control.select_hint(state.applied, review, mode.mode, match_rules)
+    is_timeout_held = facts.trigger in ("timeout", "tc") or (
+        state.is_timeout_held and not events.has_committed
+    )
+    limited = LimitedHint(baseline, limits)
+    if applied is not None and applied.hint is not None:
+        has_failed = partial(nominees.has_failed_recently, environment, observation.time_us)
+        allowance = Allowance(balances_us, has_failed)
+        limited = apply_hint(policy, applied.hint, facts, baseline, is_timeout_held, allowance)
+
+    parameters = limited.parameters
+    next_state = ControlState(
+        mode,
+        baseline_state,
+        applied,
+        max(state.observed_round, review.observed_round),
+        control.build_usage(state.usage, facts, parameters, baseline, events.omitted_block_count),
+        history,
+        is_timeout_held,
+    )
+    outcome = Outcome(
+        hint_decisions=control.list_hint_decisions(review, mode.mode),
+        excess_count=excess_count,
+        is_success=control.is_successful(review, facts),
+        mode=mode.mode,
+        mode_reason=mode.reason,
+        parameters=parameters,
+        baseline=baseline,
+        limits=limited.limits,
+        bounds=bounds,
+        silent_nodes=limited.silent_nodes,
+    )
+    decision = Decision(observation, arrivals_us, outcome, parameters, traced_balances)
+    return next_state, decision, effects

@@ -3,7 +3,6 @@
 from msgspec import Struct
 
 from gact.core.parameters import Trigger
-from gact.guard.budgets import UNLIMITED_ALLOWANCE, Allowance
 from gact.guard.window import RoundSample
 
 ROUND_TIME_STEP_MS = 50
@@ -20,8 +19,6 @@ class Facts(Struct, frozen=True, gc=False):
     was_previous_leader_seen: bool
     failed_view_count: int
     committed_height: int
-    block_command_count: int
-    block_session_counts: bytes
     is_block_full: bool
     backlog_count: int
     recent_leaders: tuple[int, ...]
@@ -30,6 +27,7 @@ class Facts(Struct, frozen=True, gc=False):
     is_pending_too_old: bool
     has_recent_hint: bool  # an earlier evaluation accepted a hint of the last round interval
     has_failed_view_block: bool = False
-    allowance: Allowance = UNLIMITED_ALLOWANCE
     round_sample: RoundSample | None = None
     was_previous_block_full: bool = False
+    is_session_omitted: bool = False
+    recent_voters: int = 0  # a bit per node

@@ -1,72 +1,131 @@
 """Derives the parameters from an accepted hint. A limit is traced, and is never a miss."""
 
+from collections.abc import Callable
+
+from msgspec import Struct
+
 from gact.core.config import NO_NODE
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.core.views import get_view, is_reserved_view
+from gact.guard.budgets import Balances, limit_extension_ms
 from gact.guard.facts import Facts
 from gact.guard.hints import Hint
 from gact.guard.policy import Policy
 from gact.spec.guard import OptionalRule
 
 
-def apply_hint(
-    policy: Policy, hint: Hint, facts: Facts, baseline: Parameters, is_timeout_held: bool
-) -> tuple[Parameters, tuple[str, ...]]:
-    """Return the parameters and the sorted names of the limits that withheld a value."""
-    limits: set[str] = set()
-    allowance = facts.allowance
+class Allowance(Struct, frozen=True):
+    """The node's exact values. A limit reads one only if the hint needs it."""
 
-    def check_limit(name: OptionalRule, holds: bool) -> bool:
-        is_binding = holds and name in policy.enabled_rules
+    balances_us: Balances
+    has_failed_recently: Callable[[int], bool]  # of a nominee
+
+
+class LimitedHint(Struct, frozen=True, gc=False):
+    parameters: Parameters
+    limits: tuple[str, ...] = ()  # the sorted names of those that withheld a value
+    silent_nodes: tuple[int, ...] = ()  # the nominees that "silent-nominee" withheld
+
+
+def apply_hint(
+    policy: Policy,
+    hint: Hint,
+    facts: Facts,
+    baseline: Parameters,
+    is_timeout_held: bool,
+    allowance: Allowance,
+) -> LimitedHint:
+    limiter = _Limiter(policy, facts, baseline, allowance, set(), [])
+    timeout_ms, binding_timeout_ms = limiter.limit_timeout(hint.timeout_ms, is_timeout_held)
+    batch_limit, window_bytes = limiter.limit_batch(hint.batch_limit)
+    nominee = limiter.select_nominee(hint.leader_order or ())
+    peers = limiter.limit_peers(hint.peers or ())
+    return LimitedHint(
+        Parameters(timeout_ms, batch_limit, nominee, peers, window_bytes, binding_timeout_ms),
+        tuple(sorted(limiter.limits)),
+        tuple(limiter.silent_nodes),
+    )
+
+
+class _Limiter(Struct):
+    """Has a method for each field of a hint, and collects the limits that bind."""
+
+    policy: Policy
+    facts: Facts
+    baseline: Parameters
+    allowance: Allowance
+    limits: set[str]
+    silent_nodes: list[int]
+
+    def check_limit(self, name: OptionalRule, holds: bool) -> bool:
+        is_binding = holds and name in self.policy.enabled_rules
         if is_binding:
-            limits.add(name)
+            self.limits.add(name)
         return is_binding
 
-    timeout_ms = baseline.timeout_ms if hint.timeout_ms is None else hint.timeout_ms
-    is_extended = timeout_ms > baseline.timeout_ms
-    max_timeout_ms = baseline.timeout_ms + allowance.max_extension_ms
-    if timeout_ms != baseline.timeout_ms and (
-        check_limit("timeout-hold", is_timeout_held)
-        or check_limit("advised-leader-timeout", is_extended and facts.is_leader_advised)
-        or check_limit("cost-budget", not is_extended and not allowance.may_shorten_timeout)
-    ):
-        timeout_ms = baseline.timeout_ms
-    elif check_limit("cost-budget", timeout_ms > max_timeout_ms):
-        timeout_ms = max_timeout_ms
-    binding_timeout_ms = baseline.binding_timeout_ms
-    if timeout_ms != baseline.timeout_ms:
+    def check_budget(self, balance_us: int) -> bool:
+        return self.check_limit("cost-budget", balance_us <= 0)
+
+    def limit_timeout(self, timeout_ms: int | None, is_held: bool) -> tuple[int, int]:
+        """Return the timeout and the binding timeout."""
+        policy, baseline_ms = self.policy, self.baseline.timeout_ms
+        balances_us = self.allowance.balances_us
+        if timeout_ms in (None, baseline_ms) or self.check_limit("timeout-hold", is_held):
+            timeout_ms = baseline_ms
+        elif timeout_ms < baseline_ms:
+            if self.check_budget(balances_us.shorter_timeout):
+                timeout_ms = baseline_ms
+        elif self.check_limit("advised-leader-timeout", self.facts.is_leader_advised):
+            timeout_ms = baseline_ms
+        elif "cost-budget" in policy.enabled_rules:
+            extension_ms = timeout_ms - baseline_ms
+            allowed_ms = limit_extension_ms(policy, extension_ms, balances_us.longer_timeout)
+            self.check_limit("cost-budget", allowed_ms < extension_ms)
+            timeout_ms = baseline_ms + allowed_ms
+        if timeout_ms == baseline_ms:
+            return timeout_ms, self.baseline.binding_timeout_ms
         needs_quorum = "early-timeout-quorum" in policy.enabled_rules
-        binding_timeout_ms = max(timeout_ms, baseline.timeout_ms) if needs_quorum else timeout_ms
+        return timeout_ms, max(timeout_ms, baseline_ms) if needs_quorum else timeout_ms
 
-    candidates = [node for node in hint.leader_order or () if node != facts.leader]
-    if candidates and is_reserved_view(get_view(facts.round) + 1):
-        limits.add("reserved-view")
-        candidates = []
-    elif candidates and check_limit("cost-budget", not allowance.may_nominate):
-        candidates = []
-    elif candidates and check_limit("recent-leader", candidates[0] in facts.recent_leaders):
-        candidates = [node for node in candidates if node not in facts.recent_leaders]
-    nominee = candidates[0] if candidates else NO_NODE
+    def limit_batch(self, batch_limit: int | None) -> tuple[int, int]:
+        """Return the batch limit and the window."""
+        baseline_limit, window_bytes = self.baseline.batch_limit, self.baseline.window_bytes
+        if batch_limit is None:
+            return baseline_limit, window_bytes
+        if batch_limit < baseline_limit and self.check_budget(self.allowance.balances_us.batch):
+            batch_limit = baseline_limit
+        if "congestion-window" not in self.policy.enabled_rules:
+            return batch_limit, UNLIMITED_BYTES
+        if self.facts.was_previous_block_full and window_bytes < self.policy.window.max_bytes:
+            self.limits.add("congestion-window")
+        return batch_limit, window_bytes
 
-    peers = hint.peers or ()
-    slot_count = (min(policy.spec.max_peer_count, policy.node_count - 1) + 1) // 2
-    if peers and check_limit("cost-budget", not allowance.may_use_peers):
-        peers = ()
-    elif check_limit("peer-slots", len(peers) > slot_count):
-        peers = peers[:slot_count]
+    def select_nominee(self, leader_order: tuple[int, ...]) -> int:
+        candidates = [node for node in leader_order if node != self.facts.leader]
+        if not candidates:
+            return NO_NODE
+        if is_reserved_view(get_view(self.facts.round) + 1):
+            self.limits.add("reserved-view")
+            return NO_NODE
+        if self.check_budget(self.allowance.balances_us.leader):
+            return NO_NODE
+        return next((node for node in candidates if not self.check_nominee(node)), NO_NODE)
 
-    batch_limit = baseline.batch_limit if hint.batch_limit is None else hint.batch_limit
-    is_reduced = batch_limit < baseline.batch_limit
-    if check_limit("cost-budget", is_reduced and not allowance.may_reduce_batch):
-        batch_limit = baseline.batch_limit
-    window_bytes = baseline.window_bytes
-    if hint.batch_limit is not None:
-        is_congested = facts.was_previous_block_full and window_bytes < policy.window.max_bytes
-        check_limit("congestion-window", is_congested)
-        if "congestion-window" not in policy.enabled_rules:
-            window_bytes = UNLIMITED_BYTES
+    def check_nominee(self, node: int) -> bool:
+        """Return whether a limit withholds `node`."""
+        if self.check_limit("recent-leader", node in self.facts.recent_leaders):
+            return True
+        if self.check_limit("silent-nominee", not self.facts.recent_voters >> node & 1):
+            self.silent_nodes.append(node)
+            return True
+        # Without the envelope, `node` may be no member.
+        return "failed-nominee" in self.policy.enabled_rules and self.check_limit(
+            "failed-nominee", self.allowance.has_failed_recently(node)
+        )
 
-    parameters = Parameters(
-        timeout_ms, batch_limit, nominee, peers, window_bytes, binding_timeout_ms
-    )
-    return parameters, tuple(sorted(limits))
+    def limit_peers(self, peers: tuple[int, ...]) -> tuple[int, ...]:
+        if not peers or self.check_budget(self.allowance.balances_us.peers):
+            return ()
+        slot_count = (min(self.policy.spec.max_peer_count, self.policy.node_count - 1) + 1) // 2
+        is_too_long = self.check_limit("peer-slots", len(peers) > slot_count)
+        return peers[:slot_count] if is_too_long else peers

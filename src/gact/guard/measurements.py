@@ -3,53 +3,33 @@
 The exact values stay in the node's registers, outside the guard's state.
 """
 
-from msgspec.structs import astuple
-
 from gact.core.environment import Environment, Register, Table
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
-from gact.guard.budgets import (
-    UNLIMITED_ALLOWANCE,
-    USES,
-    Allowance,
-    Balances,
-    advance_balances,
-    compute_allowance,
-)
-from gact.guard.charges import LeaderPace, Usage, list_charges
+from gact.guard.charges import Usage
 from gact.guard.facts import ROUND_TIME_STEP_MS, Facts
+from gact.guard.hints import ReceivedHint
+from gact.guard.history import BlockEvents
 from gact.guard.policy import Policy
-from gact.guard.queueing import list_queueing_charges
 from gact.guard.window import measure_round
 
 ROUND_TIME_EPOCH_ROUND_COUNT = 8
 _HISTORY_CAPACITY = 1025
 
-_BALANCES = [Register(f"{use}_balance_us") for use in USES]
-_PACE = [Register(f"leader_pace_{name}") for name in LeaderPace.__struct_fields__]
 _LONGEST_ROUND = Register("longest_round_us")  # among the certified rounds of this epoch
 _PREVIOUS_LONGEST_ROUND = Register("previous_longest_round_us")
 # The last evaluation that was not on a QC, or at which the node had not caught up.
 _CERTIFIED_SINCE = Register("certified_since_us")
 _RECENT_HINT_END = Register("recent_hint_end_us", -1)
-_EVALUATION_TIME = Register("evaluation_us")
 _EVALUATION_COUNT = Register("evaluation_count")
 _HISTORY_ROUNDS = Table("evaluation_rounds", _HISTORY_CAPACITY)  # a ring buffer
 _HISTORY_TIMES = Table("evaluation_times_us", _HISTORY_CAPACITY)
 
 
-def load_balances(environment: Environment) -> Balances:
-    return tuple([environment[register] for register in _BALANCES])
-
-
-def store_balances(environment: Environment, balances_us: Balances) -> None:
-    for register, balance_us in zip(_BALANCES, balances_us, strict=True):
-        environment[register] = balance_us
-
-
 def measure_facts(
     policy: Policy,
     usage: Usage,
+    events: BlockEvents,
     observation: NodeObservation,
     has_hints: bool,
     environment: Environment,
@@ -77,8 +57,6 @@ def measure_facts(
         was_previous_leader_seen=observation.was_previous_leader_seen,
         failed_view_count=observation.failed_view_count,
         committed_height=observation.committed_height,
-        block_command_count=observation.block_command_count,
-        block_session_counts=observation.block_session_counts,
         is_block_full=observation.is_block_full,
         backlog_count=int(backlog_count),
         recent_leaders=observation.recent_leaders,
@@ -89,9 +67,10 @@ def measure_facts(
         and now_us - environment[_CERTIFIED_SINCE] > policy.max_pending_age_us,
         has_recent_hint=not has_hints and now_us <= environment[_RECENT_HINT_END],
         has_failed_view_block=observation.has_failed_view_block,
-        allowance=_charge_budgets(policy, usage, observation, environment),
         round_sample=measure_round(policy.window, observation),
         was_previous_block_full=observation.was_previous_block_full,
+        is_session_omitted=events.is_session_omitted,
+        recent_voters=int.from_bytes(observation.recent_voters, "little"),
     )
 
 
@@ -103,14 +82,29 @@ def record_evaluation(
 ) -> None:
     if accepted_arrival_us is not None:
         environment[_RECENT_HINT_END] = accepted_arrival_us + policy.round_interval_us
-    environment[_EVALUATION_TIME] = observation.time_us
     environment[_EVALUATION_COUNT] += 1
     index = environment[_EVALUATION_COUNT] % (policy.history_length + 1)
     environment.store_value(_HISTORY_ROUNDS, index, observation.round)
     environment.store_value(_HISTORY_TIMES, index, observation.time_us)
 
 
-def is_late(
+def match_age_rules(
+    policy: Policy,
+    received: ReceivedHint,
+    arrival_us: int,
+    observation: NodeObservation,
+    environment: Environment,
+) -> tuple[str, ...]:
+    hint = received.hint
+    if hint is None or policy.spec.level == "off":
+        return ()
+    if hint.observed_round > observation.round:
+        return ("future-round",)
+    earliest_us = arrival_us - (hint.call_delay_ms * 1000 + policy.advice_deadline_us)
+    return ("late",) if _is_late(policy, hint.observed_round, earliest_us, environment) else ()
+
+
+def _is_late(
     policy: Policy, observed_round: int, earliest_us: int, environment: Environment
 ) -> bool:
     """Whether this node's last observation of `observed_round` precedes `earliest_us`.
@@ -129,24 +123,6 @@ def is_late(
             return is_earlier
         is_earlier = environment.load_value(_HISTORY_TIMES, index) < earliest_us
     return True
-
-
-def _charge_budgets(
-    policy: Policy, usage: Usage, observation: NodeObservation, environment: Environment
-) -> Allowance:
-    if "cost-budget" not in policy.enabled_rules:
-        return UNLIMITED_ALLOWANCE
-    balances_us = load_balances(environment)
-    if observation.trigger != "start":
-        elapsed_us = observation.time_us - environment[_EVALUATION_TIME]
-        pace = LeaderPace(*[environment[register] for register in _PACE])
-        charges, pace = list_charges(policy, usage, pace, observation, elapsed_us)
-        for register, value in zip(_PACE, astuple(pace), strict=True):
-            environment[register] = value
-        charges += list_queueing_charges(policy, usage, observation, environment)
-        balances_us = advance_balances(policy, balances_us, elapsed_us, charges)
-        store_balances(environment, balances_us)
-    return compute_allowance(policy, balances_us)
 
 
 def _round_up_ms(duration_us: int) -> int:

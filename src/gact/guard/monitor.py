@@ -5,9 +5,7 @@ from gact.guard.mode import Alarm
 from gact.guard.policy import Policy
 
 
-def detect_alarm(
-    policy: Policy, facts: Facts, was_timeout_shortened: bool, is_session_omitted: bool
-) -> Alarm | None:
+def detect_alarm(policy: Policy, facts: Facts, was_timeout_shortened: bool) -> Alarm | None:
     """Return the first enabled alarm that holds. A dead baseline leader raises none."""
     has_view_failed = facts.trigger in ("timeout", "tc")
     conditions: dict[Alarm, bool] = {
@@ -17,7 +15,7 @@ def detect_alarm(
             has_view_failed and was_timeout_shortened and facts.was_previous_leader_seen
         ),
         "pending-too-old": facts.is_pending_too_old,
-        "session-omitted": is_session_omitted,
+        "session-omitted": facts.is_session_omitted,
     }
     for alarm, holds in conditions.items():
         if holds and alarm in policy.enabled_rules:

@@ -5,6 +5,7 @@ from typing import get_args
 from msgspec import Struct
 
 from gact.core.config import ClusterConfig
+from gact.core.waits import MAX_GROUP_COUNT
 from gact.errors import InputError
 from gact.guard.window import WindowLimits, build_window_limits
 from gact.spec.comparisons import Comparison, parse_comparison
@@ -28,17 +29,18 @@ class ModeLimits(Struct, frozen=True):
 class Policy(Struct, frozen=True, kw_only=True, cache_hash=True):
     spec: GuardSpec
     node_count: int
+    group_count: int  # of the sessions whose waits are measured together
     round_interval_us: int
     advice_deadline_us: int
     history_length: int  # evaluations whose times are retained to compute a hint's age
     slow_round_us: int
-    leader_delays_us: tuple[int, ...]
     max_pending_age_us: int
     budget_capacity_us: int
     budget_refill_ppm: int  # of the elapsed time
     budget_step_ms: int  # the resolution at which a decision and the disk see a balance
     baseline_timeouts_ms: tuple[int, ...]  # by backoff exponent
     baseline_batch_limit: int
+    full_block_command_count: int  # above it, a request may not fit the baseline batch limit
     window: WindowLimits
     mode_limits: ModeLimits
     enabled_rules: tuple[OptionalRule, ...]
@@ -60,18 +62,19 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
     return Policy(
         spec=spec,
         node_count=config.node_count,
+        group_count=min(config.session_count, MAX_GROUP_COUNT),
         round_interval_us=config.round_interval_us,
         advice_deadline_us=deadline_us,
         history_length=min(deadline_us // max(config.round_interval_us, 1) + 4, 1024),
         slow_round_us=1000 * (spec.slow_round_ms or 0)
         or max(config.base_timeout_us // 2, config.round_interval_us * 5 // 2),
-        leader_delays_us=config.leader_delays_us,
         max_pending_age_us=1000 * (spec.max_pending_age_ms or 2 * base_timeout_ms),
         budget_capacity_us=config.base_timeout_us,
         budget_refill_ppm=int(spec.budget_percent * 10_000),
         budget_step_ms=max(base_timeout_ms // _BUDGET_STEP_COUNT, 1),
         baseline_timeouts_ms=spec.list_baseline_timeouts_ms(base_timeout_ms),
         baseline_batch_limit=spec.get_baseline_batch_limit(),
+        full_block_command_count=spec.get_baseline_batch_limit() - config.max_run_command_count,
         window=build_window_limits(config),
         mode_limits=ModeLimits(
             fallback_count=spec.fallback_round_count,

@@ -9,6 +9,8 @@ from gact.core.parameters import NodeObservation, Parameters
 
 Mode = Literal["advised", "baseline"]
 HintStatus = Literal["applied", "rejected", "shadow_accepted", "superseded"]
+TracedBalances = tuple[tuple[str, int], ...]
+"""By use: all at a start, and later those that were charged. The others have only been refilled."""
 
 
 class HintDecision(Struct, frozen=True, array_like=True, gc=False):
@@ -38,6 +40,7 @@ class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     baseline: Parameters  # it never has a nominee or peers
     limits: tuple[str, ...]  # why an accepted value is not in force
     bounds: Bounds
+    silent_nodes: tuple[int, ...] = ()  # the nominees that the limit "silent-nominee" withheld
 
 
 class Decision(Effect, frozen=True, array_like=True):
@@ -45,3 +48,4 @@ class Decision(Effect, frozen=True, array_like=True):
     arrivals_us: tuple[int, ...]  # per entry of outcome.hint_decisions
     outcome: Outcome
     parameters: Parameters  # outcome.parameters
+    balances_us: TracedBalances = ()

@@ -36,6 +36,20 @@ def compute_batch_time_ms(policy: Policy, batch_limit: int) -> int:
     return (policy.round_interval_us + batch_limit * policy.spec.command_cost_us) // 1000
 
 
+def match_rules(
+    policy: Policy,
+    observation: NodeObservation,
+    baseline: Parameters,
+    bounds: Bounds,
+    received: ReceivedHint,
+) -> tuple[str, ...]:
+    """Return the names of all envelopes and forbid rules that reject the hint."""
+    names = match_builtin_rules(policy, received, baseline, bounds)
+    if policy.forbid_rules and received.hint is not None:
+        names += match_operator_rules(policy, received.hint, observation, baseline)
+    return tuple(names)
+
+
 def match_builtin_rules(
     policy: Policy, received: ReceivedHint, baseline: Parameters, bounds: Bounds
 ) -> list[str]:

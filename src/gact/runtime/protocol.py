@@ -1,10 +1,15 @@
 """Describes this version of the protocol for a run's manifest."""
 
 from gact.consensus.schedule import NEAR_COLLECTOR_COUNT, LeaderSchedule
+from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
-from gact.evidence.protocol import ProtocolConstants
+from gact.evidence.protocol import ProtocolConstants, WaitConstants
+from gact.guard import waits
 from gact.guard.facts import ROUND_TIME_STEP_MS
 from gact.guard.hints import TRACED_PREFIX_BYTES
+from gact.guard.measurements import ROUND_TIME_EPOCH_ROUND_COUNT
+from gact.guard.nominees import BACKOFF_TIMEOUT_COUNT
+from gact.guard.omissions import BUSY_COMMAND_COUNT
 from gact.guard.policy import build_policy
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
@@ -31,9 +36,24 @@ def describe_protocol(spec: ExperimentSpec) -> ProtocolConstants:
         round_time_step_ms=ROUND_TIME_STEP_MS,
         hint_history_length=policy.history_length,
         traced_prefix_bytes=TRACED_PREFIX_BYTES,
+        round_time_epoch_round_count=ROUND_TIME_EPOCH_ROUND_COUNT,
+        busy_command_count=BUSY_COMMAND_COUNT,
+        voter_round_count=VOTER_ROUND_COUNT,
+        nominee_backoff_us=BACKOFF_TIMEOUT_COUNT * config.base_timeout_us,
+        max_request_command_count=config.max_run_command_count,
+        waits=WaitConstants(
+            scale=waits.SCALE,
+            margin=waits.MARGIN,
+            carried_round_count=waits.CARRIED_ROUND_COUNT,
+            baseline_view_count=waits.BASELINE_VIEW_COUNT,
+            load_view_count=waits.LOAD_VIEW_COUNT,
+            max_load_factor=waits.MAX_LOAD_FACTOR,
+            min_carried_wait_count=waits.MIN_CARRIED_WAIT_COUNT,
+        ),
         features=(
             "cost-budgets",
             "distinct-streak",
+            "guard-inputs",
             "late-timer-records",
             "signing-record",
             "timeout-signals",

@@ -20,6 +20,8 @@ OptionalRule = Literal[
     "timeout-hold",
     "advised-leader-timeout",
     "recent-leader",
+    "silent-nominee",
+    "failed-nominee",
     "peer-slots",
     "congestion-window",
     "cost-budget",

@@ -10,12 +10,12 @@ from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
 from gact.consensus.records import LogRecord, RecoveredState, SafetyRecord
 from gact.consensus.schedule import get_entered_round
 from gact.core.config import NO_NODE
-from gact.core.stamps import compute_mean_stamp
 from gact.crypto.bitmaps import count_nodes
 from gact.evidence.entries import (
     FREQUENT_MILESTONE_KINDS,
     Arrival,
     Backlog,
+    Balance,
     BlockHeader,
     CommittedBlock,
     Entry,
@@ -42,7 +42,7 @@ def convert_decision(decision: records.Decision) -> list[tuple[Entry, int]]:
     # The trace holds the parameters that consensus receives.
     if decision.parameters is not outcome.parameters:
         outcome = replace(outcome, parameters=decision.parameters)
-    rows: list[tuple[Entry, int]] = []
+    rows: list[tuple[Entry, int]] = [(Balance(use), value) for use, value in decision.balances_us]
     if observation.backlog_count:
         since_us = observation.time_us - observation.oldest_pending_age_us
         rows += ((Backlog(), observation.backlog_count), (PendingSince(), since_us))
@@ -66,6 +66,11 @@ def convert_decision(decision: records.Decision) -> list[tuple[Entry, int]]:
         observation.previous_block_bytes,
         observation.was_previous_block_full,
         observation.is_timeout_forced,
+        observation.has_failed_view_block,
+        observation.block_round,
+        observation.is_block_advised,
+        observation.block_session_counts,
+        observation.block_wait_counts,
     )
     rows += (
         (entry, observation.time_us),
@@ -95,6 +100,7 @@ def convert_outcome(outcome: records.Outcome) -> Outcome:
         binding_timeout_ms=parameters.binding_timeout_ms,
         window_bytes=parameters.window_bytes,
         baseline_window_bytes=outcome.baseline.window_bytes,
+        silent_nodes=outcome.silent_nodes,
     )
 
 
@@ -157,26 +163,20 @@ def convert_recovered_state(recovered: RecoveredState) -> Start:
 
 def merge_requests(requests: Iterable[Request]) -> tuple[RequestSpan, ...]:
     """Start a new span at each request that does not extend its predecessor's hash chain."""
-    chains: list[list[Request]] = []
+    spans: list[RequestSpan] = []
     expected_link = None
     for request in requests:
-        if (request.session, request.sequence, request.previous_digest) != expected_link:
-            chains.append([])
-        chains[-1].append(request)
+        first_sequence, command_count = request.sequence, request.command_count
+        if (request.session, request.sequence, request.previous_digest) == expected_link:
+            span = spans.pop()
+            first_sequence, command_count = span.first_sequence, span.command_count + command_count
+        spans.append(
+            RequestSpan(
+                request.session, first_sequence, request.sequence, command_count, request.digest
+            )
+        )
         expected_link = (request.session, request.sequence + 1, request.digest)
-    return tuple(map(_convert_chain, chains))
-
-
-def _convert_chain(requests: list[Request]) -> RequestSpan:
-    last = requests[-1]
-    return RequestSpan(
-        last.session,
-        requests[0].sequence,
-        last.sequence,
-        sum([request.command_count for request in requests]),
-        last.digest,
-        compute_mean_stamp([(request.stamp, request.command_count) for request in requests]),
-    )
+    return tuple(spans)
 
 
 def _convert_header(proposal: Proposal) -> BlockHeader:

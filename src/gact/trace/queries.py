@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from gact.arrays import BoolArray, IntArray
-from gact.evidence.entries import NO_WINDOW_BYTES, CommittedBlock, Observation, Outcome
+from gact.evidence.entries import NO_WINDOW_BYTES, Balance, CommittedBlock, Observation, Outcome
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
@@ -45,6 +45,8 @@ class DecisionRow(msgspec.Struct, gc=False):
     binding_timeout_ms: int
     window_bytes: int | None
     is_timeout_forced: bool
+    charged_uses: tuple[str, ...]
+    balances_us: tuple[int, ...]  # of `charged_uses`
 
 
 def iterate_decision_rows(
@@ -81,6 +83,7 @@ def select_decision_rows(
         is_selected &= hints.astype(np.bool_)[segment.indexes[rows + 1]]
         selected = _sort_by_time(segment, rows[is_selected])
         evaluation_indexes = rows.searchsorted(selected) + offsets[segment.nodes[selected]]
+        balances_us = _group_balances(segment, rows)
         for (row_node, observation, time_us), row, evaluation_index in zip(
             segment.iterate_records(selected),
             selected.tolist(),
@@ -117,6 +120,8 @@ def select_decision_rows(
                     binding_timeout_ms=outcome.get_expiry_ms(),
                     window_bytes=window_bytes,
                     is_timeout_forced=observation.is_timeout_forced,
+                    charged_uses=tuple(balances_us.get(row, ())),
+                    balances_us=tuple(balances_us.get(row, {}).values()),
                 )
 
 
@@ -140,6 +145,16 @@ def select_commits(
             if not bitmap >> row_node & 1:
                 committer_bitmaps[block.header.digest] = bitmap | 1 << row_node
                 yield row_node, block, time_us
+
+
+def _group_balances(segment: Segment, observation_rows: IntArray) -> dict[int, dict[str, int]]:
+    """Return the traced balances by the row of their evaluation's `Observation`, and by use."""
+    rows = segment.find_rows(Balance)
+    balances_us: dict[int, dict[str, int]] = {}
+    keys = observation_rows[observation_rows.searchsorted(rows)].tolist()
+    for key, (_, balance, value_us) in zip(keys, segment.iterate_records(rows), strict=True):
+        balances_us.setdefault(key, {})[balance.use] = value_us
+    return balances_us
 
 
 def _match_range(values: IntArray, bounds: ClosedRange | None) -> BoolArray:

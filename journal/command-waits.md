@@ -1,0 +1,64 @@
+# Measuring the wait of commands
+
+**Problem.** The guard inferred queueing from block sizes: held commands make later blocks larger. A load
+that falls during the advised views makes them smaller again. Ten of 150 leaders that hold each command
+for 700 ms, under a load that triples for half of every 6.4 s, cost 1.6 times the control's mean latency,
+and `budget` passed. The docs stated a worst cost of 1.08.
+
+**Choice.** Requests carry a signed stamp in rounds. A block gives, per group of sessions, how many of its
+commands the one, two and three rounds before it had left out. Each such wait belongs to that round's leader.
+The same case now costs 1.037, with 14 advised views of 375.
+
+## Options that were rejected before they were built
+
+| Option | Why not |
+|---|---|
+| One mean wait per session and block | It was briefly in the block. A baseline leader's first block mixes held commands with its own. Either they raise the baseline's mean, or that block is left out, and then the advised leaders pay for four handovers in three views. |
+| The last round that the client saw, with no extrapolation | An idle session's stamps go stale, and with a period of 16 rounds the idle phase can coincide with the baseline views. Leaving such stamps out lets a leader withhold acknowledgements and hold exactly those requests. |
+| One mean over all sessions | One client with stale stamps in baseline views raises the mean for everyone. |
+| A median over the sessions, with no memory | It misses a leader that holds a minority of the sessions. |
+| The comparison in the block's header, or in the executed state | It would be computed once, but a constant of the guard would decide whether stored blocks are valid. |
+| Long-lived means in `ControlState` | A restarted node would stay in a class of its own, and cost the simulator a step in each round. They are registers, updated once per view. |
+| Weighting by the recent load | A leader that holds only in bursts would pay for their share of the time, not of the commands. |
+| Excusing every full block, or the whole view around one | Any leader can claim that a block is full, or make one full by holding commands first. |
+
+## What the measurement replaced
+
+A client learns of a round from an acknowledgement, so a stamp also includes the way from the leader to a quorum and to the
+client. Three inferences became unnecessary: the declared distance of each leader, the delay from a header to its payload,
+and counting the first half interval of a slow round twice. The payload's delay was also the only input that would have
+cost a byte per node and round in the trace. One seed, 150 nodes, 600 s, 1,000 to 2,000 commands/s:
+
+| Case | Ratio | Advised views |
+|---|---|---|
+| f leaders hold commands for 500 ms | 1.042 | 29 |
+| Leaders in a remote region | 1.008 | 88 |
+| Leaders behind a delay of 60 ms | 1.057 | 88 |
+| `good` in `fifth-crashed`; `silent-nodes` | 0.707; 0.601 | 268; 251 |
+| `good` in `region-outages`; `bursts` (20,000 commands/s) | 0.906; 0.944 | 269; 271 |
+
+The budget withheld nothing from `good` in these four. In `byzantine-leaders` (900 s, seeds 1 and 2) it has 0.973 and 0.877,
+against 0.993 and 0.972 with the inference.
+
+## What failed
+
+- At 0.6 commands/s, correct leaders were charged in a fifth of the evaluations. The carried excess was one command's wait, so
+  chance decided. Each group now carries at least eight.
+- The first version ran five times slower at 1,000 nodes. With no advised round, it divided the constant 0 by a local integer,
+  which made the step specific to each node.
+
+## The checker
+
+It repeats the comparison for each node in its own kernel, from the traced counts, and verifies those counts against the log and
+the clients' stamps. One ledger for the whole run would be cheaper. But a node that restarts or skips blocks has other means, so
+that check would need a tolerance, and could then fail a correct guard.
+
+## The trace
+
+The new inputs are fields of the shared `Observation`. A balance is recorded only at a start and after a charge. A QC's signers
+would add 125 incompressible bytes a round at 1,000 nodes, so the trace has only the nominees that were skipped for their absence.
+Over 200 s with `good`, the archive grew by 2.2% at 1,000 nodes on `lan`, and by 4.3% at 150 nodes on `wan`.
+
+## What remains unmeasured
+
+Waits before a failed view are left out, because a block does not tell how many of the rounds before its parent were certified.

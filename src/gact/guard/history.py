@@ -1,0 +1,60 @@
+"""What the guard retains of the committed blocks, which are equal on all nodes."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gact.core.parameters import NodeObservation
+from gact.core.views import VIEW_ROUND_COUNT
+from gact.guard.charges import Usage
+from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
+from gact.guard.policy import Policy
+from gact.guard.waits import Source, WaitHistory, WaitSums, add_block_waits
+
+
+class BlockHistory(Struct, frozen=True, gc=False):
+    command_counts: tuple[int, ...] = (0,)  # of the latest blocks, newest first
+    sessions: SessionActivity = SessionActivity()
+    waits: WaitHistory = WaitHistory()
+
+
+class BlockEvents(Struct, frozen=True, gc=False):
+    """What one evaluation has learned from the blocks."""
+
+    has_committed: bool
+    is_session_omitted: bool  # by the advised leader whose view has just ended
+    omitted_block_count: int  # that a session, now served, waited after an advised leader
+    wait_sums: WaitSums | None  # once per view
+
+
+def advance_history(
+    policy: Policy, history: BlockHistory, usage: Usage, observation: NodeObservation
+) -> tuple[BlockHistory, BlockEvents]:
+    """`usage` describes the previous evaluation."""
+    counts, sessions, waits = history.command_counts, history.sessions, history.waits
+    has_committed = observation.committed_height > usage.committed_height
+    omitted_block_count, is_session_omitted, wait_sums = 0, False, None
+    if has_committed:
+        counts = (observation.block_command_count, *counts[: VIEW_ROUND_COUNT - 1])
+        sessions = add_block(sessions, observation.block_session_counts)
+        omitted_block_count = count_omitted_blocks(sessions)
+        waits = add_block_waits(waits, observation, _classify_block(policy, usage, observation))
+        if waits.block_round // VIEW_ROUND_COUNT > history.waits.block_round // VIEW_ROUND_COUNT:
+            waits, wait_sums = replace(waits, sums=WaitSums()), waits.sums
+    if observation.was_previous_leader_advised and observation.round % VIEW_ROUND_COUNT == 1:
+        sessions, is_session_omitted = take_omission(sessions)
+    events = BlockEvents(has_committed, is_session_omitted, omitted_block_count, wait_sums)
+    return BlockHistory(counts, sessions, waits), events
+
+
+def _classify_block(policy: Policy, usage: Usage, observation: NodeObservation) -> Source:
+    """A leader can claim that any block is full, so an advised one must also be near a limit.
+
+    The window is more than twice the size of the blocks that are certified quickly.
+    """
+    if not observation.is_block_advised:
+        return "excluded" if observation.is_block_full else "baseline"
+    has_no_room = observation.is_block_full and (
+        2 * observation.block_bytes >= usage.baseline_window_bytes
+        or observation.block_command_count > policy.full_block_command_count
+    )
+    return "excluded" if has_no_room else "advised"

@@ -1,0 +1,57 @@
+import pytest
+
+from gact.core.config import NO_NODE
+from tests.guard.builders import GuardDriver
+
+FAILURE = {"previous_leader": 2, "was_previous_leader_advised": True}
+DISABLED_RULES = ["advised-leader-failed", "cost-budget"]
+
+
+def nominate_after(driver, elapsed_ms):
+    """Return the outcome for the order [2, 3], in a view that does not precede a reserved one."""
+    driver.send_hint(leader_order=[2, 3])
+    outcome = driver.evaluate("qc", elapsed_ms)
+    assert "reserved-view" not in outcome.limits
+    return outcome.parameters.nominee, outcome.limits
+
+
+@pytest.mark.parametrize(
+    ("voters", "disabled_rules", "expected"),
+    [
+        (0b0000100, [], (2, (), ())),
+        (0b1111011, [], (3, ("silent-nominee",), (2,))),
+        (0b1110011, [], (NO_NODE, ("silent-nominee",), (2, 3))),
+        (0, ["silent-nominee"], (2, (), ())),
+    ],
+)
+def test_nominee_must_have_signed_a_recent_certificate(voters, disabled_rules, expected):
+    driver = GuardDriver(disabled_rules=disabled_rules).earn_streak()
+    driver.send_hint(leader_order=[2, 3])
+    outcome = driver.evaluate(recent_voters=bytes([voters]))
+    assert (outcome.parameters.nominee, outcome.limits, outcome.silent_nodes) == expected
+
+
+@pytest.mark.parametrize(("failure_count", "backoff_ms"), [(1, 400_000), (2, 800_000)])
+def test_backoff_doubles_with_each_failure(failure_count, backoff_ms):
+    driver = GuardDriver(disabled_rules=DISABLED_RULES, success_streak_round_count=2).earn_streak()
+    for _ in range(failure_count):
+        driver.send_hint()
+        driver.evaluate("tc", **FAILURE)
+    assert nominate_after(driver, backoff_ms - 1) == (3, ("failed-nominee",))
+    assert nominate_after(driver, 1) == (2, ())
+
+
+@pytest.mark.parametrize(
+    ("trigger", "fields", "disabled_rules"),
+    [
+        ("timeout", FAILURE, []),
+        ("tc", {"previous_leader": 2}, []),
+        ("tc", FAILURE, ["failed-nominee"]),
+    ],
+)
+def test_only_an_advised_view_with_a_timeout_certificate_starts_a_backoff(
+    trigger, fields, disabled_rules
+):
+    driver = GuardDriver(disabled_rules=DISABLED_RULES + disabled_rules).earn_streak()
+    driver.evaluate(trigger, **fields)
+    assert nominate_after(driver, 400) == (2, ())

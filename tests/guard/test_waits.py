@@ -1,0 +1,165 @@
+"""The charge for the wait of commands. A view has 400 commands per session, and lasts 1,600 ms."""
+
+import pytest
+
+from gact.core.waits import count_waits
+from gact.guard.accounting import load_balances
+from tests.guard.builders import GuardDriver
+
+PROMPT = ((100, 100),)
+ONE_ROUND = ((100, 100), (100, 100))
+CARRIED_US = 1_600_000
+MARGIN_US = 15_625
+
+
+class ChainDriver(GuardDriver):
+    """Has no refill, and starts with a view of baseline leaders."""
+
+    def __init__(self, counts=PROMPT, session_count=2):
+        super().__init__(budget_percent=0, session_count=session_count)
+        self.block_round = 0
+        self.commit_views(counts, 3, is_advised=False)
+
+    def commit_block(self, counts, is_advised, **fields):
+        self.block_round += 1
+        fields |= {"block_round": self.block_round, "is_block_advised": is_advised}
+        self.evaluate(block_wait_counts=counts, **fields)
+
+    def commit_views(self, counts, view_count=1, is_advised=True, **fields):
+        for _ in range(4 * view_count):
+            self.commit_block(counts, is_advised, **fields)
+
+    def get_lost_us(self):
+        return 2_000_000 - load_balances(self.guard.environment).leader
+
+
+@pytest.mark.parametrize(
+    ("stamp", "expected"),
+    [
+        (0, ()),
+        (2**40, ((0, 5),)),
+        (16 * 10, ((0, 5),)),
+        (16 * 9, ((0, 5),)),
+        (16 * 9 - 1, ((0, 5),) * 2),
+        (16 * 7 - 1, ((0, 5),) * 4),
+        (1, ((0, 5),) * 4),
+    ],
+)
+def test_wait_is_between_zero_and_three_rounds(stamp, expected):
+    assert count_waits(10, 2, [(1, stamp, 5)]) == expected
+
+
+def test_sessions_share_sixteen_groups():
+    requests = [(1, 144, 5), (17, 128, 2), (255, 144, 1)]
+    assert count_waits(10, 256, requests) == ((0, 7, *[0] * 13, 1), (0, 2, *[0] * 14))
+
+
+@pytest.mark.parametrize("row_count", [2, 3])
+def test_each_round_of_wait_costs_one_round_interval_per_view(row_count):
+    driver = ChainDriver()
+    driver.commit_views(PROMPT)
+    driver.commit_views(PROMPT * row_count, 10)
+    expected_us = 10 * ((row_count - 1) * 400_000 - MARGIN_US) - CARRIED_US
+    assert driver.get_lost_us() == pytest.approx(expected_us, abs=10 * 400_000 // 256)
+
+
+def test_wait_that_baseline_leaders_cause_too_is_not_charged():
+    driver = ChainDriver(ONE_ROUND)
+    for _ in range(50):
+        driver.commit_views(ONE_ROUND, 3)
+        driver.commit_views(ONE_ROUND, is_advised=False)
+    assert driver.get_lost_us() == 0
+
+
+def test_wait_belongs_to_the_advised_rounds_although_a_baseline_leader_commits():
+    driver = ChainDriver()
+    for _ in range(10):
+        for counts in (PROMPT, (), (), ()):
+            driver.commit_block(counts, True)
+        for counts in (((400, 400), (300, 300), (200, 200), (100, 100)), *[PROMPT] * 3):
+            driver.commit_block(counts, False)
+    assert driver.get_lost_us() == pytest.approx(10 * 600_000 - CARRIED_US, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("baseline_counts", "advised_counts"),
+    [
+        (((100, 100), (0, 100), (0, 100), (0, 100)), ((100, 100), (100, 0))),
+        (((100, 100), (0, 100), (0, 100), (0, 100)), ((100, 0), (100, 0))),
+    ],
+    ids=["future-stamps", "no-stamps"],
+)
+def test_false_stamps_do_not_cancel_the_wait_of_another_session(baseline_counts, advised_counts):
+    driver = ChainDriver(baseline_counts)
+    driver.commit_views(PROMPT)
+    driver.commit_views(advised_counts, 20)
+    assert driver.get_lost_us() >= 19 * (400_000 - MARGIN_US) // 2 - CARRIED_US // 2
+
+
+def test_session_whose_stamps_are_always_stale_is_not_charged():
+    stale = ((100, 100), *[(0, 100)] * 3)
+    driver = ChainDriver(stale)
+    for _ in range(50):
+        driver.commit_views(stale, 3)
+        driver.commit_views(stale, is_advised=False)
+    assert driver.get_lost_us() == 0
+
+
+def test_wait_in_a_burst_weighs_by_its_commands():
+    def measure_loss_us(factor):
+        driver = ChainDriver()
+        driver.commit_views(PROMPT, 300)
+        driver.commit_views(((100 * factor,) * 2,) * 4)
+        return driver.get_lost_us()
+
+    assert measure_loss_us(1) == 0
+    assert measure_loss_us(4) == pytest.approx(4 * 1_200_000 - CARRIED_US, rel=0.05)
+    assert measure_loss_us(100) == pytest.approx(8 * 1_200_000 - CARRIED_US, rel=0.02)
+
+
+def test_rounds_without_a_quorum_are_neither_charged_nor_sampled():
+    driver, backlog = ChainDriver(), ((5000, 5000),) * 4
+    driver.commit_views(PROMPT)
+    driver.block_round += 4
+    for counts in (backlog, backlog, backlog, PROMPT):
+        driver.commit_block(counts, False)
+    assert driver.get_lost_us() == 0
+    driver.commit_views(PROMPT)
+    driver.commit_views(((1000, 1000),) * 2, 10)
+    assert driver.get_lost_us() > 2_000_000
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_charged"),
+    [
+        ({"block_bytes": 1 << 20}, False),
+        ({"block_bytes": (1 << 20) - 1}, True),
+        ({"block_command_count": 49_001}, False),
+        ({"block_command_count": 49_000}, True),
+    ],
+)
+def test_full_block_excuses_its_round_only_near_a_limit(fields, is_charged):
+    driver = ChainDriver()
+    driver.commit_views(ONE_ROUND, 10, is_block_full=True, **fields)
+    assert (driver.get_lost_us() > 0) == is_charged
+
+
+def test_full_baseline_blocks_do_not_raise_the_mean_wait():
+    def measure_loss_us(**fields):
+        driver = ChainDriver()
+        driver.commit_views(ONE_ROUND, 30, is_advised=False, **fields)
+        driver.commit_views(ONE_ROUND, 10)
+        return driver.get_lost_us()
+
+    assert measure_loss_us() == 0 < measure_loss_us(is_block_full=True)
+
+
+def test_wait_is_charged_at_the_length_of_the_baseline_rounds():
+    def measure_loss_us(round_ms):
+        driver = ChainDriver()
+        for _ in range(1000):
+            driver.evaluate("qc", round_ms, committed_height=12)
+        driver.commit_views(ONE_ROUND, 10, elapsed_ms=round_ms)
+        return driver.get_lost_us()
+
+    assert measure_loss_us(800) == pytest.approx(2 * measure_loss_us(400), rel=0.001)
