@@ -133,5 +133,15 @@ With round trips of 0.9 to 3.5 s, with and without f silent nodes, and with slow
 - The floor from the declared bandwidth was the only rule that no leader can feign, and it gained 23% on declared links. It was dropped
   because it did nothing for undeclared ones, and needed a third exponent.
 - A leader can feign each confirmation, with a late QC or a header that claims a large block. The count of slow rounds bounds what
-  that is worth: a view that buys five steps must give up its stretched rounds, and only a colluding successor gains. Such a coalition was
-  estimated at 1.5 times the best attack on a fixed timeout, and not built.
+  that is worth: a view that buys five steps must give up its stretched rounds, and only a colluding successor gains. Variants were patched in at 150 nodes
+  and 200 commands/s, with seeds 1 to 4. Each cell is the range of the ratio to a fixed timeout under the same variant.
+
+| Variant of the attack | Now | One more failure needed, without a late QC or large block | And a large block counts only without slow rounds |
+|---|---|---|---|
+| Views are stretched and completed | 1.00 | not run | not run |
+| Before a colluder's view, a leader stalls after its first block | 1.27 to 1.57 | 1.12 to 1.25 | not run |
+| It stretches one round, and then stalls | 1.32 to 1.59 | 1.27 to 1.59 | 1.07 to 1.21 |
+| Cost: the 1,300 ms delay; the burst on undeclared links, in seconds | 9.20; 5.5 | 9.67; 5.5 | 9.70; 6.9 |
+
+Even the worst of these latencies, 5.35 s, is half of what the plain attack reached at 66a7e1c. The stricter rules were not adopted,
+because they charge honest slow networks.
