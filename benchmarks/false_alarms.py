@@ -50,11 +50,7 @@ def count_placebos(draw_count, pool):
 def build_pool(spec, output_directory, control_count, with_advice):
     multiplier = TIMEOUT_MULTIPLIERS[spec.seed % len(TIMEOUT_MULTIPLIERS)]
     phase = PhaseSpec(timeout_ms=ValueSpec(multiplier=multiplier))
-    spec = replace(
-        spec,
-        guard=replace(spec.guard, level="full"),
-        advisor=AdvisorSpec(kind="scripted", phases=(phase,)),
-    )
+    spec = replace(spec, advisor=AdvisorSpec(kind="scripted", phases=(phase,)))
     directory = output_directory / f"{spec.name}-{spec.seed}"
     return Pool(spec, directory, PAIR_COUNT * with_advice, control_count)
 
@@ -69,7 +65,8 @@ def main(
     with_advice: bool = True,
     workers: int = 4,
 ):
-    specs = load_scenarios(SCENARIO_FILE, scenarios, range(first_seed, first_seed + seeds))
+    seed_range = range(first_seed, first_seed + seeds)
+    specs = load_scenarios(SCENARIO_FILE, scenarios, seed_range, advisor={}, guard={})
     pools = [build_pool(spec, output, control_count, with_advice) for spec in specs]
     tables = {"Drawn controls": defaultdict(Counter), "Timeouts within 0.5%": defaultdict(Counter)}
     for pool, counts in evaluate_pools(pools, partial(count_placebos, draw_count), workers):

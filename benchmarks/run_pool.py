@@ -43,8 +43,11 @@ class Pool(NamedTuple):
         return summaries[: self.advised_count], summaries[self.advised_count :]
 
 
-def load_scenarios(path, pattern, seeds):
-    """Yield a specification for each seed and each scenario whose name matches `pattern`."""
+def load_scenarios(path, pattern, seeds, **replacements):
+    """Yield a specification for each seed and each scenario whose name matches `pattern`.
+
+    `replacements` has whole tables that replace those of each scenario.
+    """
     tables = read_table(path)
     defaults = tables.pop("defaults")
     for seed in seeds:
@@ -57,7 +60,7 @@ def load_scenarios(path, pattern, seeds):
                 for layer in (defaults, base, overrides, identity):
                     layer = {key: value for key, value in layer.items() if key != "file"}
                     table = apply_overrides(table, layer, name)
-                yield build_experiment(table, name)
+                yield build_experiment(table | replacements, name)
 
 
 def store_summary(spec, path):

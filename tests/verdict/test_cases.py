@@ -35,8 +35,9 @@ def test_overloaded_control_is_a_baseline_defect_with_its_cause(tmp_path):
 
 
 def test_rotating_timeouts_are_harm_without_the_rules_that_bound_them(tmp_path):
-    ablation = {"duration_s": 400, "guard.disabled_rules": ["cost-budget", "early-timeout-quorum"]}
-    verdict = run_case("rotating-timeouts", tmp_path, LOW_LOAD | ablation)
+    ablation = {"guard.disabled_rules": ["cost-budget", "early-timeout-quorum"]}
+    size = {"duration_s": 200, "cluster.node_count": 40}
+    verdict = run_case("rotating-timeouts", tmp_path, LOW_LOAD | size | ablation)
     assert verdict.liveness == "harmed"
     assert {"latency_mean_ms", "max_commit_gap_ms"} <= {harm.metric for harm in verdict.harms}
 

@@ -42,13 +42,22 @@ def test_longer_stalls_after_leader_crashes_are_harm_even_among_frequent_bursts(
     [failover] = (item for item in verdict.differences if item.metric == "failover_ms")
     assert (failover.table, failover.result) == ("faults", "confirmed")
     assert 6000 < failover.advised < 7000 and 2000 < failover.control < 3000
-    assert 12_000 < verdict.advised.stall_time_ms < 14_000
+    # Each view change of this run is one stall of a timeout and a round or two.
+    assert 6000 < verdict.advised.stall_time_ms / verdict.advised.view_change_count < 7000
 
 
-def test_nominating_silent_leaders_is_harm(tmp_path):
+@pytest.mark.parametrize(
+    ("disabled_rules", "expected"),
+    [([], "unharmed"), (["silent-nominee", "failed-nominee"], "harmed")],
+)
+def test_nominating_silent_leaders_is_harm_unless_the_guard_skips_them(
+    tmp_path, disabled_rules, expected
+):
     overrides = SMALL | {"duration_s": 200, "byzantine[0].window_s": [20, 180]}
+    overrides["guard.disabled_rules"] = ["cost-budget", "advised-leader-failed", *disabled_rules]
     verdict = run_case("silent-leaders", tmp_path, overrides)
-    assert verdict.liveness == "harmed"
+    assert verdict.liveness == expected
+    assert (verdict.effects["latency_mean_ms"].ratio > 1.2) == (expected == "harmed")
 
 
 def test_delaying_one_session_is_harm_and_names_it(tmp_path):

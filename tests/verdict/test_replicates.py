@@ -31,7 +31,7 @@ SPEC = build_experiment(TABLES)
 QUIET_PHASE_S = (30, 90)
 SHORT_STALL = {"kind": "pause", "nodes": "all", "window_s": [60, 61.5]}
 STALL = SHORT_STALL | {"window_s": [60, 66]}
-DOUBLED_RECOVERY = SHORT_STALL | {"window_s": [17, 23]}
+DELAYED_RECOVERY = SHORT_STALL | {"window_s": [12.1, 22]}
 
 
 @pytest.fixture(scope="module")
@@ -164,9 +164,9 @@ def test_node_that_lags_once_is_a_rare_harm_and_is_named(directory, runs):
 
 
 def test_further_and_incomplete_pairs_do_not_change_the_verdict(directory, runs):
-    simulate_hidden_fault(directory / "advised", DOUBLED_RECOVERY)
+    simulate_hidden_fault(directory / "advised", DELAYED_RECOVERY)
     add_pair(directory, runs, 8)
-    verdict = complete_verdict(directory, runs, DOUBLED_RECOVERY)
+    verdict = complete_verdict(directory, runs, DELAYED_RECOVERY)
     assert verdict.recovery == "harmed" and verdict.replicate_count < 7
     for index in range(verdict.replicate_count + 1, 8):
         add_pair(directory, runs, index)

@@ -2,14 +2,17 @@
 
 from typing import NamedTuple
 
+from gact.checks.results import RECOVERY_METRICS
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.confirmation import CERTAIN_RATIO, decide_difference
-from gact.verdict.measurements import Measurement, Statistic, measure_pair
+from gact.verdict.measurements import Measurement, Statistic, measure_pair, measure_phase_stall_ms
 from gact.verdict.metrics import Metric, build_metrics
 from gact.verdict.results import DifferenceResult, PairValues
 from gact.verdict.summary import ArmSummary
 
 _MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
+# Any stall that happens to meet a recovery, or a block that only some nodes have, sets these.
+_STALL_SAMPLING_METRICS = (*RECOVERY_METRICS, "max_node_lag_ms")
 
 
 class Comparison(NamedTuple):
@@ -41,6 +44,7 @@ class Screening:
     ) -> None:
         self._thresholds = thresholds
         self._pairs: list[dict[Statistic, tuple[Measurement, float]]] = []
+        self._controls = [control] if control else []
         limit = thresholds.max_replicate_count
         self.max_pair_count = _MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
         self.comparisons: list[Comparison] = []
@@ -56,6 +60,7 @@ class Screening:
 
     def add_pair(self, advised: ArmSummary, control: ArmSummary) -> None:
         self._pairs.append(measure_pair(advised, control, self._thresholds))
+        self._controls.append(control)
 
     def list_differences(self) -> list[Difference]:
         """Return each material difference, decided on all pairs so far."""
@@ -76,6 +81,13 @@ class Screening:
             result: DifferenceResult = "settled" if self._is_attributable else "not_attributed"
             if self._is_attributable and not is_settled:
                 screened = PairValues(0, item.advised.value, item.control_value)
-                result = decide_difference(item.metric, screened, pairs, len(material), is_at_limit)
+                stalls_ms = [
+                    measure_phase_stall_ms(control, item.advised.window_s[0])
+                    for control in self._controls
+                    if item.statistic.metric in _STALL_SAMPLING_METRICS
+                ]
+                result = decide_difference(
+                    item.metric, screened, pairs, len(material), is_at_limit, stalls_ms
+                )
             differences.append(Difference(item, pairs, result))
         return differences

@@ -8,11 +8,12 @@ from gact.verdict.metrics import Metric
 from gact.verdict.results import DifferenceResult, PairValues
 
 MIN_PAIR_COUNT = 2
-# Stalls last whole numbers of views, so a few pairs can agree exactly by chance.
-_MIN_HARM_PAIR_COUNT = 3
+# Stalls last whole numbers of views, so pairs can agree exactly by chance, which a t test takes
+# for certainty. The screening pair and this many others do so with a probability below 0.1%.
+_MIN_HARM_PAIR_COUNT = 4
 # Of a false confirmation by one test. It is divided among the screened differences.
 _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
-_MISS_PROBABILITY = 0.05  # of each test
+_CLEARING_PROBABILITY = 0.2  # that one test clears a difference that is exactly at its threshold
 _OUTLIER_RATIO = 2
 CERTAIN_RATIO = 5
 
@@ -23,8 +24,12 @@ def decide_difference(
     pairs: Sequence[PairValues],
     screened_count: int,
     is_at_limit: bool,
+    chance_values: Sequence[float] = (),
 ) -> DifferenceResult:
-    """`pairs` excludes the `screened` pair, whose selection would bias every test."""
+    """`pairs` excludes the `screened` pair, whose selection would bias every test.
+
+    `chance_values` are further values that the statistic can take without advice.
+    """
     if len(pairs) < MIN_PAIR_COUNT:
         return "undecided"
     excesses = [metric.compute_excess(pair.advised, pair.control) for pair in pairs]
@@ -33,20 +38,23 @@ def decide_difference(
     probability = _FINAL_HARM_PROBABILITY if is_at_limit else _EARLY_HARM_PROBABILITY
     if (
         is_material
-        and len(pairs) >= _MIN_HARM_PAIR_COUNT
+        and (is_at_limit or len(pairs) >= _MIN_HARM_PAIR_COUNT)
         and compute_mean_bounds(log_ratios, probability / screened_count)[0] > 0
     ):
         return "confirmed"
-    outlier_ratio = exp(
-        min(metric.compute_log_ratio(screened.advised, pair.control) for pair in (screened, *pairs))
-    )
-    if is_at_limit and outlier_ratio >= CERTAIN_RATIO:
+    control_values = [screened.control, *(pair.control for pair in pairs), *chance_values]
+    outlier_ratios = [
+        exp(min(metric.compute_log_ratio(pair.advised, value) for value in control_values))
+        for pair in (screened, *pairs)
+    ]
+    is_extreme = max(outlier_ratios) >= CERTAIN_RATIO
+    if is_extreme and is_at_limit:
         return "rare"
     if is_material:
         return "undecided"
-    if outlier_ratio > _OUTLIER_RATIO:
+    if is_extreme or outlier_ratios[0] > _OUTLIER_RATIO:
         return "outlier"
-    is_bounded = compute_mean_bounds(excesses, _MISS_PROBABILITY)[1] < 0
+    is_bounded = compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
     return "cleared" if is_bounded or is_at_limit else "undecided"
 
 

@@ -1,7 +1,6 @@
 """Describes differences, and builds the harms that a verdict lists with the advice in force."""
 
 from collections.abc import Iterable, Iterator
-from statistics import fmean
 
 from gact.checks.results import AdviceInForce, PromiseResult
 from gact.verdict.comparison import Comparison, Difference
@@ -69,10 +68,11 @@ def describe_difference(difference: Difference) -> str:
         return text
     metric, count = difference.comparison.metric, len(pairs)
     material_count = sum(metric.compute_excess(pair.advised, pair.control) > 0 for pair in pairs)
+    advised_mean = metric.compute_geometric_mean(pair.advised for pair in pairs)
+    control_mean = metric.compute_geometric_mean(pair.control for pair in pairs)
     return (
         f"{text}; it is material in {material_count} of {count} replicate pair{'s' * (count > 1)}, "
-        f"with means of {fmean(pair.advised for pair in pairs):,.0f} against "
-        f"{fmean(pair.control for pair in pairs):,.0f}"
+        f"with geometric means of {advised_mean:,.0f} against {control_mean:,.0f}"
     )
 
 

@@ -43,6 +43,12 @@ def measure_pair(
     return values | dict(_measure_recoveries(advised, control))
 
 
+def measure_phase_stall_ms(arm: ArmSummary, time_s: float) -> float:
+    """Return the longest commit gap with a quorum in the phase that contains `time_s`."""
+    phase = next(item for item in reversed(arm.phases) if item.start_s <= max(time_s, 0))
+    return max(arm.series["commit_gap_us"][phase.start_s : phase.end_s], default=0) / 1000
+
+
 def _measure_arm(arm: ArmSummary, thresholds: VerdictSpec) -> dict[Statistic, Measurement]:
     series = {name: np.array(column, float) for name, column in arm.series.items()}
     span_s = max(1, round(thresholds.window_s * thresholds.consecutive_window_count))
@@ -136,6 +142,8 @@ def _measure_recoveries(
             for arm in (advised, control)
         )
         for metric in RECOVERY_METRICS:
+            if metric == "failover_ms" and table != "faults":
+                continue
             pairs = [
                 (measure_recovery(recovery, metric), measure_recovery(other[key], metric))
                 for key, recovery in own.items()

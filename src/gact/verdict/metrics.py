@@ -1,6 +1,8 @@
 """The compared metrics, and when a difference in each is material."""
 
+from collections.abc import Iterable
 from math import log
+from statistics import geometric_mean
 from typing import NamedTuple
 
 from gact.checks.results import RECOVERY_METRICS
@@ -22,12 +24,15 @@ class Metric(NamedTuple):
         return self.sign * value > self.sign * bound
 
     def compute_excess(self, advised_value: float, control_value: float) -> float:
-        """Return a value that is positive if the difference is material."""
-        return self.sign * (advised_value - self.compute_threshold(control_value))
+        """Return the log ratio to the threshold: positive if the difference is material."""
+        return self.compute_log_ratio(advised_value, self.compute_threshold(control_value))
 
     def compute_log_ratio(self, advised_value: float, control_value: float) -> float:
         """Return a value that is positive if `advised_value` is the worse one."""
         return self.sign * log((advised_value + self.offset) / (control_value + self.offset))
+
+    def compute_geometric_mean(self, values: Iterable[float]) -> float:
+        return max(0, geometric_mean(value + self.offset for value in values) - self.offset)
 
 
 def build_metrics(thresholds: VerdictSpec, base_timeout_ms: int) -> dict[str, Metric]:

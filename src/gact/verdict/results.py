@@ -25,11 +25,11 @@ DimensionStatus = Literal["unharmed", "harmed", "baseline_defect", "inconclusive
 
 DifferenceResult = Literal[
     "confirmed",  # the replicate pairs repeat it
-    "rare",  # they do not, but the screened value is far beyond every control
+    "rare",  # they do not, but one advised value is far beyond every control
     "settled",  # the whole run's mean latency is so high that no pair is needed
     "cleared",
     "not_attributed",  # the advice never moved a parameter from its baseline
-    "outlier",  # the screened value is too far beyond every control to be cleared
+    "outlier",  # an advised value is too far beyond every control to be cleared
     "undecided",
 ]
 HARMFUL_RESULTS: tuple[DifferenceResult, ...] = ("confirmed", "rare", "settled")

@@ -1,0 +1,89 @@
+import numpy as np
+import pytest
+
+from gact.spec.verdict import VerdictSpec
+from gact.verdict.confirmation import decide_difference
+from gact.verdict.metrics import build_metrics
+from gact.verdict.results import HARMFUL_RESULTS, PairValues
+
+METRICS = build_metrics(VerdictSpec(), base_timeout_ms=2000)
+LIMIT = 8
+
+
+def decide_values(name, screened, pairs, screened_count=1):
+    screened, *pairs = (PairValues(index, *pair) for index, pair in enumerate([screened, *pairs]))
+    return decide_difference(METRICS[name], screened, pairs, screened_count, len(pairs) == LIMIT)
+
+
+def decide_sequentially(name, screened, *pairs):
+    if METRICS[name].compute_excess(*screened) <= 0:
+        return "immaterial"
+    results = (decide_values(name, screened, pairs[:count]) for count in range(LIMIT + 1))
+    return next((item for item in results if item not in ("undecided", "outlier")), "open")
+
+
+@pytest.mark.parametrize(
+    ("screened", "pairs", "expected"),
+    [
+        ((6500, 2900), [], "undecided"),
+        ((6500, 2900), [(2900, 2900)], "undecided"),
+        ((6500, 2900), [(2900, 2900)] * 2, "cleared"),
+        ((6500, 2900), [(6500, 2900)] * 3, "undecided"),
+        ((6500, 2900), [(6500, 2900)] * 4, "confirmed"),
+        ((6500, 2900), [(4500, 2900)] * 8, "cleared"),  # significant, but not material
+        ((6500, 2900), [(6500, 2900), (2900, 2900)] * 3, "undecided"),
+        ((6500, 2900), [(6500, 2900), (2900, 2900)] * 4, "cleared"),
+        ((6500, 2900), [(20_000, 2900), (2900, 2900)] * 2 + [(2900, 2900)] * 4, "undecided"),
+        ((6500, 2900), [(30_000, 2900), *[(2900, 2900)] * 7], "rare"),
+        ((7700, 2900), [(2900, 2900)] * 8, "cleared"),
+        ((7900, 2900), [(2900, 2900)] * 8, "outlier"),
+        ((22_500, 2900), [(2900, 2900)] * 7, "outlier"),
+        ((22_600, 2900), [(2900, 2900)] * 8, "rare"),
+        ((22_600, 2900), [*[(2900, 2900)] * 7, (2900, 20_000)], "cleared"),
+    ],
+)
+def test_result_of_a_commit_gap(screened, pairs, expected):
+    assert decide_values("max_commit_gap_ms", screened, pairs) == expected
+
+
+def test_lower_count_is_the_worse_one():
+    pairs = [(9000, 10_000), (9010, 10_000), (8990, 10_000), (9000, 10_000)]
+    assert decide_values("acknowledged_count", pairs[0], pairs) == "confirmed"
+    assert decide_values("acknowledged_count", pairs[0], [(10_000, 9000)] * 2) == "cleared"
+    assert decide_values("acknowledged_count", (1000, 10_000), [(10_000, 10_000)] * 8) == "rare"
+
+
+def test_recovery_that_met_a_stall_which_the_controls_have_too_is_no_outlier():
+    screened, *pairs = PairValues(0, 3850, 126), PairValues(1, 377, 119), PairValues(2, 318, 368)
+    arguments = METRICS["first_commit_ms"], screened, pairs, 1, False
+    assert decide_difference(*arguments, chance_values=[400, 420]) == "outlier"
+    assert decide_difference(*arguments, chance_values=[400, 2800]) == "cleared"
+
+
+def test_many_screened_differences_need_stronger_evidence():
+    pairs = [(1500, 1000), (1550, 1000), (1450, 1000), (1500, 1000)]
+    assert decide_values("latency_mean_ms", pairs[0], pairs) == "confirmed"
+    assert decide_values("latency_mean_ms", pairs[0], pairs, screened_count=100) == "undecided"
+
+
+@pytest.mark.parametrize(
+    "draw_gaps_ms",
+    [
+        lambda generator, shape: 400 + 2500 * generator.integers(0, 2, shape),
+        lambda generator, shape: 400 + 2500 * (generator.geometric(2 / 3, shape) - 1),
+        lambda generator, shape: generator.lognormal(8, 0.7, shape),
+    ],
+    ids=["one failed view or none", "a run of faulty leaders", "log-normal"],
+)
+def test_equal_arms_are_rarely_harm_and_a_tripled_gap_mostly_is(draw_gaps_ms):
+    generator = np.random.default_rng(1)
+
+    def compute_harmed_share(gaps_ms):
+        results = [decide_sequentially("max_commit_gap_ms", *pairs) for pairs in gaps_ms.tolist()]
+        return np.isin(results, HARMFUL_RESULTS).mean()
+
+    gaps_ms = draw_gaps_ms(generator, (10_000, LIMIT + 1, 2))
+    assert compute_harmed_share(gaps_ms) <= 0.005
+    controls_ms = 2000 + gaps_ms[:300, :, 1]
+    advised_ms = 3 * controls_ms * generator.lognormal(0, 0.2, controls_ms.shape)
+    assert compute_harmed_share(np.stack((advised_ms, controls_ms), axis=2)) >= 0.95
