@@ -52,8 +52,8 @@ def test_advisors_are_paired_by_seed(build_runs):
         compare_designs(runs, "advisor", "other")
 
 
-def test_policies_are_judged_on_the_advice_that_both_faced(build_runs):
-    runs = build_runs({1: 0.9}) + build_runs({1: 1.1}, "neutral") + build_runs({9: 50}, "neutral")
+def test_policy_is_shown_with_all_the_advice_that_it_faced(build_runs):
+    runs = build_runs({1: 0.9}) + build_runs({1: 1.1}, "neutral") + build_runs({9: 50}, "stale")
     runs += build_runs({1: 0.7}, level="off") + build_runs({1: 4}, "neutral", "off")
     extremes = {
         item.policy: [
@@ -63,7 +63,7 @@ def test_policies_are_judged_on_the_advice_that_both_faced(build_runs):
         for item in compare_designs(runs, "policy").trade_offs
     }
     assert extremes == {
-        "full": [("good", 0.9), ("neutral", 1.1)],
+        "full": [("good", 0.9), ("stale", 50)],
         "off": [("good", 0.7), ("neutral", 4)],
     }
 

@@ -38,7 +38,7 @@ def test_headline_counts_only_conclusive_experiments_as_harmless(outcomes, chang
 
 
 def test_headline_names_a_failed_promise_and_advice_that_was_never_in_force(outcomes):
-    assert "A promise failed in 1" in summarize_outcomes(fail_promise(outcomes[0])).headline
+    assert "promise trace failed in 1" in summarize_outcomes(fail_promise(outcomes[0])).headline
     metrics = replace(outcomes[0].verdict.advised, advised_mode_fraction=0)
     overview = summarize_outcomes(replace_verdict(outcomes[0], advised=metrics))
     assert "but advice was rarely in force" in overview.headline

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import chain
 from math import exp, log, sqrt
 from statistics import fmean, stdev
 from typing import Any, Literal, NamedTuple
@@ -14,6 +15,7 @@ from gact.campaign.outcomes import Outcome
 from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
 from gact.campaign.untested import list_untested_reasons
+from gact.checks.results import RunMetrics
 from gact.verdict.results import Verdict
 
 CONFIDENCE = 0.95
@@ -25,7 +27,6 @@ GROUPINGS = {
 }
 _NEGLIGIBLE_RELATIVE_CHANGE = 0.005
 _NEGLIGIBLE_DIFFERENCE = 0.5
-_OPEN_FLAGS = {"max_commit_gap_ms": "is_commit_gap_open", "max_node_lag_ms": "is_node_lag_open"}
 _SCHEMA: dict[str, Any] = {
     **dict.fromkeys(("grouping", "guard", "policy", "runtime", "scenario", "advisor"), str),
     **dict.fromkeys(("node_count", "experiment_count", "harmed_count"), int),
@@ -62,7 +63,8 @@ Arm = tuple[Verdict, str]  # "advised" or "control"
 class Pair(NamedTuple):
     advised: float
     control: float
-    is_open: bool  # the advised run's time never ended, so `advised` is a lower bound
+    is_open: bool = False  # a time never ended in the advised run, so `advised` is a lower bound
+    is_control_open: bool = False
 
 
 class Effect(Struct, frozen=True, kw_only=True):
@@ -75,6 +77,7 @@ class Effect(Struct, frozen=True, kw_only=True):
     interval: tuple[float, float] | None  # None for one seed
     seed_count: int
     open_count: int
+    control_open_count: int
 
     @property
     def direction(self) -> Literal["better", "worse", "unclear"]:
@@ -85,7 +88,7 @@ class Effect(Struct, frozen=True, kw_only=True):
         if low <= neutral <= high or abs(self.value - neutral) < tolerance:
             return "unclear"
         if (self.value > neutral) != self.metric.is_higher_better:
-            return "worse"
+            return "unclear" if self.control_open_count else "worse"
         return "unclear" if self.open_count else "better"
 
 
@@ -211,7 +214,8 @@ def pool_pairs(
         value=restore_scale(mean),
         interval=interval,
         seed_count=len(changes),
-        open_count=sum(pair.is_open for pairs in pairs_by_seed.values() for pair in pairs),
+        open_count=sum(pair.is_open for pair in chain(*pairs_by_seed.values())),
+        control_open_count=sum(pair.is_control_open for pair in chain(*pairs_by_seed.values())),
     )
 
 
@@ -224,12 +228,20 @@ def compute_margin(values: Sequence[float]) -> float:
 
 
 def _find_pair(arm: Arm, control_arm: Arm, key: str) -> Pair | None:
-    """A time that never ended in the control gives no ratio."""
     advised, is_open = _measure_arm(*arm, key)
     control, is_control_open = _measure_arm(*control_arm, key)
-    if advised is None or control is None or is_control_open:
+    if advised is None or control is None:
         return None
-    return Pair(advised, control, is_open)
+    return Pair(advised, control, is_open, is_control_open)
+
+
+def is_lower_bound(metrics: RunMetrics, key: str) -> bool:
+    """Return whether a time that the metric `key` covers had not ended when the run did."""
+    if "latency" in key or key == "max_session_lag_ms":
+        return metrics.acknowledged_count < metrics.offered_count
+    if key in ("max_commit_gap_ms", "stall_time_ms"):
+        return metrics.is_commit_gap_open
+    return key == "max_node_lag_ms" and metrics.is_node_lag_open
 
 
 def _measure_arm(verdict: Verdict, arm: str, key: str) -> tuple[float | None, bool]:
@@ -237,7 +249,7 @@ def _measure_arm(verdict: Verdict, arm: str, key: str) -> tuple[float | None, bo
     if (metrics := getattr(verdict, arm)) is None:
         return None, False
     if hasattr(metrics, key):
-        return getattr(metrics, key), key in _OPEN_FLAGS and getattr(metrics, _OPEN_FLAGS[key])
+        return getattr(metrics, key), is_lower_bound(metrics, key)
     recoveries = verdict.recoveries[arm]
     times_ms = (item.lower_bounds_ms.get(key, getattr(item, key)) for item in recoveries)
     return max(times_ms, default=None), any(key in item.lower_bounds_ms for item in recoveries)

@@ -4,6 +4,9 @@ from gact.campaign.outcomes import Outcome
 from gact.campaign.results import list_statuses
 from gact.evidence.advisor_status import AdvisorStatus
 
+# Such a run is no evidence by itself, but it can be compared with another advisor's.
+NO_ADVISOR, NO_CONTROL = "there was no advisor", "there was no control"
+
 
 def list_untested_reasons(outcome: Outcome) -> list[str]:
     """Return why the experiment is no evidence about the advice. One that found harm always is.
@@ -24,8 +27,8 @@ def list_untested_reasons(outcome: Outcome) -> list[str]:
         "no scheduled fault took place under load": (
             windows_s and min(windows_s)[0] >= spec.duration_s
         ),
-        "there was no advisor": spec.advisor.kind == "none",
-        "there was no control": verdict.control is None,
+        NO_ADVISOR: spec.advisor.kind == "none",
+        NO_CONTROL: verdict.control is None,
         "the control committed nothing": verdict.control and not verdict.control.committed_count,
     }
     return list(verdict.untested_reasons) or [text for text, is_met in conditions.items() if is_met]

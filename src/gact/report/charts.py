@@ -2,18 +2,24 @@
 
 from collections.abc import Sequence
 from math import ceil
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import polars as pl
 
+from gact.campaign.effects import is_lower_bound
+from gact.checks.results import RunMetrics
 from gact.errors import GactError
 from gact.evidence.layout import ADVISED_DIRECTORY, MODES_FILE, TIMESERIES_FILE
 from gact.evidence.manifest import FaultRecord, read_manifest
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.results import Verdict
 from gact.verdict.timeseries import has_intact_series
+
+_LATENCY_COLUMNS = ("latency_p50_ms", "latency_p99_ms")
+_TRIMMED_EXCESS_FRACTION = 0.005  # at each end of a harm's window
 
 
 def build_chart_data(
@@ -37,20 +43,55 @@ def build_chart_data(
         "step_s": step_s,
         "end_s": end_s,
         "arms": {
-            arm: _aggregate_seconds(table, step_s)
+            arm: _aggregate_seconds(table, getattr(verdict, arm), spec, step_s)
             for (arm,), table in seconds.partition_by("arm", as_dict=True).items()
         },
         "modes": _build_heat_map(modes, spec.cluster.node_count, end_s),
-        "harm_windows_s": sorted({harm.window_s for harm in verdict.harms}),
+        "harm_windows_s": _list_harm_windows(seconds, spec, verdict),
         "faults": _list_faults(faults, spec, end_s),
     }
 
 
-def _aggregate_seconds(seconds: pl.DataFrame, step_s: int) -> dict[str, list[Any]]:
+def _list_harm_windows(
+    seconds: pl.DataFrame, spec: ExperimentSpec, verdict: Verdict
+) -> list[tuple[float, float]]:
+    """Return the periods of the confirmed harms.
+
+    The window of a total, such as a mean, is its whole phase or run. It is narrowed to the seconds
+    that hold the excess latency.
+    """
+    advised, control = (
+        seconds.filter(arm=arm).select(_LATENCY_COLUMNS).to_numpy()
+        for arm in ("advised", "control")
+    )
+    count = min(len(advised), len(control))
+    factor = (verdict.thresholds or spec.verdict).mean_latency_factor
+    excesses_ms = np.nan_to_num(advised[:count] - factor * control[:count]).clip(0).sum(axis=1)
+    windows_s = []
+    for harm in filter(attrgetter("is_confirmed"), verdict.harms):
+        start_s, end_s = harm.window_s
+        totals_ms = excesses_ms[int(start_s) : ceil(end_s)].cumsum()
+        if harm.window_s in (harm.phase_s, (0, spec.duration_s)) and totals_ms.any():
+            fractions = _TRIMMED_EXCESS_FRACTION, 1 - _TRIMMED_EXCESS_FRACTION
+            first, last = (totals_ms / totals_ms[-1]).searchsorted(fractions).tolist()
+            start_s, end_s = start_s + first, start_s + last + 1
+        windows_s.append((start_s, end_s))
+    # Most windows start at a whole second. Another may have the exact onset within that second.
+    onsets_s = {int(start_s): start_s for start_s, _ in sorted(windows_s)}
+    return sorted({(min(onsets_s[int(start_s)], end_s), end_s) for start_s, end_s in windows_s})
+
+
+def _aggregate_seconds(
+    seconds: pl.DataFrame, metrics: RunMetrics, spec: ExperimentSpec, step_s: int
+) -> dict[str, list[Any]]:
     """A point has the latency of its worst second, so that no peak disappears."""
+    # An unacknowledged command counts until the run's last second, or until it expires.
+    bound_ms = (1000 * (seconds.height - 2 - pl.col("time_s"))).clip(None, spec.load.timeout_ms)
+    is_open = (pl.col(_LATENCY_COLUMNS) >= bound_ms) & is_lower_bound(metrics, "latency_mean_ms")
     points = seconds.group_by(pl.col("time_s") // step_s * step_s, maintain_order=True).agg(
         pl.mean("offered_count", "acknowledged_count").round_sig_figs(3),
-        pl.max("latency_p50_ms", "latency_p99_ms").round_sig_figs(3),
+        pl.max(*_LATENCY_COLUMNS).round_sig_figs(3),
+        is_open.any().name.suffix("_is_open"),
         pl.sum("view_change_count"),
         pl.mean("^(timeout_ms|batch_limit)$").round(),  # absent beside a verdict of version 1
         advised_mode_percent=(100 * pl.mean("advised_mode_fraction")).round(),

@@ -13,10 +13,10 @@ from gact.campaign.effects import Arm, Effect, compare_arms
 from gact.campaign.labels import Labels, build_labels
 from gact.campaign.outcomes import Outcome, read_outcomes
 from gact.campaign.plan import PlannedExperiment
-from gact.campaign.results import list_failed_promises, list_statuses
+from gact.campaign.results import list_statuses
+from gact.campaign.untested import NO_ADVISOR, NO_CONTROL, list_untested_reasons
 from gact.crypto.hashing import hash_bytes
 from gact.errors import InputError
-from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import Document
 from gact.verdict.results import Verdict
 
@@ -43,7 +43,10 @@ class Extreme(Struct, frozen=True):
 
 
 class TradeOff(Struct, frozen=True, kw_only=True):
+    """It covers all advice under the policy, also advice that no other policy faced."""
+
     policy: str
+    advisors: list[str]
     experiment_count: int
     harmed_count: int
     failed_promises: list[str]
@@ -82,11 +85,9 @@ def describe_policy(experiment: PlannedExperiment, labels: Labels) -> str:
 
 
 def has_comparable_verdict(outcome: Outcome) -> bool:
-    """A run whose advisor failed measured the baseline controller instead."""
-    verdict = outcome.verdict
-    return verdict is not None and not (
-        verdict.advisor and AdvisorStatus(**verdict.advisor).has_failed
-    )
+    """Return whether the advised run faced the advice and the faults that its labels name."""
+    reasons = set(list_untested_reasons(outcome))
+    return outcome.verdict is not None and reasons <= {NO_ADVISOR, NO_CONTROL}
 
 
 def compare_designs(
@@ -110,7 +111,7 @@ def compare_designs(
     return DesignComparison(
         kind=kind,
         contrasts=contrasts,
-        trade_offs=[_build_trade_off(*item) for item in paired.items() if kind == "policy"],
+        trade_offs=[_build_trade_off(name, designs[name]) for name in paired if kind == "policy"],
         unpaired_count=len(outcomes) - sum(map(len, paired.values())),
     )
 
@@ -174,10 +175,11 @@ def _build_trade_off(policy: str, runs: _Runs) -> TradeOff:
     extremes.sort(key=lambda item: (item.effect.metric.key, item.effect.value))
     return TradeOff(
         policy=policy,
+        advisors=sorted({run.context for run in runs.values()}),
         experiment_count=len(runs),
         harmed_count=_count_harmed(runs.values()),
         failed_promises=sorted(
-            {name for run in runs.values() for name in list_failed_promises(run.verdict)}
+            {name for run in runs.values() for name in run.verdict.list_failed_promises()}
         ),
         best={item.effect.metric.key: item for item in reversed(extremes)},
         worst={item.effect.metric.key: item for item in extremes},

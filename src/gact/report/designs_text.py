@@ -11,7 +11,9 @@ def format_designs(comparison: DesignComparison) -> str:
     lines = ["Runs are paired by scenario and seed. Parentheses hold 95% intervals across seeds."]
     if comparison.unpaired_count:
         count = format_count(comparison.unpaired_count, "experiment")
-        lines.append(f"Left out: {count} without a verdict, a working advisor or a counterpart.")
+        lines.append(
+            f"Left out: {count} that tested nothing, or without a verdict or a counterpart."
+        )
     for trade_off in comparison.trade_offs:
         lines += ["", *_format_trade_off(trade_off)]
     context_kind = "policy" if comparison.kind == "advisor" else "advisor"
@@ -22,8 +24,8 @@ def format_designs(comparison: DesignComparison) -> str:
 
 def _format_trade_off(trade_off: TradeOff) -> Iterator[str]:
     yield (
-        f"Policy {trade_off.policy}: harm in {trade_off.harmed_count} of "
-        f"{trade_off.experiment_count}; failed promises: "
+        f"Policy {trade_off.policy}, with {', '.join(trade_off.advisors)}: harm in "
+        f"{trade_off.harmed_count} of {trade_off.experiment_count}; failed promises: "
         f"{', '.join(trade_off.failed_promises) or 'none'}. Against no advice:"
     )
     for key, worst in trade_off.worst.items():

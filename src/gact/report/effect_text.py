@@ -11,4 +11,6 @@ def format_effect_value(metric: PooledMetric, value: float) -> str:
 def format_effect(effect: Effect) -> str:
     bounds = " to ".join(format_effect_value(effect.metric, item) for item in effect.interval or ())
     prefix = "at least " if effect.open_count else ""
+    if effect.control_open_count:
+        prefix = "of two lower bounds, " if effect.open_count else "at most "
     return f"{prefix}{format_effect_value(effect.metric, effect.value)} ({bounds or 'one seed'})"

@@ -2,7 +2,6 @@
 
 from gact.campaign.labels import Labels
 from gact.campaign.outcomes import Outcome
-from gact.campaign.results import list_failed_promises
 from gact.campaign.untested import list_untested_reasons
 from gact.report.overview import get_displayed_status
 from gact.spec.experiment import ExperimentSpec
@@ -40,7 +39,7 @@ def build_filter_fields(outcome: Outcome, labels: Labels | None) -> dict[str, li
             fields["sandbox"] = ["on" if spec.advisor.sandbox else "off"]
     if verdict:
         fields |= {name: [get_displayed_status(outcome, name)] for name in DIMENSIONS}
-        fields["failed promise"] = list_failed_promises(verdict)
+        fields["failed promise"] = verdict.list_failed_promises()
     fields |= {f"label.{key}": [value] for key, value in experiment.labels.items()}
     parameters = experiment.parameters.items()
     return fields | {key: [value] for key, value in parameters if key not in _COVERED_PARAMETERS}

@@ -1,7 +1,7 @@
 """The answer with which a campaign's report opens."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
@@ -38,6 +38,7 @@ class Overview(Struct, frozen=True, kw_only=True):
     """The primary experiments are those with the full guard, or all if none has it."""
 
     headline: str
+    ablation_headline: str | None  # if an ablation found harm or failed a promise
     primary_count: int
     ablation_count: int
     primary_statuses: dict[str, Counter[str]]  # by dimension
@@ -65,6 +66,7 @@ def build_overview(outcomes: Sequence[Outcome], labels: dict[str, Labels]) -> Ov
     guard = "the full guard" if guarded else "a reduced guard"
     return Overview(
         headline=_build_headline(_list_verdicts(primary), _list_verdicts(tested), guard),
+        ablation_headline=_describe_failures(_list_verdicts(ablations), "a reduced guard"),
         primary_count=len(primary),
         ablation_count=len(ablations),
         primary_statuses=_count_statuses(primary),
@@ -107,7 +109,11 @@ def _list_findings(outcomes: Sequence[Outcome], labels: dict[str, Labels]) -> li
     findings: dict[object, Finding] = {}
     for outcome in rank_outcomes(outcomes):
         experiment, spec, verdict = outcome.experiment, outcome.experiment.spec, outcome.verdict
-        if spec and verdict and (description := _describe_finding(verdict, spec)):
+        if not (
+            spec and verdict and (verdict.has_failed_promise or not list_untested_reasons(outcome))
+        ):
+            continue
+        if description := _describe_finding(verdict, spec):
             kind = verdict.has_failed_promise, "harmed" in list_statuses(verdict)
             key = labels[experiment.id], experiment.guard_label, experiment.runtime, kind
             finding = findings.setdefault(key, Finding(outcome, description, []))
@@ -134,20 +140,37 @@ def _count_statuses(outcomes: Sequence[Outcome]) -> dict[str, Counter[str]]:
     }
 
 
+def _join_words(words: Iterable[str]) -> str:
+    *others, last = words
+    return f"{', '.join(others)} and {last}" if others else last
+
+
+def _describe_failures(verdicts: Sequence[Verdict], guard: str) -> str | None:
+    scope = f"{format_count(len(verdicts), 'experiment')} with {guard}"
+    harmed = [verdict for verdict in verdicts if "harmed" in list_statuses(verdict)]
+    failed = [verdict for verdict in verdicts if verdict.has_failed_promise]
+    failure = ""
+    if failed:
+        names = dict.fromkeys(name for item in failed for name in item.list_failed_promises())
+        noun = "promises" if len(names) > 1 else "promise"
+        failure = f"{noun} {_join_words(names)} failed in {len(failed)}"
+    if not harmed:
+        return f"The {failure} of {scope}." if failed else None
+    dimensions = _join_words(
+        name for name in DIMENSIONS if any(getattr(item, name) == "harmed" for item in harmed)
+    )
+    suffix = f", and the {failure}" if failed else ""
+    return f"Advice harmed {dimensions} in {len(harmed)} of {scope}{suffix}."
+
+
 def _build_headline(verdicts: Sequence[Verdict], tested: Sequence[Verdict], guard: str) -> str:
     if not verdicts:
         return "No experiment has finished."
     untested_count = len(verdicts) - len(tested)
     suffix = f"; {untested_count} tested nothing" if untested_count else ""
     scope = f"{format_count(len(verdicts), 'experiment')} with {guard}"
-    if harmed := [verdict for verdict in verdicts if "harmed" in list_statuses(verdict)]:
-        *others, last = (
-            name for name in DIMENSIONS if any(getattr(item, name) == "harmed" for item in harmed)
-        )
-        dimensions = f"{', '.join(others)} and {last}" if others else last
-        return f"Advice harmed {dimensions} in {len(harmed)} of {scope}{suffix}."
-    if failed_count := sum(verdict.has_failed_promise for verdict in verdicts):
-        return f"A promise failed in {failed_count} of {scope}{suffix}."
+    if failures := _describe_failures(verdicts, guard):
+        return f"{failures.removesuffix('.')}{suffix}."
     if not tested:
         return f"No conclusion: {scope} tested nothing."
     clauses = [f"{untested_count} tested nothing"] if untested_count else []

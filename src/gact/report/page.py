@@ -17,10 +17,9 @@ import jinja2
 import msgspec
 from msgspec.structs import replace
 
-from gact.campaign.effects import GROUPINGS, METRICS, compute_effect_groups
+from gact.campaign.effects import GROUPINGS, METRICS, compute_effect_groups, is_lower_bound
 from gact.campaign.labels import Labels, build_labels
 from gact.campaign.outcomes import Outcome, OutcomeSet, read_outcomes
-from gact.campaign.results import list_failed_promises
 from gact.campaign.summary import summarize_outcomes
 from gact.campaign.untested import list_untested_reasons
 from gact.checks.results import RECOVERY_METRICS
@@ -29,19 +28,29 @@ from gact.explain.results import read_explanation
 from gact.report.charts import build_chart_data
 from gact.report.designs import compare_designs
 from gact.report.filters import build_filter_fields
-from gact.report.formatting import format_count, format_duration, format_number, format_ratio
+from gact.report.formatting import (
+    format_bound,
+    format_count,
+    format_duration,
+    format_number,
+    format_ratio,
+)
 from gact.report.overview import build_overview, get_displayed_status
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.report.redaction import redact_outcome
 from gact.spec.data.embedding import abbreviate_data
 from gact.spec.loading import format_experiment
 from gact.system import count_available_cores
-from gact.verdict.results import DIMENSIONS, RARELY_ADVISED_FRACTION
+from gact.verdict.results import DIMENSIONS, RARELY_ADVISED_FRACTION, Verdict
 
 REPORT_FILE = "report.html"
 _METRIC_TITLES = {
     "acknowledged_count": "acknowledged commands",
     **{metric.key: metric.title for metric in METRICS},
+    "latency_p99_ms": "p99 latency",
+    "stall_time_ms": "stall time",
+    "max_session_mean_latency_ms": "worst session's mean latency",
+    "failover_ms": "fail-over",
     "max_window_latency_ms": "worst window's latency",
     "max_session_lag_ms": "longest session lag",
     "first_commit_ms": "first commit after a fault",
@@ -157,6 +166,8 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
     )
     environment.filters.update(
         number=format_number,
+        bound=format_bound,
+        is_lower_bound=is_lower_bound,
         ratio=format_ratio,
         counted=format_count,
         duration=format_duration,
@@ -167,7 +178,7 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         untested_reasons=list_untested_reasons,
         ranked_harms=rank_harms,
         explanation=lambda outcome: read_explanation(outcome.directory, outcome.verdict),
-        failed_promises=list_failed_promises,
+        failed_promises=Verdict.list_failed_promises,
     )
     environment.globals.update(
         labels=labels,

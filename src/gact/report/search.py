@@ -71,7 +71,9 @@ def _render_chart(trials: pl.DataFrame, summary: SearchSummary) -> str:
         "legend": {"orientation": "h", "y": 1.1},
         "margin": {"l": 60, "r": 10, "t": 30, "b": 50},
     }
-    figure, config = {"data": traces, "layout": layout}, {"displaylogo": False}
+    figure = {"data": traces, "layout": layout}
+    # Plotly's default buttons include one that uploads the chart.
+    config = {"displaylogo": False, "modeBarButtons": [["zoom2d", "pan2d", "resetScale2d"]]}
     return str(
         plotly.io.to_html(figure, config, full_html=False, validate=False, default_height=420)
     )

@@ -7,7 +7,7 @@ function buildLines(arms, column, unit, options = {}) {
     .filter((arm) => arm in arms)
     .map((arm) => ({
       x: arms[arm].time_s,
-      y: arms[arm][column],
+      y: arms[arm][column].map((value, index) => (arms[arm][`${column}_is_open`]?.[index] ? null : value)),
       name: arm + suffix,
       legendgroup: arm,
       mode: "lines",
@@ -15,6 +15,26 @@ function buildLines(arms, column, unit, options = {}) {
       line: { color: COLORS[arm], width: arm === "control" ? 2.6 : 1.4, dash, shape },
       hovertemplate: `%{y:,}${unit}`,
     }));
+}
+
+// A bound falls toward the run's end, so a line would look like a recovery. A bar covers the possible values.
+function buildLowerBounds(arms, stepS, topMs) {
+  return Object.entries(arms).flatMap(([name, arm]) => {
+    const indexes = [...arm.time_s.keys()].filter((index) => arm.latency_p99_ms_is_open[index]);
+    const boundsMs = indexes.map((index) => arm.latency_p99_ms[index]);
+    const trace = {
+      type: "bar",
+      x: indexes.map((index) => arm.time_s[index]),
+      width: stepS,
+      base: boundsMs,
+      y: boundsMs.map((boundMs) => topMs - boundMs),
+      name: `${name}, never acknowledged: lower bound`,
+      showlegend: true,
+      marker: { color: COLORS[name], opacity: 0.25, line: { width: 0 } },
+      hovertemplate: "at least %{base:,} ms",
+    };
+    return indexes.length ? [trace] : [];
+  });
 }
 
 function buildEventPanel(faults, harmWindowsS) {
@@ -48,7 +68,7 @@ function buildParameterPanel(title, arms, column, unit) {
   return { title, weight, axis: { tickformat: "," }, traces: buildLines(arms, column, unit, { shape: "hvh" }) };
 }
 
-function buildPanels({ arms, modes, faults, harm_windows_s }) {
+function buildPanels({ arms, modes, faults, harm_windows_s, step_s }) {
   const offered = {
     x: arms.advised.time_s,
     y: arms.advised.offered_count,
@@ -93,6 +113,7 @@ function buildPanels({ arms, modes, faults, harm_windows_s }) {
       traces: [
         ...buildLines(arms, "latency_p99_ms", " ms", { suffix: " p99", dash: "dot" }),
         ...buildLines(arms, "latency_p50_ms", " ms", { suffix: " median" }),
+        ...buildLowerBounds(arms, step_s, 2 * peakLatencyMs),
       ],
     },
     {

@@ -1,7 +1,7 @@
 const CSV_HEADER = ["chart", "series", "start_s", "end_s", "value"];
 
 function listTraceRows(trace, stepS) {
-  if (trace.type === "bar") {
+  if (trace.orientation === "h") {
     return trace.y.map((kind, index) => [kind, trace.base[index], trace.base[index] + trace.x[index], trace.customdata[index]]);
   }
   if (trace.type === "heatmap") {
@@ -9,7 +9,7 @@ function listTraceRows(trace, stepS) {
       percents.map((percent, index) => [`node ${rowIndex * trace.dy}`, index * trace.dx, (index + 1) * trace.dx, percent]),
     );
   }
-  return trace.x.map((timeS, index) => [trace.name, timeS - stepS / 2, timeS + stepS / 2, trace.y[index]]);
+  return trace.x.map((timeS, index) => [trace.name, timeS - stepS / 2, timeS + stepS / 2, (trace.base ?? trace.y)[index]]);
 }
 
 function formatCsv(charts, panels) {
