@@ -9,11 +9,14 @@ from msgspec.structs import replace
 
 from gact.campaign import costs
 from gact.campaign.cgroups import list_available_memory_bytes, list_core_limits
+from gact.campaign.spill import estimate_spill
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores
 
 _MEGABYTE = 1_000_000
 _MEMORY_HEADROOM = 1.15
+_DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
+_DATA_MEMORY_FACTOR = 20  # decoded
 _LIVE_CORE_HEADROOM = 1.5
 _LIVE_REPLAY_NODES_PER_CORE = 8
 
@@ -47,19 +50,30 @@ def can_overlap_runs(spec: ExperimentSpec, runtime: Runtime) -> bool:
 
 
 def estimate_run(spec: ExperimentSpec, runtime: Runtime, advisor_memory_bytes: int = 0) -> Estimate:
-    estimate = _estimate_run(spec, runtime)
+    estimate, data_bytes = _estimate_nodes(spec, runtime), sum(map(len, list_data_urls(spec)))
     memory_bytes = estimate.memory_bytes + advisor_memory_bytes * spec.advisor.is_external
-    return replace(estimate, memory_bytes=memory_bytes)
+    return replace(
+        estimate,
+        memory_bytes=memory_bytes + _DATA_MEMORY_FACTOR * data_bytes,
+        retained_bytes=estimate.retained_bytes + ceil(_DATA_COPY_COUNT * data_bytes),
+    )
 
 
-def _estimate_run(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
+def list_data_urls(spec: ExperimentSpec) -> list[str]:
+    return list(filter(None, (spec.load.rate_file, spec.network.round_trip_file)))
+
+
+def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     node_count, quantities = spec.cluster.node_count, costs.count_quantities(spec)
     check_s = costs.CHECK_CPU_S.compute_cost(quantities)
     if runtime == "sim":
+        spill = estimate_spill(spec, quantities)
+        memory_bytes = costs.SIM_MEMORY_BYTES.compute_cost(quantities) + spill.resident_bytes
         return Estimate(
             wall_s=costs.SIM_CPU_S.compute_cost(quantities) + check_s,
-            memory_bytes=ceil(_MEMORY_HEADROOM * costs.SIM_MEMORY_BYTES.compute_cost(quantities)),
+            memory_bytes=ceil(_MEMORY_HEADROOM * memory_bytes),
             retained_bytes=ceil(costs.SIM_RETAINED_BYTES.compute_cost(quantities)),
+            temporary_bytes=ceil(spill.file_bytes),
         )
     cpu_s, state_bytes = costs.LIVE_CPU_S.compute_cost(quantities), ceil(quantities.state_bytes)
     return Estimate(
@@ -80,7 +94,7 @@ def estimate_replay(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
         wall_s=model.compute_cost(costs.count_quantities(spec)) / core_count,
         core_count=core_count,
         memory_bytes=run.memory_bytes,
-        temporary_bytes=run.retained_bytes,
+        temporary_bytes=run.retained_bytes + run.temporary_bytes,
     )
 
 
@@ -89,14 +103,17 @@ def estimate_verdict(spec: ExperimentSpec) -> Estimate:
     return Estimate(
         wall_s=0.35 + spec.duration_s / 10_000,
         memory_bytes=200 * _MEGABYTE,
-        retained_bytes=20_000 + ceil(35 * spec.duration_s),
+        retained_bytes=20_000 + ceil(35 * spec.duration_s) + sum(map(len, list_data_urls(spec))),
     )
 
 
-def estimate_campaign_overhead(experiment_count: int) -> Estimate:
-    """Return the cost of the start, the copy of the source, the tables and the report."""
+def estimate_campaign_overhead(experiment_count: int, data_bytes: int) -> Estimate:
+    """Return the cost of the start, the copy of the source, the tables and the report.
+
+    `data_bytes` is the size of the distinct embedded files, which each copy of the plan holds.
+    """
     return Estimate(
         wall_s=3 + 0.01 * experiment_count,
         memory_bytes=400 * _MEGABYTE,
-        retained_bytes=3 * _MEGABYTE + 20_000 * experiment_count,
+        retained_bytes=3 * _MEGABYTE + 20_000 * experiment_count + 2 * data_bytes,
     )

@@ -16,7 +16,11 @@ from gact.campaign.outcomes import Outcome, read_outcomes
 from gact.campaign.pilots import correct_estimates
 from gact.campaign.plan import CampaignPlan
 from gact.campaign.progress import CampaignProgress, read_progress
-from gact.campaign.resources import estimate_campaign_overhead, measure_local_capacity
+from gact.campaign.resources import (
+    estimate_campaign_overhead,
+    list_data_urls,
+    measure_local_capacity,
+)
 from gact.campaign.results import list_failed_promises
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.runner import create_backend
@@ -173,7 +177,9 @@ def _print_estimates(
     control_count = sum(job.directory == job.control_directory for job in jobs)
     replay_count = sum(job.kind == "replay" for job in jobs)
     core_hours = sum(estimate.wall_s * estimate.core_count for estimate in estimates) / 3600
-    overhead = estimate_campaign_overhead(experiment_count)
+    specs = [item.spec for item in plan.experiments if item.spec]
+    urls = {url for spec in specs for url in list_data_urls(spec)}
+    overhead = estimate_campaign_overhead(experiment_count, sum(map(len, urls)))
     wall_s = overhead.wall_s + estimate_wall_s(jobs, hosts, worker_count)
     retained_bytes = sum(estimate.retained_bytes for estimate in (overhead, *estimates))
     memory_bytes = max((estimate.memory_bytes for estimate in estimates), default=0)

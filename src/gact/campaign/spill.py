@@ -1,0 +1,66 @@
+"""Estimates the temporary files of a simulation, by following `gact.runtime.sim.spilling`."""
+
+from math import exp
+from typing import NamedTuple
+
+from gact.campaign.costs import CostTerms
+from gact.faults.windows import iterate_single_faults
+from gact.spec.experiment import ExperimentSpec
+from gact.spec.faults import SIGNAL_KINDS
+
+_FILE_BYTES = 256 << 20  # a file is deleted only with its last value
+_MAX_RESIDENT_BYTES = 128 << 20
+_MAX_STORED_LOG_BYTES = 64 << 20  # the values of a longer log are regenerated instead
+_RESIDENT_RESULT_BLOCK_COUNT = 32
+_MIN_SPILLED_RESULT_BYTES = 64 << 10
+_READ_COMMAND_BYTES = 20
+
+
+class SpillEstimate(NamedTuple):
+    file_bytes: float
+    resident_bytes: float  # of the snapshots that only stopped nodes use
+
+
+def estimate_spill(spec: ExperimentSpec, quantities: CostTerms) -> SpillEstimate:
+    """Files hold the read results since the last snapshot, and the snapshots of stopped nodes."""
+    cluster, load, duration_s = spec.cluster, spec.load, spec.duration_s
+    state_bytes, round_s = quantities.state_bytes, duration_s / quantities.rounds
+    write_bytes = quantities.command_bytes * (1 - load.read_fraction)
+    payload_bytes = write_bytes + quantities.commands * _READ_COMMAND_BYTES
+    log_bytes = max(cluster.snapshot_interval_bytes, 2 * state_bytes)
+    block_count = cluster.snapshot_interval_block_count * (
+        1 + state_bytes // cluster.snapshot_interval_bytes
+    )
+    interval_s = min(duration_s * log_bytes / max(payload_bytes, log_bytes), block_count * round_s)
+
+    read_bytes = quantities.command_bytes * load.read_fraction
+    if not load.preload_keys:  # a key that was not written has no value
+        read_bytes *= 1 - exp(-write_bytes / max(state_bytes, 1) / 4)
+    if read_bytes < _MIN_SPILLED_RESULT_BYTES * quantities.rounds:
+        read_bytes = 0
+    read_bytes *= max(0, 1 - _RESIDENT_RESULT_BLOCK_COUNT * round_s / interval_s)
+
+    total_count, concurrent_count = _count_old_snapshots(spec, interval_s)
+    resident_count = max(
+        0, _MAX_RESIDENT_BYTES // (state_bytes + cluster.snapshot_interval_bytes) - 2
+    )
+    if concurrent_count <= resident_count:
+        total_count = resident_count = concurrent_count
+    snapshot_bytes = state_bytes + log_bytes / 2 * (log_bytes <= _MAX_STORED_LOG_BYTES)
+    written_bytes = read_bytes + snapshot_bytes * (total_count - resident_count)
+    live_bytes = read_bytes * interval_s / duration_s
+    live_bytes += snapshot_bytes * (concurrent_count - resident_count)
+    return SpillEstimate(
+        min(written_bytes, live_bytes + _FILE_BYTES), snapshot_bytes * resident_count
+    )
+
+
+def _count_old_snapshots(spec: ExperimentSpec, interval_s: float) -> tuple[int, int]:
+    """Return how many snapshots stopped nodes outdate in all, and how many at most at once."""
+    ends: dict[int, float] = {}  # by the snapshot's index; in intervals
+    for fault in iterate_single_faults(spec):
+        start, end = (min(time_s, spec.duration_s) / interval_s for time_s in fault.window_s)
+        if fault.kind in (*SIGNAL_KINDS, "partition") and end > start + 1:
+            ends[int(start)] = max(end, ends.get(int(start), 0))
+    counts = (sum(other <= index < end for other, end in ends.items()) for index in ends)
+    return len(ends), max(counts, default=0)
