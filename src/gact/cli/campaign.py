@@ -43,6 +43,7 @@ def run_campaign_file(
 
     It ends by explaining its worst harms, and writing the result tables and the report.
     """
+    from gact.campaign.outcomes import read_outcomes
     from gact.campaign.plan import load_campaign
     from gact.campaign.runner import run_campaign
     from gact.cli.campaign_output import (
@@ -67,14 +68,16 @@ def run_campaign_file(
     with show_progress(plan.name) as display, redirect_stdout(sys.stderr):  # Ray prints
         observer = TerminalObserver(plan, display)
         summary = run_campaign(plan, output_directory, worker_count, ray_address, observer)
+    outcome_set = read_outcomes(output_directory)
     if summary.harmed and explanation_count:
         with show_progress("explaining the worst harms") as display, redirect_stdout(sys.stderr):
-            for note in explain_worst_harms(
-                output_directory, explanation_count, worker_count, ray_address, display
-            ):
+            _, notes = explain_worst_harms(
+                outcome_set, output_directory, explanation_count, worker_count, ray_address, display
+            )
+            for note in notes:
                 display.print_line(f"note: {note}")
     report_path = write_report(output_directory)  # first, because standard output may be closed
-    print_summary(output_directory)
+    print_summary(outcome_set)
     print(escape_controls(f"Report: {report_path}"))
     if fail_on and (summary.harmed or summary.lost_advisor):
         raise typer.Exit(1 if summary.harmed or summary.failed_promises else RunError.exit_status)

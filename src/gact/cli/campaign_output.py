@@ -12,7 +12,7 @@ from gact.campaign.advisors import try_advisors
 from gact.campaign.forecast import estimate_wall_s
 from gact.campaign.hosts import sum_capacities
 from gact.campaign.jobs import Job, JobFailure, build_jobs
-from gact.campaign.outcomes import Outcome, read_outcomes
+from gact.campaign.outcomes import Outcome, OutcomeSet, read_outcomes
 from gact.campaign.pilots import correct_estimates
 from gact.campaign.plan import CampaignPlan
 from gact.campaign.progress import CampaignProgress, read_progress
@@ -89,8 +89,7 @@ def print_capacity_warnings(plan: CampaignPlan) -> None:
         print(escape_controls(f"warning: {experiment_id}: {warning}"), file=sys.stderr)
 
 
-def print_summary(directory: Path) -> None:
-    outcome_set = read_outcomes(directory)
+def print_summary(outcome_set: OutcomeSet) -> None:
     summary = summarize_outcomes(outcome_set)
     ranked = rank_outcomes(outcome_set.outcomes)
     if rows := [_format_row(outcome, outcome.verdict) for outcome in ranked if outcome.verdict]:
@@ -119,14 +118,14 @@ def print_summary(directory: Path) -> None:
 
 
 def print_status(directory: Path) -> None:
-    print_summary(directory)
+    print_summary(outcome_set := read_outcomes(directory))
     progress = read_progress(directory)
     if is_locked(directory):
         print(
             f"Running: {format_timing(progress.fraction, progress.elapsed_s, progress.remaining_s)}"
         )
         _print_lines(f"  {part:4.0%}  {job_id}" for job_id, part in progress.running.items())
-    elif any(item.status in ("pending", "failed") for item in read_outcomes(directory).outcomes):
+    elif any(item.status in ("pending", "failed") for item in outcome_set.outcomes):
         print("Not running. The same `gact campaign` command resumes it.")
 
 

@@ -1,12 +1,16 @@
 """`gact explain`."""
 
+import sys
 from collections.abc import Iterator
+from contextlib import redirect_stdout
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from gact.cli.options import ExperimentArgument
-from gact.errors import InputError
+from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
+from gact.cli.options import RayOption, ResultsArgument
+from gact.errors import InputError, RunError
 from gact.report.formatting import escape_controls, format_number
 
 if TYPE_CHECKING:
@@ -14,7 +18,7 @@ if TYPE_CHECKING:
 
 
 def explain_experiment(
-    directory: ExperimentArgument,
+    directory: ResultsArgument,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
     metric: Annotated[
         str | None,
@@ -26,10 +30,20 @@ def explain_experiment(
             "--max-cost", min=1, metavar="N", help="Simulate at most N times the run. Default: 15."
         ),
     ] = None,
+    count: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="N", help="Of a campaign's worst cases. Default: all."),
+    ] = None,
+    worker_count: Annotated[
+        int | None,
+        typer.Option("--workers", min=1, metavar="N", help="Concurrent jobs. Default: all cores."),
+    ] = None,
+    ray_address: RayOption = None,
 ) -> None:
     """Find which hints caused the worst harm.
 
     It runs counterfactual simulations and writes explanation.json, which the report shows.
+    For a campaign, it explains each worst case.
     """
     import msgspec
 
@@ -40,6 +54,20 @@ def explain_experiment(
     from gact.report.ranking import rank_harms
     from gact.verdict.experiment import read_verdict
 
+    arm_count = max_arm_count or DEFAULT_MAX_ARM_COUNT
+    if is_campaign_directory(directory):
+        if metric is not None:
+            raise InputError(
+                f"--metric {metric}: {directory} is a campaign; expected one experiment, "
+                f"{directory / EXPERIMENTS_DIRECTORY}/ID"
+            )
+        _explain_campaign(directory, as_json, arm_count, count, worker_count, ray_address)
+        return
+    if count or worker_count or ray_address:
+        raise InputError(
+            f"{directory} is one experiment, whose trials depend on each other; expected a "
+            "campaign with --count, --workers or --ray"
+        )
     verdict = read_verdict(directory)
     harms = rank_harms(verdict, read_manifest(directory / ADVISED_DIRECTORY).spec)
     harm = next((item for item in harms if metric in (None, item.metric)), None)
@@ -49,11 +77,45 @@ def explain_experiment(
             f"--metric {metric}: the verdict has no such harm; expected one of {names}"
         )
     with show_progress("explaining") as display:
-        explanation = explain_harm(directory, harm, max_arm_count or DEFAULT_MAX_ARM_COUNT, display)
+        explanation = explain_harm(directory, harm, arm_count, display)
     if as_json:
         print(msgspec.json.format(msgspec.json.encode(explanation)).decode())
     else:
         print(escape_controls("\n".join(_format_lines(explanation))))
+
+
+def _explain_campaign(
+    directory: Path,
+    as_json: bool,
+    arm_count: float,
+    count: int | None,
+    worker_count: int | None,
+    ray_address: str | None,
+) -> None:
+    import msgspec
+
+    from gact.campaign.outcomes import read_outcomes
+    from gact.cli.progress import show_progress
+    from gact.explain.results import read_explanation
+    from gact.report.explanations import explain_worst_harms
+
+    outcome_set = read_outcomes(directory)
+    with show_progress("explaining") as display, redirect_stdout(sys.stderr):  # Ray prints
+        outcomes, notes = explain_worst_harms(
+            outcome_set, directory, count, worker_count, ray_address, display, arm_count
+        )
+    explanations = {
+        item.experiment.id: explanation
+        for item in outcomes
+        if item.verdict and (explanation := read_explanation(item.directory, item.verdict))
+    }
+    if as_json:
+        print(msgspec.json.format(msgspec.json.encode(explanations)).decode())
+    else:
+        lines = [f"{name}: {explanation.summary}" for name, explanation in explanations.items()]
+        print(escape_controls("\n".join(lines or ["No harm was explained."])))
+    if notes:
+        raise RunError("\n".join(notes))
 
 
 def _format_lines(explanation: "Explanation") -> Iterator[str]:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from gact.campaign.jobs import Job, compute_default_timeout_s
 from gact.campaign.labels import build_labels
 from gact.campaign.layout import STAGING_DIRECTORY
-from gact.campaign.outcomes import Outcome, read_outcomes
+from gact.campaign.outcomes import Outcome, OutcomeSet
 from gact.campaign.progress import CampaignProgress
 from gact.campaign.resources import estimate_run
 from gact.campaign.runner import create_backend
@@ -25,9 +25,10 @@ from gact.explain.runner import DEFAULT_MAX_ARM_COUNT, explain_harm
 from gact.report.overview import build_overview
 from gact.report.ranking import rank_harms
 from gact.runtime.workers.child import send_progress
-from gact.runtime.workers.pool import RETRY_COUNT
 
 CPU_LIMIT_S = 45  # per explanation at the end of a campaign, by the estimated cost of its run
+_TIMEOUT_S = 3 * CPU_LIMIT_S
+_RETRY_COUNT = 1
 _MEMORY_FACTOR = 3  # of a run's, for the checkpoints
 
 
@@ -40,75 +41,92 @@ class _ProgressObserver(CampaignObserver):
 
 
 def explain_worst_harms(
+    outcome_set: OutcomeSet,
     directory: Path,
-    count: int,
+    count: int | None,
     worker_count: int | None,
-    ray_address: str | None = None,
-    report_progress: Callable[[float], None] = lambda fraction: None,
-    cpu_limit_s: float = CPU_LIMIT_S,
-) -> list[str]:
-    """Explain the first `count` affordable worst cases of the report. Return a note per failure."""
-    directory = directory.absolute()
-    if not (tasks := list(islice(_iterate_tasks(directory, cpu_limit_s), count))):
-        return [f"no harm can be explained in {cpu_limit_s} CPU-seconds; use `gact explain`"]
-    if not (jobs := {job.id: job for job, is_finished in tasks if not is_finished}):
-        return []
-    scheduler, notes = Scheduler(list(jobs.values()), RETRY_COUNT, worker_count), []
-    try:
-        with closing(create_backend(get_versions().code_digest, directory, ray_address)) as backend:
-            observer = _ProgressObserver(report_progress)
-            Supervisor(scheduler, backend, directory, observer, writes_progress=False).run_jobs()
-    except RunError as error:  # the campaign's results do not depend on an explanation
-        notes.append(str(error))
+    ray_address: str | None,
+    report_progress: Callable[[float], None],
+    max_arm_count: float | None = None,
+) -> tuple[list[Outcome], list[str]]:
+    """Explain the first `count` worst cases of the report. Return them, and a note per failure.
+
+    Without `max_arm_count`, each may cost CPU_LIMIT_S, and existing explanations are kept.
+    """
+    cases = list(islice(_iterate_cases(outcome_set.outcomes, directory, max_arm_count), count))
+    if not cases and max_arm_count is None:
+        return [], [f"no harm can be explained in {CPU_LIMIT_S} CPU-seconds; use `gact explain`"]
+    outcomes = {job.id: outcome for outcome, job in cases}
+    jobs = {job.id: job for outcome, job in cases if max_arm_count or not _is_explained(outcome)}
+    scheduler, notes = Scheduler(list(jobs.values()), _RETRY_COUNT, worker_count), []
+    if jobs:
+        try:
+            _run_jobs(scheduler, directory.absolute(), ray_address, report_progress)
+        except RunError as error:  # the campaign's results do not depend on an explanation
+            notes.append(str(error))
+    failures = scheduler.graph.failures
+    explained = [outcome for job_id, outcome in outcomes.items() if job_id not in failures]
+    return explained, notes + [failure.message for failure in failures.values()]
+
+
+def _run_jobs(
+    scheduler: Scheduler,
+    directory: Path,
+    ray_address: str | None,
+    report_progress: Callable[[float], None],
+) -> None:
+    observer = _ProgressObserver(report_progress)
+    with closing(create_backend(get_versions().code_digest, directory, ray_address)) as backend:
+        Supervisor(scheduler, backend, directory, observer, writes_progress=False).run_jobs()
     with suppress(OSError):
         (directory / STAGING_DIRECTORY).rmdir()
-    return notes + [failure.message for failure in scheduler.graph.failures.values()]
 
 
-def _iterate_tasks(directory: Path, cpu_limit_s: float) -> Iterator[tuple[Job, bool]]:
-    outcomes = read_outcomes(directory).outcomes
+def _is_explained(outcome: Outcome) -> bool:
+    return bool(outcome.verdict and read_explanation(outcome.directory, outcome.verdict))
+
+
+def _iterate_cases(
+    outcomes: list[Outcome], directory: Path, max_arm_count: float | None
+) -> Iterator[tuple[Outcome, Job]]:
     labels = build_labels(outcome.experiment for outcome in outcomes)
     outcomes_by_id = {outcome.experiment.id: outcome for outcome in outcomes}
     for finding in build_overview(outcomes, labels).findings:
         # If the worst run is too expensive, one with fewer nodes may show the same harm.
-        tasks = (
-            _plan_task(outcomes_by_id[item], directory, cpu_limit_s)
-            for item in finding.experiment_ids
-        )
-        yield from islice(filter(None, tasks), 1)
+        for outcome in map(outcomes_by_id.__getitem__, finding.experiment_ids):
+            if job := _build_job(outcome, directory, max_arm_count):
+                yield outcome, job
+                break
 
 
-def _plan_task(
-    outcome: Outcome, campaign_directory: Path, cpu_limit_s: float
-) -> tuple[Job, bool] | None:
-    """Return the job, and whether its explanation exists."""
+def _build_job(outcome: Outcome, directory: Path, max_arm_count: float | None) -> Job | None:
     spec, verdict = outcome.experiment.spec, outcome.verdict
     if spec is None or verdict is None:
         return None
-    estimate = estimate_run(spec, "sim")
-    cpu_s = verdict.advised.cpu_s if verdict.runtime == "sim" else estimate.wall_s
-    arm_count = min(DEFAULT_MAX_ARM_COUNT, cpu_limit_s / max(cpu_s, 1))
+    run = estimate_run(spec, "sim")
+    cpu_s = verdict.advised.cpu_s if verdict.runtime == "sim" else run.wall_s
+    arm_count = max_arm_count or min(DEFAULT_MAX_ARM_COUNT, CPU_LIMIT_S / max(cpu_s, 1))
     estimate = replace(
-        estimate,
-        wall_s=arm_count * estimate.wall_s,
-        memory_bytes=_MEMORY_FACTOR * estimate.memory_bytes,
+        run,
+        wall_s=arm_count * run.wall_s,
+        memory_bytes=_MEMORY_FACTOR * run.memory_bytes,
         retained_bytes=0,
     )
     for harm in rank_harms(verdict, spec):
         is_harmed = harm.is_confirmed and getattr(verdict, harm.dimension) == "harmed"
-        if is_harmed and estimate_min_cost_s(spec, harm) <= arm_count * spec.duration_s:
-            job = Job(
+        is_affordable = estimate_min_cost_s(spec, harm) <= arm_count * spec.duration_s
+        if is_harmed and (max_arm_count or is_affordable):
+            return Job(
                 id=f"{outcome.experiment.id}.explain",
                 kind="explain",
-                directory=str(outcome.directory.relative_to(campaign_directory)),
+                directory=str(outcome.directory.relative_to(directory)),
                 control_directory=None,
                 spec=spec,
                 runtime="sim",
                 estimate=estimate,
-                timeout_s=compute_default_timeout_s(estimate),
+                timeout_s=compute_default_timeout_s(estimate) if max_arm_count else _TIMEOUT_S,
                 function=partial(
                     explain_harm, harm=harm, max_arm_count=arm_count, report_progress=send_progress
                 ),
             )
-            return job, read_explanation(outcome.directory, verdict) is not None
     return None
