@@ -128,6 +128,9 @@ With round trips of 0.9 to 3.5 s, with and without f silent nodes, and with slow
 
 - **A reset after any four fast rounds is wrong on thin links.** Empty blocks between large ones are fast, so each large request
   paid for the whole backoff again. A fast round refutes only slow rounds of about its own size.
+- **A reset only after fast rounds is too strict on wide networks.** With 1,000 nodes on `wan`, a correct leader's full blocks take
+  620 ms, so single steps piled up: 11.9 s against 5.1 s with a fixed timeout. A completed view now lowers the timeout to three
+  times its longest round. That gives 6.0, 8.5 and 6.0 s against 5.1, 7.1 and 5.3 s, and changes no row above by more than 1%.
 - **Five steps only from the second failed view in a row** cost slow networks a failed view at each onset. There a QC arrives after
   the expiry, which a stalling leader does not cause.
 - The floor from the declared bandwidth was the only rule that no leader can feign, and it gained 23% on declared links. It was dropped
@@ -145,3 +148,6 @@ With round trips of 0.9 to 3.5 s, with and without f silent nodes, and with slow
 
 Even the worst of these latencies, 5.35 s, is half of what the plain attack reached at 66a7e1c. The stricter rules were not adopted,
 because they charge honest slow networks.
+
+`tests/guard/test_baseline.py` alone kills 247 of the 249 mutants of `guard/baseline.py`. The other two change the default of a `max`
+over no samples, which nothing reads.

@@ -167,10 +167,13 @@ def test_view_counts_slow_rounds_until_its_first_expiry(events, expected, expiry
         ([build_sample(500, 40), SLOW, SLOW, SLOW], [FAST] * 4, 0),
         ([SLOW] * 4, [SLOW, *[FAST] * 3], 9),
         ([SLOW], [FAST] * 4, 0),
+        ([SLOW] * 4, [FAST, build_sample(625), FAST, FAST], 0),
+        ([SLOW] * 4, [FAST, build_sample(875), FAST, FAST], 4),
+        ([SLOW] * 4, [FAST, build_sample(1625), FAST, FAST], 9),
         ([FAST] * 4, [FAST] * 4, 9),  # nothing shows what the failed views' blocks needed
     ],
 )
-def test_fast_view_revokes_the_backoff_if_its_blocks_are_as_large(
+def test_view_of_shorter_rounds_revokes_the_backoff_if_its_blocks_are_as_large(
     earlier, latest, expected_exponent
 ):
     state = BaselineState(9, build_window(*earlier))

@@ -1,7 +1,7 @@
 """The baseline controller. It reads no advice, and runs in both modes.
 
 A leader can feign a slow or a failed round, but not a fast one. So a large increase of the timeout
-needs confirmation, and fast rounds revoke it. journal/timeout-schedule.md has the measurements.
+needs confirmation, and shorter rounds revoke it. journal/timeout-schedule.md has the measurements.
 """
 
 from bisect import bisect_left
@@ -27,7 +27,7 @@ _SLOW_VIEW_STEP_COUNT = 5  # for a failed view that shows a short timeout, not a
 _DELAY_STEP_COUNT = 3  # for a completed view, while no round is fast
 # Consecutive views whose certificates take several timeouts to arrive call for the largest timeout.
 _LONG_VIEW_EXPIRY_COUNT = 3
-_TIMEOUT_DELAY_COUNT = 3  # the window lets a round last two delays
+_TIMEOUT_ROUND_COUNT = 3  # the window lets a round last twice as long as the shortest
 _MAX_WINDOW_AGE = 8
 """Samples expire, or in a long storm each former leader would keep those of its own view."""
 
@@ -74,11 +74,12 @@ def advance_baseline(
         failure_count = min(failure_count + 1, VIEW_ROUND_COUNT)
     elif facts.trigger == "qc" and is_first_round:
         failure_count, delay_exponent = 0, delay_exponent + _DELAY_STEP_COUNT
-        if _are_slow_rounds_refuted(policy, window.samples):
-            exponent = 0
+        exponent = _revoke_backoff(policy, window.samples, exponent)
     else:
         view = _advance_view(policy, state.view, facts)
-    delay_exponent = _limit_delay_exponent(policy, window, delay_exponent)
+    # Rounds that are slow at any block size lengthen the timeout before a view fails.
+    delay_ms = estimate_delay_ms(policy.window, window.samples)
+    delay_exponent = _limit_exponent(policy, delay_ms, delay_exponent)
     return BaselineState(exponent, window, is_first_round, age, view, failure_count, delay_exponent)
 
 
@@ -100,7 +101,8 @@ def _advance_view(policy: Policy, view: ViewProgress, facts: Facts) -> ViewProgr
     if facts.trigger == "timeout" or view.expiry_count:
         count = min(view.expiry_count + (facts.trigger == "timeout"), _LONG_VIEW_EXPIRY_COUNT)
         return replace(view, expiry_count=count, is_late=view.expiry_count > 0)
-    if facts.round_sample is not None and _is_slow(policy, facts.round_sample):
+    sample = facts.round_sample
+    if sample is not None and sample.duration_ms > policy.window.fast_round_ms:
         return ViewProgress(view.slow_round_count + 1)
     return view
 
@@ -120,15 +122,14 @@ def _is_timeout_too_short(state: BaselineState, facts: Facts) -> bool:
     return facts.has_failed_view_block and confirmation_count > state.view.slow_round_count
 
 
-def _are_slow_rounds_refuted(policy: Policy, samples: tuple[RoundSample, ...]) -> bool:
-    """Whether the last view was fast, with a block about as large as the slow ones before it."""
+def _revoke_backoff(policy: Policy, samples: tuple[RoundSample, ...], exponent: int) -> int:
+    """The last view refutes longer rounds before it, if it had a block about as large as theirs."""
     latest = samples[-VIEW_ROUND_COUNT:]
-    slow_steps = [sample.size_step for sample in samples if _is_slow(policy, sample)]
-    return (
-        bool(slow_steps)
-        and not any(_is_slow(policy, sample) for sample in latest)
-        and max(slow_steps) <= max(sample.size_step for sample in latest) + OCTAVE_STEP_COUNT
-    )
+    round_ms = max([sample.duration_ms for sample in latest], default=0)
+    steps = [sample.size_step for sample in samples if sample.duration_ms > round_ms]
+    if steps and max(steps) <= max(sample.size_step for sample in latest) + OCTAVE_STEP_COUNT:
+        return _limit_exponent(policy, round_ms, exponent)
+    return exponent
 
 
 def _has_slack(policy: Policy, exponent: int, window: WindowState, facts: Facts) -> bool:
@@ -143,15 +144,10 @@ def _has_slack(policy: Policy, exponent: int, window: WindowState, facts: Facts)
     return is_fast or 3 * round_ms <= 2 * policy.baseline_timeouts_ms[exponent - 1]
 
 
-def _limit_delay_exponent(policy: Policy, window: WindowState, exponent: int) -> int:
-    """Rounds that are slow at any block size lengthen the timeout before a view fails."""
-    timeouts_ms = policy.baseline_timeouts_ms
-    delay_ms = estimate_delay_ms(policy.window, window.samples)
-    if delay_ms <= policy.window.fast_round_ms:
+def _limit_exponent(policy: Policy, round_ms: int, exponent: int) -> int:
+    """Return `exponent`, or a lower one that suffices for rounds of `round_ms`."""
+    if round_ms <= policy.window.fast_round_ms:
         return 0
+    timeouts_ms = policy.baseline_timeouts_ms
     max_exponent = min(exponent, len(timeouts_ms) - 1)
-    return bisect_left(timeouts_ms, _TIMEOUT_DELAY_COUNT * delay_ms, hi=max_exponent)
-
-
-def _is_slow(policy: Policy, sample: RoundSample) -> bool:
-    return sample.duration_ms > policy.window.fast_round_ms
+    return bisect_left(timeouts_ms, _TIMEOUT_ROUND_COUNT * round_ms, hi=max_exponent)
