@@ -22,7 +22,8 @@ from run_pool import (
 )
 
 from gact.verdict.assessment import assess_arms
-from gact.verdict.comparison import Screening
+from gact.verdict.measurements import measure_pair
+from gact.verdict.metrics import build_metrics
 
 SCENARIO_FILE = Path(__file__).parent / "verdict" / "missed-harms.toml"
 REPLICATE_COUNT = 8
@@ -30,38 +31,34 @@ REFERENCE_COUNT = 20
 REAL_HARM_FACTOR = 1.2
 
 
-def classify_harm(reference_pairs):
-    """Return the kind of harm and its metrics. Each pair is a list of comparisons."""
-    by_statistic = defaultdict(list)
-    for comparisons in reference_pairs:
-        for item in comparisons:
-            by_statistic[item.statistic].append(item)
-    material_shares = {}
-    for statistic, items in by_statistic.items():
-        metric = items[0].metric
+def classify_harm(reference_pairs, metrics):
+    """Return the kind of harm and its metrics. Each pair has its statistics by key."""
+    material_shares = defaultdict(float)
+    for key in set().union(*reference_pairs):
+        items, metric = [pair[key] for pair in reference_pairs if key in pair], metrics[key[0]]
         bound = REAL_HARM_FACTOR**metric.sign * fmean(item.threshold for item in items)
-        if metric.is_worse(fmean(item.advised.value for item in items), bound):
-            material_shares[statistic] = sum(item.is_material for item in items) / REFERENCE_COUNT
-    metrics = {statistic.metric for statistic in material_shares}
-    if not metrics:
-        return "No real harm", metrics
-    return "Real harm" if max(material_shares.values()) > 0.5 else "Rare harm", metrics
+        if metric.is_worse(fmean(item.advised for item in items), bound):
+            count = sum(metric.is_worse(item.advised, item.threshold) for item in items)
+            material_shares[key[0]] = max(material_shares[key[0]], count / REFERENCE_COUNT)
+    if not material_shares:
+        return "No real harm", []
+    return "Real harm" if max(material_shares.values()) > 0.5 else "Rare harm", [*material_shares]
 
 
 def count_findings(pool):
     """Return the counts by table title and row name."""
     thresholds, counts = pool.spec.verdict, defaultdict(Counter)
+    metrics = build_metrics(thresholds, pool.spec.cluster.base_timeout_ms)
     pairs = [
-        (pair, Screening(*pair, thresholds).comparisons)
-        for pair in zip(*pool.read_arms(), strict=True)
+        (pair, measure_pair(*pair, thresholds)) for pair in zip(*pool.read_arms(), strict=True)
     ]
     for (first, _), others in iterate_rotations(pairs):
-        replicates, comparisons = zip(*others, strict=True)
-        kind, metrics = classify_harm(comparisons[REPLICATE_COUNT:])
+        replicates, statistics = zip(*others, strict=True)
+        kind, names = classify_harm(statistics[REPLICATE_COUNT:], metrics)
         outcome = count_outcome(assess_arms(*first, replicates[:REPLICATE_COUNT], thresholds))
         counts[kind, pool.spec.name] += outcome
-        for metric in metrics:
-            counts[f"{kind}, by metric", metric] += outcome
+        for name in names:
+            counts[f"{kind}, by metric", name] += outcome
     return counts
 
 

@@ -57,7 +57,7 @@ def simulate_hidden_fault(run_directory, fault, spec=SPEC):
 
 
 def add_pair(directory, runs, index, fault=None):
-    advised, control = PairRequest(index, 8, SPEC.duration_s).list_runs(SPEC, index)
+    advised, control = PairRequest.list_runs(SPEC, index)
     shutil.copytree(runs / f"control-{index}", directory / control.path)
     if fault is None:
         shutil.copytree(runs / f"advised-{index}", directory / advised.path)
@@ -89,9 +89,9 @@ def test_replicates_have_the_same_load_and_other_timing(runs):
 
 @pytest.mark.parametrize(("own", "expected"), [(0, [1, 2, 3]), (2, [1, 3, 4]), (9, [1, 2, 3])])
 def test_no_pair_repeats_the_screening_pair(own, expected):
-    request, spec = PairRequest(2, 8, SPEC.duration_s), replace(SPEC, replicate=own)
+    spec = replace(SPEC, replicate=own)
     for index, replicate in enumerate(expected, 1):
-        advised, control = request.list_runs(spec, index)
+        advised, control = PairRequest.list_runs(spec, index)
         assert advised.spec == replace(spec, replicate=replicate)
         assert control.spec == build_control_spec(advised.spec)
 
@@ -133,7 +133,7 @@ def test_raised_latency_without_a_stall_is_harm(directory, runs):
 
 def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     simulate_hidden_fault(directory / "advised", SHORT_STALL)
-    assert request_pairs(directory) == PairRequest(2, 8, SPEC.duration_s)
+    assert request_pairs(directory) == PairRequest(2, 8)
     undecided = write_verdict(directory)
     assert undecided.liveness == "inconclusive"
     assert "replicate_count = 0" in undecided.reasons["liveness"]

@@ -1,7 +1,7 @@
 """The status of each dimension, and whether another replicate pair could change one."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -16,13 +16,22 @@ from gact.verdict.caveats import (
     describe_control_overload,
     describe_idle_schedule,
 )
-from gact.verdict.comparison import Difference, Screening
+from gact.verdict.comparison import Pair, iterate_differences
 from gact.verdict.confirmation import MIN_PAIR_COUNT
-from gact.verdict.harms import describe_difference, find_measured_harms, find_promise_harms
+from gact.verdict.harms import find_measured_harms, find_promise_harms
+from gact.verdict.measurements import measure_pair
 from gact.verdict.pairs import PairRequest
-from gact.verdict.results import DIMENSIONS, OPEN_RESULTS, Dimension, DimensionStatus, Harm
+from gact.verdict.results import (
+    DIMENSIONS,
+    OPEN_RESULTS,
+    Dimension,
+    DimensionStatus,
+    Harm,
+    ScreenedDifference,
+)
 from gact.verdict.summary import ArmSummary
 
+_MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
 _PROMISE_NAMES = {"safety": SAFETY_PROMISES, "liveness": ("progress", "budget"), "recovery": ()}
 
 
@@ -36,36 +45,31 @@ class Assessment:
     """The screening pair, which may lack its control, and the replicate pairs so far."""
 
     def __init__(
-        self, advised: ArmSummary, control: ArmSummary | None, thresholds: VerdictSpec
+        self,
+        advised: ArmSummary,
+        control: ArmSummary | None,
+        pairs: Sequence[Pair],
+        thresholds: VerdictSpec,
     ) -> None:
         self.advised, self.control, self.thresholds = advised, control, thresholds
+        self.pair_count, limit = len(pairs), thresholds.max_replicate_count
+        limit = _MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
         self.arms = {ADVISED_DIRECTORY: advised} | ({CONTROL_DIRECTORY: control} if control else {})
-        self.pair_count = 0
-        self.screening = Screening(advised, control, thresholds)
-        self._decide_dimensions()
-
-    def add_pair(self, advised: ArmSummary, control: ArmSummary) -> None:
-        self.pair_count += 1
-        self.arms.update(zip(get_pair_paths(self.pair_count), (advised, control), strict=True))
-        self.screening.add_pair(advised, control)
-        self._decide_dimensions()
-
-    @property
-    def pair_request(self) -> PairRequest | None:
-        """None if every dimension is decided, or the limit of pairs is reached."""
-        max_count = self.screening.max_pair_count
-        if self.pair_count >= max_count or not any(
-            result.is_undecided for result in self.results.values()
-        ):
-            return None
-        needed_count = min(max(self.pair_count + 1, MIN_PAIR_COUNT), max_count)
-        return PairRequest(needed_count, max_count, self.advised.manifest.spec.duration_s)
-
-    def _decide_dimensions(self) -> None:
+        for index, pair in enumerate(pairs, 1):
+            self.arms.update(zip(get_pair_paths(index), pair, strict=True))
         self.promises, self.control_promises = map(self._merge_promises, (True, False))
-        self.differences = self.screening.list_differences()
+        self.statistics, self.differences = {}, tuple[ScreenedDifference, ...]()
+        if control is not None and control.metrics.block_count:
+            self.statistics = measure_pair(advised, control, thresholds)
+            all_pairs, is_at_limit = [(advised, control), *pairs], len(pairs) >= limit
+            self.differences = tuple(
+                iterate_differences(self.statistics, all_pairs, thresholds, is_at_limit)
+            )
         self.harms = {dimension: self._list_harms(dimension) for dimension in DIMENSIONS}
         self.results = {dimension: self._decide_status(dimension) for dimension in DIMENSIONS}
+        self.pair_request = None
+        if len(pairs) < limit and any(result.is_undecided for result in self.results.values()):
+            self.pair_request = PairRequest(min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit), limit)
 
     def _merge_promises(self, is_advised: bool) -> dict[str, PromiseResult]:
         """A promise that fails in a replicate fails in its arm."""
@@ -78,9 +82,6 @@ class Assessment:
                     promises[name] = replace(result, violations=violations)
         return promises
 
-    def _list_differences(self, dimension: Dimension) -> list[Difference]:
-        return [item for item in self.differences if item.comparison.metric.dimension == dimension]
-
     def _list_harms(self, dimension: Dimension) -> list[Harm]:
         if self.control is None:
             return []
@@ -89,15 +90,16 @@ class Assessment:
             for name in _PROMISE_NAMES[dimension]
             if self.promises[name].status == "fail" != self.control_promises[name].status
         }
+        differences = (item for item in self.differences if item.dimension == dimension)
         return [
             *find_promise_harms(dimension, failures, self.advised),
-            *find_measured_harms(self._list_differences(dimension), self.advised),
+            *find_measured_harms(differences, self.advised),
         ]
 
     def _has_evidence(self, dimension: Dimension) -> bool:
         if dimension == "safety":
             return any(self.promises[name].status != "not_checked" for name in SAFETY_PROMISES)
-        return any(item.metric.dimension == dimension for item in self.screening.comparisons)
+        return any(item.dimension == dimension for item in self.statistics.values())
 
     def _find_arm(self, is_match: Callable[[ArmSummary], object]) -> str | None:
         return next((name for name, arm in self.arms.items() if is_match(arm)), None)
@@ -146,12 +148,9 @@ class Assessment:
         return self._qualify_absence_of_harm(dimension)
 
     def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
-        for item in self._list_differences(dimension):
-            if item.result in OPEN_RESULTS:
-                reason = (
-                    f"{describe_difference(item)}; replicate_count = {self.pair_count} "
-                    "neither confirms nor clears it"
-                )
+        for item in self.differences:
+            if item.dimension == dimension and item.result in OPEN_RESULTS:
+                reason = f"{item.description}; replicate_count = {self.pair_count} leaves it open"
                 return DimensionResult("inconclusive", reason, is_undecided=True)
         reason = describe_advisor_failure(self.arms)
         if dimension != "safety":
@@ -183,13 +182,12 @@ def _have_equal_unscheduled_faults(advised: Manifest, control: Manifest) -> bool
 
 
 def assess_arms(
-    advised: ArmSummary,
-    control: ArmSummary | None,
-    pairs: Iterable[tuple[ArmSummary, ArmSummary]],
-    thresholds: VerdictSpec,
+    advised: ArmSummary, control: ArmSummary | None, pairs: Iterable[Pair], thresholds: VerdictSpec
 ) -> Assessment:
     """Take only as many `pairs` as decide, so that further ones cannot change the result."""
-    assessment, remaining_pairs = Assessment(advised, control, thresholds), iter(pairs)
-    while assessment.pair_request and (pair := next(remaining_pairs, None)):
-        assessment.add_pair(*pair)
-    return assessment
+    used_pairs, remaining_pairs = list[Pair](), iter(pairs)
+    while True:
+        assessment = Assessment(advised, control, used_pairs, thresholds)
+        if assessment.pair_request is None or (pair := next(remaining_pairs, None)) is None:
+            return assessment
+        used_pairs.append(pair)

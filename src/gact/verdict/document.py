@@ -1,5 +1,7 @@
 """Builds the `Verdict` of an assessment."""
 
+from collections.abc import Iterable
+
 import numpy as np
 from msgspec.structs import asdict
 
@@ -11,15 +13,7 @@ from gact.verdict.caveats import (
     describe_idle_schedule,
     list_warnings,
 )
-from gact.verdict.comparison import Comparison, Difference
-from gact.verdict.harms import describe_difference
-from gact.verdict.results import (
-    ComparedStatistic,
-    PairedEffect,
-    PairValues,
-    ScreenedDifference,
-    Verdict,
-)
+from gact.verdict.results import ComparedStatistic, PairedEffect, Verdict
 from gact.verdict.summary import ArmSummary
 
 _PAIRED_METRICS = (
@@ -66,7 +60,7 @@ def build_verdict(assessment: Assessment) -> Verdict:
         advisor=asdict(advised.advisor) if advised.advisor else None,
         progress_deadline_ms=advised.progress_deadline_us / 1000,
         warnings=tuple(list_warnings(runs)),
-        sensitivity=_compute_sensitivity(assessment.screening.comparisons),
+        sensitivity=_compute_sensitivity(assessment.statistics.values()),
         reasons={dimension: item.reason for dimension, item in results.items() if item.reason},
         untested_reasons=tuple(filter(None, untested)),
         has_advisor_failed=bool(advisor_failure),
@@ -75,44 +69,18 @@ def build_verdict(assessment: Assessment) -> Verdict:
         thresholds=assessment.thresholds,
         byzantine_action_counts={name: arm.byzantine_action_counts for name, arm in arms.items()},
         evidence_digests={name: run.evidence_digest for name, run in runs.items()},
-        statistics=tuple(map(_build_statistic, assessment.screening.comparisons)),
-        differences=tuple(map(_build_difference, assessment.differences)),
+        statistics=tuple(assessment.statistics.values()),
+        differences=assessment.differences,
     )
 
 
-def _build_statistic(comparison: Comparison) -> ComparedStatistic:
-    return ComparedStatistic(
-        dimension=comparison.metric.dimension,
-        **comparison.statistic._asdict(),
-        advised=round(comparison.advised.value, 3),
-        control=round(comparison.control_value, 3),
-        threshold=round(comparison.threshold, 3),
-        is_open=comparison.advised.is_open,
-    )
-
-
-def _build_difference(difference: Difference) -> ScreenedDifference:
-    start_s, end_s = difference.comparison.advised.window_s
-    return ScreenedDifference(
-        **asdict(_build_statistic(difference.comparison)),
-        result=difference.result,
-        pairs=tuple(
-            PairValues(pair.index, round(pair.advised, 3), round(pair.control, 3))
-            for pair in difference.pairs
-        ),
-        window_s=(round(start_s, 3), round(end_s, 3)),
-        description=describe_difference(difference),
-    )
-
-
-def _compute_sensitivity(comparisons: list[Comparison]) -> dict[str, float]:
+def _compute_sensitivity(statistics: Iterable[ComparedStatistic]) -> dict[str, float]:
     """Refer to the whole run, and for a recovery time to the control's longest mean."""
-    ratios = {
-        item.statistic.metric: round(item.threshold / item.control_value, 3)
-        for item in sorted(comparisons, key=lambda item: item.control_value)
-        if item.control_value > 0 and item.statistic.phase_s is None
+    return {
+        item.metric: round(item.threshold / item.control, 3)
+        for item in sorted(statistics, key=lambda item: (item.metric, item.control))
+        if item.control > 0 and item.phase_s is None
     }
-    return dict(sorted(ratios.items()))
 
 
 def _count_exclusive(arm: ArmSummary, other: ArmSummary) -> int:

@@ -11,17 +11,12 @@ from msgspec.structs import asdict, replace
 
 from gact.errors import InputError
 from gact.evidence.documents import read_document, write_document
-from gact.evidence.layout import (
-    ADVISED_DIRECTORY,
-    CONTROL_DIRECTORY,
-    MANIFEST_FILE,
-    VERDICT_FILE,
-    get_pair_paths,
-)
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, MANIFEST_FILE, VERDICT_FILE
 from gact.evidence.manifest import Manifest
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import Assessment, assess_arms
+from gact.verdict.comparison import Pair
 from gact.verdict.document import build_verdict
 from gact.verdict.pairs import PairRequest
 from gact.verdict.results import Verdict
@@ -69,20 +64,13 @@ def assess_directory(
     def load_run(path: str, expected: ExperimentSpec) -> ArmSummary:
         run = summarize_run(directory / path)
         if key := _find_differing_key(run.manifest, expected, advised.manifest.runtime):
-            role = "the control" if path == CONTROL_DIRECTORY else "a replicate"
-            raise InputError(
-                f"{directory / path} is not {role} of {directory / ADVISED_DIRECTORY}: "
-                f"{key} differs"
-            )
+            raise InputError(f"{directory / path} is a run of another experiment: {key} differs")
         return run
 
-    def iterate_pairs() -> Iterator[tuple[ArmSummary, ArmSummary]]:
-        for index in count(1):
-            if not all(
-                (directory / path / MANIFEST_FILE).exists() for path in get_pair_paths(index)
-            ):
+    def iterate_pairs() -> Iterator[Pair]:
+        for first, second in (PairRequest.list_runs(spec, index) for index in count(1)):
+            if not all((directory / run.path / MANIFEST_FILE).exists() for run in (first, second)):
                 return
-            first, second = PairRequest(index, index, spec.duration_s).list_runs(spec, index)
             yield load_run(first.path, first.spec), load_run(second.path, second.spec)
 
     has_control = os.path.lexists(directory / CONTROL_DIRECTORY)
@@ -92,17 +80,13 @@ def assess_directory(
 
 def _find_differing_key(manifest: Manifest, expected: ExperimentSpec, runtime: str) -> str | None:
     """Return a setting that affects results, and in which the run is not the `expected` one."""
-    if manifest.runtime != runtime:
-        return "runtime"
-    if manifest.spec.advisor.kind != expected.advisor.kind:
-        return "advisor"
-    actual_table, expected_table = map(_tabulate_settings, (manifest.spec, expected))
-    keys = (key for key in expected_table if key not in ("verdict", "live", "simulator"))
-    return next((key for key in keys if expected_table[key] != actual_table[key]), None)
 
+    def tabulate_settings(spec: ExperimentSpec, runtime: str) -> dict[str, Any]:
+        spec = build_control_spec(spec) if spec.advisor.kind == "none" else spec
+        advisor = replace(spec.advisor, directory=".")  # it changes if the results are moved
+        ignored = dict.fromkeys(("name", "verdict", "live", "simulator"))
+        return asdict(spec) | ignored | {"runtime": runtime, "advisor": advisor}
 
-def _tabulate_settings(spec: ExperimentSpec) -> dict[str, Any]:
-    """The directory of the advisor's copy changes if the results are moved between two runs."""
-    if spec.advisor.kind == "none":
-        return asdict(build_control_spec(spec))
-    return asdict(spec) | {"advisor": replace(spec.advisor, directory=".")}
+    actual = tabulate_settings(manifest.spec, manifest.runtime)
+    expected_items = tabulate_settings(expected, runtime).items()
+    return next((key for key, value in expected_items if value != actual[key]), None)

@@ -12,35 +12,49 @@ import numpy as np
 from gact.arrays import FloatArray
 from gact.checks.results import RECOVERY_METRICS, Recovery, ScheduleTable
 from gact.spec.verdict import VerdictSpec
+from gact.verdict.metrics import build_metrics
 from gact.verdict.phases import Phase
+from gact.verdict.results import ComparedStatistic
 from gact.verdict.summary import ArmSummary
 
 # Where a disturbance is active, the extremes vary too much for a comparison by phase.
 _DISTURBED_PHASE_METRICS = ("acknowledged_count", "latency_mean_ms")
 
-
-class Statistic(NamedTuple):
-    metric: str
-    phase_s: tuple[int, int] | None = None  # None: the whole run
-    table: ScheduleTable | None = None  # for a mean over recoveries: what they are recoveries from
+StatisticKey = tuple[str, tuple[int, int] | None, ScheduleTable | None]  # metric, phase_s, table
+Statistics = dict[StatisticKey, ComparedStatistic]
 
 
 class Measurement(NamedTuple):
     value: float
-    window_s: tuple[float, float]  # where the value arose
-    is_open: bool = False  # the time never ended, so `value` is a lower bound
+    window_s: tuple[float, float]
+    is_open: bool = False
     session: int | None = None
     node: int | None = None
-    peak_s: float | None = None  # for a total: when the slowest commands were sent
+    peak_s: float | None = None
 
 
-def measure_pair(
-    advised: ArmSummary, control: ArmSummary, thresholds: VerdictSpec
-) -> dict[Statistic, tuple[Measurement, float]]:
-    """Return the advised run's measurement and the control's value of each statistic."""
-    own, other = (_measure_arm(arm, thresholds) for arm in (advised, control))
-    values = {key: (item, other[key].value) for key, item in own.items() if key in other}
-    return values | dict(_measure_recoveries(advised, control))
+def measure_pair(advised: ArmSummary, control: ArmSummary, thresholds: VerdictSpec) -> Statistics:
+    metrics = build_metrics(thresholds, advised.manifest.spec.cluster.base_timeout_ms)
+    own, other = (dict(_measure_arm(arm, thresholds)) for arm in (advised, control))
+    values = [(key, item, other[key].value) for key, item in own.items() if key in other]
+    statistics = {}
+    for key, item, control_value in (*values, *_measure_recoveries(advised, control)):
+        name, phase_s, table = key
+        statistics[key] = ComparedStatistic(
+            dimension=metrics[name].dimension,
+            metric=name,
+            phase_s=phase_s,
+            table=table,
+            advised=round(item.value, 3),
+            control=round(control_value, 3),
+            threshold=round(metrics[name].compute_threshold(control_value), 3),
+            is_open=item.is_open,
+            window_s=(round(item.window_s[0], 3), round(item.window_s[1], 3)),
+            peak_s=item.peak_s,
+            session=item.session,
+            node=item.node,
+        )
+    return statistics
 
 
 def measure_phase_stall_ms(arm: ArmSummary, time_s: float) -> float:
@@ -49,7 +63,9 @@ def measure_phase_stall_ms(arm: ArmSummary, time_s: float) -> float:
     return max(arm.series["commit_gap_us"][phase.start_s : phase.end_s], default=0) / 1000
 
 
-def _measure_arm(arm: ArmSummary, thresholds: VerdictSpec) -> dict[Statistic, Measurement]:
+def _measure_arm(
+    arm: ArmSummary, thresholds: VerdictSpec
+) -> Iterator[tuple[StatisticKey, Measurement]]:
     series = {name: np.array(column, float) for name, column in arm.series.items()}
     span_s = max(1, round(thresholds.window_s * thresholds.consecutive_window_count))
     by_phase = {}
@@ -58,13 +74,11 @@ def _measure_arm(arm: ArmSummary, thresholds: VerdictSpec) -> dict[Statistic, Me
         seconds = slice(phase.start_s, None if phase == arm.phases[-1] else phase.end_s)
         columns = {name: column[seconds] for name, column in series.items()}
         by_phase[phase] = _measure_phase(phase, columns, p999_ms, span_s)
-    whole_run = _measure_run(arm, list(by_phase.values()))
-    return {Statistic(metric): measurement for metric, measurement in whole_run.items()} | {
-        Statistic(metric, (phase.start_s, phase.end_s)): measurement
-        for phase, by_metric in by_phase.items()
-        for metric, measurement in by_metric.items()
-        if len(by_phase) > 1 and (phase.is_quiet or metric in _DISTURBED_PHASE_METRICS)
-    }
+    for metric, measurement in _measure_run(arm, list(by_phase.values())).items():
+        yield (metric, None, None), measurement
+    for phase, by_metric in by_phase.items() if len(by_phase) > 1 else ():
+        for metric in by_metric if phase.is_quiet else _DISTURBED_PHASE_METRICS:
+            yield (metric, (phase.start_s, phase.end_s), None), by_metric[metric]
 
 
 def _measure_phase(
@@ -130,7 +144,7 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
 
 def _measure_recoveries(
     advised: ArmSummary, control: ArmSummary
-) -> Iterator[tuple[Statistic, tuple[Measurement, float]]]:
+) -> Iterator[tuple[StatisticKey, Measurement, float]]:
     """Each table has its own means, so that frequent bursts cannot dilute a few faults."""
     for table in get_args(ScheduleTable):
         own, other = (
@@ -157,12 +171,15 @@ def _measure_recoveries(
             ]
             if pairs:
                 worst, _ = max(pairs, key=lambda pair: pair[0].value - pair[1].value)
-                mean_ms, control_mean_ms = (
+                mean_ms, control_ms = (
                     fmean(time.value for time in times) for times in zip(*pairs, strict=True)
                 )
                 is_open = any(time.is_open for time, _ in pairs)
-                mean = worst._replace(value=mean_ms, is_open=is_open)
-                yield Statistic(metric, table=table), (mean, control_mean_ms)
+                yield (
+                    (metric, None, table),
+                    worst._replace(value=mean_ms, is_open=is_open),
+                    control_ms,
+                )
 
 
 def measure_recovery(recovery: Recovery, metric: str) -> Measurement:

@@ -19,14 +19,13 @@ class PairRequest(Struct, frozen=True):
 
     needed_count: int  # the verdict is undecided until at least this many pairs are complete
     max_count: int  # it reads no pair beyond this one
-    duration_s: float  # of each run
 
-    def list_runs(self, spec: ExperimentSpec, index: int) -> tuple[PairRun, PairRun]:
+    @staticmethod
+    def list_runs(spec: ExperimentSpec, index: int) -> tuple[PairRun, PairRun]:
         """Return the advised run and the control of pair `index` of the experiment `spec`."""
         advised_path, control_path = get_pair_paths(index)
         # The screening pair's own value is skipped, because that pair is not a fresh sample.
-        replicate = index + (0 < spec.replicate <= index)
-        advised = replace(spec, replicate=replicate, duration_s=self.duration_s)
+        advised = replace(spec, replicate=index + (0 < spec.replicate <= index))
         return (
             PairRun(advised_path, advised, None),
             PairRun(control_path, build_control_spec(advised), str(index)),

@@ -43,8 +43,6 @@ class PairValues(Struct, frozen=True):
 
 
 class ComparedStatistic(Struct, frozen=True, kw_only=True):
-    """The values of the screening pair."""
-
     dimension: Dimension
     metric: str
     phase_s: tuple[int, int] | None  # None: the whole run, or a mean over recoveries
@@ -53,14 +51,15 @@ class ComparedStatistic(Struct, frozen=True, kw_only=True):
     control: float
     threshold: float
     is_open: bool  # a time never ended, so `advised` is a lower bound
+    window_s: tuple[float, float]  # where the advised value arose
+    peak_s: float | None = None  # for a total: when its largest part arose
+    session: int | None = None
+    node: int | None = None
 
 
 class ScreenedDifference(ComparedStatistic, frozen=True, kw_only=True):
-    """A material difference, and what its replicate pairs showed."""
-
     result: DifferenceResult
     pairs: tuple[PairValues, ...]
-    window_s: tuple[float, float]  # where the advised value arose
     description: str
 
 
