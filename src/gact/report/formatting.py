@@ -17,14 +17,6 @@ def format_duration(duration_s: float) -> str:
     return f"{minutes} min {seconds:02} s".removesuffix(" 00 s") if minutes else f"{seconds} s"
 
 
-def format_timing(fraction: float, elapsed_s: float) -> str:
-    """Extrapolate the remaining time from the completed `fraction`."""
-    timing = f"{fraction:.0%}, {format_duration(elapsed_s)} elapsed"
-    if 0.005 < fraction < 1:
-        timing += f", about {format_duration(elapsed_s * (1 - fraction) / fraction)} left"
-    return timing
-
-
 def format_number(value: float) -> str:
     return f"{value:,.0f}" if abs(value) >= 100 else f"{round(value, 4):.3g}"
 

@@ -1,20 +1,14 @@
 """Renders the self-contained HTML report."""
 
-import base64
-import gzip
-import multiprocessing
 import shlex
-import signal
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
-from contextlib import suppress
 from functools import partial
 from importlib import resources
-from math import asinh, ceil, log
+from itertools import chain
+from math import asinh, log
 from pathlib import Path
 from typing import Any
 
 import jinja2
-import msgspec
 from msgspec.structs import replace
 
 from gact.campaign.effects import GROUPINGS, METRICS, compute_effect_groups, is_lower_bound
@@ -25,7 +19,6 @@ from gact.campaign.untested import list_untested_reasons
 from gact.checks.results import RECOVERY_METRICS
 from gact.durable_files import write_durably
 from gact.explain.results import read_explanation
-from gact.report.charts import build_chart_data
 from gact.report.designs import compare_designs
 from gact.report.filters import build_filter_fields
 from gact.report.formatting import (
@@ -35,9 +28,11 @@ from gact.report.formatting import (
     format_number,
     format_ratio,
 )
+from gact.report.fragments import compute_max_point_count, encode_payload, load_chart_payload
 from gact.report.overview import build_overview, get_displayed_status
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.report.redaction import redact_outcome
+from gact.runtime.workers.pool import open_workers
 from gact.spec.data.embedding import abbreviate_data
 from gact.spec.loading import format_experiment
 from gact.system import count_available_cores
@@ -60,23 +55,27 @@ _METRIC_TITLES = {
 _AXIS_LINEAR_RANGE = 5
 _AXIS_LIMIT = 300
 _EXPERIMENTS_PER_PROCESS = 40  # they take about as long as its start
+Payloads = dict[str, str | None]  # of one experiment: "charts", and in a campaign "html"
 
 
-def write_report(directory: Path) -> Path:
+def write_report(directory: Path, outcome_set: OutcomeSet | None = None) -> Path:
     """Write the report of a run or of a campaign, finished or not, and return its path."""
-    outcome_set = read_outcomes(directory)
+    outcome_set = outcome_set or read_outcomes(directory)
     labels = build_labels(outcome.experiment for outcome in outcome_set.outcomes)
     environment = create_environment(labels)
     if outcome_set.is_campaign:
         context = _build_campaign_context(outcome_set, labels)
     else:
         outcome = redact_outcome(outcome_set.outcomes[0])
-        context = {"outcome": outcome, "payloads": {"": _encode_payload(outcome, None, 3600)}}
+        charts = _load_charts(outcome, compute_max_point_count(1))
+        context = {"outcome": outcome, "payloads": {"": {"charts": charts}}}
     page = environment.get_template("page.html").render(
         context,
         name=outcome_set.name,
         is_campaign=outcome_set.is_campaign,
-        plotly=_compress((resources.files("plotly") / "package_data/plotly.min.js").read_bytes()),
+        plotly=encode_payload(
+            (resources.files("plotly") / "package_data/plotly.min.js").read_bytes()
+        ),
     )
     write_durably(directory / REPORT_FILE, page.encode(errors="backslashreplace"))
     return directory / REPORT_FILE
@@ -102,51 +101,41 @@ def _build_campaign_context(outcome_set: OutcomeSet, labels: dict[str, Labels]) 
             item.experiment.id: build_filter_fields(item, labels.get(item.experiment.id))
             for item in outcomes
         },
-        "payloads": _encode_in_parallel(finished, labels),
+        "payloads": _encode_in_parallel(finished, labels, len(outcomes)),
     }
 
 
-def _encode_in_parallel(outcomes: list[Outcome], labels: dict[str, Labels]) -> dict[str, str]:
-    # Bounds the size of the page, whatever the number of experiments.
-    max_point_count = min(max(160_000 // max(len(outcomes), 1), 60), 3600)
-    encode_payloads = partial(_encode_payloads, labels, max_point_count)
-    count = min(count_available_cores(), len(outcomes) // _EXPERIMENTS_PER_PROCESS)
-    if count > 1:
-        context, handler = multiprocessing.get_context("spawn"), (signal.SIGINT, signal.SIG_IGN)
-        # A killed process costs only time.
-        with (
-            suppress(BrokenExecutor),
-            ProcessPoolExecutor(count, context, signal.signal, handler) as pool,
-        ):
-            size = ceil(len(outcomes) / count)
-            parts = [outcomes[start : start + size] for start in range(0, len(outcomes), size)]
-            return dict(item for part in pool.map(encode_payloads, parts) for item in part.items())
-    return encode_payloads(outcomes)
+def _encode_in_parallel(
+    outcomes: list[Outcome], labels: dict[str, Labels], planned_count: int
+) -> dict[str, Payloads]:
+    encode_payloads = partial(_encode_payloads, compute_max_point_count(planned_count))
+    count = min(count_available_cores(), len(outcomes) // _EXPERIMENTS_PER_PROCESS) or 1
+    parts = [
+        [(item, labels[item.experiment.id]) for item in outcomes[index::count]]
+        for index in range(count)
+    ]
+    with open_workers(count) as map_function:
+        return dict(sorted(chain.from_iterable(map_function(encode_payloads, parts))))
 
 
 def _encode_payloads(
-    labels: dict[str, Labels], max_point_count: int, outcomes: list[Outcome]
-) -> dict[str, str]:
-    template = create_environment(labels).get_template("experiment.html")
-    return {
-        outcome.experiment.id: _encode_payload(
-            outcome, template.render(outcome=outcome, is_campaign=True), max_point_count
-        )
-        for outcome in outcomes
-    }
+    max_point_count: int, items: list[tuple[Outcome, Labels]]
+) -> list[tuple[str, Payloads]]:
+    environment = create_environment({outcome.experiment.id: labels for outcome, labels in items})
+    template = environment.get_template("experiment.html")
+    payloads = []
+    for outcome, _ in items:
+        html = template.render(outcome=outcome, is_campaign=True).encode(errors="backslashreplace")
+        charts = _load_charts(outcome, max_point_count)
+        payloads.append((outcome.experiment.id, {"html": encode_payload(html), "charts": charts}))
+    return payloads
 
 
-def _encode_payload(outcome: Outcome, html: str | None, max_point_count: int) -> str:
+def _load_charts(outcome: Outcome, max_point_count: int) -> str | None:
     spec, verdict = outcome.experiment.spec, outcome.verdict
-    charts = (
-        spec and verdict and build_chart_data(outcome.directory, spec, verdict, max_point_count)
-    )
-    return _compress(msgspec.json.encode({"html": html, "charts": charts}))
-
-
-def _compress(content: bytes) -> str:
-    """The browser decodes a payload only when it is displayed, so the page opens quickly."""
-    return base64.b64encode(gzip.compress(content, compresslevel=6, mtime=0)).decode()
+    if spec is None or verdict is None:
+        return None
+    return load_chart_payload(outcome.directory, spec, verdict, max_point_count)
 
 
 def _compute_axis_percent(value: float, scale: str) -> float:

@@ -13,25 +13,25 @@ function loadPlotly() {
   return plotlyPromise;
 }
 
-async function showExperiment(payloadElement) {
+async function showExperiment(id) {
   const hash = location.hash;
-  const [text] = await Promise.all([decompressElement(payloadElement), loadPlotly()]);
+  const elements = ["html", "charts"].map((part) => getElement(`payload-${part}-${id}`));
+  const [html, charts] = await Promise.all([...elements.map((item) => item && decompressElement(item)), loadPlotly()]);
   if (hash !== location.hash) return;
-  const payload = JSON.parse(text);
-  if (payload.html !== null) {
+  if (html !== null) {
     if (getElement("timeline")) Plotly.purge("timeline");
-    getElement("experiment").innerHTML = payload.html; // escaped when it was rendered
+    getElement("experiment").innerHTML = html; // escaped when it was rendered
     getElement("overview").hidden = true;
     getElement("experiment").hidden = false;
     scrollTo(0, 0);
   }
-  await drawTimeline(getElement("timeline"), getElement("chart-note"), payload.charts);
+  await drawTimeline(getElement("timeline"), getElement("chart-note"), JSON.parse(charts));
 }
 
 async function showCurrentLocation() {
-  const payloadElement = getElement(`payload-${location.hash.slice(1)}`);
+  const id = location.hash.slice(1);
   saveViewState(history.state); // a new entry has no state, and inherits the previous one's
-  if (payloadElement) return showExperiment(payloadElement);
+  if (getElement(`payload-html-${id}`)) return showExperiment(id);
   getElement("experiment").hidden = true;
   getElement("overview").hidden = false;
   renderOverview();
@@ -50,5 +50,5 @@ if (getElement("overview")) {
   addEventListener("hashchange", showCurrentLocation);
   showCurrentLocation();
 } else {
-  showExperiment(getElement("payload-"));
+  showExperiment("");
 }
