@@ -9,13 +9,23 @@ from gact.node.step import CorrectLogic
 from tests.support.scripted_network import Disk, ScriptedNetwork
 
 
+def copy_scope(scope):
+    result = copy(scope)
+    result.registers = scope.registers.copy()
+    result.tables = defaultdict(dict, {key: item.copy() for key, item in scope.tables.items()})
+    result.children = {routine: copy_scope(child) for routine, child in scope.children.items()}
+    return result
+
+
+def list_contents(scope):
+    return scope.state, scope.registers.copy(), [*map(list_contents, scope.children.values())]
+
+
 def copy_environment(environment):
     """Copy the runtime's containers, and share the values in them, which must be immutable."""
     result = copy(environment)
-    result.registers = environment.registers.copy()
+    result.scope = copy_scope(environment.scope)
     result._slots = environment._slots.copy()
-    tables = {table: values.copy() for table, values in environment._tables.items()}
-    result._tables = defaultdict(dict, tables)
     return result
 
 
@@ -26,7 +36,7 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
         def step(self, state, event, environment):
             arguments = (state, event, copy_environment(environment))
             state, effects = super().step(state, event, environment)
-            steps.append((arguments, (state, list(effects)), environment.registers.copy()))
+            steps.append((arguments, (state, list(effects)), list_contents(environment.scope)))
             return state, effects
 
     network = ScriptedNetwork(
@@ -56,7 +66,7 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
     logic = CorrectLogic(network.shared, policy)
     for arguments, expected, expected_registers in reversed(steps):
         assert logic.step(*arguments) == expected
-        assert arguments[2].registers == expected_registers
+        assert list_contents(arguments[2].scope) == expected_registers
 
 
 def test_working_copy_ends_with_the_fields_of_the_state_in_their_order():

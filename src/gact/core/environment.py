@@ -6,12 +6,14 @@ equal states. The runtime holds the rest in named registers, tables and slots.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
+
+from gact.core.effects import Effect
 
 NEVER = 1 << 62
 """The deadline of a timer that is not armed."""
@@ -63,6 +65,26 @@ class Slot(Generic[_ValueT]):
     initial: _ValueT
 
 
+@dataclass(frozen=True, eq=False, slots=True)
+class Routine:
+    """A part of a node with its own state, registers and tables. See `Environment.call_routine`.
+
+    Nodes share a call if their routines' states are equal, whatever the rest of their states, and
+    in any round. So the classes of equal nodes add up instead of multiplying.
+    """
+
+    name: str
+    initial: Hashable = None
+    has_mailbox: bool = True  # otherwise `take_hints` returns nothing
+
+
+RoutineResult = tuple[Any, Any, Sequence[int], Sequence[Effect]]
+"""The routine's next state, a plain hashable value, local integers, and effects."""
+
+RoutineFunction = Callable[[Any, Any, Sequence[int], "Environment"], RoutineResult]
+"""It takes the routine's state, a plain hashable item, local integers, and its environment."""
+
+
 class Signer(Protocol):
     """The private keys of one address. Signatures are deterministic."""
 
@@ -95,6 +117,17 @@ class Environment(ABC):
 
     @abstractmethod
     def __setitem__(self, register: Register, value: int) -> None: ...
+
+    def call_routine(
+        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+    ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
+        """Keep the state that `function` returns, and return the rest of its result.
+
+        `function` must equal that of other calls, as a bound method does and a closure does not.
+        It has no timers. Its effects may only be records and `SaveCounters`, or none if another
+        routine calls it. The caller passes them on without inspection.
+        """
+        raise NotImplementedError
 
     @abstractmethod
     def get_signer(self) -> Signer:

@@ -15,10 +15,14 @@ anything outside its state and its environment; tests/test_purity.py checks that
 """
 
 import operator
+from array import array
+from collections.abc import Sequence
 
 from msgspec import Struct
 
 MIN_INTEGER, MAX_INTEGER = -(1 << 63), (1 << 63) - 1
+MAX_CALL_VALUE_COUNT = 60
+"""The most arguments, and the most results, of one call of a routine."""
 
 
 class LocalSymbol(Struct, eq=False, gc=False):
@@ -82,3 +86,10 @@ def check_integer(value: int) -> int:
     if not MIN_INTEGER <= value <= MAX_INTEGER:
         raise OverflowError(f"the local integer {value} cannot be stored in 64 bits")
     return operator.index(value)
+
+
+def check_integers(values: Sequence[int]) -> list[int]:
+    """Return the plain integers `values`, if a routine can take or return them."""
+    if len(values) > MAX_CALL_VALUE_COUNT:
+        raise ValueError(f"a call has {len(values)} integers, above {MAX_CALL_VALUE_COUNT}")
+    return array("q", values).tolist()

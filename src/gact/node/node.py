@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
+from collections.abc import Hashable, Sequence
 from typing import Any
 
 import numpy as np
@@ -17,16 +18,28 @@ from gact.core.environment import (
     Environment,
     MessageTable,
     Register,
+    Routine,
+    RoutineFunction,
     Signer,
     Slot,
     Table,
     Timer,
 )
-from gact.core.local import check_index, check_integer
+from gact.core.local import check_index, check_integer, check_integers
 from gact.guard.hints import ReceivedHint
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.interface import NodeStatus
 from gact.node.step import Logic
+
+
+class _Scope:
+    """The storage of a node's step function, or of one of its routines."""
+
+    def __init__(self, routine: Routine) -> None:
+        self.state, self.has_mailbox = routine.initial, routine.has_mailbox
+        self.registers: dict[Register, int] = {}  # those that were written
+        self.tables: defaultdict[Table, dict[int, Any]] = defaultdict(dict)
+        self.children: dict[Routine, _Scope] = {}
 
 
 class NodeEnvironment(Environment):
@@ -36,9 +49,8 @@ class NodeEnvironment(Environment):
         self.node_id, self.now_us, self.sender, self.deadline_us = node_id, 0, NO_NODE, NEVER
         self.share_signer = signer
         self.event: Input | None = None
-        self.registers: dict[Register, int] = {}  # those that were written
+        self.scope = _Scope(Routine("step"))
         self._scheme, self._node_count = logic.shared.scheme, logic.shared.config.node_count
-        self._tables: defaultdict[Table, dict[int, Any]] = defaultdict(dict)
         self._slots: dict[Slot[Any], Any] = {}
         self._max_hint_count = logic.policy.spec.max_hint_count
         self._hints: tuple[ReceivedHint, ...] = ()
@@ -46,10 +58,22 @@ class NodeEnvironment(Environment):
         self._excess_count = 0
 
     def __getitem__(self, register: Register) -> int:
-        return self.registers.get(register, register.initial)
+        return self.scope.registers.get(register, register.initial)
 
     def __setitem__(self, register: Register, value: int) -> None:
-        self.registers[register] = check_integer(value)
+        self.scope.registers[register] = check_integer(value)
+
+    def call_routine(
+        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+    ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
+        caller = self.scope
+        scope = caller.children.get(routine) or caller.children.setdefault(routine, _Scope(routine))
+        arguments, self.scope = check_integers(arguments), scope
+        try:
+            scope.state, value, results, effects = function(scope.state, item, arguments, self)
+        finally:
+            self.scope = caller
+        return value, check_integers(results), effects
 
     def get_signer(self) -> Signer:
         return self.share_signer
@@ -61,30 +85,33 @@ class NodeEnvironment(Environment):
         self._slots[slot] = value
 
     def load_value(self, table: Table, index: int) -> Any:
-        return self._tables[table].get(check_index(index, table.size or self._node_count), 0)
+        return self.scope.tables[table].get(check_index(index, table.size or self._node_count), 0)
 
     def store_value(self, table: Table, index: int, value: int) -> None:
         index = check_index(index, table.size or self._node_count)
-        self._tables[table][index] = check_integer(value)
+        self.scope.tables[table][index] = check_integer(value)
 
     def clear_table(self, table: Table) -> None:
-        self._tables[table].clear()
+        self.scope.tables[table].clear()
 
     def read_table(self, table: Table) -> IntArray:
-        values, stored = np.zeros(table.size or self._node_count, np.int64), self._tables[table]
+        values, stored = (
+            np.zeros(table.size or self._node_count, np.int64),
+            self.scope.tables[table],
+        )
         values[list(stored)] = list(stored.values())
         return values
 
     def retain_message(self, table: MessageTable, index: int) -> None:
         index = check_index(index, table.size or self._node_count)
-        self._tables[table][index] = table.select_retained(self.event)
+        self.scope.tables[table][index] = table.select_retained(self.event)
 
     def read_share(self, table: MessageTable, index: int) -> tuple[bytes, bytes]:
-        share, signature = self._tables[table][index]
+        share, signature = self.scope.tables[table][index]
         return share, signature
 
     def aggregate_shares(self, table: MessageTable, indexes: IntArray) -> bytes:
-        retained = self._tables[table]
+        retained = self.scope.tables[table]
         return self._scheme.aggregate([retained[index][0] for index in indexes.tolist()])
 
     def deliver_hint(self, arrival_us: int, hint: ReceivedHint) -> None:
@@ -99,6 +126,8 @@ class NodeEnvironment(Environment):
             self._arrivals_us += (max((arrival_us, *self._arrivals_us[-1:])),)
 
     def take_hints(self) -> tuple[tuple[ReceivedHint, ...], tuple[int, ...], int]:
+        if not self.scope.has_mailbox:
+            return (), (), 0
         hints, arrivals_us = self._hints, self._arrivals_us
         count = bisect_right(arrivals_us, self.now_us)
         excess_count = self._excess_count if count == len(hints) else 0
@@ -144,7 +173,7 @@ class Node:
         environment.now_us, environment.sender, environment.event = now_us, sender, event
         self.state, effects = self.logic.step(self.state, event, environment)
         environment.event = None
-        registers = environment.registers
+        registers = environment.scope.registers
         if len(registers) != self._register_count:
             self._register_count = len(registers)
             self._timers = [register for register in registers if isinstance(register, Timer)]

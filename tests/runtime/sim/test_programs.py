@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gact.core.environment import NEVER, Register, Table
+from gact.core.environment import NEVER, Register, Routine, Table
 from gact.core.local import MAX_INTEGER, MIN_INTEGER, get_maximum, get_minimum, look_up, read_exact
 from gact.node.inputs import Start
 from gact.node.node import Node
@@ -17,6 +17,7 @@ from tests.runtime.sim.stubs import NODE_COUNT, TIMER, StubLogic
 
 REGISTERS = [Register(f"r{index}") for index in range(3)]
 TABLE = Table("test", 3)
+ROUTINES = [Routine("first", ()), Routine("second", ())]
 COMPARISONS = [operator.lt, operator.le, operator.gt, operator.ge, operator.eq, operator.ne]
 KERNEL_OPERATIONS = [
     *COMPARISONS,
@@ -72,7 +73,15 @@ OPERATIONS = st.one_of(
     map(st.sampled_from, (KERNEL_OPERATIONS, KERNEL_OPERATIONS[::-1], TABLE_OPERATIONS))
 ) | st.sampled_from(OTHER_OPERATIONS)
 INSTRUCTIONS = st.tuples(OPERATIONS, OPERANDS, OPERANDS)
-PROGRAMS = st.lists(st.tuples(st.sampled_from(REGISTERS), INSTRUCTIONS), min_size=1, max_size=6)
+STATEMENTS = st.tuples(st.sampled_from(REGISTERS), INSTRUCTIONS)
+PROGRAMS = st.lists(STATEMENTS, min_size=1, max_size=6)
+
+
+def add_calls(programs):
+    calls = st.tuples(st.sampled_from(ROUTINES), programs.map(tuple))
+    return st.lists(calls | STATEMENTS, min_size=1, max_size=4)
+
+
 INPUTS = st.lists(st.tuples(VALUES, VALUES, VALUES), min_size=NODE_COUNT, max_size=NODE_COUNT)
 ERRORS = [OverflowError, ZeroDivisionError, IndexError, ValueError]
 
@@ -90,17 +99,41 @@ class ProgramLogic(StubLogic):
             for register, value in zip(REGISTERS, self.inputs[environment.node_id], strict=True):
                 environment[register] = value
         elif environment.now_us < 30:
-            for index, (target, instruction) in enumerate(self.program):
-                try:
-                    environment[target] = execute_instruction(environment, *instruction)
-                except tuple(ERRORS) as error:
-                    state += (index, type(error))
+            state += execute_program(environment, self.program)
         else:
             environment[TIMER] = NEVER
             values = [read_exact(environment[register]) for register in REGISTERS]
             table = environment.read_table(TABLE).tolist()
             self.results[read_exact(environment.node_id)] = (state, values, table)
         return state, []
+
+
+def execute_program(environment, program):
+    """Return the errors, and the values that its calls have returned."""
+    outputs = ()
+    for index, (target, instruction) in enumerate(program):
+        if target in ROUTINES:
+            arguments = [environment[register] for register in REGISTERS[:2]]
+            value, results, _ = environment.call_routine(
+                target, run_routine, instruction, arguments
+            )
+            environment[REGISTERS[1]], environment[REGISTERS[2]] = results[:2]
+            outputs += (value, len(results))
+            continue
+        try:
+            environment[target] = execute_instruction(environment, *instruction)
+        except tuple(ERRORS) as error:
+            outputs += (index, type(error))
+    return outputs
+
+
+def run_routine(state, program, arguments, environment):
+    """Its last register, its table and its state accumulate, so a repeated call would show."""
+    environment[REGISTERS[0]], environment[REGISTERS[1]] = arguments
+    outputs = execute_program(environment, program)
+    environment[REGISTERS[2]] = environment[REGISTERS[2]] // 2 + 1
+    results = [environment[register] for register in REGISTERS[::2]]
+    return (*state, outputs), (len(state), outputs), results * (1 + len(outputs) % 3), ()
 
 
 def execute_instruction(environment, operation, *operands):
@@ -133,6 +166,34 @@ def compare_with_plain_integers(program, inputs):
 @given(PROGRAMS, INPUTS)
 def test_program_computes_what_plain_integers_do(program, inputs):
     compare_with_plain_integers(program, inputs)
+
+
+@settings(max_examples=300)
+@given(add_calls(add_calls(st.lists(STATEMENTS, max_size=2))), INPUTS)
+def test_nested_routines_compute_what_plain_integers_do(program, inputs):
+    compare_with_plain_integers(program, inputs)
+
+
+def test_classes_of_a_routine_and_of_its_caller_add_up():
+    def compute_sign(state, item, arguments, environment):
+        return state, None, (1 if arguments[0] > 0 else -1,), ()
+
+    def add_sign(environment, left, right):
+        return environment.call_routine(ROUTINES[0], compute_sign, None, (left,))[1][0] + (
+            right > 0
+        )
+
+    class CallingLogic(ProgramLogic):
+        def step(self, state, event, environment):
+            if 0 < environment.now_us < 30:
+                environment[REGISTERS[2]] = add_sign(
+                    environment, environment[REGISTERS[0]], environment[REGISTERS[1]]
+                )
+            return super().step(state, event, environment)
+
+    logic = CallingLogic([], [(node % 2, node // 2 % 2, 0) for node in range(NODE_COUNT)])
+    assert logic.run_until(100).steps.executed_count - 2 * NODE_COUNT == 2 + 2
+    assert [logic.results[node][1][2] for node in range(4)] == [-1, 1, 0, 2]
 
 
 @pytest.mark.parametrize("operation", [*KERNEL_OPERATIONS, *OTHER_OPERATIONS, *TABLE_OPERATIONS])

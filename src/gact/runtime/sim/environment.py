@@ -1,22 +1,34 @@
 """A simulated node's environment for one step: it reads the kernel's arrays and collects writes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable, Sequence
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
 from gact.arrays import IntArray
-from gact.core.environment import Environment, MessageTable, Register, Signer, Slot, Table, Timer
-from gact.core.local import check_index, check_integer, read_exact
+from gact.core.effects import Effect
+from gact.core.environment import (
+    Environment,
+    MessageTable,
+    Register,
+    Routine,
+    RoutineFunction,
+    Signer,
+    Slot,
+    Table,
+    Timer,
+)
+from gact.core.local import check_index, check_integer, check_integers, get_minimum, read_exact
 from gact.crypto.tokens import TokenScheme
 from gact.runtime.sim.kernel import layout
-from gact.runtime.sim.kernel.layout import ADDRESS_BITS
+from gact.runtime.sim.kernel.layout import ADDRESS_BITS, NONE
 from gact.runtime.sim.kernel.machine import Exit, Kernel
 from gact.runtime.sim.kernel.programs import read_mailbox
 from gact.runtime.sim.objects import ObjectTable
+from gact.runtime.sim.routines import Call, CallEffects, CallOutcome
 from gact.runtime.sim.shares import PlaceholderSigner, aggregate_group, resolve_share
-from gact.runtime.sim.symbols import Symbol, Tape
+from gact.runtime.sim.symbols import Symbol, Tape, get_values
 
 _ADDRESS_MASK = (1 << ADDRESS_BITS) - 1
 
@@ -30,20 +42,40 @@ class Runtime(Struct):
 
 
 class SimEnvironment(Environment):
-    """With a `tape`, its local integers are symbols."""
+    """That of one frame: the step function's, or a `call`. With a `tape`, it has symbols."""
 
     share_signer = PlaceholderSigner()
 
-    def __init__(self, runtime: Runtime, event: Exit, tape: Tape | None) -> None:
+    def __init__(
+        self,
+        runtime: Runtime,
+        run_call: Callable[[int, bool], None],
+        event: Exit,
+        tape: Tape | None,
+        call: Call | None = None,
+    ) -> None:
         self._runtime = runtime
-        self._kernel = runtime.kernel
+        self._kernel = kernel = runtime.kernel
+        self._run_call = run_call
         self._tape = tape
         self._node = event[1]
-        values: Any = (event[1], *event[5:])
+        values: Any = [event[1], *event[5:]]
+        if call is None:
+            self._scope, self._depth, self._has_mailbox = NONE, 0, True
+        else:
+            self._scope, self._depth = call.column, call.depth
+            self._has_mailbox = call.routine.has_mailbox
+            start = call.depth * layout.VALUE_COUNT + layout.FIRST_VALUE
+            values += kernel.arrays.values[start : start + call.argument_count].tolist()
         if tape is not None:
             values = [Symbol(tape, slot, value) for slot, value in enumerate(values)]
-        self.node_id, self.now_us, self.sender, self.deadline_us, self._input = values
+            tape.value_count = len(values)
+        self.node_id, self.now_us, self.sender, self.deadline_us, self._input, *self.arguments = (
+            values
+        )
         self._exact_now_us = event[5]
+        self._columns = kernel.columns[self._scope]
+        self._call_count = 0
         self._values: dict[Register, Any] = {}
         self._stores: dict[Register, Any] = {}
         self._writes: dict[Table, list[tuple[int, int]]] = {}
@@ -65,12 +97,43 @@ class SimEnvironment(Environment):
             value = check_integer(value)
         self._values[register] = self._stores[register] = value
 
+    def call_routine(
+        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+    ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
+        kernel, objects, tape, depth = self._kernel, self._runtime.objects, self._tape, self._depth
+        if depth + 1 == layout.MAX_DEPTH:
+            raise RecursionError(f"the routine {routine.name} is nested too deeply")
+        values = check_integers(get_values(arguments))
+        column, index = self._get_column(routine), self._call_count
+        self._call_count = index + 1
+        if tape is not None:
+            tape.is_closed = True  # no symbol may be in `item`
+        call = Call(routine, column, depth + 1, function, item, len(values))
+        call_id = objects.intern_with_offset(call, column)
+        if tape is not None:
+            tape.is_closed = False
+        if index == kernel.logged_counts.item(depth):
+            kernel.reserve_calls(index + 1)
+            start = (depth + 1) * layout.VALUE_COUNT + layout.FIRST_VALUE
+            kernel.arrays.values[start : start + len(values)] = values
+            self._run_call(call_id, tape is None or tape.specific_position is not None)
+        log = kernel.arrays.call_log
+        outcome: CallOutcome = objects.items[log.item(depth, index, layout.CALL_OUTCOME)]
+        row = log[depth, index, : layout.CALL_FIRST_RESULT + outcome.result_count].tolist()
+        if tape is not None:
+            row = tape.add_call(call_id, arguments, row)
+        effects: tuple[Effect, ...] = ()
+        if outcome.has_effects:
+            start, stop = row[layout.CALL_START], row[layout.CALL_STOP]
+            effects = (CallEffects(start, stop, outcome.decision_count),)
+        return outcome.value, row[layout.CALL_FIRST_RESULT :], effects
+
     def finish_step(self) -> list[int]:
         """End the step. Store its registers, or record that; return the other writes as effects."""
         words, tape = [*self._taken_hints], self._tape
         for register, value in self._stores.items():
             column, is_symbol = self._get_column(register), type(value) is Symbol
-            if isinstance(register, Timer):
+            if isinstance(register, Timer) and not self._depth:
                 words += (layout.SET_TIMER, column, value, 0)
             elif tape is None or tape.specific_position is not None:
                 self._kernel.arrays.registers[self._node, column] = (
@@ -99,14 +162,21 @@ class SimEnvironment(Environment):
 
     def load_value(self, table: Table, index: Any) -> int:
         exact_index = self._check_index(table, index)
-        for written_index, value in reversed(self._writes.get(table, ())):
-            if written_index is index or written_index == index:
-                return value
-        if table in self._cleared:
-            return 0
+        value = 0 if table in self._cleared else self._load_stored(table, index, exact_index)
+        for written_index, written in self._writes.get(table, ()):
+            if written_index is index:
+                value = written
+            elif type(written_index) is type(index) is int:
+                value = written if written_index == index else value
+            else:
+                is_other = get_minimum(abs(written_index - index), 1)  # a query would split nodes
+                value = is_other * value + (1 - is_other) * written
+        return value
+
+    def _load_stored(self, table: Table, index: int, exact_index: int) -> int:
         column, arrays = self._get_column(table), self._kernel.arrays
         offset = arrays.registers.item(self._node, column)
-        value = offset and arrays.arena.item(offset + exact_index)
+        value: int = offset and arrays.arena.item(offset + exact_index)
         if self._tape is not None:
             value = self._tape.add_load(layout.LOAD_TABLE, column, index, value)
         return value
@@ -151,7 +221,7 @@ class SimEnvironment(Environment):
         )
 
     def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], int]:
-        if self._taken_hints:
+        if self._taken_hints or not self._has_mailbox:
             return (), (), 0
         if self._kernel.arrays.processes[self._node]["has_report"]:
             self._runtime.process_reports()
@@ -175,6 +245,6 @@ class SimEnvironment(Environment):
         check = check_index if self._tape is None else self._tape.check_index
         return check(index, table.size or self._kernel.node_count)
 
-    def _get_column(self, item: Register | Table) -> int:
-        column = self._kernel.columns.get(item)
-        return self._kernel.add_column(item) if column is None else column
+    def _get_column(self, item: Register | Table | Routine) -> int:
+        column = self._columns.get(item)
+        return self._kernel.add_column(self._scope, item) if column is None else column

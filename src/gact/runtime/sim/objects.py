@@ -35,8 +35,15 @@ class ObjectTable:
             object_id = self.ids[item] = self.add_object(item)
         return object_id
 
+    def intern_with_offset(self, item: Hashable, offset: int) -> int:
+        object_id = self.ids.get(item)
+        if object_id is None:
+            object_id = self.ids[item] = self.add_object(item)
+            self._kernel.arrays.objects["offset"][object_id] = offset
+        return object_id
+
     def set_costs(self, object_id: int, size_bytes: int, cost_us: int, is_bulk: bool) -> None:
-        self._kernel.arrays.objects[object_id] = (size_bytes, cost_us, is_bulk, 0, 0)
+        self._kernel.arrays.objects[object_id] = (size_bytes, cost_us, is_bulk, 0, 0, 0)
 
     def intern_array(self, values: tuple[int, ...]) -> int:
         object_id = self._array_ids.get(id(values))

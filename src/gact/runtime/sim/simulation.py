@@ -238,6 +238,8 @@ class Simulation:
                 self._clients.handle_message(event[2], event[6], items[event[3]])
             elif reason in (layout.NEEDS_STEP, layout.NEEDS_RECORDED_STEP):
                 command = steps.execute_step(event, steps.states[event[4]], items[event[3]])
+            elif reason in (layout.NEEDS_CALL, layout.NEEDS_RECORDED_CALL):
+                command = steps.execute_call(event)
             elif reason == layout.FINISHED:
                 return max(end_us, self.now_us)
             elif reason == layout.NEEDS_ADVISOR:

@@ -1,11 +1,14 @@
 """Executes the steps that the kernel has no program for, and records programs for later ones."""
 
+from collections.abc import Sequence
 from struct import pack_into
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
+from gact.core.effects import Effect
+from gact.core.local import check_integers
 from gact.evidence.entries import LogSync
 from gact.node.inputs import Input
 from gact.node.step import Logic
@@ -14,12 +17,16 @@ from gact.runtime.sim.environment import Runtime, SimEnvironment
 from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.layout import IMMEDIATE, NONE
 from gact.runtime.sim.kernel.machine import Exit
-from gact.runtime.sim.symbols import Symbol, Tape
-from gact.runtime.sim.translation import Translator
+from gact.runtime.sim.routines import Call, CallOutcome
+from gact.runtime.sim.symbols import Symbol, Tape, get_values
+from gact.runtime.sim.translation import ROUTINE_EFFECT_TYPES, Translator
 from gact.trace.conversion import NO_RECORDS
 
 Command = tuple[int, int, int]
 """A kernel command with its two arguments."""
+
+# Another node's call may return more results than the recorded one.
+_MAX_VALUE_COUNT = layout.VALUE_COUNT - layout.CALL_WIDTH
 
 
 class ProcessState(Struct, frozen=True):
@@ -45,19 +52,11 @@ class StepExecutor:
         """Call the node's step function for the pending event, and return what applies it."""
         runtime, translator, meter = self._runtime, self._translator, self._meter
         tape = Tape(runtime.objects) if event[0] == layout.NEEDS_RECORDED_STEP else None
-        environment = SimEnvironment(runtime, event, tape)
+        environment = SimEnvironment(runtime, self._run_call, event, tape)
         self.executed_count += 1
         meter.elapsed_us = 0
         node, effects = state.logic.step(state.node, item, environment)
-        if tape is not None:
-            tape.is_closed = True
-        translator.translate_effects(environment, effects, state.unsynced)
-        if tape is not None:
-            # A retained decision has symbols, and the collector cannot see a cycle through them.
-            del tape.objects
-        if tape is not None and tape.value_count > layout.VALUE_COUNT:
-            tape.mark_specific()
-        words: list[Any] = environment.finish_step() + translator.words
+        words = self._translate_frame(environment, tape, effects, state.unsynced)
         if meter.elapsed_us:
             # The check of a new certificate is charged with the round entry that it causes.
             entry_us = self._round_entry_us if translator.decision_count else 0
@@ -67,16 +66,81 @@ class StepExecutor:
         state_id = event[4]
         if state_id == NONE or node is not state.node or translator.unsynced is not state.unsynced:
             state_id = self._intern_state(ProcessState(state.logic, node, translator.unsynced))
+        return self._finish_frame(tape, 0, state_id, words)
+
+    def execute_call(self, event: Exit) -> Command:
+        """Call the function of the current frame's routine, and return what applies it."""
+        runtime, objects = self._runtime, self._runtime.objects
+        tape = Tape(objects) if event[0] == layout.NEEDS_RECORDED_CALL else None
+        call: Call = objects.items[event[3]]
+        environment = SimEnvironment(runtime, self._run_call, event, tape, call)
+        self.executed_count += 1
+        state_id = event[4]
+        state = call.routine.initial if state_id == layout.NO_OBJECT else objects.items[state_id]
+        next_state, value, results, effects = call.function(
+            state, call.item, environment.arguments, environment
+        )
+        if effects and (call.depth > 1 or not ROUTINE_EFFECT_TYPES.issuperset(map(type, effects))):
+            raise TypeError(f"the routine {call.routine.name} must not return {effects}")
+        check_integers(get_values(results))
+        words = self._translate_frame(environment, tape, effects, NO_RECORDS)
+        if effects:
+            runtime.kernel.reserve_calls(1, len(self._translator.words) >> 2)
+        if next_state is not state:
+            state_id = objects.intern_object(next_state)
+        outcome = CallOutcome(value, len(results), bool(effects), self._translator.decision_count)
+        outcome_id = objects.intern_with_offset(outcome, layout.CALL_FIRST_RESULT + len(results))
+        values = (outcome_id, *results, 0, 0)
+        for index in range(0, len(values) - 2, 3):
+            words += (layout.RETURN_VALUES, *values[index : index + 3])
+        return self._finish_frame(tape, call.depth, state_id, words)
+
+    def _run_call(self, call_id: int, is_unique: bool) -> None:
+        """Serve the kernel until the call from the current frame is in the log."""
+        kernel, command = self._runtime.kernel, (loop.CALL_ROUTINE, call_id, int(is_unique))
+        while (event := kernel.call(command[0], 0, command[1], command[2]))[
+            0
+        ] != layout.HAS_RETURNED:
+            if event[0] == layout.NEEDS_ADVISOR:
+                self._runtime.process_reports()
+                command = (loop.RUN, 0, 0)
+            else:
+                command = self.execute_call(event)
+
+    def _translate_frame(
+        self,
+        environment: SimEnvironment,
+        tape: Tape | None,
+        effects: Sequence[Effect],
+        unsynced: LogSync,
+    ) -> list[Any]:
+        if tape is not None:
+            tape.is_closed = True
+        self._translator.translate_effects(environment, effects, unsynced)
+        if tape is not None:
+            # A retained decision has symbols, and the collector cannot see a cycle through them.
+            del tape.objects
+            if tape.value_count > _MAX_VALUE_COUNT:
+                tape.mark_specific()
+        return environment.finish_step() + self._translator.words
+
+    def _finish_frame(
+        self, tape: Tape | None, depth: int, state_id: int, words: list[Any]
+    ) -> Command:
+        kernel = self._runtime.kernel
         if tape is None:
-            return loop.PERFORM_EFFECTS, state_id, runtime.kernel.write_effects(words)
+            return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(words)
         if tape.specific_position is None:
-            return loop.ADD_PROGRAM, self._add_leaf(tape, state_id, words), 0
-        if tape.value_count <= layout.VALUE_COUNT:
+            return (
+                loop.ADD_PROGRAM,
+                self._add_branch(tape, depth, self._build_leaf(tape, state_id, words)),
+                0,
+            )
+        if tape.value_count <= _MAX_VALUE_COUNT:
             del tape.words[tape.specific_position :]
-            position = self._add_branch(tape, [layout.SPECIFIC | IMMEDIATE, 0, 0, 0])
-            runtime.kernel.call(loop.LINK_PROGRAM, 0, position)
-        words = [word.value if type(word) is Symbol else word for word in words]
-        return loop.PERFORM_EFFECTS, state_id, runtime.kernel.write_effects(words)
+            position = self._add_branch(tape, depth, [layout.SPECIFIC | IMMEDIATE, 0, 0, 0])
+            kernel.call(loop.LINK_PROGRAM, 0, position)
+        return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(get_values(words))
 
     def collect_garbage(self) -> None:
         """Drop all programs, and the states that no node is in."""
@@ -101,7 +165,7 @@ class StepExecutor:
             self._runtime.kernel.grow_array("holder_counts", count + 1)
         return state_id
 
-    def _add_leaf(self, tape: Tape, state_id: int, words: list[Any]) -> int:
+    def _build_leaf(self, tape: Tape, state_id: int, words: list[Any]) -> list[int]:
         effect_count = len(words) >> 2
         self._runtime.kernel.grow_array("effects", effect_count)
         positions = [position for position, word in enumerate(words) if type(word) is Symbol]
@@ -109,13 +173,14 @@ class StepExecutor:
             words += (position, words[position].slot, 0, 0)
             words[position] = 0
         leaf = [layout.RETURN | IMMEDIATE, state_id, effect_count, len(positions)]
-        return self._add_branch(tape, tape.stores + leaf + words)
+        return tape.stores + leaf + words
 
-    def _add_branch(self, tape: Tape, leaf: list[int]) -> int:
+    def _add_branch(self, tape: Tape, depth: int, leaf: list[int]) -> int:
         """Store the instructions from the query that had a new answer; return their position."""
         kernel, words = self._runtime.kernel, tape.words
-        if kernel.run["failed_query"] != NONE:
-            words = words[tape.query_positions[kernel.run["query_count"]] :]
+        frame = kernel.arrays.frames[depth]
+        if frame["failed_query"] != NONE:
+            words = words[tape.query_positions[frame["query_count"]] :]
         words += leaf
         position = self._instruction_count
         self._instruction_count = end = position + (len(words) >> 2)

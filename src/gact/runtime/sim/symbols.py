@@ -1,7 +1,7 @@
 """The symbols for local integers, which record a step as a program for the kernel."""
 
 import operator
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any, ClassVar
 
 from gact.core.local import MAX_INTEGER, MIN_INTEGER, LocalSymbol, check_index, read_exact
@@ -44,6 +44,22 @@ class Tape:
             self.words += (operation | IMMEDIATE, slot, source, index)
         return Symbol(self, slot, value)
 
+    def add_call(self, call_id: int, arguments: Sequence[Any], row: list[int]) -> list[Any]:
+        """Return the symbols for `row`, the call's log row, and query its outcome."""
+        if self.specific_position is not None:
+            return row
+        words, first = self.words, self.value_count
+        for index, value in enumerate(arguments):
+            if type(value) is Symbol:
+                words += (layout.PASS_ARGUMENT, index, 0, value.slot)
+            else:
+                words += (layout.PASS_ARGUMENT | IMMEDIATE, index, 0, value)
+        words += (layout.CALL | IMMEDIATE, first, call_id, 0)
+        self.value_count += len(row)
+        symbols = [Symbol(self, slot, value) for slot, value in enumerate(row, first)]
+        int(symbols[layout.CALL_OUTCOME])
+        return symbols
+
     def check_index(self, index: Any, length: int) -> int:
         """Return the value of `index`. The kernel repeats the check for other nodes."""
         if type(index) is not Symbol:
@@ -69,7 +85,7 @@ def _define_arithmetic(
         tape = self.tape
         if type(other) is Symbol:
             code, operand, value = operation, other.slot, other.value
-        elif type(other) is int and MIN_INTEGER <= other <= MAX_INTEGER:
+        elif isinstance(other, int) and MIN_INTEGER <= other <= MAX_INTEGER:
             code, operand, value = immediate, other, other
         else:
             return compute(self.read_exact(), other)
@@ -96,7 +112,7 @@ def _define_comparison(
     def compare_values(self: "Symbol", other: Any) -> bool:
         if type(other) is Symbol:
             result, mode, operand = compute(self.value, other.value), 0, other.slot
-        elif type(other) is int and MIN_INTEGER <= other <= MAX_INTEGER:
+        elif isinstance(other, int) and MIN_INTEGER <= other <= MAX_INTEGER:
             result, mode, operand = compute(self.value, other), IMMEDIATE, other
         else:
             return compute(self.read_exact(), other)
@@ -147,6 +163,14 @@ class Symbol(LocalSymbol, eq=False, gc=False):
             raise TypeError(f"the local integer {self.value} has entered a state or a message")
         return hash(self.read_exact())
 
+    def __rfloordiv__(self, other: Any) -> Any:
+        dividend = self * 0 + other
+        return dividend // (self if type(dividend) is Symbol else self.value)
+
+    def __rmod__(self, other: Any) -> Any:
+        dividend = self * 0 + other
+        return dividend % (self if type(dividend) is Symbol else self.value)
+
     def __neg__(self) -> Any:
         return 0 - self
 
@@ -174,6 +198,11 @@ class Symbol(LocalSymbol, eq=False, gc=False):
         return self.value
 
 
+def get_values(items: Sequence[Any]) -> list[int]:
+    """Return the current node's values, without a record."""
+    return [item.value if type(item) is Symbol else item for item in items]
+
+
 def _delegate_operator(compute: Callable[..., Any], is_reflected: bool) -> Callable[..., Any]:
     def apply_exactly(*operands: Any) -> Any:
         values = [*map(read_exact, operands)]
@@ -188,13 +217,12 @@ def _delegate_attribute(name: str) -> property:
 
 def _complete_interface() -> None:
     """Give `Symbol` the rest of the interface of `int`, on its exact value."""
-    binary = "truediv floordiv mod lshift rshift and or xor".split()  # noqa: SIM905
+    binary = "truediv lshift rshift and or xor".split()  # noqa: SIM905
     functions: dict[str, Any] = {name: getattr(operator, f"__{name}__") for name in binary}
     functions.update(pow=pow, divmod=divmod)
     for name, compute in functions.items():
         for prefix in ("", "r"):
-            if f"__{prefix}{name}__" not in vars(Symbol):
-                setattr(Symbol, f"__{prefix}{name}__", _delegate_operator(compute, bool(prefix)))
+            setattr(Symbol, f"__{prefix}{name}__", _delegate_operator(compute, bool(prefix)))
     conversions = {"__repr__", "__str__", "__format__"}
     for name in conversions | {*dir(int)} - {*dir(Symbol), "__getnewargs__"}:
         setattr(Symbol, name, _delegate_attribute(name))

@@ -1,6 +1,6 @@
 """Translates a step's effects to the kernel's, with the virtual time that each costs."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
@@ -14,6 +14,7 @@ from gact.runtime.sim.environment import SimEnvironment
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE
 from gact.runtime.sim.objects import ObjectTable
+from gact.runtime.sim.routines import CallEffects
 from gact.trace import conversion
 from gact.transport.egress import BULK_TYPES
 
@@ -35,7 +36,7 @@ class Translator:
         self._has_advisor = has_advisor
 
     def translate_effects(
-        self, environment: SimEnvironment, items: list[Any], unsynced: LogSync
+        self, environment: SimEnvironment, items: Iterable[Any], unsynced: LogSync
     ) -> None:
         """`unsynced` are the records that the node has appended since its last sync."""
         self.words: list[int] = []
@@ -161,6 +162,10 @@ class Translator:
         work_us = header.command_count * self._costs.execute_command_ns // 1000
         self.words += (layout.TRACE_TIME, entry_id, 1, 0, layout.WORK, work_us, 0, 0)
 
+    def _add_call(self, effect: CallEffects) -> None:
+        self.words += (layout.PERFORM_CALL, effect.start, effect.stop, 0)
+        self.decision_count += effect.decision_count
+
     def _add_milestone(self, effect: effects.Milestone) -> None:
         entry_id = self._objects.intern_object(ReachedMilestone(effect.kind, effect.value))
         self.words += (layout.TRACE_TIME, entry_id, conversion.get_granularity_us(effect), 0)
@@ -199,4 +204,6 @@ _TRANSLATIONS: dict[type, Callable[[Translator, Any], None]] = {
     effects.Commit: Translator._add_commit,
     effects.Milestone: Translator._add_milestone,
     Decision: Translator._add_decision,
+    CallEffects: Translator._add_call,
 }
+ROUTINE_EFFECT_TYPES = frozenset({Decision, SaveCounters, effects.Milestone})

@@ -1,5 +1,6 @@
 """Performs the effects of one step in order, and charges their time to the node."""
 
+from gact.arrays import IntArray
 from gact.core.environment import NEVER
 from gact.runtime.sim.kernel import disks, layout, processes, reports
 from gact.runtime.sim.kernel.events import create_event, push_event
@@ -27,10 +28,12 @@ def perform_effects(arrays: Arrays, state: int, count: int) -> None:
         first, second, third = effects[row, 1], effects[row, 2], effects[row, 3]
         if code == layout.SET_TIMER:
             arrays.registers[node, first], has_set_timer = second, True
-        elif code == layout.REPORT:
-            reports.create_report(arrays, row)
+        elif code == layout.PERFORM_CALL:
+            for call_row in range(first, second):
+                _perform_record(arrays, arrays.call_effects, call_row)
         elif not code & layout.WAITS_FOR_SYNC:
-            _perform_local_effect(arrays, code, first, second, third)
+            if not processes.perform_write(arrays, node, code, first, second, third):
+                _perform_record(arrays, effects, row)
         elif is_held or has_failed:
             for column in range(4):
                 effects[run.held_count, column] = effects[row, column]
@@ -81,9 +84,9 @@ def perform_effects(arrays: Arrays, state: int, count: int) -> None:
     processes.arm_timer(arrays, node)
 
 
-def _perform_local_effect(arrays: Arrays, code: int, first: int, second: int, third: int) -> None:
+def _perform_record(arrays: Arrays, effects: IntArray, row: int) -> None:
     run = arrays.run[0]
-    node = run.node
+    node, code, first, second = run.node, effects[row, 0], effects[row, 1], effects[row, 2]
     if code == layout.TRACE:
         processes.add_trace_row(arrays, node, entry=first, value=second)
     elif code == layout.TRACE_TIME:
@@ -91,12 +94,8 @@ def _perform_local_effect(arrays: Arrays, code: int, first: int, second: int, th
         processes.add_trace_row(arrays, node, entry=first, value=time_us)
     elif code == layout.WORK:
         charge_cpu(arrays, node, duration_us=first)
-    elif code == layout.STORE_TABLE:
-        processes.store_table(arrays, node, column=first, index=second, value=third)
-    elif code == layout.CLEAR_TABLE:
-        processes.clear_table(arrays, node, column=first)
-    elif code == layout.TAKE_HINTS:
-        processes.remove_hints(arrays, node, count=first, excess_count=second)
+    elif code == layout.REPORT:
+        reports.create_report(arrays, effects, row)
     elif code == layout.SAVE_COUNTERS:
         disks.log_operation(arrays, node, operation=first, kind=layout.COUNTERS_SAVED, height=0)
 

@@ -41,8 +41,8 @@ CORES, FSYNCS, DISK_TRANSFERS, RESOURCE_COUNT = range(4)
 # Instructions are rows of (code, target, left, right). `target` and `left` index `values`, and so
 # does `right` unless the code has the IMMEDIATE bit. The first values are those named here.
 NODE_VALUE, NOW_VALUE, SENDER_VALUE, DEADLINE_VALUE, INPUT_VALUE, FIRST_VALUE = range(6)
-VALUE_COUNT = 4096
-QUERY, IMMEDIATE = 16, 32
+VALUE_COUNT = 4096  # per frame; a routine's arguments start at FIRST_VALUE
+QUERY, IMMEDIATE = 32, 64
 (
     LOAD_REGISTER,  # left: the column
     ADD,
@@ -58,9 +58,11 @@ QUERY, IMMEDIATE = 16, 32
     LOAD_TABLE,  # left: the table's column
     LOOK_UP,  # left: the offset in `constants`
     LOAD_MAILBOX,  # left: one of the four codes below; right: the hint's index
+    PASS_ARGUMENT,  # target: its index
+    CALL,  # target: the first of the values that get its log row; left: a `Call` in `objects`
     SPECIFIC,  # Python executes this step for each node
     RETURN,  # target: the next state; then `left` effects, and `right` rows of (position, value)
-) = range(QUERY)
+) = range(18)
 HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
 # A query's code is QUERY with the accepted results of comparing `left` to `right`. After any other
 # result, the program continues at the instruction `target`.
@@ -79,7 +81,9 @@ WAITS_FOR_SYNC = 32
     REPORT,  # decision, round, kind
     REPORT_VALUES,  # the next three columns of that report
     SAVE_COUNTERS,  # disk operation
-) = range(10)
+    PERFORM_CALL,  # the start and the stop of a routine's rows in `call_effects`
+    RETURN_VALUES,  # a routine's `CallOutcome` in `objects`, and then its results
+) = range(12)
 # These wait for the node's earlier syncs. Their first argument is an object id or NO_OBJECT.
 (
     SELECT_MESSAGE,  # message, its signer or NONE for the node itself
@@ -97,6 +101,13 @@ WAITS_FOR_SYNC = 32
     DEFER_CHECKPOINT,  # disk operation, bytes
     END_CHECKPOINT,  # disk operation
 ) = range(WAITS_FOR_SYNC, WAITS_FOR_SYNC + 14)
+
+# A frame executes the step function, at depth 0, or a routine that the frame before it has called.
+MAX_DEPTH = 4
+AT_START, IN_PYTHON = -1, -2  # a frame's positions outside a program
+# A row of `call_log` has these columns, and then the routine's results.
+CALL_START, CALL_STOP, CALL_OUTCOME, CALL_FIRST_RESULT = range(4)
+CALL_WIDTH = 66  # RETURN_VALUES fills three columns at a time
 
 # A disk's log has rows of (operation's object id, kind, height).
 (
@@ -120,11 +131,14 @@ NEXT_REPORT = REPORT_WIDTH
     INTERRUPTED,  # for space; continue with RUN
     NEEDS_STEP,
     NEEDS_RECORDED_STEP,
+    NEEDS_CALL,
+    NEEDS_RECORDED_CALL,
+    HAS_RETURNED,  # to a frame that Python executes
     NEEDS_ADVISOR,
     HAS_REPLY,
     HAS_HELD_EFFECTS,
     HAS_FAILED,  # an event is in the past
-) = range(9)
+) = range(12)
 
 JITTER_STREAM, LINK_FAULT_STREAM, FSYNC_STREAM = range(3)
 
@@ -137,7 +151,7 @@ def _create_dtype(integers: str, floats: str = "", small_integers: str = "") -> 
 
 RUN = _create_dtype(
     # The event that is being handled, and how far its program got.
-    "is_pending node time_us sender message signer is_unique failed_query query_count "
+    "is_pending node time_us sender message signer depth call_effect_count "
     "bucket word event_us has_failed "
     "free_event free_event_count free_report free_report_count row_count report_count memo_count "
     "max_disk_count arena_count timer_count margin disk_margin arena_margin held_count "
@@ -167,8 +181,16 @@ EVENT = _create_dtype(
 )
 TRANSIT = _create_dtype("delay_us duration_us")
 SERVER = _create_dtype("free_us node")
-OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked")
-COLUMN = _create_dtype("initial table_size holds_messages timer")
+# A hint's `size_bytes` is its omitted count. A `Call` has its routine's column as its `offset`, and
+# its `CallOutcome` has the length of its log row. A routine's state has a `holder_count`.
+OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked holder_count")
+FRAME = _create_dtype(
+    # An `is_unique` frame has an input that no other node gets, or a caller that is not recorded.
+    "state input is_unique position failed_query query_count "
+    # A step that starts again takes its first `logged_count` calls from `call_log`.
+    "call_count logged_count"
+)
+COLUMN = _create_dtype("initial table_size holds_messages holds_state timer")
 
 
 class Arrays(NamedTuple):
@@ -178,8 +200,8 @@ class Arrays(NamedTuple):
     transits: NDArray[Any]  # a TRANSIT per event, set only if the message is bulk or has stages
     wheel: NDArray[np.int64]  # rows of (first event, last event)
     occupancy: NDArray[np.int64]  # 32 bits each: the current bucket's lists that have events
-    objects: NDArray[Any]  # an OBJECT per id; a hint's `size_bytes` is its omitted count
-    columns: NDArray[Any]  # a COLUMN per register or table; `timer` lists the timers' columns
+    objects: NDArray[Any]  # an OBJECT per id
+    columns: NDArray[Any]  # a COLUMN per register, table or routine; `timer` lists the timers
     registers: NDArray[np.int64]  # by node and column; for a table, its offset in `arena` or 0
     arena: NDArray[np.int64]  # each table, after its summary: see `processes.store_table`
     constants: NDArray[np.int64]
@@ -187,7 +209,10 @@ class Arrays(NamedTuple):
     memo: NDArray[np.int64]  # a hash table with rows of (state and input, first instruction)
     holder_counts: NDArray[np.int64]  # the number of nodes in each state
     code: NDArray[np.int64]
+    frames: NDArray[Any]
     values: NDArray[np.int64]
+    call_log: NDArray[np.int64]  # by depth, the calls that the frame has completed
+    call_effects: NDArray[np.int64]  # those of the current step's calls
     effects: NDArray[np.int64]  # those of the current step, or a command's arguments
     rows: NDArray[np.int64]  # trace records, as (entry << 32 | node, value)
     reports: NDArray[np.int64]
@@ -230,7 +255,10 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         memo=create_integers(1 << 13, 2),
         holder_counts=create_integers(1 << 10),
         code=create_integers(1 << 12, 4),
-        values=create_integers(VALUE_COUNT),
+        frames=np.zeros(MAX_DEPTH, FRAME),
+        values=create_integers(MAX_DEPTH * VALUE_COUNT),
+        call_log=create_integers(MAX_DEPTH, 4, CALL_WIDTH),
+        call_effects=create_integers(1, 4),
         effects=create_integers(1 << 8, 4),
         rows=create_integers(1 << 10, 2),
         reports=create_integers(1, REPORT_WIDTH),

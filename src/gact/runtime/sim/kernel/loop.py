@@ -2,24 +2,25 @@
 
 from gact.advisors.calls.report_layout import REPORT_DECISION
 from gact.core.environment import NEVER
-from gact.runtime.sim.kernel import disks, layout, links, processes, reports
+from gact.runtime.sim.kernel import disks, frames, layout, links, processes, reports
 from gact.runtime.sim.kernel.effects import perform_effects
 from gact.runtime.sim.kernel.events import free_event, pop_event
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.prefetch import prefetch_bytes
-from gact.runtime.sim.kernel.programs import find_memo_row, look_up_step
+from gact.runtime.sim.kernel.programs import link_program, run_frame
 from gact.runtime.sim.kernel.propagation import find_spare_row
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
 
 MAX_INPUT_DELAY_US = 10_000_000
 """A node that is further behind than this drops its input, as its senders' sockets time out."""
 
-# Each command takes a time and two more arguments. The first three run the events before that time.
+# Each command takes a time and two more arguments. The first four run the events before that time.
 (
     RUN,
-    PERFORM_EFFECTS,  # state, effect count: the step of the pending event
-    ADD_PROGRAM,  # first instruction: the branch that the pending event lacked
-    LINK_PROGRAM,  # likewise
+    PERFORM_EFFECTS,  # state, effect count: the result of the current frame
+    ADD_PROGRAM,  # first instruction: the branch that the current frame lacked
+    CALL_ROUTINE,  # a `Call`, whether it is unique: the current frame calls it from Python
+    LINK_PROGRAM,  # as ADD_PROGRAM, but Python still executes the frame
     SELECT_NODE,  # node, its CPU time before that: make a step of it the pending event
     CRASH_NODES,  # the count of rows that start with a node
     RESUME_NODES,
@@ -27,7 +28,7 @@ MAX_INPUT_DELAY_US = 10_000_000
     TRANSMIT_SUBMISSIONS,  # row count
     PUSH_SUBMISSIONS,  # node, object
     MARK_OBJECTS,
-) = range(11)
+) = range(12)
 
 
 def execute_command(arrays: Arrays, command: int, time_us: int, first: int, second: int) -> int:
@@ -36,15 +37,20 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
     if lacks_space(arrays):
         return layout.NEEDS_SPACE
     if command in (ADD_PROGRAM, LINK_PROGRAM):
-        _link_program(arrays, position=first)
-    if command in (RUN, PERFORM_EFFECTS, ADD_PROGRAM):
+        link_program(arrays, position=first)
+    if command == ADD_PROGRAM:
+        arrays.frames[run.depth].position = layout.AT_START
+    elif command == CALL_ROUTINE:
+        frames.push_frame(arrays, call=first, is_unique=second)
+    if command in (RUN, PERFORM_EFFECTS, ADD_PROGRAM, CALL_ROUTINE):
         effect_count = second if command == PERFORM_EFFECTS else NONE
         return _run_events(arrays, time_us, state=first, effect_count=effect_count)
     if command == SELECT_NODE:
         run.node, run.time_us, run.sender, run.message = first, time_us, NONE, layout.NO_OBJECT
         run.event_us = time_us
         charge_cpu(arrays, node=first, duration_us=second)
-        _load_values(arrays)
+        frames.begin_step(arrays, True)
+        arrays.frames[0].position = layout.IN_PYTHON
     elif command == CRASH_NODES:
         processes.crash_nodes(arrays, time_us, count=first)
     elif command == RESUME_NODES:
@@ -60,24 +66,12 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
     return layout.FINISHED
 
 
-def _link_program(arrays: Arrays, position: int) -> None:
-    run = arrays.run[0]
-    if run.failed_query == NONE:
-        state = arrays.processes[run.node].state
-        arrays.memo[find_memo_row(arrays, state, run.message), 1] = position
-    else:
-        arrays.code[run.failed_query, 1] = position
-
-
 def write_exit(arrays: Arrays, reason: int) -> None:
-    run, values = arrays.run[0], arrays.values
+    run, values, frame = arrays.run[0], arrays.values, arrays.frames[arrays.run[0].depth]
     arrays.exit[0] = layout.HAS_FAILED if run.has_failed else reason
-    arrays.exit[1], arrays.exit[2], arrays.exit[3] = run.node, run.time_us, run.message
-    arrays.exit[4], arrays.exit[5], arrays.exit[6] = (
-        arrays.processes[run.node].state,
-        values[layout.NOW_VALUE],
-        run.sender,
-    )
+    arrays.exit[1], arrays.exit[2] = run.node, run.time_us
+    arrays.exit[3], arrays.exit[4] = frame.input if run.depth else run.message, frame.state
+    arrays.exit[5], arrays.exit[6] = values[layout.NOW_VALUE], run.sender
     arrays.exit[7], arrays.exit[8] = values[layout.DEADLINE_VALUE], values[layout.INPUT_VALUE]
 
 
@@ -100,14 +94,19 @@ def lacks_space(arrays: Arrays) -> bool:
 
 
 def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> int:
+    """Unless `effect_count` is NONE, the current frame has finished with these results."""
     run = arrays.run[0]
     while True:
-        if effect_count != NONE:
+        if effect_count != NONE and run.depth:
+            frames.pop_frame(arrays, state, effect_count)
+            if arrays.frames[run.depth].position == layout.IN_PYTHON:
+                return layout.HAS_RETURNED
+        elif effect_count != NONE:
             perform_effects(arrays, state, effect_count)
-            run.is_pending, effect_count = 0, NONE
+            run.is_pending = 0
             if run.held_count:
                 return layout.HAS_HELD_EFFECTS
-        if not run.is_pending:
+        while not run.is_pending:
             if run.needs_advisor:
                 return layout.NEEDS_ADVISOR
             if lacks_space(arrays):
@@ -115,24 +114,21 @@ def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> i
             index = pop_event(arrays, end_us)
             if index == NONE:
                 return layout.FINISHED
-            if not _begin_event(arrays, index):
-                continue
-            if run.node >= run.node_count:
-                return layout.HAS_REPLY
-            run.is_pending = 1
-            reports.send_early_reports(arrays, run.node)
-        _load_values(arrays)
-        reason, state, effect_count = look_up_step(arrays)
-        if reason != layout.FINISHED:
+            is_unique = arrays.events[index].kind == layout.SUBMISSIONS
+            if _begin_event(arrays, index):
+                if run.node >= run.node_count:
+                    return layout.HAS_REPLY
+                frames.begin_step(arrays, is_unique)
+                reports.send_early_reports(arrays, run.node)
+        reason, state, effect_count = run_frame(arrays)
+        if reason == layout.NEEDS_ADVISOR:
             return reason
-
-
-def _load_values(arrays: Arrays) -> None:
-    run, values = arrays.run[0], arrays.values
-    values[layout.NODE_VALUE], values[layout.SENDER_VALUE] = run.node, run.sender
-    values[layout.NOW_VALUE] = processes.convert_to_local_us(arrays, run.node, run.time_us)
-    values[layout.DEADLINE_VALUE] = arrays.processes[run.node].deadline_us
-    values[layout.INPUT_VALUE] = run.message << layout.ADDRESS_BITS | max(run.signer, 0)
+        if reason != layout.FINISHED:
+            arrays.frames[run.depth].position = layout.IN_PYTHON
+            if run.depth:
+                is_recorded = reason == layout.NEEDS_RECORDED_STEP
+                return layout.NEEDS_RECORDED_CALL if is_recorded else layout.NEEDS_CALL
+            return reason
 
 
 def _begin_event(arrays: Arrays, index: int) -> bool:
@@ -154,7 +150,6 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
     prefetch_bytes(arrays.arena, process.first_table_offset - 1, 256)
     prefetch_bytes(arrays.rows, 2 * run.row_count + 64, 128)
     run.node, run.sender, run.signer, run.message = node, event.sender, event.signer, event.message
-    run.is_unique = kind == layout.SUBMISSIONS
     is_handled = False
     if is_input:
         if node >= run.node_count:
@@ -211,6 +206,8 @@ def _mark_objects(arrays: Arrays) -> None:
         for row in range(arrays.processes[node].disk_count):
             objects[arrays.disk_logs[node, row, 0]].is_marked = 1
     for column in range(len(arrays.columns)):
+        for node in range(run.node_count if arrays.columns[column].holds_state else 0):
+            objects[arrays.registers[node, column]].is_marked = 1
         for node in range(run.node_count if arrays.columns[column].holds_messages else 0):
             offset = arrays.registers[node, column]
             summary = offset and arrays.arena[offset - 1]

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gact.core.environment import NEVER, MessageTable, Register, Table, Timer
+from gact.core.environment import NEVER, MessageTable, Register, Routine, Table, Timer
 from gact.errors import RunError
 from gact.native.loader import load_kernels
 from gact.runtime.sim.kernel import layout
@@ -15,8 +15,8 @@ from gact.runtime.sim.kernel.layout import NONE, Arrays
 MAX_EVENT_COUNT = 1 << 26
 
 Exit = list[int]
-"""The reason; then the current event's node, virtual time, input and the node's state; then the
-node's own time, the sender, the node's deadline, and the input as a table retains it."""
+"""The reason; then the current event's node and virtual time; then the current frame's input and
+state; then the node's own time, the sender, its deadline, and the input as a table retains it."""
 
 
 def load_entry_point() -> Callable[..., int]:
@@ -44,13 +44,15 @@ class Kernel:
         for name in ("deadline_us", "timer_us", "later_timer_us"):
             arrays.processes[name] = NEVER
         arrays.processes["arrival_row"][node_count:] = range(address_count - node_count)
-        self.columns: dict[Register | Table, int] = {}
-        self._margin = self._disk_margin = 0
+        self.columns: dict[int, dict[Register | Table | Routine, int]] = {NONE: {}}  # by scope
+        self._column_count = self._item_count = self._disk_operation_count = 0
+        self._call_count = self._call_effect_count = 0
         self.reserve_space(16, 4)
 
     def rebind_arrays(self) -> None:
         """Point the compiled code at `arrays`, which are new or copied."""
         self.run = self.arrays.run[0]
+        self.logged_counts = self.arrays.frames["logged_count"]
         self._entry_point = load_entry_point()
         self._table = np.zeros((len(self.arrays), 4), np.int64)  # each array's address and shape
         for name, array in self.arrays._asdict().items():
@@ -67,13 +69,25 @@ class Kernel:
             self._grow_arrays()
 
     def reserve_space(self, item_count: int, disk_operation_count: int = 0) -> None:
-        """Declare that a step may add this many events or rows, and disk operations."""
-        if item_count > self._margin:
-            self._margin = item_count
-            self.run["margin"] = 2 * item_count + 4  # a bulk copy takes two events
-        if disk_operation_count > self._disk_margin:
-            self._disk_margin = disk_operation_count
-            self.run["disk_margin"] = disk_operation_count + 1
+        """Declare that a frame may add this many events or rows, and disk operations."""
+        if item_count > self._item_count or disk_operation_count > self._disk_operation_count:
+            self._item_count = max(self._item_count, item_count)
+            self._disk_operation_count = max(self._disk_operation_count, disk_operation_count)
+            self._update_margins()
+
+    def reserve_calls(self, call_count: int, effect_count: int = 0) -> None:
+        """Declare that a frame may make this many calls, and that one may have so many effects."""
+        if call_count > self._call_count or effect_count > self._call_effect_count:
+            self._call_count = max(self._call_count, call_count)
+            self._call_effect_count = max(self._call_effect_count, effect_count)
+            self._update_margins()
+
+    def _update_margins(self) -> None:
+        effect_count = self._call_count * self._call_effect_count
+        self.grow_array("call_log", self._call_count, axis=1)
+        self.grow_array("call_effects", effect_count)
+        self.run["margin"] = 2 * self._item_count + effect_count + 4  # a bulk copy takes two events
+        self.run["disk_margin"] = self._disk_operation_count + effect_count + 1
 
     def write_effects(self, words: list[int] | NDArray[np.int64]) -> int:
         """Copy rows of four words to `effects`, and return their count."""
@@ -81,18 +95,21 @@ class Kernel:
         self.grow_array("effects", count).ravel()[: len(words)] = words
         return count
 
-    def add_column(self, item: Register | Table) -> int:
-        """Give a register or a table its column in every node."""
-        column = self.columns[item] = len(self.columns)
+    def add_column(self, scope: int, item: Register | Table | Routine) -> int:
+        """Give `item` its column in every node. `scope` is a routine's column, or NONE."""
+        column = self.columns[scope][item] = self._column_count
+        self._column_count += 1
         columns = self.grow_array("columns", column + 1)
         registers = self.grow_array("registers", len(columns), axis=1)
-        if isinstance(item, Table):
+        if isinstance(item, Routine):
+            columns["holds_state"][column], self.columns[column] = True, {}
+        elif isinstance(item, Table):
             size = columns["table_size"][column] = item.size or self.node_count
             columns["holds_messages"][column] = isinstance(item, MessageTable)
             self.run["arena_margin"] += size + 1
         else:
             registers[:, column] = columns["initial"][column] = item.initial
-        if isinstance(item, Timer):
+        if isinstance(item, Timer) and scope == NONE:
             columns["timer"][self.run["timer_count"]] = column
             self.run["timer_count"] += 1
         return column

@@ -68,6 +68,21 @@ def clear_table(arrays: Arrays, node: int, column: int) -> None:
             arrays.arena[index] = 0
 
 
+def perform_write(
+    arrays: Arrays, node: int, code: int, first: int, second: int, third: int
+) -> bool:
+    """Perform the effect, and return True, if it writes to the node's tables or its mailbox."""
+    if code == layout.STORE_TABLE:
+        store_table(arrays, node, column=first, index=second, value=third)
+    elif code == layout.CLEAR_TABLE:
+        clear_table(arrays, node, column=first)
+    elif code == layout.TAKE_HINTS:
+        remove_hints(arrays, node, count=first, excess_count=second)
+    else:
+        return False
+    return True
+
+
 def deliver_hints(arrays: Arrays, count: int) -> None:
     """Deliver rows of (node, arrival time, hint, trace entry), as `NodeEnvironment` does."""
     for row in range(count):
@@ -127,8 +142,10 @@ def stop_node(arrays: Arrays, node: int) -> None:
     for column in range(len(arrays.columns)):
         if arrays.columns[column].table_size:
             clear_table(arrays, node, column)
-        else:
-            arrays.registers[node, column] = arrays.columns[column].initial
+            continue
+        if arrays.columns[column].holds_state:
+            arrays.objects[arrays.registers[node, column]].holder_count -= 1
+        arrays.registers[node, column] = arrays.columns[column].initial
 
 
 def crash_nodes(arrays: Arrays, now_us: int, count: int) -> None:

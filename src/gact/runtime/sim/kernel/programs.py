@@ -3,14 +3,15 @@
 A program is a decision tree. Its instructions compute a node's local integers, its queries select
 the branch that Python took for the same answers, and each leaf has that step's state and effects.
 An instruction whose result is undefined or exceeds 64 bits leaves the step to Python. A program
-writes nothing before its last such instruction.
+writes nothing before its last such instruction, but the routines that it calls do.
 """
 
 from gact.core.local import MAX_INTEGER, MIN_INTEGER
-from gact.runtime.sim.kernel import layout
-from gact.runtime.sim.kernel.layout import NONE, Arrays
+from gact.runtime.sim.kernel import frames, layout
+from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
 
 SEEN_ONCE = -2
+_HAS_CALLED = layout.HAS_FAILED + 1
 _MAX_PRODUCT = 2.0**63 - 2.0**13  # leaves room for the rounding error of a product of floats
 
 
@@ -27,54 +28,96 @@ def find_memo_row(arrays: Arrays, state: int, message: int) -> int:
     return row
 
 
-def look_up_step(arrays: Arrays) -> tuple[int, int, int]:
-    """Return FINISHED with the pending event's next state and effect count, or what it needs."""
-    run = arrays.run[0]
-    if run.is_unique or not run.memoize:
-        return layout.NEEDS_STEP, 0, 0
-    state = arrays.processes[run.node].state
-    row = find_memo_row(arrays, state, run.message)
-    position = arrays.memo[row, 1]
-    if position == NONE and arrays.holder_counts[state] == 1:
-        arrays.memo[row, 1] = SEEN_ONCE  # recording costs more than executing, and may gain nothing
-        return layout.NEEDS_STEP, 0, 0
-    run.failed_query, run.query_count = NONE, 0
-    position = -layout.NEEDS_RECORDED_STEP if position < 0 else _find_leaf(arrays, position)
+def link_program(arrays: Arrays, position: int) -> None:
+    """Add the branch that the current frame lacked."""
+    frame = arrays.frames[arrays.run[0].depth]
+    if frame.failed_query == NONE:
+        arrays.memo[_find_frame_row(arrays), 1] = position
+    else:
+        arrays.code[frame.failed_query, 1] = position
+
+
+def _find_frame_row(arrays: Arrays) -> int:
+    depth = arrays.run[0].depth
+    frame = arrays.frames[depth]
+    return find_memo_row(arrays, frame.state | min(depth, 1) << 30, frame.input)
+
+
+def run_frame(arrays: Arrays) -> tuple[int, int, int]:
+    """Return FINISHED with the current frame's next state and effect count, or what it needs.
+
+    The frame may be that of a routine which was called meanwhile.
+    """
+    run, code, position = arrays.run[0], arrays.code, -_HAS_CALLED
+    while position == -_HAS_CALLED:
+        position = arrays.frames[run.depth].position
+        if position == layout.AT_START:
+            position = _find_program(arrays)
+        if position >= 0:
+            position = _find_leaf(arrays, position)
     if position < 0:
         return -position, 0, 0
-    code, effect_count = arrays.code, arrays.code[position, 2]
+    effect_count, base = code[position, 2], run.depth * layout.VALUE_COUNT
     for index in range(effect_count):
         for column in range(4):
             arrays.effects[index, column] = code[position + 1 + index, column]
     first = position + 1 + effect_count
     for index in range(first, first + code[position, 3]):
-        arrays.effects[code[index, 0] >> 2, code[index, 0] & 3] = arrays.values[code[index, 1]]
+        value = arrays.values[base + code[index, 1]]
+        arrays.effects[code[index, 0] >> 2, code[index, 0] & 3] = value
     return layout.FINISHED, code[position, 1], effect_count
 
 
+def _find_program(arrays: Arrays) -> int:
+    """Return the position of the current frame's program, or the negated reason to stop."""
+    run = arrays.run[0]
+    frame = arrays.frames[run.depth]
+    frame.failed_query, frame.query_count, frame.call_count = NONE, 0, 0
+    if not run.memoize or (frame.is_unique and not run.depth):
+        return -layout.NEEDS_STEP
+    row = _find_frame_row(arrays)
+    position: int = arrays.memo[row, 1]
+    if position >= 0:
+        return position
+    if run.depth:
+        is_shared = frame.state == NO_OBJECT or (
+            arrays.objects[frame.state].holder_count > 1 and not frame.is_unique
+        )
+    else:
+        is_shared = arrays.holder_counts[frame.state] > 1
+    if is_shared or position == SEEN_ONCE:
+        return -layout.NEEDS_RECORDED_STEP
+    arrays.memo[row, 1] = SEEN_ONCE  # recording costs more than executing, and may gain nothing
+    return -layout.NEEDS_STEP
+
+
 def _find_leaf(arrays: Arrays, position: int) -> int:
-    """Return the position of the pending event's leaf, or the negated reason to stop."""
+    """Return the position of the current frame's leaf, or the negated reason to stop."""
     run, code, values = arrays.run[0], arrays.code, arrays.values
-    node, query_count = run.node, 0
+    node, frame, base = run.node, arrays.frames[run.depth], run.depth * layout.VALUE_COUNT
+    query_count = frame.query_count
     while True:
         operation, target = code[position, 0], code[position, 1]
         source, right = code[position, 2], code[position, 3]
         position += 1
         if not operation & layout.IMMEDIATE:
-            right = values[right]
+            right = values[base + right]
         operation &= layout.IMMEDIATE - 1
         if operation & layout.QUERY:
-            left = values[source]
+            left = values[base + source]
             result = layout.LESS if left < right else layout.GREATER
             if operation & (layout.EQUAL if left == right else result):
                 query_count += 1
-            elif target == NONE:
-                run.failed_query, run.query_count = position - 1, query_count
-                return -layout.NEEDS_RECORDED_STEP
-            else:
+            elif target >= 0:
                 position = target
+            elif target == NONE and frame.is_unique and frame.state != NO_OBJECT:
+                code[position - 1, 1] = SEEN_ONCE
+                return -layout.NEEDS_STEP
+            else:
+                frame.failed_query, frame.query_count = position - 1, query_count
+                return -layout.NEEDS_RECORDED_STEP
         elif operation == layout.LOAD_REGISTER:
-            values[target] = arrays.registers[node, source]
+            values[base + target] = arrays.registers[node, source]
         elif operation == layout.STORE_REGISTER:
             arrays.registers[node, target] = right
         elif operation == layout.CHECK_INDEX:
@@ -82,17 +125,28 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
                 return -layout.NEEDS_STEP
         elif operation == layout.LOAD_TABLE:
             offset = arrays.registers[node, source]
-            values[target] = arrays.arena[offset + right] if offset else 0
+            values[base + target] = arrays.arena[offset + right] if offset else 0
         elif operation == layout.LOOK_UP:
-            values[target] = arrays.constants[source + right]
+            values[base + target] = arrays.constants[source + right]
         elif operation == layout.LOAD_MAILBOX:
             if arrays.processes[node].has_report:
+                frame.position, frame.query_count = position - 1, query_count
                 return -layout.NEEDS_ADVISOR
-            values[target] = read_mailbox(arrays, node, source, right, values[layout.NOW_VALUE])
+            now_us = values[layout.NOW_VALUE]
+            values[base + target] = read_mailbox(arrays, node, source, right, now_us)
+        elif operation == layout.PASS_ARGUMENT:
+            values[base + layout.VALUE_COUNT + layout.FIRST_VALUE + target] = right
+        elif operation == layout.CALL:
+            if frame.call_count == frame.logged_count:
+                frame.position, frame.query_count = position - 1, query_count
+                frames.push_frame(arrays, source, frame.is_unique)
+                return -_HAS_CALLED
+            frames.load_results(arrays, base + target)
         elif operation == layout.RETURN:
             return position - 1
         else:
-            is_exact, values[target] = _compute_result(operation, values[source], right)
+            left = values[base + source]
+            is_exact, values[base + target] = _compute_result(operation, left, right)
             if not is_exact:
                 return -layout.NEEDS_STEP
 

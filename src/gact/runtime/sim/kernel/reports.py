@@ -17,14 +17,15 @@ from gact.advisors.calls.report_layout import (
     REPORT_WIDTH,
     TIMEOUT_REPORT,
 )
+from gact.arrays import IntArray
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.events import create_event, push_event
 from gact.runtime.sim.kernel.layout import NEXT_REPORT, NONE, Arrays
 
 
-def create_report(arrays: Arrays, effect_row: int) -> None:
+def create_report(arrays: Arrays, effects: IntArray, effect_row: int) -> None:
     """Perform the REPORT effect in that row, with the REPORT_VALUES that follow it."""
-    run, effects, pending = arrays.run[0], arrays.effects, arrays.pending_reports
+    run, pending = arrays.run[0], arrays.pending_reports
     process, row = arrays.processes[run.node], run.free_report
     run.free_report, pending[row, NEXT_REPORT] = pending[row, NEXT_REPORT], NONE
     run.free_report_count -= 1
