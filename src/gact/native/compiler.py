@@ -14,7 +14,8 @@ import numpy as np
 from llvmlite import binding as llvm
 from msgspec import msgpack
 
-from gact.native.loader import ObjectCode, ParameterKind, create_target_machine
+from gact.native.loader import ObjectCode, create_target_machine
+from gact.native.wrapper import ParameterKind, build_wrapper
 
 _numba: Any = numba  # its annotations are incomplete
 _OPTIONS = {"error_model": "numpy", "forceinline": True}
@@ -40,8 +41,11 @@ def _compile_kernel(function: Any) -> ObjectCode:
     for callee in module.functions:
         if callee.is_declaration and callee.name.startswith(("numba_", "NRT_", "Py")):
             raise TypeError(f"kernel {function.__name__} allocates or raises: calls {callee.name}")
-    code = create_target_machine().emit_object(module)
-    return ObjectCode(function.__name__, compiled.native_name, kinds, code)
+    symbol = f"python.{compiled.native_name}"
+    wrapper = llvm.parse_assembly(build_wrapper(symbol, compiled.native_name, kinds))
+    wrapper.triple, wrapper.data_layout = module.triple, module.data_layout
+    module.link_in(wrapper)
+    return ObjectCode(function.__name__, symbol, create_target_machine().emit_object(module))
 
 
 def _convert_annotation(annotation: Any) -> tuple[ParameterKind, Any]:

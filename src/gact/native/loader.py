@@ -15,7 +15,7 @@ from contextlib import suppress
 from functools import cache
 from importlib.util import find_spec
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 from blake3 import blake3
 from msgspec import Struct, msgpack
@@ -23,31 +23,34 @@ from msgspec import Struct, msgpack
 from gact.errors import RunError
 from gact.system import count_available_cores
 
-ParameterKind = Literal["integer", "float", "bytes", "array"]
-
 _CHECKSUM_BYTES = 32
 _COMPILER_MODULE = "gact.native.compiler"
 _TOOLCHAIN = ("numba", "llvmlite", "numpy")
+_METH_FASTCALL = 0x80
 _declared_module_names: set[str] = set()
+_loaded_code: list[object] = []  # a built-in function refers to these without owning them
 
 
 class ObjectCode(Struct, frozen=True):
     name: str
     symbol: str
-    parameter_kinds: tuple[ParameterKind, ...]
     code: bytes
 
 
-class _ArrayParameter:
-    from_param = (ctypes.c_char * 0).from_buffer  # refuses a read-only or strided array
+class _MethodDefinition(ctypes.Structure):
+    """CPython's `PyMethodDef`."""
+
+    _fields_ = (
+        ("name", ctypes.c_char_p),
+        ("address", ctypes.c_void_p),
+        ("flags", ctypes.c_int),
+        ("docstring", ctypes.c_char_p),
+    )
 
 
-_PARAMETER_TYPES: dict[ParameterKind, Any] = {
-    "integer": ctypes.c_int64,
-    "float": ctypes.c_double,
-    "bytes": ctypes.c_char_p,
-    "array": _ArrayParameter,
-}
+_create_function = ctypes.PYFUNCTYPE(ctypes.py_object, *[ctypes.c_void_p] * 3)(
+    ("PyCFunction_NewEx", ctypes.pythonapi)
+)
 
 
 class KernelModule:
@@ -82,10 +85,10 @@ def load_kernels(module_name: str) -> dict[str, Any]:
     engine.finalize_object()
     kernels = {}
     for item in items:
-        kernel: Any = ctypes.PYFUNCTYPE(ctypes.c_int64)(engine.get_function_address(item.symbol))
-        kernel.argtypes = [_PARAMETER_TYPES[kind] for kind in item.parameter_kinds]
-        kernel.engine = engine  # owns the executable memory
-        kernels[item.name] = kernel
+        address = engine.get_function_address(item.symbol)
+        definition = _MethodDefinition(item.name.encode(), address, _METH_FASTCALL)
+        _loaded_code.append((engine, definition))
+        kernels[item.name] = _create_function(ctypes.addressof(definition), None, None)
     return kernels
 
 
