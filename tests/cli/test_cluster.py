@@ -124,6 +124,7 @@ def test_copied_directory_runs_on_two_hosts_with_metrics(directory, tmp_path):
         run_command(directory, "client", "put", "key", "value")
         assert run_command(copy, "client", "get", "key").strip() == "value"
         assert [status["node"] for status in read_statuses(copy) if status["pid"]] == [2, 3]
+        assert read_statuses(copy)[0]["halt"] is None
         wait_until(lambda: "advised" in [status["mode"] for status in read_statuses(copy)])
         kill_nodes(directory, [1])
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

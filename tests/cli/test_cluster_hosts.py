@@ -37,7 +37,7 @@ def test_replaced_host_abstains_until_a_quorum_of_the_others_answers(hosts):
     assert hosts.read_status(1)["pid"] is None
 
     error = hosts.run_command(1, "up", "--set=live.start_timeout_s=8", expected_status=3).stderr
-    assert "node 1 has lost its disk and has not rejoined" in error
+    assert "node 1 did not rejoin" in error
     halt = wait_until(lambda: hosts.read_status(1)["halt"])
     assert "lost disks: 1; unreachable: 3" in halt
     with gact.Client(hosts.directories[0], timeout_s=3) as client, pytest.raises(TimeoutError):
@@ -52,7 +52,7 @@ def test_replaced_host_abstains_until_a_quorum_of_the_others_answers(hosts):
 def test_first_start_beside_a_running_quorum_joins_as_a_lost_disk(hosts):
     hosts.replace_host(1)
     put_value(hosts.directories[0], b"value")  # no recent certificate names node 1
-    assert "lost its disk (empty)" in hosts.run_command(1, "up", "--first-start").stderr
+    assert "the disk is lost (empty)" in hosts.run_command(1, "up", "--first-start").stderr
     assert hosts.read_status(1)["disk"] == "intact"
     assert "has run" in hosts.run_command(1, "up", "--first-start", expected_status=2).stderr
     assert hosts.read_status(1)["is_caught_up"]

@@ -47,11 +47,13 @@ def test_halted_cluster_recovers_twice_with_every_value(tmp_path):
             kill_nodes(directory, lost_nodes)
             wipe_nodes(directory, lost_nodes)
             assert "halted" in run_command(directory, "cluster", "up", expected_status=3)
-            assert "are running" in run_command(directory, "cluster", "recover", expected_status=2)
+            assert "must be stopped" in run_command(
+                directory, "cluster", "recover", expected_status=2
+            )
             run_command(directory, "cluster", "down")
             files = read_files(tmp_path)
             error = run_command(directory, "cluster", "recover", expected_status=2)
-            assert "may be lost, but only if at least 1 of the 2" in error
+            assert "may be lost, but only if" in error and "at least 1 of the 2" in error
             assert read_files(tmp_path) == files
             run_command(directory, "cluster", "recover", "--accept-data-loss")
             wipe_nodes(directory, [3])  # it fetches the epoch's checkpoint, or a later one
@@ -101,7 +103,7 @@ def test_recovery_reads_the_disks_of_other_hosts(tmp_path):
             hosts.replace_host(node)
         source = f"--from={hosts.directories[3]}"
         error = run_command(directory, "cluster", "recover", source, expected_status=2)
-        assert "nodes 3 are running" in error
+        assert "node 3 must be stopped" in error
         hosts.run_command(3, "down")
         error = run_command(directory, "cluster", "recover", expected_status=2)
         assert "intact: 0; not found: 1-3" in error and "the only copies" in error
@@ -117,6 +119,6 @@ def test_recovery_reads_the_disks_of_other_hosts(tmp_path):
         hosts.start_first_time()
         assert read_values(directory, values) == values
         hosts.replace_host(1)
-        assert "lost its disk" in hosts.run_command(1, "up").stderr
+        assert "the disk is lost" in hosts.run_command(1, "up").stderr
         hosts.run_command(3, "down")
         assert read_values(directory, values) == values

@@ -32,7 +32,12 @@ from gact.runtime.launcher.standing_directory import (
     write_settings,
 )
 from gact.runtime.launcher.standing_first_start import check_unused_disks, initialize_nodes
-from gact.runtime.launcher.standing_health import describe_halt, describe_lost_disk, lacks_quorum
+from gact.runtime.launcher.standing_health import (
+    describe_halt,
+    lacks_quorum,
+    name_nodes,
+    warn_of_lost_disks,
+)
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.membership import ClusterDirectory, Endpoint
@@ -87,9 +92,7 @@ def start_cluster(
         settings.time_zero_ns = settings.time_zero_ns or time.time_ns()
         write_settings(cluster.path, settings)
         group.release_processes(settings.time_zero_ns)
-        for report in inspect_nodes(cluster, stopped_nodes):
-            if report.pid and report.disk != "intact":
-                _logger.warning("warning: %s", describe_lost_disk(report))
+        warn_of_lost_disks([item for item in inspect_nodes(cluster, stopped_nodes) if item.pid])
         if should_wait:
             failures += _wait_for_commits(cluster, nodes, group, spec.live.start_timeout_s)
         group.detach_processes()
@@ -128,8 +131,7 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
         check_host_limits(settings.spec, 1, cluster.path)
         if is_first_start:
             initialize_nodes(cluster, [node], should_ask_peers=True)
-    if (report := inspect_nodes(cluster, [node])[0]).disk == "empty":
-        _logger.warning("warning: %s", describe_lost_disk(report))
+    warn_of_lost_disks(inspect_nodes(cluster, [node]))
     run_job = _build_node_job(cluster, settings.spec, node, is_new=False).prepare_runner()
     run_job(lambda: settings.time_zero_ns or time.time_ns())
 
@@ -229,19 +231,19 @@ def _wait_for_commits(
             # A commit after the status "intact" shows that the write of that status has returned.
             elif report.is_caught_up and height > first_heights.setdefault(report.node, height):
                 committing_nodes.add(report.node)
-        waiting = [item for item in reports if item.pid and item.node not in committing_nodes]
-        rejoining = [item for item in waiting if item.node in lost_nodes]
-        is_settled = (committing_nodes and not rejoining) or lacks_quorum(cluster, reports)
+        waiting_nodes = {report.node for report in reports if report.pid} - committing_nodes
+        rejoining_nodes = waiting_nodes & lost_nodes
+        is_settled = (committing_nodes and not rejoining_nodes) or lacks_quorum(cluster, reports)
         now_s = time.monotonic()
         grace_end_s = min(grace_end_s, now_s + _STRAGGLER_TIMEOUT_S) if is_settled else inf
-        if not waiting or now_s > min(deadline_s, grace_end_s):
+        if not waiting_nodes or now_s > min(deadline_s, grace_end_s):
             break
-    failures += [f"node {item.node} has lost its disk and has not rejoined" for item in rejoining]
+    if rejoining_nodes:
+        failures.append(f"{name_nodes(rejoining_nodes)} did not rejoin after losing a disk")
     if halt := describe_halt(cluster, reports):
         return [*failures, halt]
     if not committing_nodes:
-        return [*failures, f"no node committed a block within live.start_timeout_s = {timeout_s:g}"]
-    for report in waiting:
-        if report not in rejoining:
-            _logger.warning("warning: node %d runs, but has not caught up yet", report.node)
+        return [*failures, f"no block was committed within live.start_timeout_s = {timeout_s:g}"]
+    if lagging_nodes := waiting_nodes - lost_nodes:
+        _logger.warning("warning: %s did not catch up yet", name_nodes(lagging_nodes))
     return failures

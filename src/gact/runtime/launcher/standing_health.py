@@ -1,8 +1,9 @@
 """Explains why a standing cluster, or one of its nodes, does not commit."""
 
+import logging
 import socket
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from gact.errors import InputError
@@ -14,13 +15,21 @@ from gact.transport.membership import ClusterDirectory
 _STALL_TIMEOUT_COUNT = 5  # base timeouts without a commit
 _CONNECT_TIMEOUT_S = 2.0
 _PROBE_THREAD_COUNT = 128
+_logger = logging.getLogger(__name__)
 
 
-def describe_lost_disk(report: NodeReport) -> str:
-    return (
-        f"node {report.node} has lost its disk ({report.disk}), and abstains until it rejoins"
-        + ("; to start a new cluster instead, add --first-start" if report.disk == "empty" else "")
-    )
+def name_nodes(nodes: Collection[int]) -> str:
+    return f"{'node' if len(nodes) == 1 else 'nodes'} {format_node_set(nodes)}"
+
+
+def warn_of_lost_disks(reports: Sequence[NodeReport]) -> None:
+    for status in sorted({report.disk for report in reports} - {"intact"}):
+        _logger.warning(
+            "warning: %s: the disk is lost (%s), so the node abstains until it has rejoined%s",
+            name_nodes([report.node for report in reports if report.disk == status]),
+            status,
+            "; to start a new cluster instead, add --first-start" if status == "empty" else "",
+        )
 
 
 def list_node_warnings(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> list[str]:
@@ -44,6 +53,10 @@ def lacks_quorum(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> bo
 def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> str | None:
     """Return the cause and the remedy, or None if this host commits or has simply been stopped."""
     config = cluster.config
+    # Several hosts may be addresses of this machine, each with its own copy of the directory.
+    absent_nodes = [report.node for report in reports if not report.pid and report.disk == "empty"]
+    foreign_nodes = find_listening_nodes(cluster, absent_nodes)
+    reports = [report for report in reports if report.node not in foreign_nodes]
     lost_nodes = [report.node for report in reports if report.disk != "intact"]
     max_lost_count = config.node_count - config.quorum
     running_nodes = [report.node for report in reports if report.pid]

@@ -32,7 +32,7 @@ from gact.runtime.launcher.provisioning import name_data_root
 from gact.runtime.launcher.standing import OPERATOR_PROCESS
 from gact.runtime.launcher.standing_directory import check_public_keys, read_settings
 from gact.runtime.launcher.standing_first_start import read_initial_state
-from gact.runtime.launcher.standing_health import find_listening_nodes
+from gact.runtime.launcher.standing_health import find_listening_nodes, name_nodes
 from gact.spec.node_sets import format_node_set
 from gact.storage.checkpoints import write_initial_checkpoint
 from gact.storage.disk import DiskDirectory
@@ -85,7 +85,7 @@ def _lock_stopped_nodes(cluster: ClusterDirectory, stack: ExitStack) -> None:
     running_nodes = {node for node in nodes if find_process(cluster.path, get_node_name(node))}
     if running_nodes := running_nodes | find_listening_nodes(cluster, nodes):
         raise InputError(
-            f"{cluster.path}: nodes {format_node_set(running_nodes)} are running; run "
+            f"{cluster.path}: {name_nodes(running_nodes)} must be stopped; run "
             "`gact cluster down` on every host before you copy their disks and recover"
         )
     for node in nodes:
@@ -149,8 +149,8 @@ def _describe_risk(cluster: ClusterDirectory, intact_count: int, kept: KeptChain
         return "Acknowledged commands may be lost: the lost disks may have held the only copies."
     if copy_count <= cluster.config.f:
         return (
-            f"Acknowledged commands may be lost, but only if at least {copy_count} of the "
-            f"{intact_count} intact disks are Byzantine or were rolled back unnoticed."
+            f"Acknowledged commands may be lost, but only if Byzantine nodes or unnoticed "
+            f"rollbacks have changed at least {copy_count} of the {intact_count} intact disks."
         )
     return None
 
