@@ -1,0 +1,59 @@
+"""A sample of `benchmarks/stored_compatibility.py`. Never regenerate these fixtures.
+
+Each archive has four cases, and 200 specifications from `random_specifications.py --extreme`.
+Those of 99cec7e have a WAN preset, rules that compare different units, and rules with the names
+of later built-in ones.
+"""
+
+import json
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from gact.spec.experiment import ExperimentSpec
+from gact.spec.schema import list_keys, list_types
+from tests.compatibility.opening import open_case
+from tests.compatibility.specifications import open_specification
+
+CASES = {
+    "99cec7e": ["003-sim", "020-live", "020-campaign", "027-cluster"],
+    "66a7e1c": ["011-sim", "005-live", "032-campaign", "007-cluster"],
+}
+
+
+def unpack_release(release, directory):
+    archive_path = Path(__file__).with_name("fixtures") / f"generated-{release}.tar.xz"
+    shutil.unpack_archive(archive_path, directory)
+
+
+@pytest.mark.parametrize(
+    ("release", "name"),
+    [
+        pytest.param(release, name, marks=[pytest.mark.live] if "cluster" in name else [])
+        for release, names in CASES.items()
+        for name in names
+    ],
+)
+def test_every_command_opens_the_stored_case(tmp_path, release, name):
+    unpack_release(release, tmp_path)
+    open_case(tmp_path / name)
+
+
+@pytest.mark.parametrize("release", CASES)
+def test_stored_specifications_keep_every_value(tmp_path, release):
+    unpack_release(release, tmp_path)
+    lines = (tmp_path / "specifications.jsonl").read_text().splitlines()
+    assert len(lines) == 200
+    for line in lines:
+        open_specification(json.loads(line), release)
+
+
+def test_decoding_a_specification_runs_no_validation():
+    """A check in `__post_init__` would also judge what earlier versions stored."""
+    paths = {path[:-1] for path in list_keys(ExperimentSpec)}
+    types = [info for path in paths for info in list_types(ExperimentSpec, path)]
+    structs = {info.cls for info in types if isinstance(info, msgspec.inspect.StructType)}
+    assert len(structs) > 20
+    assert [struct for struct in structs if hasattr(struct, "__post_init__")] == []
