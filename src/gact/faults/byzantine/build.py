@@ -25,23 +25,14 @@ _BEHAVIORS: dict[faults.Behavior, type[Behavior]] = {
 
 
 class LogicFactory:
-    """Nodes with the same behaviors get the same `Logic`."""
-
     def __init__(self, spec: ExperimentSpec, shared: SharedWork) -> None:
-        self._spec = spec
-        self._correct = CorrectLogic(shared, build_policy(spec.guard, shared.config))
-        self._members = [frozenset(spec.resolve_nodes(entry.nodes)) for entry in spec.byzantine]
-        self._logics: dict[tuple[int, ...], Logic] = {(): self._correct}
+        correct = CorrectLogic(shared, build_policy(spec.guard, shared.config))
+        behaviors = [
+            _BEHAVIORS[entry.behavior](correct, index, entry, spec.resolve_nodes)
+            for index, entry in enumerate(spec.byzantine)
+        ]
+        self._logic: Logic = ByzantineLogic(correct, behaviors) if behaviors else correct
 
     def get_logic(self, node_id: int) -> Logic:
-        """The first `[[byzantine]]` entry that names the node is its innermost behavior."""
-        spec = self._spec
-        indexes = tuple(index for index, nodes in enumerate(self._members) if node_id in nodes)
-        if indexes not in self._logics:
-            behaviors = [
-                _BEHAVIORS[entry.behavior](self._correct, index, entry, spec.resolve_nodes)
-                for index, entry in enumerate(spec.byzantine)
-                if index in indexes
-            ]
-            self._logics[indexes] = ByzantineLogic(self._correct, behaviors)
-        return self._logics[indexes]
+        """All nodes get the same one, so that they can share simulated steps."""
+        return self._logic

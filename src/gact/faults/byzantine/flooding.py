@@ -1,6 +1,7 @@
 """Behaviors that send extra messages at a fixed rate."""
 
 from collections.abc import Sequence
+from typing import get_args
 
 from gact.consensus.effects import Multicast, Resend, Transmission
 from gact.consensus.messages import PeerMessage, ShareMessage, Timeout
@@ -30,7 +31,7 @@ class _Flooder(Behavior):
         raise NotImplementedError
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
-        if isinstance(event, Start):
+        if isinstance(event, Start) and self.is_member(attack):
             attack.environment[self.timer] = self.start_us
         return super().wrap_step(attack, step_inner, event)
 
@@ -48,6 +49,8 @@ class TimeoutFlooder(_Flooder):
     They go to `targets`; by default, to the current view's collectors.
     """
 
+    outgoing_types = ()
+
     def build_flood(self, attack: Attack) -> Sequence[Effect]:
         environment, entry, targets = attack.environment, attack.replica.entry, self.targets
         count = int((environment.now_us - self.start_us) // self._interval_us) + 1
@@ -62,6 +65,8 @@ class TimeoutFlooder(_Flooder):
 class MessageReplayer(_Flooder):
     """Sends its votes and timeouts twice, and old messages of other nodes to `targets`."""
 
+    incoming_types, outgoing_types = get_args(PeerMessage), get_args(ShareMessage)
+
     def prepare_behavior(self) -> None:
         super().prepare_behavior()
         self._destinations = self.targets or tuple(range(self.config.node_count))
@@ -72,16 +77,14 @@ class MessageReplayer(_Flooder):
 
     def rewrite_incoming(self, attack: Attack, event: Input) -> Input:
         environment = attack.environment
-        if isinstance(event, PeerMessage):
-            slot = look_up(_SLOTS, environment[self._received_count] % len(_SLOTS))
-            environment.retain_message(self._stored, slot)
-            environment[self._received_count] += 1
-            environment[self._stored_count] = get_maximum(environment[self._stored_count], slot + 1)
+        slot = look_up(_SLOTS, environment[self._received_count] % len(_SLOTS))
+        environment.retain_message(self._stored, slot)
+        environment[self._received_count] += 1
+        environment[self._stored_count] = get_maximum(environment[self._stored_count], slot + 1)
         return event
 
     def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:
-        is_share = not isinstance(effect, Resend) and isinstance(effect.message, ShareMessage)
-        return (effect, effect) if is_share else (effect,)
+        return effect, effect
 
     def build_flood(self, attack: Attack) -> Sequence[Effect]:
         environment = attack.environment

@@ -38,6 +38,8 @@ class SilentNode(Behavior):
 class CensoringNode(Behavior):
     """Drops the requests of `sessions` with no `Refusal`, or with `delay_ms` accepts them late."""
 
+    incoming_types, outgoing_types = (Submissions,), ()
+
     def prepare_behavior(self) -> None:
         self._release_timer = Timer("held_submission")
 
@@ -93,15 +95,13 @@ class SelectiveSender(Behavior):
 class PayloadWithholder(Behavior):
     """Votes and sends headers, but gives `targets` (default: all) no payload or snapshot chunk."""
 
+    outgoing_types = (Proposal, PayloadResponse, SyncResponse, ChunkResponse)
+
     def prepare_behavior(self) -> None:
         self._denied = self.addresses if self.targets is None else frozenset(self.targets)
         self._served = self.addresses - self._denied
 
     def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:
-        if isinstance(effect, Resend) or not isinstance(
-            effect.message, Proposal | PayloadResponse | SyncResponse | ChunkResponse
-        ):
-            return (effect,)
         effects = [restrict_recipients(effect, self._served)] if self._served else []
         if isinstance(effect, Broadcast) and isinstance(effect.message, Proposal):
             header = replace(effect, message=effect.message.header)
@@ -123,13 +123,14 @@ class SlowLeader(Behavior):
         self._delay_us = default_us if delay_ms is None else round(delay_ms * 1_000)
         self.timer = Timer("delayed_proposal")
 
+    def may_rewrite(self, effect: Transmission | Resend) -> bool:
+        """Only a block's leader broadcasts or multicasts it."""
+        return isinstance(effect, Broadcast | Multicast) and isinstance(
+            effect.message, Header | Proposal
+        )
+
     def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:
         environment = attack.environment
-        if not isinstance(effect, Broadcast | Multicast):
-            return (effect,)
-        header = effect.message.header if isinstance(effect.message, Proposal) else effect.message
-        if not isinstance(header, Header) or environment.node_id != header.proposer:
-            return (effect,)
         due_us = read_exact(environment.now_us) + self._delay_us
         delayed = attack.behaviors[self] = (*(attack.behaviors[self] or ()), (due_us, effect))
         environment[self.timer] = delayed[0][0]

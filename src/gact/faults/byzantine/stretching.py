@@ -25,20 +25,20 @@ class TimeoutStretcher(Behavior):
         self._proposal_time = Register("stretched_proposal_us")
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
-        if not self.is_active(attack):
-            return step_inner(event)
-        if isinstance(event, Vote) and event.round % VIEW_ROUND_COUNT == 0:
+        is_last_vote = isinstance(event, Vote) and event.round % VIEW_ROUND_COUNT == 0
+        if is_last_vote and self.is_active(attack):
             return []
         environment, previous_block = attack.environment, attack.replica.leader.block
         effects = step_inner(event)
         block = attack.replica.leader.block
-        if block is not None and block is not previous_block:
+        if block is not None and block is not previous_block and self.is_active(attack):
             is_first_round = block.round % VIEW_ROUND_COUNT == 1
             start_us = environment[ROUND_START] if is_first_round else environment.now_us
             timeout_us = 1000 * attack.replica.parameters.timeout_ms
             environment[self._proposal_time] = start_us + timeout_us - self._margin_us
             effects = [self.action, *effects]
-        environment[LEADER_TIMER] = get_maximum(
-            environment[LEADER_TIMER], environment[self._proposal_time]
-        )
+        if attack.replica.entry.leader in self.nodes:
+            environment[LEADER_TIMER] = get_maximum(
+                environment[LEADER_TIMER], environment[self._proposal_time]
+            )
         return effects

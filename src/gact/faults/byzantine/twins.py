@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from gact.arrays import IntArray
 from gact.consensus.effects import Broadcast, Resend, Transmission
 from gact.consensus.handlers import TIMERS
+from gact.consensus.leader import LEADER_TIMER
 from gact.consensus.messages import (
     Certificates,
     Encapsulated,
@@ -17,6 +18,7 @@ from gact.consensus.messages import (
     Proposal,
     RestartAnswer,
 )
+from gact.consensus.pacemaker import ROUND_START, ROUND_TIMER
 from gact.core.effects import Effect
 from gact.core.environment import NEVER, Environment, MessageTable, Register, Signer, Slot, Table
 from gact.core.local import look_up
@@ -87,12 +89,12 @@ class _TwinEnvironment(Environment):
 class EquivocatingNode(Behavior):
     """Instance k is connected to group k, to instance k of each colluder, and to nodes in no group.
 
-    Only instance 0 has a disk and a trace. The behavior's state is that of the others. They only
-    receive before the window, and end with it.
+    Only instance 0 has a disk and a trace. The behavior's state is that of the others. They start
+    as copies of instance 0 at the window's first input, and end with the window.
     """
 
     def prepare_behavior(self) -> None:
-        colluders = self._colluders = frozenset(self.resolve_nodes(self.spec.nodes))
+        colluders = self.nodes
         others = tuple(sorted(set(range(self.config.node_count)) - colluders))
         middle = len(others) // 2
         groups = list(map(self.resolve_nodes, self.spec.groups)) or [
@@ -102,7 +104,9 @@ class EquivocatingNode(Behavior):
         channels = {node: index for index, group in enumerate(groups) for node in group}
         channels |= dict.fromkeys(colluders, 0)
         self._channels = tuple(channels.get(item, _ALL_CHANNELS) for item in sorted(self.addresses))
-        self._is_colluder = tuple(int(item in colluders) for item in sorted(self.addresses))
+        self._shared_channels = tuple(
+            0 if item in colluders else _ALL_CHANNELS for item in sorted(self.addresses)
+        )
         self._peers = [
             frozenset(item for item in self.addresses if channels.get(item, index) == index)
             - colluders
@@ -111,13 +115,12 @@ class EquivocatingNode(Behavior):
         self._names = [_Names() for _ in groups[1:]]
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
-        if isinstance(event, Start):
-            attack.behaviors[self] = (self.logic.create_state(),) * len(self._names)
-        if attack.environment.now_us >= self.end_us:
+        if not self.is_active(attack):
             self._end_instances(attack)
             return step_inner(event)
-        is_active = self.is_active(attack)
-        events = self._route_input(attack, event, is_active)
+        if attack.behaviors[self] is None:
+            self._start_instances(attack)
+        events = self._route_input(attack, event)
         outputs = [[] if events[0] is None else step_inner(events[0])]
         states: list[NodeState] = list(attack.behaviors[self])
         for index, (names, own_event) in enumerate(zip(self._names, events[1:], strict=True)):
@@ -127,14 +130,18 @@ class EquivocatingNode(Behavior):
                 states[index], effects = self.logic.step(states[index], own_event, environment)
             outputs.append(effects)
         attack.behaviors[self] = tuple(states)
-        if not is_active:
-            return outputs[0]
         return [
             routed
             for channel, effects in enumerate(outputs)
             for effect in effects
             for routed in self._route_effect(channel, effect)
         ]
+
+    def _start_instances(self, attack: Attack) -> None:
+        attack.behaviors[self] = (attack.node,) * len(self._names)
+        for names in self._names:
+            for register in (ROUND_START, ROUND_TIMER, LEADER_TIMER):
+                attack.environment[names[register]] = attack.environment[register]
 
     def _end_instances(self, attack: Attack) -> None:
         if attack.behaviors[self] is not None:
@@ -143,21 +150,20 @@ class EquivocatingNode(Behavior):
                 for timer in TIMERS:
                     attack.environment[names[timer]] = NEVER
 
-    def _route_input(self, attack: Attack, event: Input, is_active: bool) -> list[Input | None]:
+    def _route_input(self, attack: Attack, event: Input) -> list[Input | None]:
         """Return what each instance receives."""
         channel = _ALL_CHANNELS
         if isinstance(event, Encapsulated):
             channel, event = event.channel, event.message
-        elif isinstance(event, Submissions) and is_active:
+        elif isinstance(event, Submissions):
             # Only instance 0 receives from even sessions, so that the instances' blocks differ.
             odd = Submissions(tuple(item for item in event.items if item[0] % 2))
             return [event, *[odd] * len(self._names)]
-        elif is_active and not isinstance(event, Start | TimerExpiry):
+        elif not isinstance(event, Start | TimerExpiry):
             # With the default groups, each instance gets all correct leaders' blocks.
             is_shared = not self.spec.groups and isinstance(event, Header | Proposal | Certificates)
             sender = attack.environment.sender
-            if not is_shared or look_up(self._is_colluder, sender):
-                channel = int(look_up(self._channels, sender))
+            channel = int(look_up(self._shared_channels if is_shared else self._channels, sender))
         if isinstance(event, RestartAnswer | PollResult):
             channel = _ALL_CHANNELS  # no group holds the quorum of answers that an instance needs
         indexes = range(len(self._peers))
@@ -165,7 +171,7 @@ class EquivocatingNode(Behavior):
 
     def _route_effect(self, channel: int, effect: Effect) -> list[Effect]:
         if isinstance(effect, Resend):
-            return [restrict_recipients(effect, self._peers[0] | self._colluders)]
+            return [restrict_recipients(effect, self._peers[0] | self.nodes)]
         if not isinstance(effect, Transmission):
             return [] if channel else [effect]
         message, private = effect.message, effect
@@ -177,5 +183,5 @@ class EquivocatingNode(Behavior):
         return [
             *([self.action] if is_rival else []),
             restrict_recipients(effect, self._peers[channel]),
-            restrict_recipients(private, self._colluders),
+            restrict_recipients(private, self.nodes),
         ]

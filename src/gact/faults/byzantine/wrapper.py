@@ -1,18 +1,23 @@
-"""The step function that lets behaviors intercept a node's messages during their time windows."""
+"""The step function that lets behaviors intercept a node's messages during their time windows.
+
+All nodes of an experiment run it. A behavior asks whether the node is one of its own only where
+that changes the step, so in the simulator Byzantine and correct nodes share all other steps.
+"""
 
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, ClassVar, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.effects import Milestone, Resend, Transmission
+from gact.consensus.effects import Milestone, Relay, Resend, Transmission
 from gact.consensus.replica import ReplicaState
 from gact.consensus.shared import SharedWork
 from gact.core.effects import Effect
 from gact.core.environment import Environment, Timer
-from gact.node.inputs import Input
+from gact.core.local import look_up
+from gact.node.inputs import Input, TimerExpiry
 from gact.node.interface import NodeStatus
 from gact.node.step import CorrectLogic, NodeState
 from gact.spec.faults import ByzantineSpec
@@ -20,6 +25,8 @@ from gact.units import convert_to_us
 
 
 class ByzantineState(Struct, frozen=True):
+    """It replaces a `NodeState` while any behavior has a state."""
+
     node: NodeState
     behaviors: tuple[Hashable, ...]
 
@@ -46,6 +53,9 @@ _EffectT = TypeVar("_EffectT", bound=Transmission | Resend)
 class Behavior:
     """One `[[byzantine]]` entry. A subclass overrides the hooks; they run only in its window."""
 
+    incoming_types: ClassVar[tuple[type, ...]] = ()  # what `rewrite_incoming` may change
+    outgoing_types: ClassVar[tuple[type, ...]] = (object,)  # of messages, for `rewrite_outgoing`
+
     def __init__(
         self,
         logic: CorrectLogic,
@@ -57,6 +67,8 @@ class Behavior:
         self.config = logic.shared.config
         self.addresses = frozenset(range(self.config.node_count + self.config.session_count))
         self.targets = None if spec.targets is None else resolve_nodes(spec.targets)
+        self.nodes = frozenset(resolve_nodes(spec.nodes))
+        self._is_member = tuple(int(node in self.nodes) for node in range(self.config.node_count))
         self.start_us, self.end_us = map(convert_to_us, spec.window_s)
         self.action = Milestone("byzantine_action", index)  # traced once per changed event
         self.timer: Timer | None = None  # when `perform_action` is due, even after the window
@@ -74,29 +86,45 @@ class Behavior:
     def perform_action(self, attack: Attack) -> Sequence[Effect]:
         return ()
 
-    def is_active(self, attack: Attack) -> bool:
-        return self.start_us <= attack.environment.now_us < self.end_us
+    def may_rewrite(self, effect: Transmission | Resend) -> bool:
+        message = None if isinstance(effect, Resend) else effect.message
+        return isinstance(message, self.outgoing_types)
+
+    def is_member(self, attack: Attack, multiplier: int = 1) -> bool:
+        """Return whether the entry names this node, and `multiplier` is not 0, with one query."""
+        return bool(look_up(self._is_member, attack.environment.node_id) * multiplier)
+
+    def is_active(self, attack: Attack, multiplier: int = 1) -> bool:
+        is_open = self.start_us <= attack.environment.now_us < self.end_us
+        return is_open and self.is_member(attack, multiplier)
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
-        has_acted = False
-        if self.is_active(attack):
+        received = event
+        if isinstance(event, self.incoming_types) and self.is_active(attack):
             received = self.rewrite_incoming(attack, event)
-            has_acted = received is not event
-            effects: list[Effect] = []
-            for effect in step_inner(received):
-                if isinstance(effect, Transmission | Resend):
-                    rewritten = self.rewrite_outgoing(attack, effect)
-                    has_acted = has_acted or len(rewritten) != 1 or rewritten[0] is not effect
-                    effects += rewritten
-                else:
-                    effects.append(effect)
-        else:
-            effects = step_inner(event)
+        has_acted = received is not event
+        effects: list[Effect] = []
+        for effect in step_inner(received):
+            if (
+                isinstance(effect, Transmission | Resend)
+                and self.may_rewrite(effect)
+                and self.is_active(attack, _count_relayed_copies(effect))
+            ):
+                rewritten = self.rewrite_outgoing(attack, effect)
+                has_acted = has_acted or len(rewritten) != 1 or rewritten[0] is not effect
+                effects += rewritten
+            else:
+                effects.append(effect)
         environment, timer = attack.environment, self.timer
-        if timer and environment.now_us >= environment[timer]:
+        if timer and isinstance(event, TimerExpiry) and environment.now_us >= environment[timer]:
             added = self.perform_action(attack)
             effects, has_acted = [*effects, *added], has_acted or bool(added)
         return [self.action, *effects] if has_acted else effects
+
+
+def _count_relayed_copies(effect: Transmission | Resend) -> int:
+    """Only a `Relay` can have no destination. Return 1 for any other effect."""
+    return effect.stop - effect.start if isinstance(effect, Relay) else 1
 
 
 class ByzantineLogic:
@@ -108,14 +136,17 @@ class ByzantineLogic:
         self._logic = logic
         self._behaviors = behaviors
 
-    def create_state(self) -> ByzantineState:
-        return ByzantineState(self._logic.create_state(), (None,) * len(self._behaviors))
+    def create_state(self) -> NodeState:
+        return self._logic.create_state()
 
     def step(
-        self, state: ByzantineState, event: Input, environment: Environment
-    ) -> tuple[ByzantineState, list[Effect]]:
-        states = dict(zip(self._behaviors, state.behaviors, strict=True))
-        attack = Attack(environment, state.node, states)
+        self, state: NodeState | ByzantineState, event: Input, environment: Environment
+    ) -> tuple[NodeState | ByzantineState, list[Effect]]:
+        if isinstance(state, ByzantineState):
+            node, states = state.node, dict(zip(self._behaviors, state.behaviors, strict=True))
+        else:
+            node, states = state, dict.fromkeys(self._behaviors)
+        attack = Attack(environment, node, states)
 
         def step_node(event: Input) -> list[Effect]:
             attack.node, effects = self._logic.step(attack.node, event, environment)
@@ -125,6 +156,8 @@ class ByzantineLogic:
         for behavior in self._behaviors:
             step = partial(behavior.wrap_step, attack, step)
         effects = step(event)
+        if all(item is None for item in states.values()):
+            return attack.node, effects
         return ByzantineState(attack.node, tuple(states.values())), effects
 
 
