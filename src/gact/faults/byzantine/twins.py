@@ -1,5 +1,6 @@
 """Equivocation: several correct instances that share one identity, one per group of peers."""
 
+from collections.abc import Hashable, Sequence
 from dataclasses import replace as rename
 from typing import Any, TypeVar
 
@@ -20,21 +21,32 @@ from gact.consensus.messages import (
 )
 from gact.consensus.pacemaker import ROUND_START, ROUND_TIMER
 from gact.core.effects import Effect
-from gact.core.environment import NEVER, Environment, MessageTable, Register, Signer, Slot, Table
+from gact.core.environment import (
+    NEVER,
+    Environment,
+    MessageTable,
+    Register,
+    Routine,
+    RoutineFunction,
+    Signer,
+    Slot,
+    Table,
+)
 from gact.core.local import look_up
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_recipients
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.step import NodeState
 
 _ALL_CHANNELS = -1
-_NameT = TypeVar("_NameT", bound=Register | Table | Slot[Any])
+_NameT = TypeVar("_NameT", bound=Register | Table | Routine | Slot[Any])
 
 
 class _Names(dict[Any, Any]):
     """One instance's own registers and tables, by those that the node's code names."""
 
     def __missing__(self, item: _NameT) -> _NameT:
-        own = self[item] = rename(item, name=f"twin_{item.name}")
+        changes: dict[str, Any] = {"has_mailbox": False} if isinstance(item, Routine) else {}
+        own = self[item] = rename(item, name=f"twin_{item.name}", **changes)
         return own
 
 
@@ -51,6 +63,11 @@ class _TwinEnvironment(Environment):
 
     def __setitem__(self, register: Register, value: int) -> None:
         self._inner[self._names[register]] = value
+
+    def call_routine(
+        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+    ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
+        return self._inner.call_routine(self._names[routine], function, item, arguments)
 
     def get_signer(self) -> Signer:
         return self._inner.get_signer()
