@@ -7,6 +7,7 @@ from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import get_maximum, get_minimum
+from gact.core.selection import flag_different, flag_less, select_value
 
 FETCH_TIMER = Timer("fetch")
 _RETRY_SOURCE_COUNT = 3
@@ -40,14 +41,14 @@ def relay_proposal(replica: Replica, proposal: Proposal) -> None:
     relay_tree = replica.shared.relay_tree
     if entry.high_qc.round < header.round < entry.round:
         return  # its view has failed, and the copies would delay the next one
-    if (
-        not relay_tree.is_direct(header)
-        and environment.sender == header.proposer
-        and environment[_FORWARDED_ROUND] < header.round
-    ):
-        environment[_FORWARDED_ROUND] = header.round
-        group = relay_tree.get_group(environment.node_id)
-        replica.effects.append(Relay(*group, header.proposer, proposal))
+    if not relay_tree.is_direct(header):
+        forwarded_round = environment[_FORWARDED_ROUND]
+        is_relay = flag_less(forwarded_round, header.round)
+        is_relay *= 1 - flag_different(environment.sender, header.proposer)
+        environment[_FORWARDED_ROUND] = select_value(is_relay, header.round, forwarded_round)
+        members, start, stop = relay_tree.get_group(environment.node_id)
+        stop = select_value(is_relay, stop, start)
+        replica.effects.append(Relay(members, start, stop, header.proposer, proposal))
 
 
 def expect_payload(replica: Replica, header: Header) -> None:
@@ -55,14 +56,13 @@ def expect_payload(replica: Replica, header: Header) -> None:
     replica.awaited_header = header
     environment[_HEADER_ROUND], environment[_HEADER_TIME] = header.round, environment.now_us
     environment[_QUERY_COUNT] = 0
-    delay_us = 0
-    if environment[_MISSED_VIEW] != replica.entry.view:
-        delay_us = replica.shared.relay_tree.estimate_delay_us(header.payload_bytes)
-        # On a slow network or a busy host, early fetches would only add to the load.
-        delay_us = get_maximum(delay_us, environment[_RELAY_DELAY] * 2)
-        timeout_us = max(replica.config.base_timeout_us, replica.parameters.timeout_ms * 1_000)
-        delay_us = get_minimum(delay_us, timeout_us // 2)
-    environment[FETCH_TIMER] = environment.now_us + delay_us
+    delay_us = replica.shared.relay_tree.estimate_delay_us(header.payload_bytes)
+    # On a slow network or a busy host, early fetches would only add to the load.
+    delay_us = get_maximum(delay_us, environment[_RELAY_DELAY] * 2)
+    timeout_us = max(replica.config.base_timeout_us, replica.parameters.timeout_ms * 1_000)
+    delay_us = get_minimum(delay_us, timeout_us // 2)
+    has_relay = flag_different(environment[_MISSED_VIEW], replica.entry.view)
+    environment[FETCH_TIMER] = environment.now_us + has_relay * delay_us
 
 
 def record_relayed(replica: Replica, header: Header) -> None:
@@ -112,26 +112,18 @@ def request_payload(replica: Replica) -> None:
         environment[FETCH_TIMER] = environment.now_us + max(1_000, replica.config.fetch_delay_us)
         return
     query_count = int(environment[_QUERY_COUNT])
-    peers: list[int] = []
-    if query_count:
-        for peer in replica.parameters.peers:
-            if 0 <= peer < replica.config.node_count and _was_asked(replica, peer):
-                sources.record_timeout(replica, peer)
-        is_first_remote = relay_tree.has_shared_links and query_count == 1
-        source_count = 1 if is_first_remote else _RETRY_SOURCE_COUNT
-        for attempt in range(query_count, query_count + source_count):
-            if (peer := sources.select_source(replica, attempt)) not in peers:
-                peers.append(peer)
-    elif relay_tree.has_shared_links:
-        peers += {sources.select_host_source(replica)} - {NO_NODE}
-    elif environment[_LAST_SOURCE] != NO_NODE:
-        peers.append(environment[_LAST_SOURCE])
-    else:
-        peers.append(sources.select_source(replica, 0))
-    for peer in [peer for peer in peers if not _was_asked(replica, peer)]:
-        environment.store_value(_QUERY_TIMES, peer, environment.now_us)
-    if peers:
-        replica.effects.append(Multicast(tuple(peers), PayloadQuery(header.round, header.digest)))
+    query, peers = PayloadQuery(header.round, header.digest), _select_peers(replica, query_count)
+    for index, peer in enumerate(peers):
+        is_new = 1
+        for other in peers[:index]:
+            is_new *= flag_different(peer, other)
+        replica.effects.append(relay_tree.build_optional_send(is_new, peer, query))
+    # Only the first query to a peer counts for its response time.
+    times_us = [environment.load_value(_QUERY_TIMES, peer) for peer in peers]
+    for peer, time_us in zip(peers, times_us, strict=True):
+        is_first = flag_less(time_us, environment[_HEADER_TIME])
+        time_us = select_value(is_first, environment.now_us, time_us)
+        environment.store_value(_QUERY_TIMES, peer, time_us)
     query_count += _RETRY_SOURCE_COUNT if query_count else 1
     exponent = min(max(query_count // _RETRY_SOURCE_COUNT - 1, 0), _MAX_RETRY_EXPONENT)
     delay_us = max(1_000, replica.config.fetch_delay_us) << exponent
@@ -143,9 +135,21 @@ def request_payload(replica: Replica) -> None:
     environment[FETCH_TIMER] = environment.now_us + delay_us
 
 
-def _was_asked(replica: Replica, peer: int) -> bool:
-    environment = replica.environment
-    return environment.load_value(_QUERY_TIMES, peer) >= environment[_HEADER_TIME]
+def _select_peers(replica: Replica, query_count: int) -> list[int]:
+    environment, has_shared_links = replica.environment, replica.shared.relay_tree.has_shared_links
+    if query_count:
+        for peer in sources.list_advised_members(replica):
+            query_us = environment.load_value(_QUERY_TIMES, peer)
+            was_asked = 1 - flag_less(query_us, environment[_HEADER_TIME])
+            sources.record_timeout(replica, peer, was_asked)
+        source_count = 1 if has_shared_links and query_count == 1 else _RETRY_SOURCE_COUNT
+        attempts = range(query_count, query_count + source_count)
+        return [sources.select_source(replica, attempt) for attempt in attempts]
+    if has_shared_links:
+        return [*{sources.select_host_source(replica)} - {NO_NODE}]
+    if environment[_LAST_SOURCE] != NO_NODE:
+        return [environment[_LAST_SOURCE]]
+    return [sources.select_source(replica, 0)]
 
 
 def _stop_fetching(replica: Replica) -> None:

@@ -1,9 +1,9 @@
 """The answers to queries for the current round's payload. One that is early waits for it."""
 
-from gact.consensus.effects import Send
 from gact.consensus.messages import PayloadQuery, PayloadResponse, Proposal
 from gact.consensus.replica import Replica
 from gact.core.environment import Register, Table
+from gact.core.selection import flag_different, flag_less, select_value
 from gact.crypto.hashing import DIGEST_BYTES
 
 _ANSWERED_ROUNDS = Table("answered_payload_round")  # the highest, by requester
@@ -19,7 +19,7 @@ def handle_query(replica: Replica, query: PayloadQuery) -> None:
     if replica.restart.has_lost_disk:
         return
     if (block := replica.tree.find_block(query.block_digest)) is not None:
-        _send_payload(replica, [sender], block.proposal)
+        _send_payload(replica, sender, block.proposal)
     elif 0 <= query.round - replica.entry.round <= 1 and len(query.block_digest) == DIGEST_BYTES:
         if not environment.load_value(_AWAITED_ROUNDS, sender):
             environment.store_value(_WAITERS, environment[_WAITER_COUNT], sender)
@@ -30,33 +30,32 @@ def handle_query(replica: Replica, query: PayloadQuery) -> None:
 
 def answer_waiters(replica: Replica, proposal: Proposal) -> None:
     environment, header = replica.environment, proposal.header
-    if not environment[_WAITER_COUNT]:
-        return
     waiters = [
         environment.load_value(_WAITERS, index) for index in range(environment[_WAITER_COUNT])
     ]
-    prefix = _get_prefix(header.digest)
-    served = [item for item in waiters if environment.load_value(_AWAITED_DIGESTS, item) == prefix]
-    _send_payload(replica, served, proposal)
-    awaited_rounds = [environment.load_value(_AWAITED_ROUNDS, waiter) for waiter in waiters]
-    remaining_count = 0
-    for waiter, awaited_round in zip(waiters, awaited_rounds, strict=True):
-        if awaited_round <= header.round:
-            environment.store_value(_AWAITED_ROUNDS, waiter, 0)
-        else:
-            environment.store_value(_WAITERS, remaining_count, waiter)
-            remaining_count += 1
+    if not waiters:
+        return
+    prefix, remaining_count = _get_prefix(header.digest), 0
+    for waiter in waiters:
+        is_other = flag_different(environment.load_value(_AWAITED_DIGESTS, waiter), prefix)
+        _send_payload(replica, waiter, proposal, 1 - is_other)
+        awaited_round = environment.load_value(_AWAITED_ROUNDS, waiter)
+        is_remaining = flag_less(header.round, awaited_round)
+        environment.store_value(_AWAITED_ROUNDS, waiter, is_remaining * awaited_round)
+        environment.store_value(_WAITERS, remaining_count, waiter)
+        remaining_count += is_remaining
     environment[_WAITER_COUNT] = remaining_count
 
 
-def _send_payload(replica: Replica, requesters: list[int], proposal: Proposal) -> None:
-    """Send each requester each round's payload at most once."""
+def _send_payload(replica: Replica, requester: int, proposal: Proposal, flag: int = 1) -> None:
+    """If `flag` is 1, send the payload, unless `requester` has got this round's or a later one."""
     environment, round_number = replica.environment, proposal.header.round
-    answered_rounds = [environment.load_value(_ANSWERED_ROUNDS, item) for item in requesters]
-    for requester, answered_round in zip(requesters, answered_rounds, strict=True):
-        if answered_round < round_number:
-            environment.store_value(_ANSWERED_ROUNDS, requester, round_number)
-            replica.effects.append(Send(requester, PayloadResponse(proposal)))
+    answered_round = environment.load_value(_ANSWERED_ROUNDS, requester)
+    flag *= flag_less(answered_round, round_number)
+    answered_round = select_value(flag, round_number, answered_round)
+    environment.store_value(_ANSWERED_ROUNDS, requester, answered_round)
+    response = PayloadResponse(proposal)
+    replica.effects.append(replica.shared.relay_tree.build_optional_send(flag, requester, response))
 
 
 def _get_prefix(digest: bytes) -> int:

@@ -3,8 +3,9 @@
 from collections.abc import Sequence
 from itertools import accumulate, groupby
 
-from gact.consensus.messages import Header
-from gact.core.config import ClusterConfig
+from gact.consensus.effects import Relay
+from gact.consensus.messages import Header, Message
+from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.local import look_up, read_exact
 from gact.core.views import get_view
 from gact.crypto.bitmaps import has_node
@@ -18,6 +19,7 @@ class RelayTree:
 
     def __init__(self, config: ClusterConfig) -> None:
         self._config = config
+        self._nodes = tuple(range(config.node_count))
         self._fan_out = config.fan_out
         self._bytes_per_s = min(config.relay_bytes_per_s, config.egress_bytes_per_s)
         # On a thin link, direct copies would take longer than the relay's further hop.
@@ -100,6 +102,10 @@ class RelayTree:
                 recent_voters = (node for node in candidates if has_node(voters, node))
                 relays[index] = next(recent_voters, candidates[0])
         return tuple(relays.values())
+
+    def build_optional_send(self, flag: int, node: int, message: Message) -> Relay:
+        """Return an effect that sends `message` to `node` if the local integer `flag` is 1."""
+        return Relay(self._nodes, node, node + flag, NO_NODE, message)
 
     def get_group(self, node: int) -> tuple[tuple[int, ...], int, int]:
         """Return all nodes in the order of their groups, and the bounds of the group of `node`."""

@@ -11,8 +11,9 @@ from gact.consensus.effects import Milestone
 from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
 from gact.core.environment import Register, Table
-from gact.core.local import look_up, read_exact
+from gact.core.local import get_maximum, get_minimum, look_up, read_exact
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
+from gact.core.selection import flag_different, flag_less, select_value
 from gact.crypto.bitmaps import has_node
 
 _UNFILTERED_PERIOD = 4
@@ -30,18 +31,29 @@ def select_source(replica: Replica, attempt: int, prefers_host: bool = False) ->
     is_host_turn = prefers_host and count % _HOST_PERIOD > 1
     if is_host_turn and (peer := select_host_source(replica)) != NO_NODE:
         return peer
-    if peers and count % 2:
+    if peers:
+        # Any id that is not a member's becomes the node's own, which it never asks.
         peer = look_up(peers, (node_id + attempt // 2) % len(peers))
-        is_member = 0 <= peer < node_count and peer != node_id
-        if is_member and not environment.load_value(_IS_UNRESPONSIVE, peer):
-            replica.effects.append(Milestone("advised_peer", int(peer)))
+        if not 0 <= min(peers) <= max(peers) < node_count:
+            peer = select_value(flag_less(-1, peer) * flag_less(peer, node_count), peer, node_id)
+        is_usable = flag_different(peer, node_id) - environment.load_value(_IS_UNRESPONSIVE, peer)
+        peer = int(select_value(count % 2 * get_maximum(is_usable, 0), peer, NO_NODE))
+        if peer != NO_NODE:
+            replica.effects.append(Milestone("advised_peer", peer))
             return peer
     # Signers of the highest QC were running recently, and hold its whole chain.
     voters = replica.shared.list_signers(replica.entry.high_qc.voters)
-    if voters and count % _UNFILTERED_PERIOD:
-        peer = look_up(voters, _rotate_peers(replica, count) * len(voters) // node_count)
-        return peer if peer != node_id else _rotate_peers(replica, count)
-    return _rotate_peers(replica, -(count // _UNFILTERED_PERIOD) if voters else count)
+    rotated = _rotate_peers(replica, count)
+    if not voters:
+        return rotated
+    voter = look_up(voters, rotated * len(voters) // node_count)
+    voter = select_value(flag_different(voter, node_id), voter, rotated)
+    unfiltered = _rotate_peers(replica, -(count // _UNFILTERED_PERIOD))
+    return select_value(get_minimum(count % _UNFILTERED_PERIOD, 1), voter, unfiltered)
+
+
+def list_advised_members(replica: Replica) -> list[int]:
+    return [peer for peer in replica.parameters.peers if 0 <= peer < replica.config.node_count]
 
 
 def select_host_source(replica: Replica) -> int:
@@ -63,9 +75,12 @@ def _rotate_peers(replica: Replica, count: int) -> int:
     return (replica.environment.node_id + offset + 1) % config.node_count
 
 
-def record_timeout(replica: Replica, peer: int) -> None:
+def record_timeout(replica: Replica, peer: int, flag: int = 1) -> None:
+    """With `flag` 0, nothing changes."""
+    environment = replica.environment
     if peer in replica.parameters.peers:
-        replica.environment.store_value(_IS_UNRESPONSIVE, peer, 1)
+        flag = get_maximum(flag, environment.load_value(_IS_UNRESPONSIVE, peer))
+        environment.store_value(_IS_UNRESPONSIVE, peer, flag)
 
 
 def record_delay(replica: Replica, peer: int, delay_us: int) -> None:
