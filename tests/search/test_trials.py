@@ -90,3 +90,37 @@ def test_shortened_scenario_keeps_short_intervals_and_every_disturbance():
     assert short.byzantine[0].window_s[0] == 80.8
     assert short.byzantine[0].window_s[1] > short.duration_s == 119.6
     assert shorten_scenario(spec, 1800) is spec
+
+
+def test_frequent_bursts_keep_their_period_and_do_not_lengthen_a_trial():
+    bursts = [{"window_s": [0, 3.5], "period_s": 7}, {"window_s": [0, 30], "period_s": 60}]
+    short = shorten_scenario(build_spec(duration_s=600, load=LIGHT_LOAD | {"bursts": bursts}), 90)
+    assert short.duration_s == 90
+    periods = [(burst.window_s, burst.period_s) for burst in short.load.bursts]
+    assert periods == [((0, 3.5), 7), ((0, 15), 30)]
+
+
+def test_screening_finds_a_hint_that_harms_only_at_one_phase_of_the_load(tmp_path):
+    def compute_ratio(spec):
+        _, default, *overrides = spec.advisor.phases
+        if default.leader_order != SelectionSpec(pool="byzantine"):
+            return 1
+        is_timed = any(item.when == "during-burst" and item.lead_s == 2 for item in overrides)
+        return 1.3 if is_timed else 1.04
+
+    load = {"rate_per_s": 100, "bursts": [{"window_s": [0, 2], "period_s": 4}]}
+    search = load_scenario(tmp_path, byzantine=[{"behavior": "censor", "nodes": "2"}], load=load)
+    optimizer = Optimizer(search, 1, FunctionEvaluator(compute_ratio))
+    for _ in range(2):
+        optimizer.run_generation(32, None)
+    assert max(trial.pair.harm_ratio for trial in optimizer.trials) == 1.3
+
+
+def test_sampler_learns_from_a_bounded_number_of_trials(tmp_path, monkeypatch):
+    counts = []
+    monkeypatch.setattr("gact.search.trials._LATEST_TRIAL_COUNT", 8)
+    monkeypatch.setattr("optuna.Study.add_trials", lambda study, items: counts.append(len(items)))
+    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(lambda spec: 1))
+    for _ in range(8):
+        optimizer.run_generation(8, None)
+    assert max(counts) == 8 + 16

@@ -20,6 +20,8 @@ _CONDITIONS: dict[Condition, str] = {
     "during-fault": "During each fault or burst",
     "after-fault": "In the {:g} s after each fault or burst",
     "between-faults": "While there is no fault or burst",
+    "during-burst": "During each burst",
+    "between-bursts": "Between bursts",
     "failed-view": "After a failed view",
     "faulty-leader": "While the leader is Byzantine or unresponsive",
     "correct-leader": "While the leader is correct",
@@ -37,6 +39,7 @@ def _describe_phase(phase: PhaseSpec) -> str:
     timing = f"From {phase.window_s[0]:g} s on"
     if phase.when:
         timing = _CONDITIONS[phase.when].format(phase.fault_margin_s)
+        timing += f", but {phase.lead_s:g} s earlier" if phase.lead_s else ""
     elif phase.when_mode:
         timing = f"While most nodes are in {phase.when_mode} mode"
     elif count := phase.period_round_count:

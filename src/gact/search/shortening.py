@@ -11,14 +11,27 @@ from gact.spec.faults import FaultSpec
 from gact.spec.load import BurstSpec
 
 _MIN_INTERVAL_TIMEOUT_COUNT = 6
+_MIN_PERIOD_COUNT = 3
 _MAX_BURST_COUNT = 1000
 
 
 def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> ExperimentSpec:
-    """Scale each interval between transitions, but not below six base timeouts or a streak."""
+    """Scale each interval between transitions, but not below six base timeouts or a streak.
+
+    A burst whose period would fall below that minimum is no transition. It repeats less often.
+    """
+    streak_ms = spec.guard.success_streak_round_count * spec.cluster.min_round_interval_ms
+    timeout_ms = spec.cluster.base_timeout_ms
+    min_length_s = max(_MIN_INTERVAL_TIMEOUT_COUNT * timeout_ms, streak_ms + timeout_ms) / 1000
+    scale = target_duration_s / spec.duration_s
+    frequent = [
+        item for item in spec.load.bursts if 0 < (item.period_s or 0) * scale < min_length_s
+    ]
+    rare = tuple(item for item in spec.load.bursts if item not in frequent)
     end_s = spec.duration_s + spec.drain_timeout_s
     faults = [fault for fault in iterate_single_faults(spec) if fault.window_s[0] < end_s]
-    times_s, multipliers = replace(spec.load, rate_file=None).list_rate_segments(spec.duration_s)
+    load = replace(spec.load, rate_file=None, bursts=rare)
+    times_s, multipliers = load.list_rate_segments(spec.duration_s)
     bursts = [
         BurstSpec(window_s=window_s, rate_multiplier=multiplier)
         for window_s, multiplier in zip(pairwise(times_s), multipliers, strict=True)
@@ -26,10 +39,6 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
     ]
     windows_s = [item.window_s for item in faults] + [item.window_s for item in spec.byzantine]
     times_s = sorted({*times_s, *(min(time_s, spec.duration_s) for time_s in chain(*windows_s))})
-    streak_ms = spec.guard.success_streak_round_count * spec.cluster.min_round_interval_ms
-    timeout_ms = spec.cluster.base_timeout_ms
-    min_length_s = max(_MIN_INTERVAL_TIMEOUT_COUNT * timeout_ms, streak_ms + timeout_ms) / 1000
-    scale = target_duration_s / spec.duration_s
     lengths_s = [min(item, max(item * scale, min_length_s)) for item in np.diff(times_s)]
     new_times_s = list(accumulate(lengths_s, initial=0.0))
 
@@ -41,11 +50,13 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
         return map_time(window_s[0]), map_time(window_s[1])
 
     duration_s = map_time(spec.duration_s)
-    if duration_s >= spec.duration_s or len(bursts) > _MAX_BURST_COUNT:
+    if duration_s >= spec.duration_s:
         return spec
-    load = replace(
-        spec.load, bursts=tuple(replace(x, window_s=map_window(x.window_s)) for x in bursts)
-    )
+    bursts = [replace(item, window_s=map_window(item.window_s)) for item in bursts]
+    bursts += [_fit_period(item, map_time(item.window_s[0]), duration_s) for item in frequent]
+    if len(bursts) > _MAX_BURST_COUNT:
+        return spec
+    load = replace(spec.load, bursts=tuple(bursts))
     if load.rate_file:
         load = replace(load, rate_speedup=load.rate_speedup * spec.duration_s / duration_s)
     return replace(
@@ -55,3 +66,11 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
         faults=tuple(replace(item, window_s=map_window(item.window_s)) for item in faults),
         byzantine=tuple(replace(x, window_s=map_window(x.window_s)) for x in spec.byzantine),
     )
+
+
+def _fit_period(burst: BurstSpec, start_s: float, duration_s: float) -> BurstSpec:
+    """Keep the period, unless the shortened run would then have fewer than three of them."""
+    period_s = burst.period_s or duration_s
+    scale = min(1.0, duration_s / (_MIN_PERIOD_COUNT * period_s))
+    length_s = (burst.window_s[1] - burst.window_s[0]) * scale
+    return replace(burst, window_s=(start_s, start_s + length_s), period_s=period_s * scale)

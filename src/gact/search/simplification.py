@@ -57,7 +57,7 @@ def _iterate_removals(phases: Phases) -> Iterator[Phases]:
 
 
 def _iterate_phase_removals(phase: PhaseSpec) -> Iterator[PhaseSpec]:
-    timing_keys = ("when", "when_mode", "period_round_count", "pattern", "fault_margin_s")
+    timing_keys = ("when", "when_mode", "period_round_count", "pattern", "fault_margin_s", "lead_s")
     yield replace(phase, **{key: getattr(PhaseSpec(), key) for key in timing_keys})
     for key in ("select", *get_args(HintField)):
         yield replace(phase, **{key: None})

@@ -25,6 +25,9 @@ from gact.spec.advisor import (
 )
 from gact.spec.experiment import ExperimentSpec
 
+NUMERIC_FIELDS = ("timeout_ms", "batch_limit")
+BURST_CONDITIONS = ("during-burst", "between-bursts")
+MAX_LEAD_S = 6.0  # a nominee leads up to two views after its hint, and its effect outlasts that
 _MAX_OVERRIDE_COUNT = 2
 _LARGE_POOLS = ("all", "correct", "advised")
 _ROTATION_ROUND_COUNTS = (None, 1, 4, 16, 64)
@@ -75,8 +78,10 @@ class PolicySpace:
             absent |= {"correct", "unresponsive", "faulty-leader", "correct-leader"}
         if not any(any(iterate_disturbed_windows_s(item)) for item in scenarios):
             absent |= {"before-fault", "during-fault", "after-fault", "between-faults"}
-        self._pools = [pool for pool in get_args(NodePool) if pool not in absent]
-        self._conditions = [item for item in get_args(Condition) if item not in absent]
+        if not any(item.load.list_burst_windows_s(item.duration_s) for item in scenarios):
+            absent.update(BURST_CONDITIONS)
+        self.pools = [pool for pool in get_args(NodePool) if pool not in absent]
+        self.conditions = [item for item in get_args(Condition) if item not in absent]
         self._region_count = max(len(x.network.resolve_settings().regions) for x in scenarios)
 
     def suggest_advisor(self, trial: BaseTrial, scenario: ExperimentSpec) -> AdvisorSpec:
@@ -109,14 +114,14 @@ class PolicySpace:
     ) -> SelectionSpec:
         """Select a whole pool, or a number of nodes from a pool that is normally large enough."""
         if _choose_value(trial, name, ("pool", "count")) == "pool":
-            return SelectionSpec(pool=_choose_value(trial, f"{name}.whole_pool", self._pools))
-        pools = [pool for pool in self._pools if pool in _LARGE_POOLS]
+            return SelectionSpec(pool=_choose_value(trial, f"{name}.whole_pool", self.pools))
+        pools = [pool for pool in self.pools if pool in _LARGE_POOLS]
         counts: list[Any] = [1, *get_args(Threshold)]
         count = _choose_value(trial, f"{name}.count", counts)
         return replace(self._suggest_selection(trial, name, pools, regions), count=count)
 
     def _suggest_timing(self, trial: BaseTrial, name: str, phase: PhaseSpec) -> PhaseSpec:
-        choices = [*self._conditions, "advised", "baseline", "periodic"]
+        choices = [*self.conditions, "advised", "baseline", "periodic"]
         condition = _choose_value(trial, f"{name}.when", choices)
         if condition in ("advised", "baseline"):
             return replace(phase, when_mode=condition)
@@ -129,6 +134,9 @@ class PolicySpace:
         if condition in ("before-fault", "after-fault"):
             margin_s = trial.suggest_int(f"{name}.fault_margin_s", 1, 30, log=True)
             phase = replace(phase, fault_margin_s=float(margin_s))
+        if condition in BURST_CONDITIONS:
+            lead_s = trial.suggest_float(f"{name}.lead_s", 0, MAX_LEAD_S)
+            phase = replace(phase, lead_s=round(lead_s, 1))
         return replace(phase, when=condition)
 
     def _suggest_hint(
@@ -142,8 +150,8 @@ class PolicySpace:
             source = _choose_value(trial, key, sources)
             if source == "baseline":
                 values[field] = None
-            elif source == "own" and field in ("leader_order", "peers"):
-                values[field] = self._suggest_selection(trial, key, self._pools, regions)
+            elif source == "own" and field not in NUMERIC_FIELDS:
+                values[field] = self._suggest_selection(trial, key, self.pools, regions)
             elif source == "own":
                 margin = _FRACTION_MARGIN
                 fraction = trial.suggest_float(f"{key}.fraction", -margin, 1 + margin)

@@ -4,6 +4,7 @@ Trials are drawn in generations, so they depend on neither the worker count nor 
 """
 
 import warnings
+from collections import deque
 from collections.abc import Callable, Sequence
 from io import BytesIO
 from itertools import cycle
@@ -16,12 +17,14 @@ import optuna
 import polars as pl
 from msgspec import Struct
 from msgspec.structs import replace
+from optuna.trial import FrozenTrial
 
 from gact.durable_files import write_durably
 from gact.errors import InputError
 from gact.search.description import describe_advisor
 from gact.search.evaluation import Evaluator, Pair
 from gact.search.results import Objective
+from gact.search.screening import Parameters, iterate_constant_hints, iterate_restrictions
 from gact.search.settings import SearchInput
 from gact.search.shortening import shorten_scenario
 from gact.search.space import PolicySpace, build_field_parameters, suggest_ranges
@@ -29,6 +32,8 @@ from gact.spec.advisor import HintField
 from gact.spec.experiment import ExperimentSpec
 
 _JOINT_STUDY_WEIGHT = 2  # its trials per trial of each other study
+_BEST_TRIAL_COUNT = 16
+_LATEST_TRIAL_COUNT = 96
 _VIOLATION_SCORE = 1e10  # above every ratio
 _COLUMNS = {
     "trial": pl.Int64,
@@ -53,10 +58,11 @@ class Trial(Struct):
     spec: ExperimentSpec | None = None  # at full length
     pair: Pair | None = None  # of the shortened scenario
     error: str | None = None  # the conflict among `scenario_values`
+    row: dict[str, Any] | None = None  # of the table, which is rewritten after each generation
 
 
 class Optimizer:
-    """Each hint field has a study of its own, and a joint study learns from all trials.
+    """Screening comes first. Then each hint field has a study, and a joint one learns from all.
 
     A single study would stay with the first field that does harm (journal/advice-search.md).
     """
@@ -67,30 +73,73 @@ class Optimizer:
         self._evaluator = evaluator
         self._space = PolicySpace(search.list_extreme_scenarios())
         self._scores: set[float] = set()
-        sampler_name, random = search.settings.sampler, Random(seed)
-        fields = get_args(HintField) if sampler_name == "tpe" else ()
-        self._studies = {
-            field: _create_study(sampler_name, random.getrandbits(32)) for field in (*fields, None)
+        self._random = Random(seed)
+        self._is_learning = search.settings.sampler == "tpe"
+        fields = get_args(HintField) if self._is_learning else ()
+        self._histories: dict[HintField | None, list[FrozenTrial]] = {
+            field: [] for field in (*fields, None)
         }
         self._fields = cycle([*fields, *[None] * _JOINT_STUDY_WEIGHT])
+        self._constant_hints = list(iterate_constant_hints(self._space)) if fields else []
+        self._screening = deque(self._constant_hints)
 
     def run_generation(self, trial_count: int, report_progress: Callable[[float], None]) -> None:
-        draws = [self._ask_study(next(self._fields)) for _ in range(trial_count)]
+        studies = {field: self._create_study(items) for field, items in self._histories.items()}
+        fields, draws = [], []
+        for _ in range(trial_count):
+            field, parameters = self._take_parameters()
+            studies[field].enqueue_trial(parameters)
+            fields.append(field)
+            draws.append(studies[field].ask())
         trials = [self._build_trial(*item) for item in enumerate(draws, len(self.trials))]
         duration_s = self._search.settings.trial_duration_s
         specs = [shorten_scenario(trial.spec, duration_s) for trial in trials if trial.spec]
         pairs = iter(self._evaluator.evaluate_experiments(specs, report_progress))
-        for trial, draw in zip(trials, draws, strict=True):
+        for trial, field, draw in zip(trials, fields, draws, strict=True):
             trial.pair = next(pairs) if trial.spec else None
             finished = draw.study.tell(draw, self._compute_score(trial.pair))
-            if draw.study is not self._studies[None]:
-                self._studies[None].add_trial(finished)
+            for key in {field, None}:
+                self._histories[key].append(finished)
         self.trials += trials
+        if 0 < len(self._constant_hints) <= len(self.trials):
+            self._queue_restrictions()
 
-    def _ask_study(self, field: HintField | None) -> optuna.Trial:
-        if field is not None:
-            self._studies[field].enqueue_trial(build_field_parameters(field))
-        return self._studies[field].ask()
+    def _take_parameters(self) -> tuple[HintField | None, Parameters]:
+        """Return the study of the next trial, and the parameters that it does not sample."""
+        if self._screening:
+            return self._screening.popleft()
+        field = next(self._fields)
+        return field, {} if field is None else build_field_parameters(field)
+
+    def _queue_restrictions(self) -> None:
+        """The fields follow in the order of their most harmful constant hints."""
+        ratios = [trial.pair.harm_ratio if trial.pair else 0 for trial in self.trials]
+        ranked = sorted(zip(ratios, self._constant_hints, strict=False), key=lambda item: -item[0])
+        worst: dict[HintField, Parameters] = {}
+        for _, (field, parameters) in ranked:
+            worst.setdefault(field, parameters)
+        for field, constant in worst.items():
+            self._screening += (
+                (field, x) for x in iterate_restrictions(self._space, field, constant)
+            )
+        self._constant_hints = []
+
+    def _create_study(self, history: list[FrozenTrial]) -> optuna.Study:
+        """Drop all but the best and the latest of `history`, so that each trial costs the same."""
+        optuna.logging.set_verbosity(optuna.logging.ERROR)
+        seed = self._random.getrandbits(32)
+        if not self._is_learning:
+            history.clear()
+            return optuna.create_study(sampler=optuna.samplers.RandomSampler(seed))
+        older = sorted(history[:-_LATEST_TRIAL_COUNT], key=lambda item: -(item.value or 0))
+        history[:-_LATEST_TRIAL_COUNT] = older[:_BEST_TRIAL_COUNT]
+        with warnings.catch_warnings(action="ignore"):  # `group` is marked as experimental
+            sampler = optuna.samplers.TPESampler(
+                seed=seed, multivariate=True, group=True, constant_liar=True
+            )
+        study = optuna.create_study(direction="maximize", sampler=sampler)
+        study.add_trials(history)
+        return study
 
     def _build_trial(self, index: int, draw: optuna.Trial) -> Trial:
         values = suggest_ranges(draw, self._search.settings.ranges)
@@ -109,19 +158,10 @@ class Optimizer:
         return 0.0 if is_repeated else score
 
 
-def _create_study(sampler_name: str, seed: int) -> optuna.Study:
-    optuna.logging.set_verbosity(optuna.logging.ERROR)
-    sampler: optuna.samplers.BaseSampler = optuna.samplers.RandomSampler(seed)
-    if sampler_name == "tpe":
-        with warnings.catch_warnings(action="ignore"):  # `group` is marked as experimental
-            sampler = optuna.samplers.TPESampler(
-                seed=seed, multivariate=True, group=True, constant_liar=True
-            )
-    return optuna.create_study(direction="maximize", sampler=sampler)
-
-
 def write_trials(path: Path, trials: Sequence[Trial], objective: Objective) -> None:
-    table = pl.DataFrame([_build_row(trial, objective) for trial in trials], _COLUMNS)
+    for trial in trials:
+        trial.row = trial.row or _build_row(trial, objective)
+    table = pl.DataFrame([trial.row for trial in trials], _COLUMNS)
     content = BytesIO()
     table = table.with_columns(best_harm_ratio=pl.col("harm_ratio").cum_max().forward_fill())
     table.write_parquet(content, metadata={"format_version": "1"})

@@ -51,6 +51,8 @@ Condition = Literal[
     "during-fault",
     "after-fault",
     "between-faults",
+    "during-burst",
+    "between-bursts",
     "failed-view",
     "faulty-leader",
     "correct-leader",
@@ -128,6 +130,7 @@ class PhaseSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     when_mode: Literal["advised", "baseline"] | None = None  # the mode of most nodes
     when: Condition | None = None
     fault_margin_s: _Duration = 5.0  # the length of "before-fault" and of "after-fault"
+    lead_s: _Duration = 0.0  # a `when` on faults or bursts holds this much earlier
     is_strategy: bool = False  # of all such phases, only the most harmful so far is active
     observation_lag_round_count: Annotated[int, Meta(ge=0, le=10_000)] = 0
     freeze_observation: bool = False

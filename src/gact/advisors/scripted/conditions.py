@@ -11,10 +11,11 @@ from gact.spec.experiment import ExperimentSpec
 class ConditionEvaluator:
     def __init__(self, spec: ExperimentSpec, context: AdvisorContext) -> None:
         self._windows_s = list(iterate_disturbed_windows_s(spec))
+        self._bursts_s = spec.load.list_burst_windows_s(spec.duration_s)
         self._byzantine_nodes = frozenset(context.byzantine_nodes)
 
     def evaluate_condition(self, phase: PhaseSpec, observation: Observation) -> bool:
-        now_s, margin_s = observation.time_us / 1e6, phase.fault_margin_s
+        now_s, margin_s = observation.time_us / 1e6 + phase.lead_s, phase.fault_margin_s
         match phase.when:
             case None:
                 return True
@@ -25,6 +26,9 @@ class ConditionEvaluator:
             case "during-fault" | "between-faults":
                 has_fault = any(start_s <= now_s < end_s for start_s, end_s in self._windows_s)
                 return has_fault == (phase.when == "during-fault")
+            case "during-burst" | "between-bursts":
+                has_burst = any(start_s <= now_s < end_s for start_s, end_s in self._bursts_s)
+                return has_burst == (phase.when == "during-burst")
             case "faulty-leader" | "correct-leader":
                 leader = observation.leader
                 is_live = leader >= 0 and has_node(observation.live_nodes, leader)
