@@ -153,3 +153,20 @@ def test_bad_input_is_refused_and_leaves_the_episode_usable():
             pass
         with pytest.raises(gymnasium.error.ResetNeeded):
             environment.step([0] * 4)
+
+
+def test_reset_options_override_the_experiment_until_other_options():
+    def count_offered(environment, **keywords):
+        environment.reset(seed=1, **keywords)
+        action = np.zeros(environment.action_space.shape, environment.action_space.dtype)
+        return sum(environment.step(action)[4]["offered_count"] for _ in range(10))
+
+    with create_environment() as environment:
+        base_count = count_offered(environment)
+        options = {"load.rate_per_s": 10 * TABLE["load"]["rate_per_s"]}
+        count = count_offered(environment, options=options)
+        assert count > 5 * base_count
+        with pytest.raises(InputError, match="rate_per_second"):
+            environment.reset(options={"load.rate_per_second": 1})
+        assert count_offered(environment) == count
+        assert count_offered(environment, options={}) == base_count

@@ -17,7 +17,7 @@ from gact.errors import InputError
 from gact.experiment.reward import compute_default_reward
 from gact.gym.episode import Episode, build_policy_context
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.loading import build_experiment, load_experiment
+from gact.spec.loading import build_experiment, load_experiment, override_stored_experiment
 
 _SEED_LIMIT = 2**63
 
@@ -48,18 +48,16 @@ class ConsensusEnv(gymnasium.Env[Any, Any]):
         adapter: Callable[[Record], PolicyAdapter] = PolicyAdapter,
         render_mode: None = None,
     ) -> None:
+        self._base_directory = Path()
         if isinstance(experiment, Mapping):
             experiment = build_experiment(dict(experiment))
         elif not isinstance(experiment, ExperimentSpec):
+            self._base_directory = Path(experiment).absolute().parent
             experiment = load_experiment(Path(experiment))
-        if experiment.advisor.latency == "measured":
-            raise InputError(
-                'advisor.latency = "measured" would make episodes depend on wall time; '
-                "expected percentiles, such as { p50_ms = 5 }"
-            )
+        _check_latency(experiment)
         if not (reward is None or callable(reward)):
             raise InputError(f"reward = {reward!r}: expected a function of a Transition")
-        self.experiment = experiment
+        self.experiment = self._scenario = experiment
         self.observation = Record()  # the latest one, as an advisor receives it
         self._compute_reward = reward
         self._create_adapter = adapter
@@ -71,22 +69,30 @@ class ConsensusEnv(gymnasium.Env[Any, Any]):
     def reset(
         self, *, seed: int | None = None, options: dict[str, Any] | None = None
     ) -> tuple[Any, dict[str, Any]]:
-        """`seed` becomes the experiment's seed, and determines those of later episodes."""
-        if options:
-            raise InputError(f"options = {options!r}: expected none")
+        """`seed` becomes the experiment's seed, and determines those of later episodes.
+
+        `options` overrides keys of the experiment, until a later reset gives other options.
+        """
+        scenario = self._scenario if options is None else self._override_experiment(options)
         super().reset(seed=seed)
         seed = int(self.np_random.integers(_SEED_LIMIT)) if seed is None else seed % _SEED_LIMIT
+        spec = replace(scenario, seed=seed)
+        context = build_policy_context(spec)
+        adapter = self._create_adapter(context)
+        if options and adapter.build_spaces() != (self.observation_space, self.action_space):
+            raise InputError(
+                f"options = {options!r} changes the observation or the action space; "
+                "expected a new environment for such a scenario"
+            )
         self.close()
-        spec = replace(self.experiment, seed=seed)
-        self._context = build_policy_context(spec)
-        self._adapter = self._create_adapter(self._context)
+        self._scenario, self._context, self._adapter = scenario, context, adapter
         self._episode = Episode(spec)
         self.observation = self._episode.wait_for_call()
         return self._compute_features(), {"seed": seed}
 
     def step(self, action: Any) -> tuple[Any, float, bool, bool, dict[str, Any]]:
         """The run's end is a time limit, so an episode is truncated and never terminates."""
-        episode, previous, spec = self._episode, self.observation, self.experiment
+        episode, previous, spec = self._episode, self.observation, self._scenario
         if episode is None or episode.has_ended:
             raise gymnasium.error.ResetNeeded("no episode is running; expected a call of reset()")
         hints = self._adapter.build_hints(action, previous)
@@ -126,8 +132,23 @@ class ConsensusEnv(gymnasium.Env[Any, Any]):
             self._episode = None
             gc.collect()  # a simulation has reference cycles, and may hold hundreds of megabytes
 
+    def _override_experiment(self, options: dict[str, Any]) -> ExperimentSpec:
+        if "seed" in options:
+            raise InputError("options has the key 'seed'; expected reset(seed=...)")
+        spec = override_stored_experiment(self.experiment, options, "options", self._base_directory)
+        _check_latency(spec)
+        return spec
+
     def _compute_features(self) -> Any:
         features = self._adapter.compute_features(self.observation)
         if isinstance(self.observation_space, gymnasium.spaces.Box):
             return np.asarray(features, self.observation_space.dtype)
         return features
+
+
+def _check_latency(spec: ExperimentSpec) -> None:
+    if spec.advisor.latency == "measured":
+        raise InputError(
+            'advisor.latency = "measured" would make episodes depend on wall time; '
+            "expected percentiles, such as { p50_ms = 5 }"
+        )

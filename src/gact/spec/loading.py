@@ -62,12 +62,12 @@ def build_experiment(
 
 
 def override_stored_experiment(
-    stored: ExperimentSpec, overrides: Mapping[str, Any], source: str
+    stored: ExperimentSpec, overrides: Mapping[str, Any], source: str, base_directory: Path = Path()
 ) -> ExperimentSpec:
     if not overrides:
         return stored
     table = apply_overrides(tomllib.loads(format_experiment(stored)), overrides, source)
-    return build_experiment(table, source, stored=stored)
+    return build_experiment(table, source, base_directory, stored)
 
 
 def read_table(path: Path) -> Table:
