@@ -23,6 +23,8 @@ class Activity:
         self.rule_counts: Counter[str] = Counter()  # rejections and limits
         self.alarm_nodes: dict[str, set[int]] = {}  # those that fell back, by reason
         self.block_counts: dict[int, tuple[int, bool]] = {}  # commands and fullness, by height
+        # By height: the commands that had waited at least 0, 1, 2 and 3 rounds for the block.
+        self.wait_counts: dict[int, list[int]] = {}
         self._manifest = manifest = read_manifest(run_directory)
         self._views: dict[int, View] = {}
         self._byzantine_nodes = set(manifest.spec.list_byzantine_nodes())
@@ -65,6 +67,9 @@ class Activity:
         observation, outcome = group.observation, group.outcome
         block = observation.block_command_count, observation.is_block_full
         self.block_counts[observation.committed_height] = block
+        self.wait_counts[observation.committed_height] = list(
+            map(sum, observation.block_wait_counts)
+        )
         nodes = group.nodes[self._is_selected[group.nodes]]
         if not len(nodes):
             return

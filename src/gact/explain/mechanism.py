@@ -11,6 +11,7 @@ from gact.spec.guard import FIXED_RULES
 
 _MAX_VIEW_COUNT = 20
 _SLOW_FACTOR = 1.5  # of the control's median certified view
+_HELD_ROUND_COUNT = 0.2  # the mean wait beyond the control's that is worth reporting
 _ALARMS = (
     "premature-timeout",
     "advised-leader-failed",
@@ -61,6 +62,8 @@ def build_mechanism(spec: ExperimentSpec, advised: Activity, control: Activity) 
             *uses.values(),
             f"In the advised run, {_describe_progress(advised)}.",
             f"In the control, {_describe_progress(control)}.",
+            *_describe_advised_leaders(spec, advised),
+            *_describe_waits(advised, control),
         ),
     )
 
@@ -118,6 +121,39 @@ def _describe_progress(activity: Activity) -> str:
         f"{len(activity.block_counts)} blocks were full"
         + (f" (at a median of {median(full_counts):,.0f} commands)" if full_counts else "")
     )
+
+
+def _describe_advised_leaders(spec: ExperimentSpec, activity: Activity) -> Iterator[str]:
+    leaders = [view.leader for view in activity.views if view.was_advised]
+    for entry in spec.byzantine:
+        nodes = set(spec.resolve_nodes(entry.nodes))
+        if count := sum(leader in nodes for leader in leaders):
+            yield (
+                f"The nominee was Byzantine, with behavior = {entry.behavior!r}, in {count} of the "
+                f"{len(leaders)} views with an advised leader."
+            )
+
+
+def _describe_waits(advised: Activity, control: Activity) -> Iterator[str]:
+    """A block that is not full had room for the commands that it left waiting."""
+    waits = [_compute_mean_wait(activity) for activity in (advised, control)]
+    full_count = sum(is_full for _, is_full in advised.block_counts.values())
+    if waits[0] > waits[1] + _HELD_ROUND_COUNT:
+        has_failure = any(view.has_failed for view in advised.views)
+        yield (
+            f"Commands waited at least {waits[0]:.1f} rounds for a block on average, against "
+            f"{waits[1]:.1f} in the control."
+            + (
+                ""
+                if full_count or has_failure
+                else " The leaders held them, although blocks had room."
+            )
+        )
+
+
+def _compute_mean_wait(activity: Activity) -> float:
+    rows = [counts for counts in activity.wait_counts.values() if counts]
+    return sum(sum(counts[1:]) for counts in rows) / max(1, sum(counts[0] for counts in rows))
 
 
 def _describe_views(views: Sequence[View]) -> str:
