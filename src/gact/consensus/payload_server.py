@@ -3,9 +3,11 @@
 from gact.consensus.messages import PayloadQuery, PayloadResponse, Proposal
 from gact.consensus.replica import Replica
 from gact.core.environment import Register, Table
+from gact.core.local import get_minimum, read_exact
 from gact.core.selection import flag_different, flag_less, select_value
 from gact.crypto.hashing import DIGEST_BYTES
 
+_MAX_SHARED_WAITER_COUNT = 4  # simulated nodes with more waiters rarely have equal counts
 _ANSWERED_ROUNDS = Table("answered_payload_round")  # the highest, by requester
 _WAITER_COUNT = Register("payload_waiter_count")
 _WAITERS = Table("payload_waiters")  # the first `_WAITER_COUNT` values
@@ -19,7 +21,7 @@ def handle_query(replica: Replica, query: PayloadQuery) -> None:
     if replica.restart.has_lost_disk:
         return
     if (block := replica.tree.find_block(query.block_digest)) is not None:
-        _send_payload(replica, sender, block.proposal)
+        _send_payload(replica, block.proposal, [sender], [1])
     elif 0 <= query.round - replica.entry.round <= 1 and len(query.block_digest) == DIGEST_BYTES:
         if not environment.load_value(_AWAITED_ROUNDS, sender):
             environment.store_value(_WAITERS, environment[_WAITER_COUNT], sender)
@@ -30,16 +32,19 @@ def handle_query(replica: Replica, query: PayloadQuery) -> None:
 
 def answer_waiters(replica: Replica, proposal: Proposal) -> None:
     environment, header = replica.environment, proposal.header
-    waiters = [
-        environment.load_value(_WAITERS, index) for index in range(environment[_WAITER_COUNT])
-    ]
-    if not waiters:
+    count = int(get_minimum(environment[_WAITER_COUNT], _MAX_SHARED_WAITER_COUNT + 1))
+    if count == 0:
         return
-    prefix, remaining_count = _get_prefix(header.digest), 0
-    for waiter in waiters:
-        is_other = flag_different(environment.load_value(_AWAITED_DIGESTS, waiter), prefix)
-        _send_payload(replica, waiter, proposal, 1 - is_other)
-        awaited_round = environment.load_value(_AWAITED_ROUNDS, waiter)
+    if count > _MAX_SHARED_WAITER_COUNT:
+        count = read_exact(environment[_WAITER_COUNT])
+    # Every read precedes the writes to its table: a later one would have to scan them.
+    waiters = [environment.load_value(_WAITERS, index) for index in range(count)]
+    awaited_rounds = [environment.load_value(_AWAITED_ROUNDS, waiter) for waiter in waiters]
+    prefix = _get_prefix(header.digest)
+    prefixes = [environment.load_value(_AWAITED_DIGESTS, waiter) for waiter in waiters]
+    _send_payload(replica, proposal, waiters, [1 - flag_different(x, prefix) for x in prefixes])
+    remaining_count = 0
+    for waiter, awaited_round in zip(waiters, awaited_rounds, strict=True):
         is_remaining = flag_less(header.round, awaited_round)
         environment.store_value(_AWAITED_ROUNDS, waiter, is_remaining * awaited_round)
         environment.store_value(_WAITERS, remaining_count, waiter)
@@ -47,15 +52,18 @@ def answer_waiters(replica: Replica, proposal: Proposal) -> None:
     environment[_WAITER_COUNT] = remaining_count
 
 
-def _send_payload(replica: Replica, requester: int, proposal: Proposal, flag: int = 1) -> None:
-    """If `flag` is 1, send the payload, unless `requester` has got this round's or a later one."""
+def _send_payload(
+    replica: Replica, proposal: Proposal, requesters: list[int], flags: list[int]
+) -> None:
+    """Send each requester whose flag is 1 each round's payload at most once."""
     environment, round_number = replica.environment, proposal.header.round
-    answered_round = environment.load_value(_ANSWERED_ROUNDS, requester)
-    flag *= flag_less(answered_round, round_number)
-    answered_round = select_value(flag, round_number, answered_round)
-    environment.store_value(_ANSWERED_ROUNDS, requester, answered_round)
-    response = PayloadResponse(proposal)
-    replica.effects.append(replica.shared.relay_tree.build_optional_send(flag, requester, response))
+    response, relay_tree = PayloadResponse(proposal), replica.shared.relay_tree
+    answered_rounds = [environment.load_value(_ANSWERED_ROUNDS, item) for item in requesters]
+    for requester, flag, answered_round in zip(requesters, flags, answered_rounds, strict=True):
+        is_due = flag * flag_less(answered_round, round_number)
+        next_round = select_value(is_due, round_number, answered_round)
+        environment.store_value(_ANSWERED_ROUNDS, requester, next_round)
+        replica.effects.append(relay_tree.build_optional_send(is_due, requester, response))
 
 
 def _get_prefix(digest: bytes) -> int:
