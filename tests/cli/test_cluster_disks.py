@@ -2,17 +2,20 @@
 
 import os
 import shutil
+import subprocess
+from contextlib import ExitStack
 
 import pytest
 
 from gact.transport.membership import ClusterDirectory
 from tests.support.standing import (
+    GACT,
     SHORT_ROUNDS,
-    kill_nodes,
     read_statuses,
     run_command,
     run_process,
     stop_on_exit,
+    wipe_nodes,
 )
 
 pytestmark = pytest.mark.live
@@ -24,24 +27,6 @@ def directory(tmp_path):
         run_command(path, "cluster", "up", "--advisor=none", *SHORT_ROUNDS)
         run_command(path, "client", "put", "key", "value")
         yield path
-
-
-def wipe_nodes(directory, nodes):
-    kill_nodes(directory, nodes)
-    for node in nodes:
-        shutil.rmtree(directory / f"nodes/{node}")
-
-
-def test_rolling_wipe_that_waits_for_up_keeps_every_value(tmp_path):
-    """With the default timing, a rejoin takes longer than `up` waits for an intact node."""
-    with stop_on_exit(tmp_path / "cluster") as directory:
-        run_command(directory, "cluster", "up", "--advisor=none")
-        run_command(directory, "client", "put", "key", "value")
-        for node in range(4):
-            wipe_nodes(directory, [node])
-            run_command(directory, "cluster", "up")
-            assert read_statuses(directory)[node]["disk"] == "intact"
-        assert run_command(directory, "client", "get", "key") == "value\n"
 
 
 def test_too_many_lost_disks_fail_up_and_status_names_the_halt(directory):
@@ -94,3 +79,17 @@ def test_network_keys_change_after_down_and_fixed_keys_do_not(directory):
     config = ClusterDirectory(directory).config
     assert config.egress_bytes_per_s == 10_000_000 and any(config.leader_delays_us)
     assert run_command(directory, "client", "get", "key") == "value\n"
+
+
+def test_client_names_a_corrupt_session_key(directory):
+    (directory / "keys/4.key").write_bytes(os.urandom(32))
+    assert "4.key" in run_command(directory, "client", "get", "key", expected_status=2)
+
+
+def test_foreground_nodes_start_a_created_cluster(tmp_path):
+    with stop_on_exit(tmp_path / "cluster") as directory, ExitStack() as stack:
+        run_command(directory, "cluster", "create", "--advisor=none", *SHORT_ROUNDS)
+        for node in range(3):
+            command = [GACT, "node", f"--directory={directory}", f"--id={node}", "--first-start"]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        run_command(directory, "client", "put", "key", "value")

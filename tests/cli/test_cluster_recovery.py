@@ -14,10 +14,10 @@ from tests.support.standing import (
     Hosts,
     kill_nodes,
     query_rows,
-    read_statuses,
     read_values,
     run_command,
     stop_on_exit,
+    wipe_nodes,
 )
 
 pytestmark = pytest.mark.live
@@ -32,11 +32,6 @@ def put_values(directory, label):
     return values
 
 
-def wipe_nodes(directory, nodes):
-    for node in nodes:
-        shutil.rmtree(read_statuses(directory)[node]["data_directory"])
-
-
 def test_halted_cluster_recovers_twice_with_every_value(tmp_path):
     with stop_on_exit(tmp_path / "cluster") as directory:
         data_option = f"--set=live.data_directory={tmp_path / 'data'}"
@@ -44,7 +39,6 @@ def test_halted_cluster_recovers_twice_with_every_value(tmp_path):
         values = {}
         for label, lost_nodes in ((b"first", [0, 1]), (b"second", [1, 2])):
             values |= put_values(directory, label)
-            kill_nodes(directory, lost_nodes)
             wipe_nodes(directory, lost_nodes)
             assert "halted" in run_command(directory, "cluster", "up", expected_status=3)
             assert "must be stopped" in run_command(

@@ -4,13 +4,20 @@ A case directory holds `result/`, `campaign/` or `cluster/`, and that output in 
 """
 
 import json
+import shutil
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 from tests.support.standing import GACT, assign_free_ports, run_command, stop_on_exit
 
 ROW_COMMANDS = ("trace", "log")
 STORED_KEY, STORED_VALUE = "key", "stored by a release"
+
+
+def unpack_release(release, directory):
+    archive_path = Path(__file__).with_name("fixtures") / f"generated-{release}.tar.xz"
+    shutil.unpack_archive(archive_path, directory)
 
 
 def run_gact(*arguments, allowed_statuses=(0,)):

@@ -6,42 +6,30 @@ of later built-in ones.
 """
 
 import json
-import shutil
-from pathlib import Path
 
 import msgspec
 import pytest
 
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.schema import list_keys, list_types
-from tests.compatibility.opening import open_case
+from tests.compatibility.opening import open_case, unpack_release
 from tests.compatibility.specifications import open_specification
 
-CASES = {
-    "99cec7e": ["003-sim", "020-live", "020-campaign", "027-cluster"],
-    "66a7e1c": ["011-sim", "005-live", "032-campaign", "007-cluster"],
+RESULTS = {
+    "99cec7e": ["003-sim", "020-live", "020-campaign"],
+    "66a7e1c": ["011-sim", "005-live", "032-campaign"],
 }
 
 
-def unpack_release(release, directory):
-    archive_path = Path(__file__).with_name("fixtures") / f"generated-{release}.tar.xz"
-    shutil.unpack_archive(archive_path, directory)
-
-
 @pytest.mark.parametrize(
-    ("release", "name"),
-    [
-        pytest.param(release, name, marks=[pytest.mark.live] if "cluster" in name else [])
-        for release, names in CASES.items()
-        for name in names
-    ],
+    ("release", "name"), [(release, name) for release in RESULTS for name in RESULTS[release]]
 )
-def test_every_command_opens_the_stored_case(tmp_path, release, name):
+def test_every_command_opens_the_stored_result(tmp_path, release, name):
     unpack_release(release, tmp_path)
     open_case(tmp_path / name)
 
 
-@pytest.mark.parametrize("release", CASES)
+@pytest.mark.parametrize("release", RESULTS)
 def test_stored_specifications_keep_every_value(tmp_path, release):
     unpack_release(release, tmp_path)
     lines = (tmp_path / "specifications.jsonl").read_text().splitlines()

@@ -54,6 +54,14 @@ def kill_nodes(directory, nodes):
     wait_until(lambda: not any(s["pid"] for s in read_statuses(directory) if s["node"] in nodes))
 
 
+def wipe_nodes(directory, nodes):
+    """Kill those of `nodes` that run, and delete their data directories."""
+    statuses = read_statuses(directory)
+    kill_nodes(directory, [node for node in nodes if statuses[node]["pid"]])
+    for node in nodes:
+        shutil.rmtree(statuses[node]["data_directory"])
+
+
 def read_values(directory, keys):
     async def get_all():
         async with gact.AsyncClient(directory) as client:

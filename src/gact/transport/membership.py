@@ -110,6 +110,11 @@ class ClusterDirectory:
             if self.get_key_path(self.config.node_count + session).exists():
                 lock_file = self.acquire_lock(f"session-{session}")
                 if lock_file is not None:
+                    try:
+                        self.check_private_key(self.config.node_count + session)
+                    except InputError:
+                        lock_file.close()
+                        raise
                     return session, lock_file
         raise RunError(
             f"{self.path}: every session with a key in this directory is in use; close a client, "
