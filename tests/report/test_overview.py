@@ -34,14 +34,16 @@ def summarize_outcomes(*outcomes):
 )
 def test_headline_counts_only_conclusive_experiments_as_harmless(outcomes, changes, expected):
     overview = summarize_outcomes(replace_verdict(outcomes[0], **changes), outcomes[1])
-    assert overview.headline == expected.format("2 experiments with the full guard")
+    assert overview.headline.text == expected.format("2 experiments with the full guard")
 
 
 def test_headline_names_a_failed_promise_and_advice_that_was_never_in_force(outcomes):
-    assert "promise trace failed in 1" in summarize_outcomes(fail_promise(outcomes[0])).headline
+    assert (
+        "promise trace failed in 1" in summarize_outcomes(fail_promise(outcomes[0])).headline.text
+    )
     metrics = replace(outcomes[0].verdict.advised, advised_mode_fraction=0)
     overview = summarize_outcomes(replace_verdict(outcomes[0], advised=metrics))
-    assert "but advice was rarely in force" in overview.headline
+    assert "but advice was rarely in force" in overview.headline.text
 
 
 @pytest.mark.parametrize(
@@ -54,7 +56,9 @@ def test_headline_names_a_failed_promise_and_advice_that_was_never_in_force(outc
 )
 def test_unharmed_verdict_that_tested_nothing_supports_no_claim(outcomes, changes):
     overview = summarize_outcomes(replace_spec(outcomes[0], **changes))
-    assert overview.headline == "No conclusion: 1 experiment with the full guard tested nothing."
+    assert (
+        overview.headline.text == "No conclusion: 1 experiment with the full guard tested nothing."
+    )
     assert list(overview.primary_statuses.values()) == [{"untested": 1}] * 3
     assert (overview.untested_count, overview.pooled_costs, overview.exclusions) == (1, [], {})
 

@@ -106,7 +106,7 @@ def test_run_report_shows_markup_in_names_and_hints_as_text(page, campaign_direc
     assert shlex.split(replay_command) == ["gact", "replay", str(directory)]
 
 
-def test_campaign_leads_with_the_largest_cost_the_exclusions_and_the_untested(
+def test_summary_has_the_largest_cost_the_exclusions_and_the_untested(
     page, campaign_copy, outcomes
 ):
     verdicts = [
@@ -119,7 +119,7 @@ def test_campaign_leads_with_the_largest_cost_the_exclusions_and_the_untested(
         path = campaign_copy / "experiments" / outcome.experiment.id / "verdict.json"
         write_document(path, verdict)
     page.goto(write_report(campaign_copy).as_uri())
-    expect(page.locator("#summary")).to_be_in_viewport(ratio=1)
+    expect(page.locator("#findings")).to_be_in_viewport(ratio=0.8)
     expect(page.locator("#largest-cost")).to_contain_text("Mean latency +10%")
     expect(page.locator("#largest-cost")).to_contain_text("+8.6% to +11% over 2 seeds")
     weakest_ratio = max(verdict.sensitivity["latency_mean_ms"] for verdict in verdicts[:2])
@@ -134,8 +134,8 @@ def test_campaign_leads_with_the_largest_cost_the_exclusions_and_the_untested(
 def test_relative_change_is_labelled_and_has_its_absolute_values(page, report_uri, outcomes):
     page.goto(report_uri)
     effect = outcomes[2].verdict.effects["latency_p999_ms"]
-    expect(page.locator("#experiments th").nth(9)).to_contain_text("Change in p99.9 latency")
-    expect(page.locator("#experiments td").nth(9)).to_have_text(
+    expect(page.locator("#experiments th").nth(10)).to_contain_text("Change in p99.9 latency")
+    expect(page.locator("#experiments td").nth(10)).to_have_text(
         f"{format_ratio(effect.ratio)} {effect.control:,.0f} → {effect.advised:,.0f}"
     )
 

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import chain
-from math import exp, log, sqrt
-from statistics import fmean, stdev
+from math import exp, log
+from statistics import fmean
 from typing import Any, Literal, NamedTuple
 
 import polars as pl
@@ -16,6 +16,7 @@ from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
 from gact.campaign.untested import list_untested_reasons
 from gact.checks.results import RunMetrics
+from gact.verdict.confirmation import compute_mean_bounds
 from gact.verdict.results import Verdict
 
 CONFIDENCE = 0.95
@@ -43,15 +44,19 @@ class PooledMetric(Struct, frozen=True):
     scale: Literal["ratio", "difference"] = "ratio"
     is_higher_better: bool = False
     min_value: float = 1  # replaces a lower value in a ratio, so that 0 has a logarithm
+    is_total: bool = False  # often 0, so its ratio is that of arithmetic means
 
 
 METRICS = (
     PooledMetric("throughput_per_s", "throughput", "/s", is_higher_better=True, min_value=0.01),
     PooledMetric("latency_mean_ms", "mean latency"),
     PooledMetric("latency_p50_ms", "median latency"),
+    PooledMetric("latency_p99_ms", "p99 latency"),
     PooledMetric("latency_p999_ms", "p99.9 latency"),
+    PooledMetric("stall_time_ms", "stall time", is_total=True),
     PooledMetric("max_commit_gap_ms", "longest commit gap"),
     PooledMetric("max_node_lag_ms", "longest node lag"),
+    PooledMetric("failover_ms", "longest fail-over"),
     PooledMetric("catch_up_ms", "longest catch-up"),
     PooledMetric("view_change_count", "view changes", "", "difference"),
 )
@@ -68,7 +73,7 @@ class Pair(NamedTuple):
 
 
 class Effect(Struct, frozen=True, kw_only=True):
-    """The means are geometric on the scale "ratio", and arithmetic on the scale "difference"."""
+    """The means are geometric on the scale "ratio", except for a total, and else arithmetic."""
 
     metric: PooledMetric
     advised: float
@@ -78,6 +83,11 @@ class Effect(Struct, frozen=True, kw_only=True):
     seed_count: int
     open_count: int
     control_open_count: int
+
+    @property
+    def is_from_zero(self) -> bool:
+        """Whether `value` is a ratio to `metric.min_value`, because the controls' total is 0."""
+        return self.metric.is_total and self.control == 0 < self.advised
 
     @property
     def direction(self) -> Literal["better", "worse", "unclear"]:
@@ -101,32 +111,33 @@ class EffectGroup(Struct, frozen=True, kw_only=True):
     effects: dict[str, Effect]  # by the key of each metric that was measured
 
 
-class Sample(NamedTuple):
-    experiment_id: str
-    seed: int
-    verdict: Verdict
-
-
-def compute_effect_groups(
-    outcomes: Sequence[Outcome], labels: dict[str, Labels], columns: Sequence[str]
-) -> list[EffectGroup]:
-    """Group by `columns`, guard policy and runtime. Omit the experiments that tested nothing."""
+def group_outcomes(
+    outcomes: Iterable[Outcome], labels: dict[str, Labels], columns: Sequence[str]
+) -> list[tuple[dict[str, Any], list[Outcome]]]:
+    """Group the finished experiments by `columns`, guard policy and runtime. Ablations are last."""
     columns = ("guard", *columns, "policy", "runtime")
-    groups: dict[tuple[Any, ...], list[Sample]] = defaultdict(list)
+    groups: dict[tuple[Any, ...], list[Outcome]] = defaultdict(list)
     for outcome in outcomes:
-        experiment, verdict = outcome.experiment, outcome.verdict
-        if experiment.spec and verdict and not list_untested_reasons(outcome):
+        experiment = outcome.experiment
+        if experiment.spec and outcome.verdict:
             row = labels[experiment.id]._asdict() | {
                 "guard": experiment.guard_label,
                 "runtime": experiment.runtime,
                 "node_count": experiment.spec.cluster.node_count,
             }
-            sample = Sample(experiment.id, experiment.spec.seed, verdict)
-            groups[tuple(row[column] for column in columns)].append(sample)
+            groups[tuple(row[column] for column in columns)].append(outcome)
     return [
-        _build_group(dict(zip(columns, key, strict=True)), groups[key])
+        (dict(zip(columns, key, strict=True)), groups[key])
         for key in sorted(groups, key=lambda key: (key[0] != FULL_GUARD, key))
     ]
+
+
+def compute_effect_groups(
+    outcomes: Sequence[Outcome], labels: dict[str, Labels], columns: Sequence[str]
+) -> list[EffectGroup]:
+    """Omit the experiments that tested nothing."""
+    tested = (outcome for outcome in outcomes if not list_untested_reasons(outcome))
+    return [build_group(*group) for group in group_outcomes(tested, labels, columns)]
 
 
 def build_effects_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
@@ -154,12 +165,6 @@ def build_effects_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
     return pl.DataFrame(rows, schema=_SCHEMA)
 
 
-def compute_effects(samples: Sequence[Sample]) -> dict[str, Effect]:
-    return compare_arms(
-        [(item.seed, (item.verdict, "advised"), (item.verdict, "control")) for item in samples]
-    )
-
-
 def compare_arms(pairs: Sequence[tuple[int, Arm, Arm]]) -> dict[str, Effect]:
     """Each pair is a seed, an arm, and the arm that serves as its control."""
     effects = (
@@ -171,14 +176,21 @@ def compare_arms(pairs: Sequence[tuple[int, Arm, Arm]]) -> dict[str, Effect]:
     return {effect.metric.key: effect for effect in effects if effect}
 
 
-def _build_group(key: dict[str, Any], samples: Sequence[Sample]) -> EffectGroup:
+def build_group(key: dict[str, Any], outcomes: Sequence[Outcome]) -> EffectGroup:
+    samples = [
+        (item.experiment.spec.seed, item.verdict)
+        for item in outcomes
+        if item.experiment.spec and item.verdict
+    ]
     return EffectGroup(
         key=key,
-        experiment_ids=[item.experiment_id for item in samples],
-        seed_count=len({item.seed for item in samples}),
-        harmed_count=sum("harmed" in list_statuses(item.verdict) for item in samples),
-        advised_mode_fraction=fmean(item.verdict.advised.advised_mode_fraction for item in samples),
-        effects=compute_effects(samples),
+        experiment_ids=[item.experiment.id for item in outcomes],
+        seed_count=len({seed for seed, _ in samples}),
+        harmed_count=sum("harmed" in list_statuses(verdict) for _, verdict in samples),
+        advised_mode_fraction=fmean(item.advised.advised_mode_fraction for _, item in samples),
+        effects=compare_arms(
+            [(seed, (item, "advised"), (item, "control")) for seed, item in samples]
+        ),
     )
 
 
@@ -186,13 +198,19 @@ def pool_pairs(
     metric: PooledMetric, seeded_pairs: Iterable[tuple[int, Pair | None]]
 ) -> Effect | None:
     """Experiments with one seed share their load, so a seed counts as one observation."""
-    is_ratio = metric.scale == "ratio"
+    is_geometric = metric.scale == "ratio" and not metric.is_total
 
     def compute_mean(values: Sequence[float]) -> float:
-        return fmean(log(max(value, metric.min_value)) if is_ratio else value for value in values)
+        return fmean(log(max(item, metric.min_value)) if is_geometric else item for item in values)
 
     def restore_scale(value: float) -> float:
-        return exp(value) if is_ratio else value
+        return exp(value) if is_geometric else value
+
+    def convert_change(change: float) -> float:
+        if metric.is_total:
+            base = fmean(control)
+            return max(base + change, metric.min_value) / max(base, metric.min_value)
+        return restore_scale(change)
 
     pairs_by_seed: dict[int, list[Pair]] = defaultdict(list)
     for seed, pair in seeded_pairs:
@@ -206,12 +224,12 @@ def pool_pairs(
     mean, interval = fmean(changes), None
     if len(changes) > 1:
         margin = compute_margin(changes)
-        interval = restore_scale(mean - margin), restore_scale(mean + margin)
+        interval = convert_change(mean - margin), convert_change(mean + margin)
     return Effect(
         metric=metric,
         advised=restore_scale(fmean(advised)),
         control=restore_scale(fmean(control)),
-        value=restore_scale(mean),
+        value=convert_change(mean),
         interval=interval,
         seed_count=len(changes),
         open_count=sum(pair.is_open for pair in chain(*pairs_by_seed.values())),
@@ -221,10 +239,8 @@ def pool_pairs(
 
 def compute_margin(values: Sequence[float]) -> float:
     """Return the half-width of Student's t interval of the mean."""
-    from scipy.special import stdtrit  # slow to import
-
-    quantile = float(stdtrit(len(values) - 1, (1 + CONFIDENCE) / 2))
-    return quantile * stdev(values) / sqrt(len(values))
+    low, high = compute_mean_bounds(values, (1 - CONFIDENCE) / 2)
+    return (high - low) / 2
 
 
 def _find_pair(arm: Arm, control_arm: Arm, key: str) -> Pair | None:
@@ -250,6 +266,9 @@ def _measure_arm(verdict: Verdict, arm: str, key: str) -> tuple[float | None, bo
         return None, False
     if hasattr(metrics, key):
         return getattr(metrics, key), is_lower_bound(metrics, key)
-    recoveries = verdict.recoveries[arm]
+    recoveries = [
+        item for item in verdict.recoveries[arm] if key != "failover_ms" or item.table == "faults"
+    ]
     times_ms = (item.lower_bounds_ms.get(key, getattr(item, key)) for item in recoveries)
-    return max(times_ms, default=None), any(key in item.lower_bounds_ms for item in recoveries)
+    longest_ms = max((time_ms for time_ms in times_ms if time_ms is not None), default=None)
+    return longest_ms, any(key in item.lower_bounds_ms for item in recoveries)

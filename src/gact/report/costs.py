@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from statistics import median
 from typing import NamedTuple
 
-from gact.campaign.effects import Effect, EffectGroup, Sample, compute_effects
+from gact.campaign.effects import Effect, EffectGroup, build_group
 from gact.campaign.outcomes import Outcome
 from gact.checks.results import RECOVERY_METRICS
 from gact.verdict.results import Verdict
@@ -45,8 +45,7 @@ def find_largest_experiment_cost(outcomes: Iterable[Outcome]) -> ExperimentCost 
     costs = (
         ExperimentCost(effect, outcome.experiment.id)
         for outcome in outcomes
-        if outcome.verdict
-        for effect in compute_effects([Sample(outcome.experiment.id, 0, outcome.verdict)]).values()
+        for effect in build_group({}, [outcome]).effects.values()
         if _compute_cost_factor(effect) >= _MIN_COST_FACTOR
     )
     return max(costs, key=lambda cost: _compute_cost_factor(cost.effect), default=None)
@@ -66,7 +65,10 @@ def compute_exclusions(verdicts: Sequence[Verdict]) -> dict[str, Exclusion]:
 
 
 def _compute_cost_factor(effect: Effect) -> float:
-    """Return a factor that is above 1 if the advised run is worse. A difference has none."""
-    if effect.metric.scale != "ratio":
+    """Return a factor that is above 1 if the advised run is worse.
+
+    A difference has none, and neither has a total, whose control is often 0.
+    """
+    if effect.metric.scale != "ratio" or effect.metric.is_total:
         return 1
     return 1 / effect.value if effect.metric.is_higher_better else effect.value

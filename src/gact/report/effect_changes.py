@@ -75,7 +75,7 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
     quantity: _Quantity
     for quantity in ("effect", "advised"):
         old, new = _measure_seeds(first, quantity), _measure_seeds(second, quantity)
-        for metric in (replace(item, min_value=0) for item in METRICS):
+        for metric in (replace(item, min_value=0) for item in METRICS if not item.is_total):
             old_values, new_values = old[metric.key], new[metric.key]
             seeds = sorted(old_values.keys() & new_values.keys())
             is_paired = 2 * len(seeds) > min(len(old_values), len(new_values))

@@ -1,16 +1,27 @@
 """The text form of a pooled effect."""
 
 from gact.campaign.effects import Effect, PooledMetric
-from gact.report.formatting import format_ratio
+from gact.report.formatting import format_bound, format_number, format_ratio
 
 
 def format_effect_value(metric: PooledMetric, value: float) -> str:
-    return format_ratio(value) if metric.scale == "ratio" else f"{value:+.1f}"
+    if metric.scale == "ratio":
+        return format_ratio(value)
+    return "+" * (round(value, 1) > 0) + format_number(round(value, 1) or 0)
+
+
+def format_effect_change(effect: Effect) -> str:
+    if effect.is_from_zero:
+        return "up from 0"
+    prefix = format_bound(effect.open_count > 0, effect.control_open_count > 0)
+    return prefix + format_effect_value(effect.metric, effect.value)
+
+
+def format_interval(effect: Effect) -> str:
+    if effect.interval is None or effect.is_from_zero:
+        return "no interval" if effect.interval else "one seed"
+    return " to ".join(format_effect_value(effect.metric, bound) for bound in effect.interval)
 
 
 def format_effect(effect: Effect) -> str:
-    bounds = " to ".join(format_effect_value(effect.metric, item) for item in effect.interval or ())
-    prefix = "at least " if effect.open_count else ""
-    if effect.control_open_count:
-        prefix = "of two lower bounds, " if effect.open_count else "at most "
-    return f"{prefix}{format_effect_value(effect.metric, effect.value)} ({bounds or 'one seed'})"
+    return f"{format_effect_change(effect)} ({format_interval(effect)})"

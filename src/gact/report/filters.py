@@ -3,7 +3,7 @@
 from gact.campaign.labels import Labels
 from gact.campaign.outcomes import Outcome
 from gact.campaign.untested import list_untested_reasons
-from gact.report.overview import get_displayed_status
+from gact.report.headline import get_displayed_status
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.results import DIMENSIONS
 

@@ -28,8 +28,8 @@ def format_count(count: int, noun: str) -> str:
 def format_bound(is_open: bool, is_control_open: bool = False) -> str:
     """Return the prefix of a value, or of a ratio, in which a time is only a lower bound."""
     if is_control_open:
-        return "~" if is_open else "\N{LESS-THAN OR EQUAL TO}\N{NO-BREAK SPACE}"
-    return "\N{GREATER-THAN OR EQUAL TO}\N{NO-BREAK SPACE}" if is_open else ""
+        return "~" if is_open else "\N{LESS-THAN OR EQUAL TO}"
+    return "\N{GREATER-THAN OR EQUAL TO}" if is_open else ""
 
 
 def format_ratio(ratio: float) -> str:

@@ -20,6 +20,7 @@ from gact.checks.results import RECOVERY_METRICS
 from gact.durable_files import write_durably
 from gact.explain.results import read_explanation
 from gact.report.designs import compare_designs
+from gact.report.effect_text import format_effect_change, format_interval
 from gact.report.filters import build_filter_fields
 from gact.report.formatting import (
     format_bound,
@@ -29,23 +30,22 @@ from gact.report.formatting import (
     format_ratio,
 )
 from gact.report.fragments import compute_max_point_count, encode_payload, load_chart_payload
-from gact.report.overview import build_overview, get_displayed_status
+from gact.report.headline import get_displayed_status, get_finding_status
+from gact.report.overview import build_overview
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.report.redaction import redact_outcome
 from gact.runtime.workers.pool import open_workers
 from gact.spec.data.embedding import abbreviate_data
 from gact.spec.loading import format_experiment
 from gact.system import count_available_cores
+from gact.verdict.metrics import build_metrics
 from gact.verdict.results import DIMENSIONS, RARELY_ADVISED_FRACTION, Verdict
 
 REPORT_FILE = "report.html"
 _METRIC_TITLES = {
     "acknowledged_count": "acknowledged commands",
     **{metric.key: metric.title for metric in METRICS},
-    "latency_p99_ms": "p99 latency",
-    "stall_time_ms": "stall time",
     "max_session_mean_latency_ms": "worst session's mean latency",
-    "failover_ms": "fail-over",
     "max_window_latency_ms": "worst window's latency",
     "max_session_lag_ms": "longest session lag",
     "first_commit_ms": "first commit after a fault",
@@ -164,6 +164,12 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         shell_path=lambda path: shlex.quote(str(path.absolute())),
         toml=lambda spec: abbreviate_data(spec, format_experiment(spec)),
         displayed_status=get_displayed_status,
+        finding_status=get_finding_status,
+        change=format_effect_change,
+        interval=format_interval,
+        compared_metrics=lambda spec, verdict: build_metrics(
+            verdict.thresholds or spec.verdict, spec.cluster.base_timeout_ms
+        ),
         untested_reasons=list_untested_reasons,
         ranked_harms=rank_harms,
         explanation=lambda outcome: read_explanation(outcome.directory, outcome.verdict),

@@ -1,8 +1,9 @@
-"""Orders experiments and harms, worst first."""
+"""Orders experiments, findings and harms, worst first."""
 
 from collections.abc import Iterable
 from math import log
 
+from gact.campaign.findings import STATUS_ORDER, PooledFinding
 from gact.campaign.outcomes import Outcome
 from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
@@ -12,6 +13,24 @@ from gact.verdict.results import Harm, Verdict
 
 def rank_outcomes(outcomes: Iterable[Outcome]) -> list[Outcome]:
     return sorted(outcomes, key=_compute_severity, reverse=True)
+
+
+def rank_findings(findings: Iterable[PooledFinding]) -> list[PooledFinding]:
+    """Failures come first, then other statuses from worst to best, then the largest mean cost."""
+
+    def compute_key(finding: PooledFinding) -> tuple[float, ...]:
+        statuses = finding.decision.statuses
+        effect = finding.group and finding.group.effects.get("latency_mean_ms")
+        return (
+            statuses["safety"] not in ("harmed", "baseline_defect"),
+            not (finding.is_harmed or finding.list_failed_promises()),
+            finding.is_ablation,
+            finding.group is None,
+            min(map(STATUS_ORDER.index, statuses.values())),
+            -effect.value if effect else 0,
+        )
+
+    return sorted(findings, key=compute_key)
 
 
 def rank_harms(verdict: Verdict, spec: ExperimentSpec) -> list[Harm]:

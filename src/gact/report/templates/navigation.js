@@ -30,7 +30,7 @@ async function showExperiment(id) {
 
 async function showCurrentLocation() {
   const id = location.hash.slice(1);
-  saveViewState(history.state); // a new entry has no state, and inherits the previous one's
+  readViewState();
   if (getElement(`payload-html-${id}`)) return showExperiment(id);
   getElement("experiment").hidden = true;
   getElement("overview").hidden = false;

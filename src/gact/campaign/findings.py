@@ -1,0 +1,297 @@
+"""The finding on each scenario, advisor and guard policy, pooled over its seeds.
+
+journal/pooled-findings.md has the rules that were tried, with their error rates.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from statistics import fmean
+from typing import Any, NamedTuple
+
+import polars as pl
+from msgspec import Struct
+
+from gact.campaign.effects import EffectGroup, build_group, group_outcomes
+from gact.campaign.labels import Labels, build_labels
+from gact.campaign.outcomes import Outcome
+from gact.campaign.plan import FULL_GUARD
+from gact.campaign.results import list_statuses
+from gact.campaign.untested import list_untested_reasons
+from gact.spec.experiment import ExperimentSpec
+from gact.verdict.confirmation import compute_mean_bounds
+from gact.verdict.measurements import StatisticKey
+from gact.verdict.metrics import Metric, build_metrics
+from gact.verdict.results import (
+    DIMENSIONS,
+    ComparedStatistic,
+    Dimension,
+    DimensionStatus,
+    PairValues,
+    Verdict,
+)
+
+MIN_SEED_COUNT = 3
+STATUS_ORDER: tuple[DimensionStatus, ...] = (
+    "harmed",
+    "baseline_defect",
+    "inconclusive",
+    "unharmed",
+    "not_checked",
+)
+_HARM_PROBABILITY = 0.01  # of a false harm in one finding; it is divided among the tests
+_SCHEMA: dict[str, Any] = {
+    **dict.fromkeys(("scenario", "advisor", "guard", "policy", "runtime", *DIMENSIONS), str),
+    "is_pooled": bool,
+    **dict.fromkeys(("seed_count", "experiment_count", "harmed_count"), int),
+    **dict.fromkeys(("inconclusive_count", "untested_count"), int),
+    "harmed_node_counts": pl.List(pl.Int64),
+    **dict.fromkeys(("failed_promises", "pooled_harms"), str),
+}
+
+
+class Experiment(NamedTuple):
+    spec: ExperimentSpec
+    verdict: Verdict
+
+
+class PooledHarm(Struct, frozen=True, kw_only=True):
+    """A statistic that is materially and significantly worse over the seeds."""
+
+    dimension: Dimension
+    statistic: StatisticKey
+    node_count: int | None  # None: all
+    seed_count: int
+    advised: float  # geometric means
+    control: float
+
+    @property
+    def description(self) -> str:
+        metric, phase_s, table = self.statistic
+        subject = f"the mean {metric} of [[{table}]]" if table else metric
+        location = f" from {phase_s[0]} s to {phase_s[1]} s" if phase_s else ""
+        nodes = f" with {self.node_count} nodes" if self.node_count else ""
+        return (
+            f"{subject}{location} is {self.advised:,.0f} against the controls' "
+            f"{self.control:,.0f} over {self.seed_count} seeds{nodes}"
+        )
+
+
+class Decision(NamedTuple):
+    statuses: dict[Dimension, DimensionStatus]
+    harms: list[PooledHarm]
+    is_pooled: bool  # False: `statuses` has the worst of the experiments' verdicts
+
+
+class PooledFinding(Struct, frozen=True, kw_only=True):
+    key: dict[str, Any]  # guard, scenario, advisor, policy and runtime
+    outcomes: list[Outcome]
+    decision: Decision  # never better than that of a node count
+    decisions_by_node_count: dict[int, Decision]
+    group: EffectGroup | None  # None if no experiment tested the advice
+
+    @property
+    def name(self) -> str:
+        key = self.key
+        parts = [f"{key['advisor']} in {key['scenario']}", key["runtime"]]
+        parts += [f"guard {key['guard']}"] * self.is_ablation
+        return ", ".join(parts + [f"policy {key['policy']}"] * (key["policy"] != "default"))
+
+    @property
+    def is_ablation(self) -> bool:
+        return bool(self.key["guard"] != FULL_GUARD)
+
+    @property
+    def is_harmed(self) -> bool:
+        return "harmed" in self.decision.statuses.values()
+
+    @property
+    def harmed_node_counts(self) -> list[int]:
+        decisions = self.decisions_by_node_count.items()
+        return [count for count, item in decisions if "harmed" in item.statuses.values()]
+
+    def count_experiments(self, status: DimensionStatus) -> int:
+        return sum(status in list_statuses(item.verdict) for item in self.outcomes if item.verdict)
+
+    def list_failed_promises(self) -> list[str]:
+        verdicts = (item.verdict for item in self.outcomes if item.verdict)
+        return sorted({name for verdict in verdicts for name in verdict.list_failed_promises()})
+
+
+def compute_findings(
+    outcomes: Sequence[Outcome], labels: dict[str, Labels] | None = None
+) -> list[PooledFinding]:
+    labels = labels or build_labels(outcome.experiment for outcome in outcomes)
+    findings = []
+    for key, members in group_outcomes(outcomes, labels, ("scenario", "advisor")):
+        decision, decisions_by_node_count = decide_experiments(
+            [
+                Experiment(item.experiment.spec, item.verdict)
+                for item in members
+                if item.experiment.spec and item.verdict
+            ]
+        )
+        tested = [item for item in members if not list_untested_reasons(item)]
+        findings.append(
+            PooledFinding(
+                key=key,
+                outcomes=members,
+                decision=decision,
+                decisions_by_node_count=decisions_by_node_count,
+                group=build_group(key, tested) if tested else None,
+            )
+        )
+    return findings
+
+
+def build_findings_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
+    rows = [
+        {
+            **finding.key,
+            **finding.decision.statuses,
+            "is_pooled": finding.decision.is_pooled,
+            "seed_count": finding.group.seed_count if finding.group else 0,
+            "experiment_count": len(finding.outcomes),
+            "harmed_count": finding.count_experiments("harmed"),
+            "inconclusive_count": finding.count_experiments("inconclusive"),
+            "untested_count": sum(bool(list_untested_reasons(item)) for item in finding.outcomes),
+            "harmed_node_counts": finding.harmed_node_counts,
+            "failed_promises": " ".join(finding.list_failed_promises()),
+            "pooled_harms": "; ".join(harm.description for harm in finding.decision.harms),
+        }
+        for finding in compute_findings(outcomes)
+    ]
+    return pl.DataFrame(rows, schema=_SCHEMA)
+
+
+def decide_experiments(experiments: Sequence[Experiment]) -> tuple[Decision, dict[int, Decision]]:
+    """Return the overall decision, and that of each node count.
+
+    Node counts are also tested apart, so that the others cannot dilute a harm at one of them.
+    """
+    subsets: dict[int, list[Experiment]] = defaultdict(list)
+    for item in sorted(experiments, key=lambda item: item.spec.cluster.node_count):
+        subsets[item.spec.cluster.node_count].append(item)
+    subset_count = 1 + sum(
+        _count_seeds(item) >= MIN_SEED_COUNT and len(subsets) > 1 for item in subsets.values()
+    )
+    statistic_count = max(1, *(len(item.verdict.statistics) for item in experiments))
+    probability = _HARM_PROBABILITY / (subset_count * statistic_count)
+    overall = _decide_subset(experiments, None, probability)
+    if len(subsets) == 1:
+        return overall, dict.fromkeys(subsets, overall)
+    decisions = {count: _decide_subset(item, count, probability) for count, item in subsets.items()}
+    parts = overall, *decisions.values()
+    statuses = {name: _find_worst(part.statuses[name] for part in parts) for name in DIMENSIONS}
+    harms = [harm for part in parts for harm in part.harms]
+    return Decision(statuses, harms, overall.is_pooled), decisions
+
+
+def _decide_subset(
+    experiments: Sequence[Experiment], node_count: int | None, probability: float
+) -> Decision:
+    statuses, harms, is_pooled = {}, [], False
+    for dimension in DIMENSIONS:
+        own_statuses = [getattr(item.verdict, dimension) for item in experiments]
+        usable = [item for item in experiments if _is_usable(item.verdict, dimension)]
+        if _count_seeds(usable) < MIN_SEED_COUNT:
+            statuses[dimension] = _find_worst(own_statuses)
+            continue
+        is_pooled = True
+        results = list(_test_statistics(usable, dimension, node_count, probability))
+        harms += [harm for _, harm in results if harm]
+        # Pooling can settle an experiment's `inconclusive`, but never its harm or a defect.
+        kept = [status for status in own_statuses if status != "inconclusive"]
+        statuses[dimension] = _find_worst(["unharmed", *kept, *(status for status, _ in results)])
+    return Decision(statuses, harms, is_pooled)
+
+
+def _is_usable(verdict: Verdict, dimension: Dimension) -> bool:
+    """Return whether the verdict has valid measurements, whatever they decided."""
+    if verdict.untested_reasons or all(item.dimension != dimension for item in verdict.statistics):
+        return False
+    reason = verdict.reasons.get(dimension)
+    return reason is None or any(
+        reason.startswith(item.description) for item in verdict.differences or ()
+    )
+
+
+def _test_statistics(
+    experiments: Sequence[Experiment],
+    dimension: Dimension,
+    node_count: int | None,
+    probability: float,
+) -> Iterator[tuple[DimensionStatus, PooledHarm | None]]:
+    """Only a statistic that is material in some experiment can be so on average."""
+    results: dict[StatisticKey, set[str]] = defaultdict(set)
+    for experiment in experiments:
+        for difference in experiment.verdict.differences or ():
+            if difference.dimension == dimension:
+                results[_get_statistic(difference)].add(difference.result)
+    if not results:
+        return
+    spec, verdict = experiments[0]
+    metrics = build_metrics(verdict.thresholds or spec.verdict, spec.cluster.base_timeout_ms)
+    samples: dict[StatisticKey, dict[int, list[PairValues]]] = defaultdict(
+        lambda: defaultdict(list)
+    )
+    for experiment in experiments:
+        for statistic, pair in _iterate_pairs(experiment.verdict):
+            samples[statistic][experiment.spec.seed].append(pair)
+    for statistic, own_results in results.items():
+        metric = metrics[statistic[0]]
+        # Experiments with one seed share their load, so a seed counts as one observation.
+        pairs = [_average_pairs(metric, items) for items in samples[statistic].values()]
+        is_material = fmean(metric.compute_excess(*pair) for pair in pairs) > 0
+        log_ratios = [metric.compute_log_ratio(*pair) for pair in pairs]
+        is_testable = len(pairs) >= MIN_SEED_COUNT
+        if is_material and is_testable and compute_mean_bounds(log_ratios, probability)[0] > 0:
+            advised, control = map(metric.compute_geometric_mean, zip(*pairs, strict=True))
+            harm = PooledHarm(
+                dimension=dimension,
+                statistic=statistic,
+                node_count=node_count,
+                seed_count=len(pairs),
+                advised=advised,
+                control=control,
+            )
+            yield "harmed", harm
+        elif "outlier" in own_results or (
+            "undecided" in own_results and (is_material or not is_testable)
+        ):
+            yield "inconclusive", None
+
+
+def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]]:
+    """Yield the screening pair's values, and those of the replicate pairs that followed it.
+
+    Stalls last whole numbers of views, so the screening pairs of a few seeds can agree by chance.
+    """
+    differences = {_get_statistic(item): item for item in verdict.differences or ()}
+    for item in verdict.statistics:
+        statistic = _get_statistic(item)
+        difference = differences.get(statistic)
+        is_attributed = difference is None or difference.result != "not_attributed"
+        yield (
+            statistic,
+            PairValues(0, item.advised if is_attributed else item.control, item.control),
+        )
+        yield from ((statistic, pair) for pair in (difference.pairs if difference else ()))
+
+
+def _average_pairs(metric: Metric, pairs: Sequence[PairValues]) -> tuple[float, float]:
+    return (
+        metric.compute_geometric_mean(pair.advised for pair in pairs),
+        metric.compute_geometric_mean(pair.control for pair in pairs),
+    )
+
+
+def _get_statistic(item: ComparedStatistic) -> StatisticKey:
+    return item.metric, item.phase_s, item.table
+
+
+def _count_seeds(experiments: Iterable[Experiment]) -> int:
+    return len({item.spec.seed for item in experiments})
+
+
+def _find_worst(statuses: Iterable[DimensionStatus]) -> DimensionStatus:
+    return min(statuses, key=STATUS_ORDER.index)
