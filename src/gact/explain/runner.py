@@ -40,6 +40,7 @@ def explain_harm(
 ) -> Explanation:
     """Write and return the explanation of `harm`, which is None if the verdict has no harm.
 
+    A difference that is no harm has `is_confirmed` = False.
     `max_arm_count` limits the simulated time to that multiple of the advised run's.
     """
     directory = directory.absolute()
@@ -55,6 +56,11 @@ def explain_harm(
         trace_digest=verdict.trace_digest,
     )
     if harm is None:
+        return explanation
+    if harm.advised == harm.control:
+        explanation.summary = (
+            f"{harm.metric} is equal in both runs, so there is nothing to explain."
+        )
         return explanation
     require_intact_evidence(directory, verdict)
     manifest = read_manifest(directory / ADVISED_DIRECTORY)
@@ -144,10 +150,16 @@ class _Investigation:
         return HintSet(FIELDS, self._nodes, (plan.fork_s, plan.end_s))
 
     def _is_material(self, effect: Effect) -> bool:
-        """Require half the verdict's margin, because the window and the reference differ."""
+        """Require half the verdict's margin, because the window and the reference differ.
+
+        A difference that is no harm may be smaller, or a gain. It requires half of itself.
+        """
         metrics = build_metrics(self._spec.verdict, self._spec.cluster.base_timeout_ms)
         if (metric := metrics.get(effect.metric)) is None:  # a promise's violation count
             return effect.all_hints > effect.no_hints
+        if not self._harm.is_confirmed:
+            recorded = metric.compute_log_ratio(self._harm.advised, self._harm.control)
+            return metric.compute_log_ratio(effect.all_hints, effect.no_hints) / recorded > 0.5
         bound = (effect.no_hints + metric.compute_threshold(effect.no_hints)) / 2
         return metric.is_worse(effect.all_hints, bound) and metric.is_worse(
             effect.all_hints, effect.no_hints

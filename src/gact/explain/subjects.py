@@ -1,0 +1,53 @@
+"""Chooses what to explain: a harm, or a difference in a metric that has none."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from msgspec import convert
+from msgspec.structs import asdict
+
+from gact.errors import InputError
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.spec.experiment import ExperimentSpec
+from gact.verdict.harms import describe_difference
+from gact.verdict.measurements import measure_pair
+from gact.verdict.metrics import build_metrics
+from gact.verdict.results import ComparedStatistic, Harm, Verdict
+from gact.verdict.summary import load_summary
+
+
+def choose_subject(
+    directory: Path,
+    spec: ExperimentSpec,
+    verdict: Verdict,
+    ranked_harms: Sequence[Harm],
+    metric_name: str | None,
+) -> Harm | None:
+    """Return the worst harm in `metric_name`, or else its difference as an unconfirmed `Harm`."""
+    harm = next((item for item in ranked_harms if metric_name in (None, item.metric)), None)
+    if harm or metric_name is None or verdict.control is None:
+        return harm
+    thresholds = verdict.thresholds or spec.verdict
+    statistics: Sequence[ComparedStatistic] = verdict.statistics
+    if verdict.differences is None:  # format versions 1 and 2 store no statistics
+        advised, control = (
+            load_summary(directory / arm) for arm in (ADVISED_DIRECTORY, CONTROL_DIRECTORY)
+        )
+        statistics = list(measure_pair(advised, control, thresholds).values())
+    screened = [item for item in verdict.differences or () if item.metric == metric_name]
+    compared = [item for item in statistics if item.metric == metric_name and not item.phase_s]
+    if not compared:
+        names = sorted(
+            {item.metric for item in ranked_harms} | {item.metric for item in statistics}
+        )
+        raise InputError(
+            f"--metric {metric_name}: the verdict has no such harm or statistic; "
+            f"expected one of {', '.join(names)}"
+        )
+    metric = build_metrics(thresholds, spec.cluster.base_timeout_ms)[metric_name]
+    item = max(
+        screened or compared,
+        key=lambda item: abs(metric.compute_log_ratio(item.advised, item.control)),
+    )
+    description = describe_difference(item, metric, getattr(item, "pairs", ()))
+    return convert(asdict(item) | {"description": description, "is_confirmed": False}, Harm)
