@@ -108,3 +108,11 @@ class Milestone(Effect, frozen=True):
 
     kind: MilestoneKind
     value: int
+
+
+class OptionalMilestone(Effect, frozen=True):
+    """The `Milestone` of `values[index]`, or none if the local integer `index` is `len(values)`."""
+
+    kind: MilestoneKind
+    values: tuple[int, ...]
+    index: int
