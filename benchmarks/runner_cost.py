@@ -8,6 +8,7 @@ The cluster's hosts do the runs, so the time is that of the runner's process and
 import argparse
 import os
 import time
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -15,6 +16,7 @@ import psutil
 
 import gact
 from gact.campaign.supervisor import CampaignObserver
+from gact.report.fragments import compute_max_point_count, store_chart_fragment
 from gact.report.page import write_report
 
 CAMPAIGN = """
@@ -63,7 +65,10 @@ def main():
         path, output = Path(directory, "campaign.toml"), Path(directory, "output")
         path.write_text(CAMPAIGN.format(seed_count=arguments.experiments // 4))
         timer = PhaseTimer(arguments.experiments // 4 * 4)
-        summary = gact.run_campaign(gact.load_campaign(path), output, None, arguments.ray, timer)
+        point_count = compute_max_point_count(arguments.experiments // 4 * 4)
+        store_fragment = partial(store_chart_fragment, max_point_count=point_count)
+        plan = gact.load_campaign(path)
+        summary = gact.run_campaign(plan, output, None, arguments.ray, timer, store_fragment)
         timer.end_phase("tables")
         write_report(output)
         timer.end_phase("report")

@@ -86,6 +86,7 @@ def test_invalid_entry_is_an_error_row_and_the_others_finish(tmp_path):
     assert (finished["status"], finished["promise_replay"]) == ("finished", "pass")
     assert (invalid["status"], invalid["name"]) == ("invalid", "=1+1")
     assert 'did you mean "silent"' in invalid["error"]
+    assert (output / "experiments" / finished["id"] / "charts.json").exists()
     with (output / "results.csv").open() as file:
         assert [row["name"] for row in csv.DictReader(file)] == ["'=1+1"] * 2
 

@@ -2,6 +2,7 @@
 
 import os
 import time
+import traceback
 from functools import partial
 
 from msgspec.structs import replace
@@ -70,5 +71,10 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
 
         result = decide_verdict(job, context)
     if job.function is not None and not result.is_unfinished:
-        job.function(directory)
+        try:
+            job.function(directory)
+        except Exception:
+            if job.kind != "verdict":  # a verdict does not depend on what is derived from it
+                raise
+            traceback.print_exc()
     return replace(result, wall_s=time.monotonic() - start_s)

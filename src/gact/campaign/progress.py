@@ -15,7 +15,7 @@ class CampaignProgress(Document, kw_only=True):
 
     elapsed_s: float = 0.0
     remaining_s: float | None = None  # an estimate, once a job has made progress
-    fraction: float = 0.0  # of the elapsed and the remaining time
+    fraction: float = 0.0  # of the elapsed and the remaining time; it never decreases
     running: dict[str, float] = field(default_factory=dict)  # completed fraction by job id
     failures: dict[str, JobFailure] = field(default_factory=dict)  # by job id; not retried again
     retry_count: int = 0

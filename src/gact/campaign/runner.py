@@ -1,11 +1,16 @@
 """Runs or resumes a campaign."""
 
 import shutil
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from gact.campaign.advisors import prepare_advisors
 from gact.campaign.backend import Backend, LocalBackend
+from gact.campaign.jobs import Job
 from gact.campaign.layout import (
     DAMAGED_INFIX,
     EXPERIMENTS_DIRECTORY,
@@ -33,8 +38,12 @@ def run_campaign(
     worker_count: int | None = None,
     ray_address: str | None = None,
     observer: CampaignObserver | None = None,
+    store_fragment: Callable[..., object] | None = None,
 ) -> CampaignSummary:
-    """Run the jobs of `plan` that `output_directory` has no results for, and write the tables."""
+    """Run the jobs of `plan` that `output_directory` has no results for, and write the tables.
+
+    After each verdict, its worker calls `store_fragment(directory, spec=spec)`, which is pickled.
+    """
     directory = Path(output_directory).absolute()
     observer = observer or CampaignObserver()
     marker_file = PLAN_BACKUP_FILE if (directory / PLAN_BACKUP_FILE).exists() else PLAN_FILE
@@ -53,6 +62,7 @@ def run_campaign(
             try:
                 if jobs:
                     jobs, failures = prepare_advisors(jobs, worker_count, copier, directory)
+                    jobs = [_attach_function(job, store_fragment) for job in jobs]
                     scheduler = Scheduler(jobs, plan.retry_count, worker_count)
                     for job_id, failure in failures.items():
                         if job := scheduler.graph.unfinished.get(job_id):
@@ -72,6 +82,12 @@ def run_campaign(
                 "defective. Run `gact replay` on the stored run, then delete that file and resume"
             )
         return summary
+
+
+def _attach_function(job: Job, store_fragment: Callable[..., object] | None) -> Job:
+    if job.kind != "verdict" or store_fragment is None:
+        return job
+    return replace(job, function=partial(store_fragment, spec=job.spec))
 
 
 def _delete_unused_pairs(directory: Path) -> None:

@@ -67,6 +67,7 @@ class Supervisor:
         self._storage = ThreadPoolExecutor(_STORAGE_THREAD_COUNT)
         self._progress_write: Future[None] | None = None
         self._retry_count = 0
+        self._fraction = 0.0
         self._is_disk_full = False
         self._start_s = self._last_update_s = time.monotonic()
 
@@ -247,10 +248,12 @@ class Supervisor:
     def _build_progress(self) -> CampaignProgress:
         elapsed_s = time.monotonic() - self._start_s
         remaining_s = self._forecast.estimate_remaining_s()
+        if remaining_s is not None:
+            self._fraction = max(self._fraction, elapsed_s / (elapsed_s + remaining_s))
         return CampaignProgress(
             elapsed_s=elapsed_s,
             remaining_s=remaining_s,
-            fraction=0 if remaining_s is None else elapsed_s / (elapsed_s + remaining_s),
+            fraction=self._fraction,
             running={attempt.job.id: attempt.fraction for attempt in self._executions},
             failures=dict(self._scheduler.graph.failures),
             retry_count=self._retry_count,

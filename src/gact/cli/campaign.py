@@ -2,6 +2,7 @@
 
 import sys
 from contextlib import redirect_stdout
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -54,6 +55,7 @@ def run_campaign_file(
     )
     from gact.cli.progress import show_progress
     from gact.report.explanations import explain_worst_harms
+    from gact.report.fragments import compute_max_point_count, store_chart_fragment
     from gact.report.page import write_report
     from gact.spec.overrides import parse_assignments
 
@@ -67,7 +69,12 @@ def run_campaign_file(
         raise InputError("missing option --output DIR")
     with show_progress(plan.name) as display, redirect_stdout(sys.stderr):  # Ray prints
         observer = TerminalObserver(plan, display)
-        summary = run_campaign(plan, output_directory, worker_count, ray_address, observer)
+        store_fragment = partial(
+            store_chart_fragment, max_point_count=compute_max_point_count(len(plan.experiments))
+        )
+        summary = run_campaign(
+            plan, output_directory, worker_count, ray_address, observer, store_fragment
+        )
     outcome_set = read_outcomes(output_directory)
     if summary.harmed and explanation_count:
         with show_progress("explaining the worst harms") as display, redirect_stdout(sys.stderr):
@@ -76,7 +83,7 @@ def run_campaign_file(
             )
             for note in notes:
                 display.print_line(f"note: {note}")
-    report_path = write_report(output_directory)  # first, because standard output may be closed
+    report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
     print_summary(outcome_set)
     print(escape_controls(f"Report: {report_path}"))
     if fail_on and (summary.harmed or summary.lost_advisor):
