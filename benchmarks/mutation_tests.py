@@ -18,10 +18,11 @@ TARGETS = {  # glob patterns of the modules below src/gact, and of their fast te
         "consensus/test_* storage/test_signing client/test_proofs",
     ),
     "guard": (
-        "guard/*",
+        "guard/* core/waits",
         "guard/test_baseline guard/test_budgets guard/test_charges guard/test_guard "
         "guard/test_hint* guard/test_measurements guard/test_mode guard/test_policy "
-        "guard/test_rules guard/test_window",
+        "guard/test_nominees guard/test_rules guard/test_waits guard/test_window "
+        "guard/test_window_steps",
     ),
 }
 
@@ -43,7 +44,7 @@ def prepare_copy(target: str, output_directory: Path) -> None:
     }
     config["tool:pytest"] = {
         "pythonpath": ".",
-        "addopts": "--import-mode=importlib -k 'not million'",
+        "addopts": "--import-mode=importlib -k 'not million and not diagram'",
     }
     with (output_directory / "setup.cfg").open("w") as file:
         config.write(file)

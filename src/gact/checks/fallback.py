@@ -25,7 +25,7 @@ class FallbackChecker:
         self._findings = findings
         node_count = spec.cluster.node_count
         has_inputs = "guard-inputs" in manifest.get_protocol().features
-        self._alarms = AlarmModel(manifest) if has_inputs else None
+        self._alarms = AlarmModel(manifest) if has_inputs and spec.advisor.kind != "none" else None
         # Each node's state after its latest evaluation.
         self._is_advised = np.zeros(node_count, np.bool_)
         self._arrivals_us = np.full(node_count, NO_ARRIVAL)

@@ -110,6 +110,8 @@ class TraceScan:
             HintAgeChecker(manifest, findings["envelope"]).check_decisions,
             FallbackChecker(manifest, findings["fallback"]).check_decisions,
         ]
+        if manifest.spec.advisor.kind == "none":
+            return  # `trace` fails if any parameter differs from the baseline without a hint
         if "cost-budgets" in features:  # an earlier version had other bounds
             checks.append(BoundChecker(manifest, findings["envelope"]).check_decisions)
         if "guard-inputs" in features:
