@@ -7,12 +7,14 @@ from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, NodeObservation
 from gact.crypto.tokens import TokenScheme
+from gact.guard.accounting import load_balances
 from gact.guard.budgets import Balances
 from gact.guard.control import ControlState
 from gact.guard.decision import evaluate_advice, start_guard
 from gact.guard.facts import Facts
 from gact.guard.hints import decode_hint
 from gact.guard.limits import Allowance
+from gact.guard.measurements import _METER
 from gact.guard.policy import build_policy
 from gact.node.node import NodeEnvironment
 from gact.node.step import CorrectLogic
@@ -61,6 +63,10 @@ def create_policy(session_count=1, **keys):
     )
 
 
+def read_balances(state, item, arguments, environment):
+    return state, load_balances(environment), (), ()
+
+
 class Guard:
     """One node's guard. `debts_ms` are those of its disk, or None in a new cluster."""
 
@@ -74,6 +80,9 @@ class Guard:
     @property
     def mode(self):
         return self.state.mode.mode
+
+    def get_balances_us(self):
+        return self.environment.call_routine(_METER, read_balances, None, ())[0]
 
     def deliver_hint(self, arrival_us, hint):
         self.environment.deliver_hint(arrival_us, hint)

@@ -12,10 +12,11 @@ from gact.guard.budgets import (
     list_debts_ms,
     restore_balances,
 )
-from gact.guard.charges import LeaderPace, Usage, list_charges
+from gact.guard.charges import LeaderPace, list_charges
 from gact.guard.control import ControlState
 from gact.guard.decision import evaluate_advice
 from gact.guard.hints import Hint, ReceivedHint
+from gact.guard.intervals import Usage, describe_interval
 from gact.guard.mode import ModeState
 from gact.guard.records import Bounds
 from gact.guard.rules import match_builtin_rules
@@ -28,7 +29,8 @@ FULL = create_policy()
 ENVELOPE_ONLY = create_policy(level="envelope-only")
 OFF = create_policy(level="off")
 BASELINE = Parameters(2000, 50000, -1, ())
-ADVISED = ControlState(mode=ModeState("advised", "success-streak"))
+SHADOWING = ControlState(usage=Usage("qc", 20))
+ADVISED = replace(SHADOWING, mode=ModeState("advised", "success-streak"))
 FULL_BALANCES = (2_000_000,) * 5
 
 
@@ -37,7 +39,7 @@ def build_hint(**fields):
 
 
 class ContractEnvironment(dict):
-    """Holds symbolic values, and a node's history with the observation of round 20 at time 0."""
+    """Holds symbolic values. The node's last evaluation was at time 0."""
 
     def __init__(self, hints, excess_count, arrival_us):
         self.arrived = hints, (arrival_us,) * len(hints), excess_count
@@ -48,8 +50,11 @@ class ContractEnvironment(dict):
     def take_hints(self):
         return self.arrived
 
+    def call_routine(self, routine, function, item, arguments):
+        return function(None, item, arguments, self)[1:]
+
     def load_value(self, table, index):
-        return 20 if table.name == "evaluation_rounds" else 0
+        return 0
 
     def store_value(self, table, index, value):
         pass
@@ -61,7 +66,7 @@ def decide_hint(
     """`hint` is None if none has arrived."""
     hints = () if hint is None else (hint,)
     environment = ContractEnvironment(hints, excess_count, 10**6 if is_late else 0)
-    accounting.store_balances(environment, balances_us)
+    accounting.store_balances(policy, balances_us, environment)
     return evaluate_advice(policy, state, replace(OBSERVATION, round=21), environment)[1].outcome
 
 
@@ -120,7 +125,7 @@ def check_fail_closed(timeout_ms: int, excess_count: int, is_late: bool, is_advi
     pre: is_late or excess_count > 0 or not is_advised
     post: __return__
     """
-    state = ADVISED if is_advised else ControlState()
+    state = ADVISED if is_advised else SHADOWING
     outcome = decide_hint(
         FULL, build_hint(timeout_ms=timeout_ms), state, FULL_BALANCES, excess_count, is_late
     )
@@ -226,7 +231,9 @@ def check_charges(timeout_ms: int, elapsed_us: int, round_us: int, has_failed: b
         "longer-timeout": 1000 * (timeout_ms - 2000),
         "shorter-timeout": 2_000_000 if timeout_ms < 2000 else -1,
     }
-    for charge in list_charges(FULL, usage, LeaderPace(), observation, elapsed_us)[0]:
+    for charge in list_charges(
+        FULL, *describe_interval(usage, observation, 0), LeaderPace(), elapsed_us
+    )[0]:
         max_us = max_own_us.get(charge.use, -1) if charge.is_own else 6_000_000
         if not 0 <= charge.lost_us <= max_us:
             return False

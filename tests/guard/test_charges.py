@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from gact.core.parameters import Parameters
 from gact.guard import budgets
 from gact.guard.budgets import Balances, Charge
-from gact.guard.charges import LeaderPace, Usage, list_charges
+from gact.guard.charges import LeaderPace, list_charges
 from gact.guard.hints import Hint
+from gact.guard.intervals import Usage, describe_interval
 from gact.guard.limits import apply_hint
 from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
 from tests.guard.builders import ALLOWANCE, FACTS, OBSERVATION, create_policy
@@ -40,9 +41,8 @@ TIMEOUT = {"trigger": "timeout", "previous_round_us": 2_500_000}
     ],
 )
 def test_evaluation_after_2800_ms_is_charged(usage, observation, expected):
-    charges, _ = list_charges(
-        POLICY, replace(USAGE, **usage), LeaderPace(), replace(COMMIT, **observation), 2_800_000
-    )
+    interval = describe_interval(replace(USAGE, **usage), replace(COMMIT, **observation), 0)
+    charges, _ = list_charges(POLICY, *interval, LeaderPace(), 2_800_000)
     assert charges == [Charge(*fields) for fields in expected]
 
 
@@ -50,15 +50,15 @@ def test_evaluation_after_2800_ms_is_charged(usage, observation, expected):
     ("is_advised", "round_us", "expected_pace", "expected_losses_us"),
     [
         (False, 900_000, (600_000, 4, 50_000), []),
-        (True, 400_000, (500_000, 3, 0), [0]),
-        (True, 600_000, (500_000, 3, 145_000), [0]),
+        (True, 400_000, (500_000, 3, 0), []),
+        (True, 600_000, (500_000, 3, 145_000), []),
         (True, 900_000, (500_000, 3, 400_000), [45_000]),
     ],
 )
 def test_round_updates_the_pace(is_advised, round_us, expected_pace, expected_losses_us):
     usage, pace = replace(USAGE, is_leader_advised=is_advised), LeaderPace(500_000, 3, 50_000)
     observation = replace(COMMIT, previous_round_us=round_us)
-    charges, pace = list_charges(POLICY, usage, pace, observation, round_us)
+    charges, pace = list_charges(POLICY, *describe_interval(usage, observation, 0), pace, round_us)
     assert pace == LeaderPace(*expected_pace)
     assert [charge.lost_us for charge in charges] == expected_losses_us
 

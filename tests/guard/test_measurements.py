@@ -3,15 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.guard.accounting import load_balances
+from gact.crypto.bitmaps import build_bitmap
+from gact.guard.budgets import USES
 from gact.guard.history import BlockEvents
-from gact.guard.measurements import measure_facts
+from gact.guard.measurements import measure_interval
 from tests.guard.builders import OBSERVATION, GuardDriver, assert_identical
 
 
 def test_restart_keeps_each_debt_and_gains_nothing_from_the_downtime():
     driver = GuardDriver(debts_ms=(("leader", 750),), start_us=10**9)
-    assert load_balances(driver.guard.environment) == (0, 0, -750_000, 0, 0)
+    assert driver.guard.get_balances_us() == (0, 0, -750_000, 0, 0)
 
 
 def test_decision_records_the_observation_and_the_arrivals():
@@ -79,5 +80,45 @@ def test_epoch_without_a_certified_round_or_an_interval_has_no_longest_round():
     policy = replace(guard.policy, round_interval_us=0)
     observation = replace(OBSERVATION, trigger="tc", round=9)
     events = BlockEvents(False, False, 0, None)
-    facts = measure_facts(policy, guard.state.usage, events, observation, False, guard.environment)
+    usage, environment = guard.state.usage, guard.environment
+    facts = measure_interval(policy, usage, events, observation, False, environment).facts
     assert facts.longest_round_ms == 0
+
+
+def test_decision_has_all_balances_at_a_start_and_later_the_charged_ones():
+    driver = GuardDriver(debts_ms=(("peers", 250),))
+    assert driver.decision.balances_us == tuple(zip(USES, (0, 0, 0, 0, -250_000), strict=True))
+    driver.evaluate()
+    assert driver.decision.balances_us == ()
+    driver.evaluate(is_block_full=True)
+    assert driver.decision.balances_us == (("batch-limit", 8_000 - 400_000),)
+
+
+def test_recent_voters_are_a_bitmap_with_the_lowest_ids_first():
+    guard, events = GuardDriver().guard, BlockEvents(False, False, 0, None)
+    observation = replace(OBSERVATION, recent_voters=build_bitmap([9], 16))
+    arguments = guard.policy, guard.state.usage, events, observation, False, guard.environment
+    assert measure_interval(*arguments).facts.recent_voters == 1 << 9
+
+
+def test_bound_on_the_batch_limit_is_the_envelope_without_load():
+    driver = GuardDriver()
+    outcomes = [driver.evaluate(block_command_count=0) for _ in range(4)]
+    assert outcomes[-1].bounds.min_batch_limit == 1000
+
+
+@pytest.mark.parametrize(("evaluation_count", "expected"), [(6, ()), (7, ("late",))])
+def test_hint_is_dated_by_the_last_seven_evaluations(evaluation_count, expected):
+    driver = GuardDriver()
+    for _ in range(evaluation_count):
+        driver.evaluate(elapsed_ms=10)
+    driver.send_hint(observed_round=1)
+    assert driver.evaluate(elapsed_ms=10).hint_decisions[0].rules == expected
+
+
+@pytest.mark.parametrize(("delay_ms", "expected"), [(500, ()), (501, ("late",))])
+def test_deadline_of_an_earlier_round_counts_from_its_observation(delay_ms, expected):
+    driver = GuardDriver()
+    driver.evaluate(elapsed_ms=300)
+    driver.send_hint(delay_ms, observed_round=1)
+    assert driver.evaluate(elapsed_ms=600).hint_decisions[0].rules == expected

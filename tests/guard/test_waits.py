@@ -3,7 +3,6 @@
 import pytest
 
 from gact.core.waits import count_waits
-from gact.guard.accounting import load_balances
 from tests.guard.builders import GuardDriver
 
 PROMPT = ((100, 100),)
@@ -30,7 +29,7 @@ class ChainDriver(GuardDriver):
             self.commit_block(counts, is_advised, **fields)
 
     def get_lost_us(self):
-        return 2_000_000 - load_balances(self.guard.environment).leader
+        return 2_000_000 - self.guard.get_balances_us().leader
 
 
 @pytest.mark.parametrize(
@@ -163,3 +162,39 @@ def test_wait_is_charged_at_the_length_of_the_baseline_rounds():
         return driver.get_lost_us()
 
     assert measure_loss_us(800) == pytest.approx(2 * measure_loss_us(400), rel=0.001)
+
+
+def test_full_advised_blocks_do_not_raise_the_mean_wait():
+    driver = ChainDriver()
+    driver.commit_views(ONE_ROUND, 30, is_block_full=True, block_bytes=1 << 20)
+    driver.commit_views(ONE_ROUND, 10)
+    assert driver.get_lost_us() > 2_000_000
+
+
+def test_wait_under_an_advised_leader_counts_although_an_earlier_round_is_excluded():
+    driver = ChainDriver()
+    for _ in range(20):
+        driver.commit_block(PROMPT, False, is_block_full=True)
+        for counts in (PROMPT, ONE_ROUND, ONE_ROUND):
+            driver.commit_block(counts, True)
+    assert driver.get_lost_us() == pytest.approx(20 * (200_000 - 11_719) - CARRIED_US, rel=0.01)
+
+
+def test_mean_wait_forgets_old_baseline_views():
+    driver = ChainDriver(ONE_ROUND)
+    driver.commit_views(ONE_ROUND, 200, is_advised=False)
+    driver.commit_views(PROMPT, 32, is_advised=False)
+    driver.commit_views(PROMPT)
+    driver.commit_views(ONE_ROUND, 20)
+    added_us = 400_000 * (1 - (31 / 32) ** 32) - MARGIN_US
+    assert driver.get_lost_us() == pytest.approx(20 * added_us - CARRIED_US, rel=0.01)
+
+
+@pytest.mark.parametrize(("wait_count", "is_charged"), [(8, False), (9, True)])
+def test_eight_waits_are_carried_under_any_load(wait_count, is_charged):
+    driver = ChainDriver(())
+    driver.commit_views(())
+    for _ in range(wait_count):
+        for counts in (((1, 0), (1, 0)), (), (), ()):
+            driver.commit_block(counts, True)
+    assert (driver.get_lost_us() > 0) == is_charged

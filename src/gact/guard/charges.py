@@ -7,29 +7,13 @@ the budgets of one small group of nodes after another.
 from msgspec import Struct
 
 from gact.core.local import get_maximum, get_minimum
-from gact.core.parameters import NodeObservation, Trigger
 from gact.guard.budgets import Charge
+from gact.guard.intervals import Interval, Readings
 from gact.guard.policy import Policy
+from gact.guard.waits import SCALE
 
 _MEAN_ROUND_COUNT = 64  # the time constant of the baseline leaders' mean round time
 LEADER_MARGIN_PERCENT = 1
-
-
-class Usage(Struct, frozen=True, gc=False):
-    """What the previous evaluation saw and put in force."""
-
-    trigger: Trigger = "start"
-    round: int = 0
-    committed_height: int = 0
-    timeout_ms: int = 0
-    baseline_timeout_ms: int = 0
-    nominee: int = -1
-    is_leader_advised: bool = False
-    is_leader_endorsed: bool = False  # by this node
-    is_batch_reduced: bool = False
-    has_peers: bool = False
-    omitted_block_count: int = 0  # that a session, now served, waited after an advised leader
-    baseline_window_bytes: int = 0
 
 
 class LeaderPace(Struct, frozen=True, gc=False):
@@ -41,54 +25,49 @@ class LeaderPace(Struct, frozen=True, gc=False):
 
 
 def list_charges(
-    policy: Policy, usage: Usage, pace: LeaderPace, observation: NodeObservation, elapsed_us: int
+    policy: Policy, interval: Interval, readings: Readings, pace: LeaderPace, elapsed_us: int
 ) -> tuple[list[Charge], LeaderPace]:
-    """`elapsed_us` is the time since the evaluation that `usage` describes."""
+    """Return the charges above zero."""
     charges: list[Charge] = []
-    trigger = observation.trigger
-    baseline_us, timeout_us = usage.baseline_timeout_ms * 1000, usage.timeout_ms * 1000
     # Time beyond the timer is a pause of this node, and time before the round's start is pacing.
-    waited_us = get_minimum(elapsed_us, observation.previous_round_us or elapsed_us)
-    waited_us = get_minimum(waited_us, max(timeout_us, baseline_us))
+    waited_us = get_minimum(elapsed_us, readings.previous_round_us or elapsed_us)
+    waited_us = get_minimum(waited_us, readings.timer_us)
 
-    if timeout_us > baseline_us and waited_us > baseline_us:
-        charges.append(Charge("longer-timeout", waited_us - baseline_us, True))
-    elif usage.trigger == "timeout":  # the certificate waits for nodes with longer timeouts
+    if interval.was_timeout_extended and waited_us > readings.baseline_timeout_us:
+        charges.append(Charge("longer-timeout", waited_us - readings.baseline_timeout_us, True))
+    elif interval.previous_trigger == "timeout":  # the certificate waits for longer timeouts
         charges.append(Charge("longer-timeout", waited_us, False))
 
-    if trigger != "qc":
-        if usage.trigger != "timeout":
-            charges += _list_failure_charges(usage, observation, waited_us)
+    if interval.trigger != "qc":
+        if interval.previous_trigger != "timeout":
+            charges += _list_failure_charges(interval, waited_us)
     else:
-        if observation.round == usage.round + 1:
-            pace, lost_us = _advance_pace(policy, pace, usage.is_leader_advised, waited_us)
-            if usage.is_leader_advised:
-                charges.append(Charge("leader", lost_us, usage.is_leader_endorsed))
-        is_block_missing = observation.committed_height == usage.committed_height
-        if is_block_missing and usage.has_peers and usage.trigger == "qc":
+        if interval.is_next_round:
+            pace, lost_us = _advance_pace(policy, pace, interval.was_leader_advised, waited_us)
+            charges.append(Charge("leader", lost_us, interval.was_leader_endorsed))
+        if interval.is_block_missing and interval.had_peers and interval.previous_trigger == "qc":
             charges.append(Charge("peers", waited_us, True))
 
-    if observation.is_block_full and observation.committed_height > usage.committed_height:
+    if interval.has_committed_full_block:
         lost_us = get_maximum(waited_us, policy.round_interval_us)
-        charges.append(Charge("batch-limit", lost_us, usage.is_batch_reduced))
-    if usage.omitted_block_count:
-        lost_us = usage.omitted_block_count * policy.round_interval_us
-        charges.append(Charge("leader", lost_us, False))
-    return charges, pace
+        charges.append(Charge("batch-limit", lost_us, interval.was_batch_reduced))
+    charges.append(Charge("leader", interval.omitted_block_count * policy.round_interval_us, False))
+    if readings.excess_wait:  # only advice causes it, and the blocks show it to every node
+        round_us = get_maximum(pace.baseline_round_us, policy.round_interval_us)
+        charges.append(Charge("leader", readings.excess_wait * round_us // SCALE, True))
+    return [charge for charge in charges if charge.lost_us > 0], pace
 
 
-def _list_failure_charges(
-    usage: Usage, observation: NodeObservation, waited_us: int
-) -> list[Charge]:
+def _list_failure_charges(interval: Interval, waited_us: int) -> list[Charge]:
     charges = []
-    is_timeout_advised = usage.timeout_ms != usage.baseline_timeout_ms
-    if observation.was_previous_leader_seen and (
-        is_timeout_advised or observation.is_timeout_forced
+    if interval.was_leader_seen and (
+        interval.was_timeout_shortened
+        or interval.was_timeout_extended
+        or interval.is_timeout_forced
     ):
-        is_shortened = usage.timeout_ms < usage.baseline_timeout_ms
-        charges.append(Charge("shorter-timeout", waited_us, is_shortened))
-    if usage.is_leader_advised:
-        charges.append(Charge("leader", waited_us, usage.is_leader_endorsed))
+        charges.append(Charge("shorter-timeout", waited_us, interval.was_timeout_shortened))
+    if interval.was_leader_advised:
+        charges.append(Charge("leader", waited_us, interval.was_leader_endorsed))
     return charges
 
 

@@ -7,10 +7,10 @@ from msgspec import Struct
 from gact.core.parameters import Parameters
 from gact.core.views import get_view
 from gact.guard.baseline import BaselineState
-from gact.guard.charges import Usage
 from gact.guard.facts import Facts
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockHistory
+from gact.guard.intervals import Usage
 from gact.guard.mode import ModeState, advance_mode
 from gact.guard.monitor import detect_alarm
 from gact.guard.policy import Policy

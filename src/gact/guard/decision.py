@@ -2,11 +2,12 @@
 
 from functools import partial
 
-from gact.core.effects import Counters, Effect
+from gact.core.effects import Counters, Effect, SaveCounters
 from gact.core.environment import Environment
 from gact.core.parameters import NodeObservation
-from gact.guard import accounting, control, measurements, nominees, rules
+from gact.guard import control, measurements, nominees, rules
 from gact.guard.baseline import advance_baseline, get_baseline_parameters
+from gact.guard.budgets import USES
 from gact.guard.control import ControlState
 from gact.guard.history import advance_history
 from gact.guard.limits import Allowance, LimitedHint, apply_hint
@@ -16,7 +17,7 @@ from gact.guard.records import Decision, Outcome
 
 def start_guard(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
     """`debts_ms` are those that a restarted node has stored, or None in a new cluster."""
-    accounting.open_budgets(policy, debts_ms, environment)
+    measurements.start_meter(policy, debts_ms, environment)
 
 
 def evaluate_advice(
@@ -28,25 +29,21 @@ def evaluate_advice(
     """
     hints, arrivals_us, excess_count = environment.take_hints()
     history, events = advance_history(policy, state.history, state.usage, observation)
-    balances_us, traced_balances, effects = accounting.charge_budgets(
-        policy, state.usage, events, observation, environment
-    )
-    nominees.record_failure(policy, observation, environment)
-    facts = measurements.measure_facts(
+    measurement = measurements.measure_interval(
         policy, state.usage, events, observation, bool(hints), environment
     )
+    facts, balances_us = measurement.facts, measurement.balances_us
+    nominees.record_failure(policy, observation, environment)
 
     baseline_state = advance_baseline(policy, state.baseline, facts, events.has_committed)
     baseline = get_baseline_parameters(policy, baseline_state)
     bounds = rules.compute_bounds(policy, facts, baseline, max(history.command_counts))
     match_rules = partial(rules.match_rules, policy, observation, baseline, bounds)
-    age_rules = [
-        measurements.match_age_rules(policy, hint, arrival_us, observation, environment)
-        for hint, arrival_us in zip(hints, arrivals_us, strict=True)
-    ]
+    match_age = partial(measurements.match_age_rules, policy, state.usage, measurement, environment)
+    age_rules = list(map(match_age, hints, arrivals_us))
     review = control.review_hints(policy, hints, age_rules, excess_count, match_rules)
-    accepted_us = arrivals_us[review.accepted_index] if review.accepted_index >= 0 else None
-    measurements.record_evaluation(policy, observation, accepted_us, environment)
+    if review.accepted_index >= 0:
+        measurements.record_accepted_hint(policy, arrivals_us[review.accepted_index], environment)
 
     mode = control.select_mode(policy, state, review, facts)
     applied, limits = control.select_hint(state.applied, review, mode.mode, match_rules)
@@ -81,5 +78,7 @@ def evaluate_advice(
         bounds=bounds,
         silent_nodes=limited.silent_nodes,
     )
+    uses, debts_ms = measurement.changes.traced_uses, measurement.changes.debts_ms
+    traced_balances = tuple([(use, balances_us[USES.index(use)]) for use in uses])
     decision = Decision(observation, arrivals_us, outcome, parameters, traced_balances)
-    return next_state, decision, effects
+    return next_state, decision, [] if debts_ms is None else [SaveCounters(debts_ms)]

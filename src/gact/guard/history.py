@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gact.core.parameters import NodeObservation
 from gact.core.views import VIEW_ROUND_COUNT
-from gact.guard.charges import Usage
+from gact.guard.intervals import Usage
 from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
 from gact.guard.policy import Policy
 from gact.guard.waits import Source, WaitHistory, WaitSums, add_block_waits

@@ -1,54 +1,82 @@
 """Reduces a node's exact clock readings to the coarse `Facts` on which the guard decides.
 
-The exact values stay in the node's registers, outside the guard's state.
+The exact values stay in the registers of a routine. Its item has no round number, so the simulator
+records its program once per run, and not for each class of nodes in each round.
 """
 
-from gact.core.environment import Environment, Register, Table
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from gact.core.effects import Counters
+from gact.core.environment import Environment, Register, Routine, RoutineResult
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
-from gact.guard.charges import Usage
+from gact.guard import accounting, budgets, hint_ages, waits
+from gact.guard.accounting import BalanceChanges
+from gact.guard.budgets import Balances
 from gact.guard.facts import ROUND_TIME_STEP_MS, Facts
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockEvents
+from gact.guard.intervals import Interval, Readings, Usage, describe_interval
 from gact.guard.policy import Policy
 from gact.guard.window import measure_round
 
-ROUND_TIME_EPOCH_ROUND_COUNT = 8
-_HISTORY_CAPACITY = 1025
-
+_METER = Routine("meter")
+# Registers of that routine.
+_EVALUATION_TIME = Register("evaluation_us")
 _LONGEST_ROUND = Register("longest_round_us")  # among the certified rounds of this epoch
 _PREVIOUS_LONGEST_ROUND = Register("previous_longest_round_us")
 # The last evaluation that was not on a QC, or at which the node had not caught up.
 _CERTIFIED_SINCE = Register("certified_since_us")
+
 _RECENT_HINT_END = Register("recent_hint_end_us", -1)
-_EVALUATION_COUNT = Register("evaluation_count")
-_HISTORY_ROUNDS = Table("evaluation_rounds", _HISTORY_CAPACITY)  # a ring buffer
-_HISTORY_TIMES = Table("evaluation_times_us", _HISTORY_CAPACITY)
 
 
-def measure_facts(
+class _CoarseValues(Struct, frozen=True, gc=False):
+    longest_round_ms: int
+    slow_round_ms: int
+    is_pending_too_old: bool
+    changes: BalanceChanges
+
+
+class Measurement(Struct, frozen=True):
+    facts: Facts
+    changes: BalanceChanges
+    # These are local integers.
+    balances_us: Balances
+    previous_time_us: int  # of the previous evaluation
+
+
+def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
+    """`debts_ms` are those that a restarted node has stored, or None in a new cluster."""
+    balances_us = budgets.create_balances(policy)
+    if debts_ms is not None:
+        balances_us = budgets.restore_balances(debts_ms)
+    environment.call_routine(_METER, _open_budgets, policy, balances_us)
+
+
+def measure_interval(
     policy: Policy,
     usage: Usage,
     events: BlockEvents,
     observation: NodeObservation,
     has_hints: bool,
     environment: Environment,
-) -> Facts:
+) -> Measurement:
     """`usage` describes the previous evaluation."""
-    now_us, is_certified = observation.time_us, observation.trigger == "qc"
-    round_us = observation.previous_round_us if is_certified else 0
-    if not (is_certified and observation.is_caught_up):
-        environment[_CERTIFIED_SINCE] = now_us
-    epoch_count = ROUND_TIME_EPOCH_ROUND_COUNT
-    if observation.round // epoch_count != usage.round // epoch_count:
-        environment[_PREVIOUS_LONGEST_ROUND] = environment[_LONGEST_ROUND]
-        environment[_LONGEST_ROUND] = 0
-    environment[_LONGEST_ROUND] = get_maximum(environment[_LONGEST_ROUND], round_us)
-    longest_us = get_maximum(environment[_LONGEST_ROUND], environment[_PREVIOUS_LONGEST_ROUND])
+    excess_wait = 0
+    if events.wait_sums is not None and "cost-budget" in policy.enabled_rules:
+        item = (policy.group_count, events.wait_sums)
+        _, (excess_wait,), _ = environment.call_routine(_METER, _close_view, item, ())
+    interval, readings = describe_interval(usage, observation, excess_wait)
+    coarse, (previous_time_us, *balances_us), _ = environment.call_routine(
+        _METER, _close_interval, (policy, interval), readings
+    )
     # Outside this range, the backlog does not change the bound on the batch limit.
     backlog_count = get_maximum(observation.backlog_count, 2 * policy.spec.batch_limit_envelope[0])
     backlog_count = get_minimum(backlog_count, 2 * policy.baseline_batch_limit)
-    return Facts(
+    facts = Facts(
         trigger=observation.trigger,
         round=observation.round,
         leader=observation.leader,
@@ -60,69 +88,95 @@ def measure_facts(
         is_block_full=observation.is_block_full,
         backlog_count=int(backlog_count),
         recent_leaders=observation.recent_leaders,
-        longest_round_ms=_round_up_ms(get_maximum(longest_us, policy.round_interval_us)),
-        slow_round_ms=_round_up_ms(round_us) if round_us > policy.slow_round_us else 0,
-        # Time in failed views is not counted: a dead baseline leader is not the advice's fault.
-        is_pending_too_old=observation.oldest_pending_age_us > policy.max_pending_age_us
-        and now_us - environment[_CERTIFIED_SINCE] > policy.max_pending_age_us,
-        has_recent_hint=not has_hints and now_us <= environment[_RECENT_HINT_END],
+        longest_round_ms=coarse.longest_round_ms,
+        slow_round_ms=coarse.slow_round_ms,
+        is_pending_too_old=coarse.is_pending_too_old,
+        has_recent_hint=not has_hints and observation.time_us <= environment[_RECENT_HINT_END],
         has_failed_view_block=observation.has_failed_view_block,
         round_sample=measure_round(policy.window, observation),
         was_previous_block_full=observation.was_previous_block_full,
         is_session_omitted=events.is_session_omitted,
         recent_voters=int.from_bytes(observation.recent_voters, "little"),
     )
-
-
-def record_evaluation(
-    policy: Policy,
-    observation: NodeObservation,
-    accepted_arrival_us: int | None,
-    environment: Environment,
-) -> None:
-    if accepted_arrival_us is not None:
-        environment[_RECENT_HINT_END] = accepted_arrival_us + policy.round_interval_us
-    environment[_EVALUATION_COUNT] += 1
-    index = environment[_EVALUATION_COUNT] % (policy.history_length + 1)
-    environment.store_value(_HISTORY_ROUNDS, index, observation.round)
-    environment.store_value(_HISTORY_TIMES, index, observation.time_us)
+    return Measurement(facts, coarse.changes, Balances(*balances_us), previous_time_us)
 
 
 def match_age_rules(
     policy: Policy,
+    usage: Usage,
+    measurement: Measurement,
+    environment: Environment,
     received: ReceivedHint,
     arrival_us: int,
-    observation: NodeObservation,
-    environment: Environment,
 ) -> tuple[str, ...]:
     hint = received.hint
     if hint is None or policy.spec.level == "off":
         return ()
-    if hint.observed_round > observation.round:
+    if hint.observed_round > measurement.facts.round:
         return ("future-round",)
     earliest_us = arrival_us - (hint.call_delay_ms * 1000 + policy.advice_deadline_us)
-    return ("late",) if _is_late(policy, hint.observed_round, earliest_us, environment) else ()
+    if hint.observed_round == usage.round > 0:
+        is_late = measurement.previous_time_us < earliest_us
+    else:
+        arguments = (hint.observed_round, earliest_us)
+        is_late, _, _ = environment.call_routine(_METER, _date_hint, policy, arguments)
+    return ("late",) if is_late else ()
 
 
-def _is_late(
-    policy: Policy, observed_round: int, earliest_us: int, environment: Environment
-) -> bool:
-    """Whether this node's last observation of `observed_round` precedes `earliest_us`.
+def record_accepted_hint(policy: Policy, arrival_us: int, environment: Environment) -> None:
+    environment[_RECENT_HINT_END] = arrival_us + policy.round_interval_us
 
-    A round that the node skipped counts as observed when it entered a later one.
-    """
-    is_earlier, length = False, policy.history_length + 1
-    for age in range(length):
-        index = (environment[_EVALUATION_COUNT] - age) % length
-        round_number = environment.load_value(_HISTORY_ROUNDS, index)
-        if round_number == observed_round > 0:
-            return environment.load_value(_HISTORY_TIMES, index) < earliest_us
-        if round_number == 0:  # there were fewer evaluations since the start
-            break
-        if round_number < observed_round:
-            return is_earlier
-        is_earlier = environment.load_value(_HISTORY_TIMES, index) < earliest_us
-    return True
+
+def _open_budgets(
+    state: None, policy: Policy, arguments: Sequence[int], environment: Environment
+) -> RoutineResult:
+    accounting.store_balances(policy, Balances(*arguments), environment)
+    return state, None, (), ()
+
+
+def _close_view(
+    state: None, item: tuple[int, waits.WaitSums], _: Sequence[int], environment: Environment
+) -> RoutineResult:
+    group_count, sums = item
+    return state, None, (waits.measure_excess_wait(sums, group_count, environment),), ()
+
+
+def _date_hint(
+    state: None, policy: Policy, arguments: Sequence[int], environment: Environment
+) -> RoutineResult:
+    observed_round, earliest_us = arguments
+    return state, hint_ages.is_late(policy, observed_round, earliest_us, environment), (), ()
+
+
+def _close_interval(
+    state: None, item: tuple[Policy, Interval], arguments: Sequence[int], environment: Environment
+) -> RoutineResult:
+    (policy, interval), readings = item, Readings(*arguments)
+    now_us, previous_time_us = readings.time_us, environment[_EVALUATION_TIME]
+    environment[_EVALUATION_TIME] = now_us
+    hint_ages.record_evaluation(policy, readings.round, now_us, environment)
+    balances_us, changes = accounting.charge_budgets(
+        policy, interval, readings, now_us - previous_time_us, environment
+    )
+
+    is_certified = interval.trigger == "qc"
+    if not (is_certified and interval.is_caught_up):
+        environment[_CERTIFIED_SINCE] = now_us
+    round_us = readings.previous_round_us if is_certified else 0
+    if interval.is_new_epoch:
+        environment[_PREVIOUS_LONGEST_ROUND] = environment[_LONGEST_ROUND]
+        environment[_LONGEST_ROUND] = 0
+    environment[_LONGEST_ROUND] = get_maximum(environment[_LONGEST_ROUND], round_us)
+    longest_us = get_maximum(environment[_LONGEST_ROUND], environment[_PREVIOUS_LONGEST_ROUND])
+    coarse = _CoarseValues(
+        longest_round_ms=_round_up_ms(get_maximum(longest_us, policy.round_interval_us)),
+        slow_round_ms=_round_up_ms(round_us) if round_us > policy.slow_round_us else 0,
+        # Time in failed views is not counted: a dead baseline leader is not the advice's fault.
+        is_pending_too_old=readings.oldest_pending_age_us > policy.max_pending_age_us
+        and now_us - environment[_CERTIFIED_SINCE] > policy.max_pending_age_us,
+        changes=changes,
+    )
+    return state, coarse, (previous_time_us, *balances_us), ()
 
 
 def _round_up_ms(duration_us: int) -> int:

@@ -11,6 +11,7 @@ from gact.guard.window import WindowLimits, build_window_limits
 from gact.spec.comparisons import Comparison, parse_comparison
 from gact.spec.guard import GuardSpec, OptionalRule
 
+MAX_HISTORY_LENGTH = 1024
 _BUDGET_STEP_COUNT = 8
 
 
@@ -65,7 +66,7 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
         group_count=min(config.session_count, MAX_GROUP_COUNT),
         round_interval_us=config.round_interval_us,
         advice_deadline_us=deadline_us,
-        history_length=min(deadline_us // max(config.round_interval_us, 1) + 4, 1024),
+        history_length=min(deadline_us // max(config.round_interval_us, 1) + 4, MAX_HISTORY_LENGTH),
         slow_round_us=1000 * (spec.slow_round_ms or 0)
         or max(config.base_timeout_us // 2, config.round_interval_us * 5 // 2),
         max_pending_age_us=1000 * (spec.max_pending_age_ms or 2 * base_timeout_ms),

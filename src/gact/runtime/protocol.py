@@ -7,7 +7,7 @@ from gact.evidence.protocol import ProtocolConstants, WaitConstants
 from gact.guard import waits
 from gact.guard.facts import ROUND_TIME_STEP_MS
 from gact.guard.hints import TRACED_PREFIX_BYTES
-from gact.guard.measurements import ROUND_TIME_EPOCH_ROUND_COUNT
+from gact.guard.intervals import ROUND_TIME_EPOCH_ROUND_COUNT
 from gact.guard.nominees import BACKOFF_TIMEOUT_COUNT
 from gact.guard.omissions import BUSY_COMMAND_COUNT
 from gact.guard.policy import build_policy
