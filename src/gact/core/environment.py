@@ -118,6 +118,7 @@ class Environment(ABC):
     @abstractmethod
     def __setitem__(self, register: Register, value: int) -> None: ...
 
+    @abstractmethod
     def call_routine(
         self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
     ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
@@ -127,7 +128,6 @@ class Environment(ABC):
         It has no timers. Its effects may only be records and `SaveCounters`, or none if another
         routine calls it. The caller passes them on without inspection.
         """
-        raise NotImplementedError
 
     @abstractmethod
     def get_signer(self) -> Signer:

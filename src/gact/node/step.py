@@ -1,7 +1,8 @@
 """The node as a step function. It has no clock, no I/O and no randomness."""
 
-from operator import is_
-from typing import Any, Protocol
+from collections.abc import Sequence
+from operator import attrgetter, is_
+from typing import Any, Protocol, cast
 
 from msgspec import Struct
 from msgspec.structs import astuple
@@ -11,22 +12,28 @@ from gact.consensus.effects import Milestone
 from gact.consensus.handlers import HANDLERS, handle_timers
 from gact.consensus.replica import Replica, ReplicaState, create_replica_state
 from gact.consensus.shared import SharedWork
-from gact.core.effects import Effect
-from gact.core.environment import Environment
+from gact.core.effects import Counters, Effect
+from gact.core.environment import Environment, Routine, RoutineResult
 from gact.core.parameters import NodeObservation, Parameters
 from gact.guard import decision
 from gact.guard.control import ControlState
 from gact.guard.policy import Policy
+from gact.guard.records import Mode
 from gact.node.client_service import PUBLISHING_VIEW, ClientService
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.interface import NodeStatus
+from gact.node.observations import join_observation, split_observation
 
 _MIN_REPORTED_LATENESS_MS = 16
+_GUARD = Routine("guard", ControlState())
+_get_state_fields = attrgetter(*ReplicaState.__struct_fields__)
 
 
 class NodeState(Struct, frozen=True, cache_hash=True):
+    """The guard's state is that of a routine, so nodes can differ in it and still share steps."""
+
     replica: ReplicaState
-    guard: ControlState = ControlState()
+    mode: Mode = ControlState().mode.mode
 
     def get_status(self) -> NodeStatus:
         replica = self.replica
@@ -34,7 +41,7 @@ class NodeState(Struct, frozen=True, cache_hash=True):
             round=replica.entry.round,
             leader=replica.entry.leader,
             committed_height=replica.tree.committed.height,
-            mode=self.guard.mode.mode,
+            mode=self.mode,
             is_caught_up=replica.restart.is_caught_up,
         )
 
@@ -64,13 +71,13 @@ class CorrectLogic:
     def step(
         self, state: NodeState, event: Input, environment: Environment
     ) -> tuple[NodeState, list[Effect]]:
-        guard = state.guard
+        mode = state.mode
         effects: list[Effect] = []
 
         def get_parameters(observation: NodeObservation) -> Parameters:
-            nonlocal guard
+            nonlocal mode
             effects.extend(_report_lateness(environment))
-            guard, parameters = self.evaluate_guard(guard, observation, environment, effects)
+            parameters, mode = self.get_parameters(observation, environment, effects)
             return parameters
 
         shared, fields = self.shared, astuple(state.replica)
@@ -90,12 +97,42 @@ class CorrectLogic:
             handle_timers(replica)
         elif isinstance(event, Start):
             debts_ms = None if event.nonce is None else event.recovered.counters
-            decision.start_guard(self.policy, debts_ms, environment)
+            environment.call_routine(_GUARD, self._start_guard, debts_ms, ())
             rounds.start_replica(replica, event.recovered, event.nonce)
-        next_fields = astuple(replica)[-len(fields) :]
-        if guard is state.guard and all(map(is_, next_fields, fields)):
+        next_fields = _get_state_fields(replica)
+        if mode == state.mode and all(map(is_, next_fields, fields)):
             return state, effects
-        return NodeState(ReplicaState(*next_fields), guard), effects
+        return NodeState(ReplicaState(*next_fields), mode), effects
+
+    def get_parameters(
+        self, observation: NodeObservation, environment: Environment, effects: list[Effect]
+    ) -> tuple[Parameters, Mode]:
+        shared, values = split_observation(observation)
+        value, _, records = environment.call_routine(_GUARD, self._run_guard, shared, values)
+        effects += records
+        return cast(tuple[Parameters, Mode], value)
+
+    def _start_guard(
+        self,
+        state: ControlState,
+        debts_ms: Counters | None,
+        _: Sequence[int],
+        environment: Environment,
+    ) -> RoutineResult:
+        decision.start_guard(self.policy, debts_ms, environment)
+        return state, None, (), ()
+
+    def _run_guard(
+        self,
+        state: ControlState,
+        shared: NodeObservation,
+        values: Sequence[int],
+        environment: Environment,
+    ) -> RoutineResult:
+        effects: list[Effect] = []
+        observation = join_observation(shared, values, environment)
+        state, parameters = self.evaluate_guard(state, observation, environment, effects)
+        return state, (parameters, state.mode.mode), (), effects
 
     def evaluate_guard(
         self,

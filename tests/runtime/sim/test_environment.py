@@ -15,6 +15,7 @@ from gact.node.inputs import Start
 from gact.node.node import Node
 from gact.node.step import CorrectLogic
 from gact.runtime.sim.experiment import run_sim
+from gact.runtime.sim.routines import CallEffects
 from gact.runtime.sim.shares import resolve_share
 from tests.runtime.sim.runs import build_spec
 from tests.trace.builders import read_records
@@ -22,15 +23,25 @@ from tests.trace.builders import read_records
 
 def record_steps(spec, run_directory):
     steps, original = defaultdict(list), CorrectLogic.step
+    run_guard, guard_effects = CorrectLogic._run_guard, []
+
+    def record_guard(*arguments):
+        result = run_guard(*arguments)
+        guard_effects.append(result[-1])
+        return result
 
     def record_step(logic, state, event, environment):
         state, effects = original(logic, state, event, environment)
+        expanded = []
+        for effect in effects:
+            expanded += guard_effects.pop(0) if isinstance(effect, CallEffects) else [effect]
         times_us = (environment.now_us, environment.deadline_us)
-        steps[environment.node_id].append((logic, *times_us, environment.sender, event, effects))
+        steps[environment.node_id].append((logic, *times_us, environment.sender, event, expanded))
         return state, effects
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(CorrectLogic, "step", record_step)
+        patch.setattr(CorrectLogic, "_run_guard", record_guard)
         run_sim(spec, run_directory)
     return steps
 
