@@ -63,20 +63,20 @@ def test_slow_nodes_do_not_mask_harmful_advice(tmp_path):
     assert latencies_ms[1] > 5 * latencies_ms[0]
 
 
-def test_paused_node_reads_its_connections_in_turn_and_no_hint_in_between(tmp_path):
+def test_node_with_a_backlog_reads_no_hint_before_it_syncs(tmp_path):
     spec = build_spec(
         cluster={"node_count": 7, "direct_broadcast_bytes": 0},
         advisor={"kind": "neutral"},
         faults=[{"kind": "pause", "nodes": "0", "window_s": [5, 14]}],
     )
     run_sim(spec, tmp_path)
-    records = read_records(tmp_path)[0]
-    times_us = [value for entry, value in records if isinstance(entry, entries.Observation)]
-    outcomes = [entry for entry, _ in records if isinstance(entry, entries.Outcome)]
-    has_hints = "".join(
-        "01"[bool(outcome.hints)]
-        for time_us, outcome in zip(times_us, outcomes, strict=True)
-        if 13_900_000 < time_us < 14_200_000
-    )
-    assert "000" in has_hints
+    hint_counts, previous_us, has_synced = [], 0, False
+    for entry, value in read_records(tmp_path)[0]:
+        has_synced |= isinstance(entry, entries.LogSync)
+        if isinstance(entry, entries.Observation):
+            is_busy, previous_us = value - previous_us < 2_500 and not has_synced, value
+        elif isinstance(entry, entries.Outcome):
+            hint_counts += [len(entry.hints)] * (is_busy and previous_us > 14_000_000)
+            has_synced = False
+    assert set(hint_counts) == {0}
     assert all(result.status != "fail" for result in check_run(tmp_path).promises.values())

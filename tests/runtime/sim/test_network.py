@@ -51,6 +51,13 @@ def test_link_keeps_order_under_jitter_and_loss():
     assert [message.round for *_, message in network.collect_arrivals()] == list(range(200))
 
 
+def test_paused_node_reads_one_connection_after_another():
+    network = RecordedNetwork(faults=[{"kind": "pause", "nodes": "1", "window_s": [0.5, 9]}])
+    for index, source in enumerate([3, 0, 3, 2, 0], 1):
+        network.send_message(source, [1], PayloadQuery(index, b""), time_us=10**6 * index)
+    assert [message.round for *_, message in network.collect_arrivals()] == [1, 3, 2, 5, 4]
+
+
 def test_held_message_precedes_one_that_arrives_as_a_pause_ends():
     def collect_arrivals(**tables):
         network = RecordedNetwork(network={"jitter_ms": 0}, **tables)
