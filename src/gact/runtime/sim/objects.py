@@ -43,7 +43,7 @@ class ObjectTable:
         return object_id
 
     def set_costs(self, object_id: int, size_bytes: int, cost_us: int, is_bulk: bool) -> None:
-        self._kernel.arrays.objects[object_id] = (size_bytes, cost_us, is_bulk, 0, 0, 0)
+        self._kernel.arrays.objects[object_id] = (size_bytes, cost_us, is_bulk, 0, 0, 0, 0)
 
     def intern_array(self, values: tuple[int, ...]) -> int:
         object_id = self._array_ids.get(id(values))
@@ -65,7 +65,7 @@ class ObjectTable:
         return int(self._kernel.arrays.objects["offset"][object_id])
 
     def collect_garbage(self, other_ids: Iterable[int]) -> None:
-        """Free what neither the kernel nor `other_ids` refer to. No program may be left."""
+        """Free what neither the kernel nor `other_ids` refer to. Programs are not scanned."""
         marks = self._kernel.arrays.objects["is_marked"]
         marks[:] = 0
         marks[[layout.NO_OBJECT, layout.TIMER_OBJECT, *other_ids]] = 1

@@ -263,8 +263,8 @@ class Simulation:
         self._record_rows()
         self.steps.collect_garbage()
         self.disks.release_files()
-        held = self._held_effects.values()
-        self._objects.collect_garbage(item for rows in held for item in rows[:, 1].tolist())
+        held_ids = [item for rows in self._held_effects.values() for item in rows[:, 1].tolist()]
+        self._objects.collect_garbage([*held_ids, *self.steps.code.retained_ids])
         states = (state.node for state in self.steps.states)
         self._spiller.spill_old_data(self._objects.items, states)
 

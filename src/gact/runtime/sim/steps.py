@@ -1,7 +1,7 @@
 """Executes the steps that the kernel has no program for, and records programs for later ones."""
 
-from collections.abc import Sequence
-from struct import pack_into
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,13 +12,14 @@ from gact.core.local import check_integers
 from gact.evidence.entries import LogSync
 from gact.node.inputs import Input
 from gact.node.step import Logic
+from gact.runtime.sim.code_store import CodeStore, build_leaf
 from gact.runtime.sim.costs import MeteredScheme
 from gact.runtime.sim.environment import Runtime, SimEnvironment
 from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.layout import IMMEDIATE, NONE
 from gact.runtime.sim.kernel.machine import Exit
 from gact.runtime.sim.routines import Call, CallOutcome
-from gact.runtime.sim.symbols import Symbol, Tape, get_values
+from gact.runtime.sim.symbols import Tape, get_values
 from gact.runtime.sim.translation import ROUTINE_EFFECT_TYPES, Translator
 from gact.trace.conversion import NO_RECORDS
 
@@ -46,7 +47,7 @@ class StepExecutor:
         self._meter = meter
         self._round_entry_us = round_entry_us
         self._state_ids: dict[ProcessState, int] = {}
-        self._instruction_count = 0
+        self.code = CodeStore(runtime.kernel)
 
     def execute_step(self, event: Exit, state: ProcessState, item: Input) -> Command:
         """Call the node's step function for the pending event, and return what applies it."""
@@ -66,7 +67,7 @@ class StepExecutor:
         state_id = event[4]
         if state_id == NONE or node is not state.node or translator.unsynced is not state.unsynced:
             state_id = self._intern_state(ProcessState(state.logic, node, translator.unsynced))
-        return self._finish_frame(tape, 0, state_id, words)
+        return self._finish_frame(tape, state_id, words, self.code.add_branch)
 
     def execute_call(self, event: Exit) -> Command:
         """Call the function of the current frame's routine, and return what applies it."""
@@ -93,7 +94,12 @@ class StepExecutor:
         values = (outcome_id, *results, 0, 0)
         for index in range(0, len(values) - 2, 3):
             words += (layout.RETURN_VALUES, *values[index : index + 3])
-        return self._finish_frame(tape, call.depth, state_id, words)
+        add_branch = self.code.add_branch
+        if event[4] == layout.NO_OBJECT:
+            is_plain = state_id == layout.NO_OBJECT and not effects
+            object_ids = (event[3], outcome_id) if is_plain else None
+            add_branch = partial(self.code.add_recurring_branch, object_ids=object_ids)
+        return self._finish_frame(tape, state_id, words, add_branch)
 
     def _run_call(self, call_id: int, is_unique: bool) -> None:
         """Serve the kernel until the call from the current frame is in the log."""
@@ -125,28 +131,28 @@ class StepExecutor:
         return environment.finish_step() + self._translator.words
 
     def _finish_frame(
-        self, tape: Tape | None, depth: int, state_id: int, words: list[Any]
+        self,
+        tape: Tape | None,
+        state_id: int,
+        words: list[Any],
+        add_branch: Callable[[Tape, list[int]], int],
     ) -> Command:
         kernel = self._runtime.kernel
         if tape is None:
             return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(words)
         if tape.specific_position is None:
-            return (
-                loop.ADD_PROGRAM,
-                self._add_branch(tape, depth, self._build_leaf(tape, state_id, words)),
-                0,
-            )
+            kernel.grow_array("effects", len(words) >> 2)
+            return loop.ADD_PROGRAM, add_branch(tape, build_leaf(tape, state_id, words)), 0
         if tape.value_count <= _MAX_VALUE_COUNT:
             del tape.words[tape.specific_position :]
-            position = self._add_branch(tape, depth, [layout.SPECIFIC | IMMEDIATE, 0, 0, 0])
+            position = add_branch(tape, [layout.SPECIFIC | IMMEDIATE, 0, 0, 0])
             kernel.call(loop.LINK_PROGRAM, 0, position)
         return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(get_values(words))
 
     def collect_garbage(self) -> None:
-        """Drop all programs, and the states that no node is in."""
+        """Drop the programs, and the states that no node is in."""
         kernel = self._runtime.kernel
-        kernel.clear_memo()
-        self._instruction_count = 0
+        self.code.drop_programs()
         state_ids = kernel.arrays.processes["state"]
         is_running = state_ids != NONE
         live_ids, state_ids[is_running], counts = np.unique(
@@ -164,25 +170,3 @@ class StepExecutor:
             self.states.append(state)
             self._runtime.kernel.grow_array("holder_counts", count + 1)
         return state_id
-
-    def _build_leaf(self, tape: Tape, state_id: int, words: list[Any]) -> list[int]:
-        effect_count = len(words) >> 2
-        self._runtime.kernel.grow_array("effects", effect_count)
-        positions = [position for position, word in enumerate(words) if type(word) is Symbol]
-        for position in positions:
-            words += (position, words[position].slot, 0, 0)
-            words[position] = 0
-        leaf = [layout.RETURN | IMMEDIATE, state_id, effect_count, len(positions)]
-        return tape.stores + leaf + words
-
-    def _add_branch(self, tape: Tape, depth: int, leaf: list[int]) -> int:
-        """Store the instructions from the query that had a new answer; return their position."""
-        kernel, words = self._runtime.kernel, tape.words
-        frame = kernel.arrays.frames[depth]
-        if frame["failed_query"] != NONE:
-            words = words[tape.query_positions[frame["query_count"]] :]
-        words += leaf
-        position = self._instruction_count
-        self._instruction_count = end = position + (len(words) >> 2)
-        pack_into(f"{len(words)}q", kernel.grow_array("code", end).data, 32 * position, *words)
-        return position

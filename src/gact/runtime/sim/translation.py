@@ -7,6 +7,7 @@ from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
 from gact.consensus import effects
 from gact.consensus.messages import ChunkResponse, Message, Proposal, Reply
 from gact.core.effects import SaveCounters
+from gact.core.local import look_up
 from gact.evidence.entries import LogSync, ReachedMilestone, SentProposal, SentTimeout
 from gact.guard.records import Decision
 from gact.runtime.sim.costs import CostModel
@@ -170,6 +171,12 @@ class Translator:
         entry_id = self._objects.intern_object(ReachedMilestone(effect.kind, effect.value))
         self.words += (layout.TRACE_TIME, entry_id, conversion.get_granularity_us(effect), 0)
 
+    def _add_optional_milestone(self, effect: effects.OptionalMilestone) -> None:
+        entries = [ReachedMilestone(effect.kind, value) for value in effect.values]
+        entry_id = look_up((*map(self._objects.intern_object, entries), NO_OBJECT), effect.index)
+        granularity_us = conversion.get_granularity_us(effects.Milestone(effect.kind, 0))
+        self.words += (layout.TRACE_TIME, entry_id, granularity_us, 0)
+
     def _add_decision(self, decision: Decision) -> None:
         words, objects, observation = self.words, self._objects, decision.observation
         for entry, value in conversion.convert_decision(decision):
@@ -203,6 +210,7 @@ _TRANSLATIONS: dict[type, Callable[[Translator, Any], None]] = {
     SaveCounters: Translator._add_counters,
     effects.Commit: Translator._add_commit,
     effects.Milestone: Translator._add_milestone,
+    effects.OptionalMilestone: Translator._add_optional_milestone,
     Decision: Translator._add_decision,
     CallEffects: Translator._add_call,
 }

@@ -89,7 +89,7 @@ def _perform_record(arrays: Arrays, effects: IntArray, row: int) -> None:
     node, code, first, second = run.node, effects[row, 0], effects[row, 1], effects[row, 2]
     if code == layout.TRACE:
         processes.add_trace_row(arrays, node, entry=first, value=second)
-    elif code == layout.TRACE_TIME:
+    elif code == layout.TRACE_TIME and first != NO_OBJECT:
         time_us = run.time_us if second == 1 else run.time_us - run.time_us % second
         processes.add_trace_row(arrays, node, entry=first, value=time_us)
     elif code == layout.WORK:

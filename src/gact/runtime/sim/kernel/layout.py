@@ -76,7 +76,7 @@ WAITS_FOR_SYNC = 32
     CLEAR_TABLE,  # column
     TAKE_HINTS,  # count, excess count
     TRACE,  # entry, value
-    TRACE_TIME,  # entry, the granularity of the event's time
+    TRACE_TIME,  # entry or NO_OBJECT, the granularity of the event's time
     WORK,  # microseconds
     REPORT,  # decision, round, kind
     REPORT_VALUES,  # the next three columns of that report
@@ -182,8 +182,9 @@ EVENT = _create_dtype(
 TRANSIT = _create_dtype("delay_us duration_us")
 SERVER = _create_dtype("free_us node")
 # A hint's `size_bytes` is its omitted count. A `Call` has its routine's column as its `offset`, and
-# its `CallOutcome` has the length of its log row. A routine's state has a `holder_count`.
-OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked holder_count")
+# its `CallOutcome` has the length of its log row. A routine's state has a `holder_count`. A `Call`
+# has the position of its `program` for the initial state, or 0.
+OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked holder_count program")
 FRAME = _create_dtype(
     # An `is_unique` frame has an input that no other node gets, or a caller that is not recorded.
     "state input is_unique position failed_query query_count "
@@ -254,7 +255,7 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         mailboxes=create_integers(node_count, max_hint_count, 2),
         memo=create_integers(1 << 13, 2),
         holder_counts=create_integers(1 << 10),
-        code=create_integers(1 << 12, 4),
+        code=create_integers(1, 4),
         frames=np.zeros(MAX_DEPTH, FRAME),
         values=create_integers(MAX_DEPTH * VALUE_COUNT),
         call_log=create_integers(MAX_DEPTH, 4, CALL_WIDTH),

@@ -31,10 +31,12 @@ def find_memo_row(arrays: Arrays, state: int, message: int) -> int:
 def link_program(arrays: Arrays, position: int) -> None:
     """Add the branch that the current frame lacked."""
     frame = arrays.frames[arrays.run[0].depth]
-    if frame.failed_query == NONE:
-        arrays.memo[_find_frame_row(arrays), 1] = position
-    else:
+    if frame.failed_query != NONE:
         arrays.code[frame.failed_query, 1] = position
+    elif arrays.run[0].depth and frame.state == NO_OBJECT:
+        arrays.objects[frame.input].program = position
+    else:
+        arrays.memo[_find_frame_row(arrays), 1] = position
 
 
 def _find_frame_row(arrays: Arrays) -> int:
@@ -75,14 +77,14 @@ def _find_program(arrays: Arrays) -> int:
     frame.failed_query, frame.query_count, frame.call_count = NONE, 0, 0
     if not run.memoize or (frame.is_unique and not run.depth):
         return -layout.NEEDS_STEP
+    if run.depth and frame.state == NO_OBJECT:
+        return int(arrays.objects[frame.input].program) or -layout.NEEDS_RECORDED_STEP
     row = _find_frame_row(arrays)
     position: int = arrays.memo[row, 1]
     if position >= 0:
         return position
     if run.depth:
-        is_shared = frame.state == NO_OBJECT or (
-            arrays.objects[frame.state].holder_count > 1 and not frame.is_unique
-        )
+        is_shared = arrays.objects[frame.state].holder_count > 1 and not frame.is_unique
     else:
         is_shared = arrays.holder_counts[frame.state] > 1
     if is_shared or position == SEEN_ONCE:
