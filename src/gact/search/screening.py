@@ -17,7 +17,7 @@ _LEAD_COUNT = 6
 
 def iterate_constant_hints(space: PolicySpace) -> Iterator[tuple[HintField, Parameters]]:
     for field in get_args(HintField):
-        values: list[Any] = [0, 1] if field in NUMERIC_FIELDS else space.pools
+        values: list[Any] = [0.0, 1.0] if field in NUMERIC_FIELDS else space.pools
         for value in values:
             yield field, {"overrides": "0", **_build_hint("default", field, value)}
 
