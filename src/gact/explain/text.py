@@ -13,8 +13,9 @@ _MAX_NODE_SET_LENGTH = 60
 
 def summarize_result(explanation: Explanation, effect: Effect) -> str:
     if explanation.window_s is None or effect.only_set is None or explanation.nodes is None:
+        result = "do no material harm" if _is_harm(explanation) else "do not cause this difference"
         return (
-            f"In the simulator, the hints from {explanation.fork_s} s on do no material harm, so "
+            f"In the simulator, the hints from {explanation.fork_s} s on {result}, so "
             "none is named as the cause: "
             f"{effect.metric} is {effect.all_hints:,.0f} with all hints and "
             f"{effect.no_hints:,.0f} with none."
@@ -32,6 +33,10 @@ def summarize_result(explanation: Explanation, effect: Effect) -> str:
     )
 
 
+def _is_harm(explanation: Explanation) -> bool:
+    return explanation.harm is not None and explanation.harm.is_confirmed
+
+
 def list_notes(
     manifest: Manifest,
     plan: TrialPlan,
@@ -39,6 +44,11 @@ def list_notes(
     effect: Effect,
     recipients: frozenset[int],
 ) -> Iterator[str]:
+    if not _is_harm(explanation):
+        yield (
+            "This difference is no confirmed harm. Any hint that takes effect shifts the rest of a "
+            "run, so the set may have caused it by chance, and not do so with another seed."
+        )
     if len(recipients) > len(explanation.node_ids):
         yield (
             f"{len(recipients)} nodes got such hints, and these {len(explanation.node_ids)} "
@@ -61,8 +71,8 @@ def list_notes(
             "not started, so it does not react to what the removal of hints changes."
         )
     if effect.without_set is not None and effect.compute_share(effect.without_set) >= MIN_SHARE:
-        yield "The set is sufficient but not necessary: the other hints do such harm without it."
+        yield "The set is sufficient but not necessary: the other hints have such an effect too."
     if plan.is_excerpt:
-        yield f"The harm continues after {plan.window_s[1]} s; the cost limit excluded that part."
+        yield f"The effect continues after {plan.window_s[1]} s; the cost limit excluded that part."
     if not explanation.is_complete:
         yield "The search ended at its cost limit. A higher --max-cost may find a smaller set."
