@@ -89,7 +89,8 @@ class _RayExecution:
         self._submission = submission
         self._host = host
         self._key = key
-        submission.add_done_callback(self._await_references)
+        # A bound method would form a cycle, which retains the outputs until a full collection.
+        submission.add_done_callback(partial(_await_references, self.end, self.transfer))
 
     def get_progress(self) -> tuple[float, float]:
         return self._host.progress.get(self._key, (0, 0))
@@ -111,15 +112,18 @@ class _RayExecution:
         if not self.end.done() and not self._submission.cancel():
             self._submission.add_done_callback(_cancel_task)
 
-    def _await_references(self, submission: Future[_Submission]) -> None:
-        if submission.cancelled():
-            return
-        if error := submission.exception():
-            self.end.set_exception(error)
-            return
-        _, result, outputs = submission.result()
-        result.future().add_done_callback(partial(_copy_outcome, self.end))
-        outputs.future().add_done_callback(partial(_copy_outcome, self.transfer))
+
+def _await_references(
+    end: Future[JobResult], transfer: Future[bytes], submission: Future[_Submission]
+) -> None:
+    if submission.cancelled():
+        return
+    if error := submission.exception():
+        end.set_exception(error)
+        return
+    _, result, outputs = submission.result()
+    result.future().add_done_callback(partial(_copy_outcome, end))
+    outputs.future().add_done_callback(partial(_copy_outcome, transfer))
 
 
 def _cancel_task(submission: Future[_Submission]) -> None:
