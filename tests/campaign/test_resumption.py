@@ -38,8 +38,8 @@ def test_replicates_are_shared_and_checked_once(finished_campaign):
     assert results["liveness"].to_list() == ["harmed"] * 2
     links = list(output.glob("experiments/*/replicates/?"))
     replicates = {link.resolve() for link in links}
-    assert len(replicates) == summary.replicate_count == results["replicate_count"].max()
-    assert len(replicates) < results["replicate_count"].sum()
+    assert len(replicates) == results["replicate_count"].max()
+    assert len(replicates) < results["replicate_count"].sum() == summary.replicate_count
     used_runs = {link.resolve() for link in output.glob("experiments/*/replicates/*")}
     assert set(output.glob("replicates/*")) == used_runs
     assert len(used_runs) == len(replicates) + results["replicate_count"].sum()

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import polars as pl
 
-from gact.campaign.layout import EFFECTS_FILE, HARMS_FILE, PARQUET_FILE
+from gact.campaign.layout import EFFECTS_FILE, FINDINGS_FILE, HARMS_FILE, PARQUET_FILE
 from gact.campaign.outcomes import Outcome, read_outcomes
 from gact.durable_files import rename_durably
 from gact.errors import EvidenceError, GactError, InputError
@@ -19,7 +19,7 @@ from gact.experiment.calls import tabulate_calls
 from gact.runtime.workers.pool import open_workers
 from gact.system import count_available_cores
 
-_RESULT_FILES = (EFFECTS_FILE, HARMS_FILE, PARQUET_FILE, MODES_FILE, TIMESERIES_FILE)
+_RESULT_FILES = (EFFECTS_FILE, FINDINGS_FILE, HARMS_FILE, PARQUET_FILE, MODES_FILE, TIMESERIES_FILE)
 _RUNS_PER_PROCESS = 4
 
 

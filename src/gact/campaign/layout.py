@@ -10,6 +10,7 @@ PARQUET_FILE = "results.parquet"
 CSV_FILE = "results.csv"
 HARMS_FILE = "harms.parquet"
 EFFECTS_FILE = "effects.parquet"
+FINDINGS_FILE = "findings.parquet"
 EXPERIMENTS_DIRECTORY = "experiments"
 CONTROLS_DIRECTORY = "controls"  # each experiment's `control` is a symbolic link into it
 STAGING_DIRECTORY = "staging"  # outputs of running jobs, renamed when they are complete

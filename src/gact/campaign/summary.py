@@ -9,7 +9,15 @@ import polars as pl
 from msgspec import field
 
 from gact.campaign.effects import build_effects_table
-from gact.campaign.layout import CSV_FILE, EFFECTS_FILE, HARMS_FILE, PARQUET_FILE, SUMMARY_FILE
+from gact.campaign.findings import build_findings_table, compute_findings
+from gact.campaign.layout import (
+    CSV_FILE,
+    EFFECTS_FILE,
+    FINDINGS_FILE,
+    HARMS_FILE,
+    PARQUET_FILE,
+    SUMMARY_FILE,
+)
 from gact.campaign.outcomes import OutcomeSet, read_outcomes
 from gact.campaign.results import (
     build_harms_table,
@@ -41,8 +49,9 @@ class CampaignSummary(Document, kw_only=True):
     failed_promises: dict[str, list[str]]  # by experiment id
     advisor_failures: dict[str, str]  # of external advisors, by experiment id
     errors: dict[str, str]  # by experiment id
-    replicate_count: int = 0  # distinct replicate controls that the verdicts used
+    replicate_count: int = 0  # the replicate pairs that the verdicts used
     lost_advisor: list[str] = field(default_factory=list)  # ids; it died or hung during the run
+    harmed_findings: list[str] = field(default_factory=list)  # they cover `harmed`
 
     @property
     def exit_status(self) -> int:
@@ -62,12 +71,6 @@ def summarize_outcomes(outcome_set: OutcomeSet) -> CampaignSummary:
         counts = Counter(getattr(verdict, dimension) for verdict in verdicts.values())
         return {status: counts[status] for status in get_args(DimensionStatus)}
 
-    replicates = {
-        (item.experiment.control_id, index)
-        for item in outcomes
-        if item.verdict
-        for index in range(item.verdict.replicate_count)
-    }
     return CampaignSummary(
         name=outcome_set.name,
         experiment_count=len(outcomes),
@@ -99,8 +102,9 @@ def summarize_outcomes(outcome_set: OutcomeSet) -> CampaignSummary:
             if status["kind"] in FILE_ADVISOR_KINDS
         },
         errors={item.experiment.id: item.error for item in outcomes if item.error},
-        replicate_count=len(replicates),
+        replicate_count=sum(verdict.replicate_count for verdict in verdicts.values()),
         lost_advisor=[name for name, verdict in verdicts.items() if verdict.has_advisor_failed],
+        harmed_findings=[item.name for item in compute_findings(outcomes) if item.is_harmed],
     )
 
 
@@ -116,6 +120,7 @@ def write_results(campaign_directory: Path) -> CampaignSummary:
     write_parquet(campaign_directory / PARQUET_FILE, table)
     write_parquet(campaign_directory / HARMS_FILE, build_harms_table(outcome_set.outcomes))
     write_parquet(campaign_directory / EFFECTS_FILE, build_effects_table(outcome_set.outcomes))
+    write_parquet(campaign_directory / FINDINGS_FILE, build_findings_table(outcome_set.outcomes))
     write_durably(campaign_directory / CSV_FILE, format_csv(table).encode())
     summary = summarize_outcomes(outcome_set)
     write_document(campaign_directory / SUMMARY_FILE, summary)

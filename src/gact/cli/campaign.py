@@ -86,8 +86,9 @@ def run_campaign_file(
     report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
     print_summary(outcome_set)
     print(escape_controls(f"Report: {report_path}"))
-    if fail_on and (summary.harmed or summary.lost_advisor):
-        raise typer.Exit(1 if summary.harmed or summary.failed_promises else RunError.exit_status)
+    if fail_on and (summary.harmed_findings or summary.lost_advisor):
+        has_failure = summary.harmed_findings or summary.failed_promises
+        raise typer.Exit(1 if has_failure else RunError.exit_status)
     raise typer.Exit(summary.exit_status)
 
 

@@ -30,6 +30,7 @@ from gact.cli.progress import ProgressDisplay, format_timing
 from gact.errors import InputError, RunError
 from gact.experiment.output import is_locked
 from gact.load.capacity import describe_capacity_warning
+from gact.report.findings_text import format_findings
 from gact.report.formatting import escape_controls, format_duration
 from gact.report.ranking import rank_outcomes
 from gact.system import measure_free_bytes
@@ -91,13 +92,13 @@ def print_capacity_warnings(plan: CampaignPlan) -> None:
 
 def print_summary(outcome_set: OutcomeSet) -> None:
     summary = summarize_outcomes(outcome_set)
+    headlines, finding_rows = format_findings(outcome_set.outcomes)
+    _print_lines([*headlines[:_MAX_ROW_COUNT], ""] if headlines else [])
+    if finding_rows:
+        _print_worst_rows(finding_rows[0], finding_rows[1:])
     ranked = rank_outcomes(outcome_set.outcomes)
     if rows := [_format_row(outcome, outcome.verdict) for outcome in ranked if outcome.verdict]:
-        header = ["experiment", "guard", *DIMENSIONS, "promises", "advised mode"]
-        _print_table([header, *rows[:_MAX_ROW_COUNT]])
-        if len(rows) > _MAX_ROW_COUNT:
-            print(f"(the worst {_MAX_ROW_COUNT} of {len(rows)})")
-        print()
+        _print_worst_rows(["experiment", "guard", *DIMENSIONS, "promises", "advised mode"], rows)
     counts = {
         "invalid": summary.invalid_count,
         "could not be completed": summary.failed_count,
@@ -216,6 +217,13 @@ def _format_row(outcome: Outcome, verdict: Verdict) -> list[str]:
 
 def _format_counts(counts: dict[str, int]) -> list[str]:
     return [f"{count} {name}" for name, count in counts.items() if count]
+
+
+def _print_worst_rows(header: Sequence[str], rows: Sequence[Sequence[str]]) -> None:
+    _print_table([header, *rows[:_MAX_ROW_COUNT]])
+    if len(rows) > _MAX_ROW_COUNT:
+        print(f"(the worst {_MAX_ROW_COUNT} of {len(rows)})")
+    print()
 
 
 def _print_table(rows: Sequence[Sequence[str]]) -> None:

@@ -22,7 +22,7 @@ def explain_experiment(
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
     metric: Annotated[
         str | None,
-        typer.Option(metavar="NAME", help="Explain the worst harm in this metric or promise."),
+        typer.Option(metavar="NAME", help="Explain this metric or promise, harmed or not."),
     ] = None,
     max_arm_count: Annotated[
         int | None,
@@ -51,6 +51,7 @@ def explain_experiment(
     from gact.evidence.layout import ADVISED_DIRECTORY
     from gact.evidence.manifest import read_manifest
     from gact.explain.runner import DEFAULT_MAX_ARM_COUNT, explain_harm
+    from gact.explain.subjects import choose_subject
     from gact.report.ranking import rank_harms
     from gact.verdict.experiment import read_verdict
 
@@ -69,13 +70,8 @@ def explain_experiment(
             "campaign with --count, --workers or --ray"
         )
     verdict = read_verdict(directory)
-    harms = rank_harms(verdict, read_manifest(directory / ADVISED_DIRECTORY).spec)
-    harm = next((item for item in harms if metric in (None, item.metric)), None)
-    if harms and harm is None:
-        names = ", ".join(dict.fromkeys(item.metric for item in harms))
-        raise InputError(
-            f"--metric {metric}: the verdict has no such harm; expected one of {names}"
-        )
+    spec = read_manifest(directory / ADVISED_DIRECTORY).spec
+    harm = choose_subject(directory, spec, verdict, rank_harms(verdict, spec), metric)
     with show_progress("explaining") as display:
         explanation = explain_harm(directory, harm, arm_count, display)
     if as_json:
@@ -120,7 +116,8 @@ def _explain_campaign(
 
 def _format_lines(explanation: "Explanation") -> Iterator[str]:
     if explanation.harm:
-        yield f"Harm: {explanation.harm.description}"
+        subject = "Harm" if explanation.harm.is_confirmed else "Difference"
+        yield f"{subject}: {explanation.harm.description}"
     yield explanation.summary
     if effect := explanation.effect:
         yield f"\n{effect.metric} from {effect.window_s[0]} s to {effect.window_s[1]} s, with"

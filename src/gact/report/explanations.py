@@ -22,8 +22,8 @@ from gact.evidence.manifest import get_versions
 from gact.explain.planning import estimate_min_cost_s
 from gact.explain.results import read_explanation
 from gact.explain.runner import DEFAULT_MAX_ARM_COUNT, explain_harm
-from gact.report.overview import build_overview
 from gact.report.ranking import rank_harms
+from gact.report.worst_cases import list_worst_cases
 from gact.runtime.workers.child import send_progress
 
 CPU_LIMIT_S = 45  # per explanation at the end of a campaign, by the estimated cost of its run
@@ -83,7 +83,8 @@ def _run_jobs(
 
 
 def _is_explained(outcome: Outcome) -> bool:
-    return bool(outcome.verdict and read_explanation(outcome.directory, outcome.verdict))
+    explanation = outcome.verdict and read_explanation(outcome.directory, outcome.verdict)
+    return bool(explanation and explanation.harm and explanation.harm.is_confirmed)
 
 
 def _iterate_cases(
@@ -91,7 +92,7 @@ def _iterate_cases(
 ) -> Iterator[tuple[Outcome, Job]]:
     labels = build_labels(outcome.experiment for outcome in outcomes)
     outcomes_by_id = {outcome.experiment.id: outcome for outcome in outcomes}
-    for finding in build_overview(outcomes, labels).findings:
+    for finding in list_worst_cases(outcomes, labels):
         # If the worst run is too expensive, one with fewer nodes may show the same harm.
         for outcome in map(outcomes_by_id.__getitem__, finding.experiment_ids):
             if job := _build_job(outcome, directory, max_arm_count):
