@@ -10,16 +10,18 @@ import time
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple
 
 from gact.core.config import MAX_RESULT_BYTES
-from gact.state.columns import are_well_formed, concatenate_commands
 from gact.state.commands import NO_VALUE, Commands, Request
+from gact.state.exact_content import ExactContent
 from gact.state.machine import create_genesis_state
+from gact.state.requests import describe_requests
 from gact.state.table import Table
 
 SESSION_COUNT = 16
 VALUE_BYTES = 56
+CONTENT = ExactContent(b"")
 
 
 def generate_blocks(options):
@@ -39,20 +41,19 @@ def generate_blocks(options):
             keys.astype("<u8").tobytes(),
             rng.bytes(int(sizes[~is_get].sum())),
         )
-        request = Request(
-            index * SESSION_COUNT // options.request_count, sequence, b"", 0, commands, b""
-        )
-        _ = request.digest  # consensus has computed it before execution
-        return request
+        session = index * SESSION_COUNT // options.request_count
+        return Request(session, sequence, bytes(32), 0, commands, b"")
 
     return [
-        tuple(generate_request(index, height) for index in range(options.request_count))
+        CONTENT.tabulate_requests(
+            [generate_request(index, height) for index in range(options.request_count)]
+        )
         for height in range(options.block_count)
     ]
 
 
 def prepare_state(blocks, options):
-    states = [create_genesis_state(SESSION_COUNT, 12 << 20, 256)]
+    states = [create_genesis_state(CONTENT, SESSION_COUNT, 12 << 20, 256)]
     for requests in blocks:
         yield lambda requests=requests: states.append(states.pop().execute(b"", requests))
 
@@ -60,14 +61,11 @@ def prepare_state(blocks, options):
 def prepare_table(blocks, options):
     table = Table()
     for requests in blocks:
-        yield partial(
-            table.apply_commands, [[request.commands for request in requests]], MAX_RESULT_BYTES
-        )
+        yield partial(table.apply_requests, requests, MAX_RESULT_BYTES)
 
 
 def prepare_validation(blocks, options):
-    # A request caches the result, so each repeat checks copies.
-    return (partial(are_well_formed, list(map(replace, requests))) for requests in blocks)
+    return (partial(describe_requests, tuple(requests)) for requests in blocks)
 
 
 def prepare_lower_bound(blocks, options):
@@ -78,7 +76,8 @@ def prepare_lower_bound(blocks, options):
         return rows[get_keys]
 
     for requests in blocks:
-        commands = concatenate_commands([request.commands for request in requests])
+        columns = zip(*[astuple(request.commands) for request in requests], strict=True)
+        commands = Commands(*map(b"".join, columns))
         keys = np.frombuffer(commands.keys, "<i8")
         is_get = np.frombuffer(commands.value_lengths, "<u4") == NO_VALUE
         values = np.frombuffer(commands.values, rows.dtype)

@@ -1,23 +1,17 @@
-from unittest.mock import Mock
-
 import pytest
 from msgspec.structs import replace
 
-from gact.checks import validity
 from gact.checks.validity import check_validity
 from gact.consensus.effects import Commit
 from gact.consensus.messages import ReadResults
 from gact.evidence.clients import EvidenceWriter, get_evidence_path
-from gact.evidence.entries import CommittedBlock
-from gact.trace.conversion import merge_requests
+from gact.trace.conversion import convert_commit
 from tests.support.client_network import LoadNetwork, run_load_with_expiry
+from tests.support.tables import list_entries
 
 
 def list_blocks(network):
-    return [
-        CommittedBlock(commit.proposal.header, merge_requests(commit.proposal.requests), b"", b"")
-        for commit in network.list_effects(Commit, 0)
-    ]
+    return list(map(convert_commit, network.list_effects(Commit, 0)))
 
 
 def run_load(run_directory, duration_s=3, **load):
@@ -37,7 +31,11 @@ def test_every_command_and_read_of_a_correct_run_is_checked(tmp_path, run):
 def test_results_that_nodes_truncated_pass(tmp_path):
     load = {"command_size_bytes": 200_000, "read_fraction": 0.97, "key_count": 1}
     network = run_load(tmp_path, 1, **load)
-    entries = [entry for reply in network.list_sent(ReadResults) for entry in reply.proof.entries]
+    entries = [
+        entry
+        for reply in network.list_sent(ReadResults)
+        for entry in list_entries(reply.proof.entries)
+    ]
     assert any(len(entry.value_lengths) < 4 * sum(entry.read_counts) for entry in entries)
     assert check_validity(tmp_path, network.spec, list_blocks(network)).status == "pass"
 
@@ -73,18 +71,6 @@ def test_wrong_digest_fails_in_every_block(tmp_path):
             assert result.violations[0].startswith(f"height {index + 1},")
 
 
-@pytest.mark.parametrize("has_digests", [True, False])
-def test_all_requests_are_hashed_only_without_client_digests(tmp_path, monkeypatch, has_digests):
-    if not has_digests:
-        close = EvidenceWriter.close
-        monkeypatch.setattr(EvidenceWriter, "close", lambda self, counts, _: close(self, counts))
-    network, hash_request = run_load(tmp_path), Mock(wraps=validity.hash_request)
-    monkeypatch.setattr(validity, "hash_request", hash_request)
-    assert check_validity(tmp_path, network.spec, list_blocks(network)).status == "pass"
-    request_count = sum(len(commit.proposal.requests) for commit in network.list_effects(Commit, 0))
-    assert (hash_request.call_count < request_count) == has_digests
-
-
 def test_load_of_another_seed_fails_without_reads(tmp_path):
     network = run_load(tmp_path, 1, read_fraction=0, arrivals="uniform")
     spec = replace(network.spec, seed=network.spec.seed + 1)
@@ -102,10 +88,11 @@ def test_reads_of_another_execution_order_fail(tmp_path):
 def test_one_wrong_result_byte_fails(tmp_path, monkeypatch):
     handle_results = EvidenceWriter.handle_results
 
-    def corrupt_results(writer, now_us, session, entry):
-        if session == 1 and entry.first_sequence <= 20 <= entry.last_sequence:
-            entry = replace(entry, values=entry.values[:-1] + bytes([entry.values[-1] ^ 1]))
-        handle_results(writer, now_us, session, entry)
+    def corrupt_results(writer, now_us, entries):
+        entry = list_entries(entries)[-1]
+        if entries.view_rows()[-1, 0] == 1 and entry.first_sequence <= 20 <= entry.last_sequence:
+            entries = replace(entries, values=entries.values[:-1] + bytes([entries.values[-1] ^ 1]))
+        handle_results(writer, now_us, entries)
 
     monkeypatch.setattr(EvidenceWriter, "handle_results", corrupt_results)
     network = run_load(tmp_path)
@@ -120,3 +107,22 @@ def test_lost_evidence_is_not_a_violation(tmp_path):
 
 def test_empty_log_is_not_checked(tmp_path):
     assert check_validity(tmp_path, run_load(tmp_path).spec, []).status == "not_checked"
+
+
+@pytest.mark.parametrize("batch_count", [1, 150, 1 << 17])
+def test_size_of_the_batches_changes_no_result(tmp_path, monkeypatch, batch_count):
+    network = run_load(tmp_path, session_count=3)
+    blocks, spec = list_blocks(network), network.spec
+    wrong_span = replace(blocks[5].spans[1], last_digest=b"")
+    wrong_block = replace(blocks[5], spans=(blocks[5].spans[0], wrong_span))
+    logs = [blocks, [*blocks[:5], wrong_block]]
+    expected = [check_validity(tmp_path, spec, log) for log in logs]
+    assert [result.status for result in expected] == ["pass", "fail"]
+    monkeypatch.setattr("gact.checks.validity._MAX_BATCH_COMMAND_COUNT", batch_count)
+    assert [check_validity(tmp_path, spec, log) for log in logs] == expected
+
+
+def test_log_that_is_longer_than_the_load_fails(tmp_path):
+    network = run_load(tmp_path, arrivals="uniform")
+    result = check_validity(tmp_path, replace(network.spec, duration_s=1), list_blocks(network))
+    assert result.status == "fail" and "differ from those" in result.violations[0]

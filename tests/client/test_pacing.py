@@ -1,4 +1,7 @@
-from gact.client.pacing import MAX_SUBMIT_BYTES, RETRY_BYTES_PER_S, SendLimit
+import pytest
+
+from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES, RETRY_BYTES_PER_S
+from gact.client.session_row import LIMIT_BYTES
 from gact.consensus.messages import Submit
 from tests.support.client_network import ClientNetwork, LoadNetwork, add_command
 
@@ -28,11 +31,18 @@ def test_retries_of_a_large_request_have_a_bounded_rate_and_end_in_its_commit():
 
 
 def test_send_limit_follows_the_acknowledged_bytes_only_while_it_binds():
-    limit = SendLimit(ClientNetwork(egress_bytes_per_s=10**6).config)
-    limit.record_acknowledgement(2 << 20, backlog_bytes=30 << 20)
-    for _ in range(20):
-        limit.record_acknowledgement(1000, backlog_bytes=3000)
-    assert limit.size_bytes == 12 << 20
-    for _ in range(20):
-        limit.record_acknowledgement(1 << 19, backlog_bytes=30 << 20)
-    assert limit.size_bytes == 3 << 20
+    network = ClientNetwork(session_count=64, egress_bytes_per_s=10**7, max_run_bytes=1 << 20)
+    network.set_parameters(window_bytes=1)  # each block holds one request
+    queue = network.attach_queue()
+
+    def run_puts(count, value_bytes):
+        puts = [add_command(queue, b"k", bytes(value_bytes)) for _ in range(count)]
+        network.run_until(puts[len(puts) // 2].done)
+        limit_bytes = queue._sessions.rows[0, LIMIT_BYTES]
+        network.run_until(puts[-1].done)
+        return limit_bytes
+
+    raised_bytes = run_puts(1, 60_000)
+    assert raised_bytes == pytest.approx(LIMIT_BLOCK_COUNT * 60_000, rel=0.01)
+    assert {run_puts(1, 1000) for _ in range(5)} == {raised_bytes}
+    assert run_puts(60, 20_000) == pytest.approx(LIMIT_BLOCK_COUNT * 20_000, rel=0.01)

@@ -1,19 +1,22 @@
 import random
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from gact.consensus.effects import Send
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Submit
 from tests.support.client_network import ClientNetwork, add_command
+from tests.support.mutations import EDITS, apply_edits
 
 
 def forge_reply(message):
     if isinstance(message, Acknowledgement):
         return replace(message, child_qc=replace(message.child_qc, signature=bytes(8)))
     if isinstance(message, ReadResults):
-        entries = tuple(replace(entry, values=b"w") for entry in message.proof.entries)
+        entries = replace(message.proof.entries, values=b"w")
         return replace(message, proof=replace(message.proof, entries=entries))
     qc = replace(message.certificates.high_qc, round=10_000)
     return replace(message, certificates=replace(message.certificates, high_qc=qc))
@@ -92,3 +95,28 @@ def test_every_message_fits_a_frame_at_any_block_size(block_bytes):
     network.run_until(lambda: all(get.done() for get in gets))
     largest_bytes = max(len(encode(reply)) for reply in network.list_sent(ReadResults))
     assert 6 << 20 < largest_bytes <= network.config.max_message_bytes
+
+
+def mutate_reply(reply, field_index, edits):
+    if isinstance(reply, Acknowledgement):
+        name = ("heads", "paths")[field_index % 2]
+        return replace(reply, **{name: apply_edits(getattr(reply, name), edits)})
+    entries = reply.proof.entries
+    name = entries.__struct_fields__[field_index]
+    entries = replace(entries, **{name: apply_edits(getattr(entries, name), edits)})
+    return replace(reply, proof=replace(reply.proof, entries=entries))
+
+
+@settings(max_examples=40, derandomize=True, deadline=None)
+@given(st.lists(st.tuples(st.integers(0, 3), EDITS), min_size=5, max_size=20))
+def test_replies_with_mutated_tables_change_no_answer(mutations):
+    network = ClientNetwork()
+    queue = network.attach_queue()
+    network.intercept = lambda sender, destination, message: (
+        [*[mutate_reply(message, *mutation) for mutation in mutations], message]
+        if isinstance(message, Acknowledgement | ReadResults)
+        else [message]
+    )
+    futures = [add_command(queue, b"k", value) for value in (None, b"value", None)]
+    network.run_until(futures[-1].done)
+    assert [future.result(0) for future in futures] == [None, None, b"value"]

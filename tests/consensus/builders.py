@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from gact.consensus import statements
-from gact.consensus.blocks import create_block
 from gact.consensus.certificates import Verifier
 from gact.consensus.messages import Certificates, Proposal, QuorumCertificate, TimeoutCertificate
 from gact.core.config import NO_NODE
@@ -59,4 +58,5 @@ def build_header(qc, tc=None, **fields):
 
 
 def build_block(qc, tc=None, **fields):
-    return create_block(Proposal(build_header(qc, tc, **fields), ()), GENESIS.heads)
+    proposal = Proposal(build_header(qc, tc, **fields), ())
+    return NETWORK.shared.validator.create_block(proposal, GENESIS.head_rows)[0]

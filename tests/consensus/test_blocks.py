@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from gact.consensus import block_tree
-from gact.consensus.blocks import BlockValidator, create_block, extend_recent_leaders
-from gact.consensus.certificates import MAX_SIGNATURE_BYTES
+from gact.consensus.blocks import BlockValidator, extend_recent_leaders
 from gact.consensus.effects import Commit, Milestone
 from gact.consensus.messages import Proposal
+from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 from tests.consensus.builders import GENESIS, NETWORK, build_block, build_qc
 from tests.support.scripted_network import ScriptedNetwork
 
@@ -34,7 +34,9 @@ def create_validator(**settings):
     ],
 )
 def test_request_is_within_each_limit(signed_request, settings, is_legal):
-    assert create_validator(**settings).are_legal_requests([signed_request]) == is_legal
+    validator = create_validator(**settings)
+    requests = validator.content.tabulate_requests([signed_request])
+    assert validator.are_legal_requests(requests) == is_legal
 
 
 def build_child(parent, round_number):
@@ -102,5 +104,6 @@ def test_genesis_depends_on_the_cluster():
 
 
 def test_session_counts_add_up_and_saturate():
-    block = create_block(Proposal(GENESIS.header, (REQUEST,) * 128), GENESIS.heads)
+    proposal = Proposal(GENESIS.header, (REQUEST,) * 128)
+    block, _ = create_validator().create_block(proposal, GENESIS.head_rows)
     assert block.session_counts == bytes([255, 0])

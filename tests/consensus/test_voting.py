@@ -1,7 +1,6 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.blocks import advance_heads, build_sessions_tree
 from gact.consensus.effects import Commit, Persist, Transmission
 from gact.consensus.messages import (
     Accusation,
@@ -10,7 +9,6 @@ from gact.consensus.messages import (
     SignedShare,
     Timeout,
     Vote,
-    hash_payload,
 )
 from gact.consensus.records import SafetyRecord
 from gact.consensus.statements import build_attribution, build_vote_statement
@@ -59,14 +57,9 @@ def build_first_block(network, requests, **fields):
     """Return a block of round 1 that its leader signed, consistent with `requests`."""
     network.drop_messages(lambda *_: True)
     network.run_for(0.01)
-    genesis_heads = network.shared.validator.genesis.block.heads
-    fields = {
-        "payload_digest": hash_payload(requests),
-        "payload_bytes": sum(request.size_bytes for request in requests),
-        "command_count": sum(request.command_count for request in requests),
-        "sessions_root": build_sessions_tree(advance_heads(genesis_heads, requests)).root,
-        **fields,
-    }
+    validator = network.shared.validator
+    table, heads = validator.content.tabulate_requests(requests), validator.genesis.block.head_rows
+    fields = validator.describe_payload(table, heads) | fields
     header = replace(network.list_sent(Proposal)[0].header, **fields)
     return Proposal(network.sign_header(header), requests)
 

@@ -4,23 +4,9 @@ import sys
 
 from msgspec.structs import replace
 
-from gact.client.proofs import verify_acknowledgement
-from gact.consensus.messages import Acknowledgement
 from gact.consensus.snapshot_transfer import is_valid_offer
 from gact.state.commands import SessionHead
-from tests.support.client_network import ClientNetwork
 from tests.support.scripted_network import ScriptedNetwork
-
-
-def test_oversized_digest_in_an_acknowledgement_is_not_retained():
-    network, digest = ClientNetwork(), bytes(33)
-    network.execute_command(network.attach_queue(), b"k", b"v")
-    reply, verifier = network.list_sent(Acknowledgement)[0], network.shared.verifier
-    reference_count = sys.getrefcount(digest)
-    assert verify_acknowledgement(verifier, reply)
-    assert not verify_acknowledgement(verifier, replace(reply, path=(digest,)))
-    assert not verify_acknowledgement(verifier, replace(reply, head=SessionHead(1, digest)))
-    assert sys.getrefcount(digest) == reference_count
 
 
 def test_oversized_digest_in_a_snapshot_offer_is_not_retained():

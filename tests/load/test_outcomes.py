@@ -29,10 +29,9 @@ def test_advised_run_and_control_are_offered_identical_commands_at_identical_tim
 
         def record_signed_requests(generator, now_us):
             submissions = handle_timer(generator, now_us)
-            for session in generator._sessions:
-                for request in session.requests:
-                    key = (request.session, request.sequence, request.commands)
-                    signing_times_us.setdefault(key, now_us)
+            for request in generator._sessions.requests:
+                key = (request.session, request.sequence, request.commands)
+                signing_times_us.setdefault(key, now_us)
             return submissions
 
         monkeypatch.setattr(LoadGenerator, "handle_timer", record_signed_requests)

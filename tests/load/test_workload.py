@@ -6,8 +6,11 @@ from gact.crypto.hashing import hash_fields
 from gact.load import sampling
 from gact.load.workload import Workload
 from gact.spec.experiment import ExperimentSpec, build_cluster_config, build_control_spec
-from gact.state.columns import are_well_formed
-from gact.state.commands import NO_VALUE, Request
+from gact.state import request_row
+from gact.state.columns import read_commands
+from gact.state.commands import NO_VALUE
+from gact.state.requests import describe_requests
+from tests.support.tables import build_request
 
 
 def build_spec(load, **keys):
@@ -20,9 +23,9 @@ def list_schedules(spec):
     return [schedule for session in sessions for schedule in workload.iterate_schedules(session)]
 
 
-def list_chunks(spec):
-    chunks = map(Workload(spec).build_chunk, list_schedules(spec))
-    return [list(map(chunk.build_request, range(len(chunk.get_counts)))) for chunk in chunks]
+def list_chunks(spec, has_value_pool=True):
+    chunks = map(Workload(spec, has_value_pool).build_chunk, list_schedules(spec))
+    return [list(map(chunk.get_commands, range(len(chunk.rows)))) for chunk in chunks]
 
 
 def count_arrivals(spec, bin_s):
@@ -32,9 +35,9 @@ def count_arrivals(spec, bin_s):
     return np.bincount(times_us // round(bin_s * 1e6), counts, round(spec.duration_s / bin_s))
 
 
-def hash_workload(spec):
+def hash_workload(spec, has_value_pool=True):
     times = [(s.first_scheduled_us.tolist(), s.due_us.tolist()) for s in list_schedules(spec)]
-    return hash_fields(times, list_chunks(spec)).hex()[:16]
+    return hash_fields(times, list_chunks(spec, has_value_pool)).hex()[:16]
 
 
 MIXED_LOAD = {
@@ -71,7 +74,16 @@ def test_workloads_are_equal_only_if_their_schedules_are(keys):
 
 def test_workload_matches_the_stored_format():
     """Recorded requests are rebuilt from the seed: a new digest needs a new FORMAT_VERSION."""
-    assert hash_workload(build_spec(MIXED_LOAD)) == "709985f70f7ee975"
+    assert hash_workload(build_spec(MIXED_LOAD), has_value_pool=False) == "709985f70f7ee975"
+    assert hash_workload(build_spec(MIXED_LOAD)) == "5d599b780ae71182"
+
+
+def test_values_rarely_repeat_so_that_a_stale_read_differs():
+    requests = [
+        request for chunk in list_chunks(build_spec({}, duration_s=0.2)) for request in chunk
+    ]
+    values = [value for request in requests for _, value in read_commands(request) if value]
+    assert len(set(values)) > 0.9 * len(values) > 3000
 
 
 def test_poisson_counts_have_equal_mean_and_variance():
@@ -148,8 +160,10 @@ def test_sizes_and_reads_follow_their_weights():
 def test_requests_are_legal(keys):
     spec = build_spec(**keys, duration_s=1)
     config = build_cluster_config(spec)
-    requests = [Request(0, 1, b"", 0, c, b"") for chunk in list_chunks(spec) for c in chunk]
-    assert requests and are_well_formed(requests)
+    requests = [build_request(0, 1, commands) for chunk in list_chunks(spec) for commands in chunk]
+    rows = np.concatenate([Workload(spec).build_chunk(item).rows for item in list_schedules(spec)])
+    columns = [*range(request_row.COMMAND_COUNT, request_row.KEY_LENGTHS), request_row.HAS_GETS]
+    assert requests and (describe_requests(requests).rows[:, columns] == rows[:, columns]).all()
     assert all(0 < request.command_count <= config.max_run_command_count for request in requests)
     assert all(request.size_bytes <= config.max_run_bytes for request in requests)
 

@@ -1,11 +1,11 @@
 from msgspec.structs import replace
 
-from gact.consensus.effects import Commit
+from gact.client.proofs import verify_acknowledgement, verify_read_results
+from gact.consensus.effects import Commit, Send
 from gact.consensus.mempool import measure_backlog
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Submit
-from gact.crypto.merkle import compute_root
-from gact.state.commands import hash_session_head
-from gact.state.results import verify_results
+from gact.state.commands import SessionHead
+from gact.state.heads import iterate_heads
 from tests.support.scripted_network import ScriptedNetwork
 
 
@@ -25,12 +25,10 @@ def test_any_node_answers_a_retry_with_proofs_and_nothing_runs_twice():
     node = network.get_leader(3)
     network.deliver(4, node, Submit(requests, 0, 0, overdue_result_sequence=2))
     (answer,), (results,) = (network.list_sent(t, node) for t in (Acknowledgement, ReadResults))
-    assert answer.head.request_digest == requests[1].digest
-    leaf = hash_session_head(0, answer.head)
-    assert compute_root(leaf, 0, answer.path) == answer.header.sessions_root
-    assert answer.child_qc.block_digest == answer.child.digest
-    assert verify_results(results.proof, 0, results.header.execution.results_root)
-    assert results.proof.entries[0].values == b"stored"
+    assert list(iterate_heads(answer.heads)) == [(0, SessionHead(2, requests[1].digest))]
+    assert verify_acknowledgement(network.shared, answer)
+    assert verify_read_results(network.shared, results)
+    assert results.proof.entries.values == b"stored"
     assert network.list_sent(Redirect, node)
     network.run_to_round(16)
     assert list_batches(network) == [requests]
@@ -71,3 +69,33 @@ def test_new_owner_replaces_the_uncommitted_requests_of_the_old_one():
     network.run_to_round(10)
     assert list_batches(network) == [(new_request,)]
     assert all(measure_backlog(node.environment) == (0, 0) for node in network.nodes.values())
+
+
+def test_only_the_sessions_of_one_group_share_replies():
+    network = ScriptedNetwork(session_count=5)
+    leader = network.get_leader(1)
+    for session, group in enumerate([0, 7, 0, 7, 8]):
+        request = network.build_request(session, value=None)
+        network.deliver(4 + session, leader, Submit((request,), 1, 0, 0, group))
+    network.run_to_round(4)
+    network.run_for(0.1)
+    sessions = {Acknowledgement: {}, ReadResults: {}}
+    for send in network.list_effects(Send, leader):
+        if isinstance(reply := send.message, Acknowledgement):
+            sessions[Acknowledgement][send.destination - 4] = list(dict(iterate_heads(reply.heads)))
+        elif isinstance(reply, ReadResults):
+            sessions[ReadResults][send.destination - 4] = reply.proof.entries.view_rows()[
+                :, 0
+            ].tolist()
+    assert list(sessions.values()) == [{0: [0], 1: [1, 3], 2: [2], 4: [4]}] * 2
+
+
+def test_integers_beyond_a_column_are_harmless():
+    network = ScriptedNetwork()
+    request = network.build_request()
+    for value in (-(2**63), 2**64 - 1):
+        network.deliver(4, network.get_leader(1), Submit((request,), value, value, value, value))
+        network.deliver(4, 0, Submit((replace(request, sequence=value),), 0, 0, 0))
+    network.run_to_round(6)
+    assert list_batches(network) == [(request,)]
+    assert {refusal.reason for refusal in network.list_sent(Refusal)} == {"invalid"}

@@ -1,19 +1,26 @@
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from gact.errors import InputError
-from gact.state.columns import are_well_formed, build_commands, concatenate_commands, read_commands
-from gact.state.commands import Commands, Request
+from gact.state import request_row
+from gact.state.columns import build_commands, read_commands
+from gact.state.commands import Commands
+from gact.state.requests import describe_requests
 from tests.support.mutations import EDITS, apply_edits
+from tests.support.tables import build_request
 
 fuzz = settings(max_examples=300, derandomize=True, deadline=None)
 ROWS = st.lists(st.tuples(st.binary(max_size=5), st.none() | st.binary(max_size=5)), max_size=4)
 
 
 def build_requests(*parts):
-    return [Request(0, 1, b"", 0, commands, b"") for commands in parts]
+    return [build_request(0, 1, commands) for commands in parts]
+
+
+def are_well_formed(requests):
+    return describe_requests(requests).rows[:, request_row.SIZE_BYTES].all()
 
 
 def check_naively(commands):
@@ -35,7 +42,7 @@ def check_naively(commands):
 def test_commands_round_trip(first, second):
     parts = [build_commands(first), build_commands(second)]
     assert are_well_formed(build_requests(*parts))
-    assert read_commands(concatenate_commands(parts)) == first + second
+    assert list(map(read_commands, parts)) == [first, second]
 
 
 @fuzz
@@ -49,17 +56,10 @@ def test_validation_of_mutated_columns_matches_the_naive_check(cases):
     assert are_well_formed(build_requests(*parts)) == all(map(check_naively, parts))
 
 
-def test_cached_verdict_does_not_pass_to_an_altered_copy():
-    (request,) = build_requests(build_commands([(b"k", b"v")]))
-    assert are_well_formed([request])
-    altered = replace(request, commands=replace(request.commands, keys=b""))
-    assert [are_well_formed([request, altered]) for _ in range(2)] == [False, False]
-
-
 def test_errors_that_cancel_across_requests_are_refused():
     short = Commands(b"\x02\x00", bytes(4), b"a", b"")
     long = Commands(b"\x02\x00", bytes(4), b"abc", b"")
-    assert are_well_formed(build_requests(concatenate_commands([short, long])))
+    assert are_well_formed(build_requests(Commands(b"\x02\x00" * 2, bytes(8), b"aabc", b"")))
     assert not are_well_formed(build_requests(short, long))
 
 

@@ -12,16 +12,26 @@ from msgspec.structs import astuple
 from gact.state import key_index
 from gact.state.columns import build_commands, read_commands, split_values
 from gact.state.commands import NO_VALUE, Commands
+from gact.state.requests import describe_requests
 from gact.state.table import Table
+from tests.support.tables import build_request
+
+
+def apply_groups(table, groups, max_result_bytes):
+    """Each group is the commands of one session's requests."""
+    requests = [
+        build_request(session, 1, part) for session, group in enumerate(groups) for part in group
+    ]
+    return table.apply_requests(describe_requests(requests), max_result_bytes)
 
 
 def check_blocks(table, blocks, max_result_bytes=1 << 30, export_interval=3):
     """Each block is a list of groups, each of requests, each of commands."""
     model = {}
     for index, groups in enumerate(blocks):
-        columns = [[build_commands(request) for request in group] for group in groups]
-        actual = table.apply_commands(columns, max_result_bytes)
-        for group, reads in zip(groups, actual, strict=True):
+        reads = apply_groups(table, groups, max_result_bytes)
+        results, counts = split_values(reads.value_lengths, reads.values), reads.request_results
+        for group in groups:
             expected = []
             for key, value in (command for request in group for command in request):
                 if value is None:
@@ -30,11 +40,15 @@ def check_blocks(table, blocks, max_result_bytes=1 << 30, export_interval=3):
                     model[key] = value
             while sum(len(value or b"") for value in expected) > max_result_bytes:
                 expected.pop()
-            assert split_values(reads.value_lengths, reads.values) == expected
-            assert reads.values == b"".join(value or b"" for value in expected)
-            assert reads.read_counts == tuple(
+            own_counts, counts = np.split(counts, [len(group)])
+            assert own_counts[:, 0].tolist() == [
                 sum(value is None for _, value in request) for request in group
-            )
+            ]
+            size_bytes = sum(len(value or b"") for value in expected)
+            assert own_counts[:, 1:].sum(0).tolist() == [len(expected), size_bytes]
+            assert results[: len(expected)] == expected
+            del results[: len(expected)]
+        assert results == []
         if index % export_interval == 0 or index == len(blocks) - 1:
             exported = table.export_columns()
             *fields, chunks = astuple(exported)
@@ -124,7 +138,7 @@ def test_export_frees_the_overlay_as_it_builds_the_snapshot(monkeypatch):
     try:
         for _ in range(3):
             for start in range(0, len(parts), 256):
-                table.apply_commands([parts[start : start + 256]], 0)
+                apply_groups(table, [parts[start : start + 256]], 0)
             table.export_columns()
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
@@ -146,8 +160,8 @@ def test_two_million_keys_keep_their_values():
     table = Table()
     keys = np.arange(2_000_000)
     for batch in np.split(keys, 40):
-        table.apply_commands([[build_integer_commands(batch, batch * 3)]], 0)
-    (reads,) = table.apply_commands([[build_integer_commands(keys[::-7], None)]], 1 << 30)
+        apply_groups(table, [[build_integer_commands(batch, batch * 3)]], 0)
+    reads = apply_groups(table, [[build_integer_commands(keys[::-7], None)]], 1 << 30)
     assert reads.values == (keys[::-7] * 3).tobytes()
 
 
@@ -161,7 +175,7 @@ def test_memory_is_flat_under_overwrites_of_changing_sizes():
     tracemalloc.start()
     try:
         for groups in blocks * 20:  # about 48 MB of values over a state of 200 kB
-            table.apply_commands(groups, 0)
+            apply_groups(table, groups, 0)
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()

@@ -3,9 +3,9 @@
 from gact.consensus.messages import Certificates, Header, Proposal, QuorumCertificate, SnapshotOffer
 from gact.consensus.records import Checkpoint, SafetyRecord
 from gact.state.columns import build_commands
-from gact.state.commands import Request
 from gact.state.digests import ExecutionDigests
 from gact.state.machine import create_genesis_state
+from tests.support.tables import EXACT, build_request
 
 
 def build_qc(round_number):
@@ -16,7 +16,7 @@ def build_proposal(height, value=b"value"):
     commands = build_commands(
         [(b"key-%d" % (height % 3), value + b"%d" % height), (b"key-0", None)]
     )
-    request = Request(0, height, b"", 0, commands, b"")
+    request = build_request(0, height, commands)
     header = Header(
         round=height,
         height=height,
@@ -43,9 +43,11 @@ def build_safety(round_number):
 
 def build_states(block_count, snapshot_interval_block_count):
     """Return the state at each height from 0 to `block_count`."""
-    states = [create_genesis_state(1, 1 << 20, snapshot_interval_block_count)]
+    states = [create_genesis_state(EXACT, 1, 1 << 20, snapshot_interval_block_count)]
     for proposal in map(build_proposal, range(1, block_count + 1)):
-        states.append(states[-1].execute(proposal.header.digest, proposal.requests))
+        states.append(
+            states[-1].execute(proposal.header.digest, EXACT.tabulate_requests(proposal.requests))
+        )
     return states
 
 

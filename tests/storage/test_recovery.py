@@ -21,6 +21,7 @@ from tests.storage.builders import (
     build_states,
 )
 from tests.storage.crashes import CRASH_KINDS, CrashError, CrashingDirectory, read_contents
+from tests.support.tables import EXACT
 
 LOG_NAME = "log-0000000000"
 
@@ -210,11 +211,17 @@ def test_crash_between_every_two_writes_gives_equal_digests_at_equal_heights(kin
         assert recovered.status == "intact"
         votes = [record for record in recovered.records if isinstance(record, SafetyRecord)]
         assert max((vote.voted_round for vote in votes), default=0) >= voted_round
-        state = restore_state(recovered.checkpoint.snapshot) if recovered.checkpoint else states[0]
+        state = (
+            restore_state(EXACT, recovered.checkpoint.snapshot)
+            if recovered.checkpoint
+            else states[0]
+        )
         checkpoint_heights.add(state.digests.height)
         for record in recovered.records:
             if isinstance(record, Proposal) and record.header.height > state.digests.height:
-                state = state.execute(record.header.digest, record.requests)
+                state = state.execute(
+                    record.header.digest, EXACT.tabulate_requests(record.requests)
+                )
             assert state.digests == states[state.digests.height].digests
         assert state.digests.height >= voted_round
     assert checkpoint_heights == {0, 8, 12, 16}

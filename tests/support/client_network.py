@@ -5,7 +5,6 @@ from concurrent.futures import Future
 from msgspec import convert
 
 from gact.client.command_queue import CommandQueue, PendingCommand
-from gact.client.session import Session
 from gact.consensus.effects import Commit, Send
 from gact.load.generator import LoadGenerator
 from gact.spec.experiment import ExperimentSpec
@@ -37,8 +36,7 @@ class ClientNetwork(ScriptedNetwork):
     def attach_queue(self, owner_nonce=1):
         """Replace the owner of session 0."""
         address = self.config.node_count
-        session = Session(0, self.config.cluster_id, self.scheme.get_signer(address), owner_nonce)
-        queue = CommandQueue(self.shared, session)
+        queue = CommandQueue(self.shared, 0, self.scheme.get_signer(address), owner_nonce)
         self.attach_logic(queue, [0])
         return queue
 
@@ -64,9 +62,8 @@ class ClientNetwork(ScriptedNetwork):
         return [command for request in requests for command in read_commands(request.commands)]
 
     def _send_submissions(self, submissions):
-        for submission in submissions:
-            address = self.config.node_count + submission.session
-            self._perform(address, [Send(submission.node, submission.submit)])
+        for session, node, submit in submissions.iterate_messages() if submissions else ():
+            self._perform(self.config.node_count + session, [Send(node, submit)])
 
 
 class LoadNetwork(ClientNetwork):

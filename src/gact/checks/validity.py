@@ -1,33 +1,76 @@
 """`validity`: the log holds the clients' requests, once and in order, and reads are right."""
 
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
 
+from gact.arrays import BoolArray, IntArray
 from gact.checks.findings import Findings
 from gact.checks.results import PromiseResult
 from gact.checks.validity_model import KeyValueModel
 from gact.core.config import MAX_RESULT_BYTES
-from gact.crypto.hashing import hash_bytes
-from gact.evidence.clients import SessionEvidence, hash_results, read_client_evidence
-from gact.evidence.entries import CommittedBlock, RequestSpan
-from gact.load.workload import OWNER_NONCE, CommandChunk, Workload, list_schedules
+from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
+from gact.evidence.clients import ClientEvidence, SessionEvidence, read_client_evidence
+from gact.evidence.entries import CommittedBlock
+from gact.load.workload import CommandChunk, Workload, list_schedules
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.load import LoadSpec
-from gact.state.commands import Commands, SessionHead, hash_request
+from gact.state import request_row
+from gact.state.commands import Request, SessionHead
+from gact.state.content_schemes import CONTENT_SCHEMES
+from gact.state.heads import pack_heads, view_heads
 from gact.state.preload import iterate_preload_puts
+from gact.state.requests import NO_REQUESTS, RequestTable, describe_requests
 
-_REHASH_INTERVAL_BLOCK_COUNT = 16
-"""Such a block is hashed even if its digests are known, which tests the regenerated load."""
+_MAX_BATCH_COMMAND_COUNT = 1 << 17
+_MAX_BATCH_BYTES = 16 << 20
+"""Spans are rebuilt and executed in batches of about this size."""
 
 
-def _iterate_sent_ranges(
+class _Log:
+    """The committed spans in their order, as columns."""
+
+    def __init__(self, blocks: Sequence[CommittedBlock]) -> None:
+        self.spans = spans = [span for block in blocks for span in block.spans]
+        heights = np.array([block.header.height for block in blocks], np.int64)
+        self.heights = heights.repeat([len(block.spans) for block in blocks])
+        self.sessions, self.first_sequences, self.last_sequences, self.command_counts = (
+            np.fromiter(map(attrgetter(name), spans), np.int64, len(spans))
+            for name in ("session", "first_sequence", "last_sequence", "command_count")
+        )
+
+    def find_wrong_span(self, evidence: ClientEvidence) -> tuple[int, str | None]:
+        """Return the index of the first span that is out of order and why, or else the count."""
+        sessions, signed_counts = self.sessions, [item.signed_count for item in evidence.sessions]
+        order = sessions.argsort(kind="stable")
+        expected = np.ones(len(order), np.int64)
+        follows = sessions[order[1:]] == sessions[order[:-1]]
+        expected[order[1:]] += self.last_sequences[order[:-1]] * follows
+        is_foreign = (sessions < 0) | (sessions >= len(signed_counts))
+        is_misplaced = (self.first_sequences != expected) | (self.last_sequences < expected)
+        is_unsent = self.last_sequences > np.take(signed_counts, sessions, mode="clip")
+        index = _count_leading(~(is_foreign | is_misplaced | is_unsent))
+        if index == len(order):
+            return index, None
+        if is_foreign[index]:
+            return index, "belong to no client"
+        if is_misplaced[index]:
+            return index, f"repeat or skip a request: expected request {expected[index]}"
+        return index, "include one that the client never sent"
+
+
+def _count_leading(flags: BoolArray) -> int:
+    return len(flags) if flags.all() else int(flags.argmin())
+
+
+def _iterate_sent_rows(
     workload: Workload, session: int, evidence: SessionEvidence
-) -> Iterator[tuple[CommandChunk, range]]:
-    """Yield the requests that the client signed, as ranges of indexes in chunks."""
+) -> Iterator[tuple[CommandChunk, IntArray]]:
+    """Yield the requests that the client signed, as ranges of the rows of chunks."""
     # An expiry makes its sequence carry a later request. The last one for a sequence counts.
     sequences = [1, *evidence.expiries["sequence"].tolist(), 1 << 62]
     ranges = deque(
@@ -36,13 +79,17 @@ def _iterate_sent_ranges(
             pairwise(sequences), [0, *evidence.expiries["request_index"].tolist()], strict=True
         )
     )
+    signed_count = 0
     for schedule in list_schedules(workload)[session]:
         first_index, request_count, chunk = schedule.first_request_index, len(schedule.due_us), None
         while ranges:
             start, end = max(ranges[0][0] - first_index, 0), ranges[0][1] - first_index
             if start < min(end, request_count):
                 chunk = chunk or workload.build_chunk(schedule)
-                yield chunk, range(start, min(end, request_count))
+                rows = chunk.rows[start:end]
+                stamps = evidence.stamps[signed_count : (signed_count := signed_count + len(rows))]
+                rows[: len(stamps), request_row.STAMP] = stamps
+                yield chunk, rows
             if end > request_count:
                 break
             ranges.popleft()
@@ -52,122 +99,152 @@ class _SentRequests:
     """A cursor over the requests that one session signed."""
 
     def __init__(self, workload: Workload, session: int, evidence: SessionEvidence) -> None:
-        self._ranges = _iterate_sent_ranges(workload, session, evidence)
-        self._remainder: tuple[CommandChunk, range] | None = None
+        self._parts = _iterate_sent_rows(workload, session, evidence)
+        self._remainder: tuple[CommandChunk, IntArray] | None = None
 
-    def take_ranges(self, request_count: int) -> Iterator[tuple[CommandChunk, range]]:
-        while request_count and (item := self._remainder or next(self._ranges, None)):
-            chunk, indexes = item
-            self._remainder = (
-                (chunk, indexes[request_count:]) if len(indexes) > request_count else None
-            )
-            yield chunk, indexes[:request_count]
-            request_count = max(request_count - len(indexes), 0)
+    def take_rows(self, count: int) -> Iterator[tuple[CommandChunk, IntArray]]:
+        while count and (part := self._remainder or next(self._parts, None)):
+            chunk, rows = part
+            self._remainder = (chunk, rows[count:]) if len(rows) > count else None
+            yield chunk, rows[:count]
+            count = max(count - len(rows), 0)
 
 
-def _find_signed_sequences(digests: dict[int, bytes], evidence: SessionEvidence) -> set[int]:
-    """Return the sequences at which the log's `digests` are known to match signed requests."""
-    sequences, chain_digest = evidence.acknowledgements["sequence"].tolist(), b""
-    for sequence in sequences:
-        chain_digest = hash_bytes(chain_digest + digests.get(sequence, b""))
-    return set(sequences) if chain_digest == evidence.acknowledged_digest else set()
+class _Replica:
+    """Rebuilds the requests of a log whose spans are in order, and executes them on the model."""
+
+    def __init__(self, spec: ExperimentSpec, evidence: ClientEvidence, log: _Log) -> None:
+        # For each executed span, the count and the digest of its results.
+        self.result_counts, self.result_digests = np.zeros((2, len(log.spans)), np.int64)
+        workload, self._log = Workload(spec, evidence.has_value_pool), log
+        self._sent = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
+        self._content = CONTENT_SCHEMES[evidence.content_hash](b"")
+        self._tails = view_heads(pack_heads([SessionHead()] * len(self._sent))).copy()
+        self._model = _create_model(spec.load)
+
+    def execute_spans(self, start: int, end: int) -> int:
+        """Return the end of the spans from `start` that equal what the clients sent."""
+        log = self._log
+        sessions = log.sessions[start:end]
+        counts = log.last_sequences[start:end] - log.first_sequences[start:end] + 1
+        requests, session_counts = self._rebuild_requests(np.bincount(sessions, counts))
+        if not requests:
+            return start
+        # The rows are sorted by session, so a span ends after the earlier spans of its own.
+        order, ends = sessions.argsort(kind="stable"), np.empty(len(sessions), np.int64)
+        totals = counts[order].cumsum()
+        ends[order] = (
+            totals - (totals - counts[order])[sessions[order].searchsorted(sessions[order])]
+        )
+        is_sent = ends <= session_counts[sessions]
+        ends = (
+            ends.clip(max=session_counts[sessions])
+            + (session_counts.cumsum() - session_counts)[sessions]
+        )
+        starts, rows = ends - counts, requests.rows
+        command_totals = np.append(0, rows[:, request_row.COMMAND_COUNT].cumsum())
+        is_sent &= (
+            command_totals[ends] - command_totals[starts.clip(0)] == log.command_counts[start:end]
+        )
+        digests = (
+            rows[ends - 1, request_row.DIGEST :].copy().view(f"V{DIGEST_BYTES}").ravel().tolist()
+        )
+        is_sent &= [
+            span.last_digest == item
+            for span, item in zip(log.spans[start:end], digests, strict=True)
+        ]
+        spans = np.column_stack((starts, counts))[: _count_leading(is_sent)]
+        for sizes, *columns in self._model.execute_spans(rows, spans):
+            own = slice(start, start := start + len(sizes))
+            self.result_counts[own] = sizes[:, 0]
+            self.result_digests[own] = self._content.hash_reads(sizes, *columns)
+        return start
+
+    def _rebuild_requests(self, counts: IntArray) -> tuple[RequestTable, IntArray]:
+        """Return up to `counts` next requests of each session, hashed, and how many there were."""
+        parts = [
+            part
+            for sent, count in zip(self._sent, counts.astype(np.int64).tolist(), strict=False)
+            for part in sent.take_rows(count)
+        ]
+        rows = np.concatenate([NO_REQUESTS.rows, *[rows for _, rows in parts]])
+        chunks = np.fromiter([chunk for chunk, _ in parts], object, len(parts))
+        table = RequestTable(rows, chunks.repeat([len(rows) for _, rows in parts]))
+        counts = np.bincount(rows[:, request_row.SESSION], minlength=len(counts))
+        return self._content.sign_requests(table, self._tails, None), counts
 
 
-class _ReadChecker:
-    """Executes the log on the model, and compares what clients accepted."""
-
-    def __init__(self, load: LoadSpec, sessions: list[SessionEvidence], findings: Findings) -> None:
-        self.violations: list[str] = []
-        self._findings = findings
-        max_size_bytes = max(size.size_bytes for size in load.list_command_sizes())
-        self._model = KeyValueModel(max_size_bytes, MAX_RESULT_BYTES)
-        if preload := load.build_preload():
-            for puts in iterate_preload_puts(preload):
-                self._model.execute_span([puts])
-        self._accepted = [_iterate_accepted_results(evidence) for evidence in sessions]
-        self._next_accepted = [next(results, None) for results in self._accepted]
-
-    def check_span(self, height: int, span: RequestSpan, requests: list[Commands]) -> None:
-        lengths, values = self._model.execute_span(requests)
-        session, digest, get_count = span.session, hash_results(lengths, values), len(lengths) >> 2
-        while (accepted := self._next_accepted[session]) and accepted[0] <= span.last_sequence:
-            self._next_accepted[session] = next(self._accepted[session], None)
-            self._findings.checked_count += get_count
-            if accepted != [span.first_sequence, span.last_sequence, digest]:
-                self.violations.append(
-                    f"height {height}, session {session}: "
-                    f"the read results of requests {accepted[0]} "
-                    f"to {accepted[1]} differ from those of a sequential execution of the log"
-                )
+def _create_model(load: LoadSpec) -> KeyValueModel:
+    max_size_bytes = max(size.size_bytes for size in load.list_command_sizes())
+    model, preload = KeyValueModel(max_size_bytes, MAX_RESULT_BYTES), load.build_preload()
+    for puts in iterate_preload_puts(preload) if preload else ():
+        requests = describe_requests([Request(0, 1, ZERO_DIGEST, 0, puts, b"")])
+        deque(model.execute_spans(requests.rows, np.array([[0, 1]])))
+    return model
 
 
-def _iterate_accepted_results(evidence: SessionEvidence) -> Iterator[list[int]]:
-    """Yield [first_sequence, last_sequence, digest] in sequence order."""
-    table = evidence.results
-    rows = np.column_stack((table["first_sequence"], table["last_sequence"], table["digest"]))
-    return (row.tolist() for row in rows[rows[:, 0].argsort()])
+def _execute_log(replica: _Replica, load: LoadSpec, command_counts: IntArray) -> int:
+    """Return how many of the first spans, which claim `command_counts`, the clients sent."""
+    batch_count = min(
+        _MAX_BATCH_COMMAND_COUNT, _MAX_BATCH_BYTES // int(load.compute_mean_size_bytes())
+    )
+    batches = command_counts.clip(1, batch_count).cumsum() // batch_count
+    starts = np.flatnonzero(np.diff(batches, prepend=-1)).tolist()
+    for start, end in pairwise([*starts, len(batches)]):
+        if (executed_count := replica.execute_spans(start, end)) < end:
+            return executed_count
+    return len(batches)
+
+
+def _check_reads(
+    findings: Findings, evidence: ClientEvidence, log: _Log, replica: _Replica, span_count: int
+) -> None:
+    """Compare each result that a client accepted with the executed span in which it starts."""
+    violations = []
+    order = log.sessions[:span_count].argsort(kind="stable")
+    bounds = log.sessions[order].searchsorted(np.arange(len(evidence.sessions) + 1))
+    for session, item in enumerate(evidence.sessions):
+        own, accepted = order[bounds[session] : bounds[session + 1]], item.results
+        positions = log.last_sequences[own].searchsorted(accepted["first_sequence"])
+        is_executed = positions < len(own)
+        spans = own[positions[is_executed]]
+        firsts, lasts, digests = (
+            accepted[name][is_executed] for name in ("first_sequence", "last_sequence", "digest")
+        )
+        findings.checked_count += int(replica.result_counts[spans].sum())
+        is_wrong = (firsts != log.first_sequences[spans]) | (lasts != log.last_sequences[spans])
+        is_wrong |= digests != replica.result_digests[spans]
+        violations += np.column_stack((spans, firsts, lasts))[is_wrong].tolist()
+    for span, first_sequence, last_sequence in sorted(violations):
+        findings.add_violation(
+            f"height {log.heights[span]}, session {log.sessions[span]}: "
+            f"the read results of requests {first_sequence} "
+            f"to {last_sequence} differ from those of a sequential execution of the log"
+        )
 
 
 def check_validity(
     run_directory: Path, spec: ExperimentSpec, blocks: Sequence[CommittedBlock]
 ) -> PromiseResult:
     """Check `blocks`, the log from height 1. The count is of commands plus read results."""
-    findings, workload = Findings(), Workload(spec)
-    evidence = read_client_evidence(run_directory, spec.load.session_count)
+    findings, evidence = Findings(), read_client_evidence(run_directory, spec.load.session_count)
     if not evidence.is_complete:
         findings.note = "the client evidence is missing, truncated or damaged"
         return findings.build_result()
-    sent_requests = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
-    log_digests: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
-    for block in blocks:
-        for span in block.spans:
-            log_digests[span.session].setdefault(span.last_sequence, span.last_digest)
-    signed_sequences = [
-        _find_signed_sequences(log_digests[session], item)
-        for session, item in enumerate(evidence.sessions)
-    ]
-    heads = [(0, SessionHead().request_digest)] * len(sent_requests)
-    reads = _ReadChecker(spec.load, evidence.sessions, findings)
-
-    def check_span(height: int, span: RequestSpan) -> str | None:
-        session, last_sequence = span.session, span.last_sequence
-        if not 0 <= session < len(sent_requests):
-            return "belong to no client"
-        sequence, digest = heads[session]
-        if not sequence + 1 == span.first_sequence <= last_sequence:
-            return f"repeat or skip a request: expected request {sequence + 1}"
-        if last_sequence > evidence.sessions[session].signed_count:
-            return "include one that the client never sent"
-        is_sampled = sequence == 0 or height % _REHASH_INTERVAL_BLOCK_COUNT == 0
-        skips_hash = not is_sampled and last_sequence in signed_sequences[session]
-        requests = []
-        stamps = evidence.sessions[session].get_stamps(range(sequence + 1, last_sequence + 1))
-        for chunk, indexes in sent_requests[session].take_ranges(last_sequence - sequence):
-            if skips_hash:
-                requests.append(chunk.build_request(indexes.start, request_count=len(indexes)))
-                sequence, digest = sequence + len(indexes), span.last_digest
-                continue
-            for commands in map(chunk.build_request, indexes):
-                requests.append(commands)
-                sequence += 1
-                stamp = stamps[sequence - span.first_sequence]
-                digest = hash_request(session, sequence, digest, OWNER_NONCE, commands, stamp)
-        command_count = sum([len(commands.key_lengths) for commands in requests]) >> 1
-        heads[session] = head = (sequence, digest)
-        if head != (last_sequence, span.last_digest) or command_count != span.command_count:
-            return "differ from those that the client sent"
-        findings.checked_count += command_count
-        reads.check_span(height, span, requests)
-        return None
-
-    for height, span in ((block.header.height, span) for block in blocks for span in block.spans):
-        if (problem := check_span(height, span)) is not None:
-            findings.checked_count += span.command_count
-            findings.add_violation(
-                f"height {height}, session {span.session}: the committed requests "
-                f"{span.first_sequence} to {span.last_sequence} {problem}"
-            )
-            break  # the state after unknown commands is unknown
-    for message in reads.violations:  # after a wrong log, which can be their cause
-        findings.add_violation(message)
+    log = _Log(blocks)
+    replica, (ordered_count, problem) = _Replica(spec, evidence, log), log.find_wrong_span(evidence)
+    # The state after unknown commands is unknown, so the check ends at the first wrong span.
+    count = _execute_log(replica, spec.load, log.command_counts[:ordered_count])
+    findings.checked_count += sum(log.command_counts[: count + 1].tolist())
+    if count < ordered_count:
+        problem = "differ from those that the client sent"
+    if problem is not None:
+        span = log.spans[count]
+        findings.add_violation(
+            f"height {log.heights[count]}, session {span.session}: the committed requests "
+            f"{span.first_sequence} to {span.last_sequence} {problem}"
+        )
+    _check_reads(
+        findings, evidence, log, replica, count
+    )  # after a wrong log, which can be their cause
     return findings.build_result()

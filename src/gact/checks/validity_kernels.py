@@ -5,14 +5,14 @@ from numpy.typing import NDArray
 
 from gact.arrays import ByteArray, IntArray
 from gact.native.memory import (
-    Int64Column,
-    UInt32Column,
     copy_memory,
     get_address,
     load_word,
     prefetch_memory,
     store_word,
 )
+from gact.state import request_row
+from gact.state.kernel_support import load_int64, load_uint32
 
 _NO_VALUE = 0xFFFFFFFF
 _LENGTH_MASK = 0xFFFFFFFF
@@ -34,55 +34,91 @@ def copy_buckets(old_buckets: IntArray, old_count: int, buckets: IntArray, bucke
     return 0
 
 
-def execute_commands(
+def _store_value(
+    buckets: IntArray, index: int, heap: ByteArray, counters: IntArray, key: int, length: int
+) -> int:
+    """Return the offset in `heap` at which the key of the bucket at `index` has `length` bytes."""
+    old_length, offset = buckets[index] & _LENGTH_MASK, buckets[index + 1]
+    if offset == 0 or old_length != length:
+        if offset:
+            free_list = 4 + (old_length + 7 >> 3)
+            store_word(get_address(heap) + offset, counters[free_list])
+            counters[free_list] = offset
+        else:
+            counters[0] += 1
+        free_list = 4 + (length + 7 >> 3)
+        offset = counters[free_list]
+        if offset:
+            counters[free_list] = load_word(get_address(heap) + offset)
+        else:
+            offset = counters[1]
+            counters[1] += 8 * max(length + 7 >> 3, 1)
+        buckets[index], buckets[index + 1] = key << 32 | length, offset
+    return int(offset)
+
+
+def _prefetch_values(
+    buckets: IntArray, bucket_mask: int, heap: ByteArray, keys: int, count: int
+) -> None:
+    for command in range(count):
+        prefetch_memory(get_address(buckets) + 16 * (load_int64(keys, command) & bucket_mask))
+    for command in range(count):
+        address = get_address(heap) + buckets[2 * (load_int64(keys, command) & bucket_mask) + 1]
+        prefetch_memory(address)
+        prefetch_memory(address + 55)
+
+
+def execute_spans(
     buckets: IntArray,
     bucket_mask: int,
     heap: ByteArray,
     counters: IntArray,
-    keys: Int64Column,
-    value_lengths: UInt32Column,
-    values: bytes,
-    command_count: int,
+    requests: IntArray,
+    spans: IntArray,
+    span_count: int,
+    sizes: IntArray,
     result_lengths: NDArray[np.uint32],
     results: ByteArray,
     max_result_bytes: int,
 ) -> int:
-    """Return the number of results that fit. `KeyValueModel` describes the arrays."""
-    for row in range(command_count):
-        prefetch_memory(get_address(buckets) + 16 * (keys[row] & bucket_mask))
-    for row in range(command_count):
-        address = get_address(heap) + buckets[2 * (keys[row] & bucket_mask) + 1]
-        prefetch_memory(address)
-        prefetch_memory(address + 55)
-    value_address = get_address(values)
-    result_count = result_bytes = read_bytes = 0
-    for row in range(command_count):
-        index, length = _find_bucket(buckets, bucket_mask, keys[row]), value_lengths[row]
-        old_length, offset = buckets[index] & _LENGTH_MASK, buckets[index + 1]
-        if length == _NO_VALUE:
-            read_bytes += old_length
-            if read_bytes <= max_result_bytes:
-                target = get_address(results) + result_bytes
-                copy_memory(target, get_address(heap) + offset, old_length)
-                result_lengths[result_count] = old_length if offset else _NO_VALUE
-                result_count, result_bytes = result_count + 1, read_bytes
-            continue
-        if offset == 0 or old_length != length:
-            if offset:
-                free_list = 3 + (old_length + 7 >> 3)
-                store_word(get_address(heap) + offset, counters[free_list])
-                counters[free_list] = offset
-            else:
-                counters[0] += 1
-            free_list = 3 + (length + 7 >> 3)
-            offset = counters[free_list]
-            if offset:
-                counters[free_list] = load_word(get_address(heap) + offset)
-            else:
-                offset = counters[1]
-                counters[1] += 8 * max(length + 7 >> 3, 1)
-            buckets[index], buckets[index + 1] = keys[row] << 32 | length, offset
-        copy_memory(get_address(heap) + offset, value_address, length)
-        value_address += length
-    counters[2] = result_bytes
-    return result_count
+    """Return the number of spans that were executed before `results` were half full.
+
+    `KeyValueModel` describes the arrays.
+    """
+    span = result_count = result_bytes = 0
+    while span < span_count and result_bytes <= max_result_bytes:
+        first_count, first_bytes, read_bytes = result_count, result_bytes, 0
+        for request in range(spans[2 * span], spans[2 * span] + spans[2 * span + 1]):
+            row = request * request_row.WIDTH
+            keys, lengths = (
+                requests[row + request_row.KEYS],
+                requests[row + request_row.VALUE_LENGTHS],
+            )
+            count, values = (
+                requests[row + request_row.COMMAND_COUNT],
+                requests[row + request_row.VALUES],
+            )
+            _prefetch_values(buckets, bucket_mask, heap, keys, count)
+            for command in range(count):
+                key, length = load_int64(keys, command), load_uint32(lengths, command)
+                index = _find_bucket(buckets, bucket_mask, key)
+                if length != _NO_VALUE:
+                    offset = _store_value(buckets, index, heap, counters, key, length)
+                    copy_memory(get_address(heap) + offset, values, length)
+                    values += length
+                    continue
+                length, offset = buckets[index] & _LENGTH_MASK, buckets[index + 1]
+                read_bytes += length
+                if read_bytes <= max_result_bytes:
+                    copy_memory(
+                        get_address(results) + result_bytes, get_address(heap) + offset, length
+                    )
+                    result_lengths[result_count] = length if offset else _NO_VALUE
+                    result_count, result_bytes = result_count + 1, result_bytes + length
+        sizes[2 * span], sizes[2 * span + 1] = (
+            result_count - first_count,
+            result_bytes - first_bytes,
+        )
+        span += 1
+    counters[2], counters[3] = result_count, result_bytes
+    return span

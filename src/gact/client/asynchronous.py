@@ -9,10 +9,10 @@ from typing import Self
 from gact.client.command_queue import CommandQueue, PendingCommand
 from gact.client.network import NetworkDriver
 from gact.client.pacing import compute_committable_bytes
-from gact.client.session import Session
 from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
 from gact.errors import InputError, RunError
+from gact.native.loader import load_declared_kernels
 from gact.state.columns import MAX_KEY_BYTES
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
 from gact.transport.clock import Clock
@@ -45,10 +45,9 @@ class AsyncClient:
         self.session, self._lock_file = cluster.acquire_session()
         config = cluster.config
         signer = cluster.load_private_keys(config.node_count + self.session)
-        self._queue = CommandQueue(
-            SharedWork(config, cluster.membership.create_scheme()),
-            Session(self.session, config.cluster_id, signer, secrets.randbits(63)),
-        )
+        load_declared_kernels()  # a first compilation must not count toward a call's timeout
+        shared = SharedWork(config, cluster.membership.create_scheme())
+        self._queue = CommandQueue(shared, self.session, signer, secrets.randbits(63))
         self._driver: NetworkDriver | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._open_commands: set[PendingCommand] = set()

@@ -6,15 +6,20 @@ from itertools import islice
 
 from msgspec import Struct
 
+from gact.arrays import IntArray
+from gact.client import session_row
 from gact.client.pacing import compute_batch_bytes
-from gact.client.router import Router, Submission
-from gact.client.session import Session
+from gact.client.router import Router
+from gact.client.session import Sessions
 from gact.consensus.messages import Reply
 from gact.consensus.shared import SharedWork
-from gact.core.environment import NEVER
+from gact.core.environment import NEVER, Signer
+from gact.crypto.hashing import ZERO_DIGEST
+from gact.node.inputs import Submissions
 from gact.state.columns import build_commands, split_values
-from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
-from gact.state.results import ResultEntry
+from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, Request
+from gact.state.requests import describe_requests
+from gact.state.results import ResultEntry, ResultTable, iterate_entries
 
 REQUEST_INTERVAL_US = 5_000
 """The shortest time between two cuts. It bounds the signatures that a leader has to check."""
@@ -39,15 +44,17 @@ class PendingCommand(Struct, frozen=True, eq=False):
 class CommandQueue:
     """Implements `ClientLogic` and `OutcomeListener`."""
 
-    def __init__(self, shared: SharedWork, session: Session) -> None:
+    def __init__(self, shared: SharedWork, session: int, signer: Signer, owner_nonce: int) -> None:
         self.deadline_us = NEVER
         self._config = shared.config
         self._session = session
+        self._owner_nonce = owner_nonce
+        self._sessions = Sessions(shared, {session: signer}, {session: 0})
         self._batch_bytes = compute_batch_bytes(shared.config)
         retry_interval_us = max(RETRY_ROUND_COUNT * shared.config.round_interval_us, 250_000)
-        self._router = Router(shared, [session], self, retry_interval_us)
+        self._router = Router(shared, self._sessions, self, retry_interval_us)
         self._unsigned: OrderedDict[PendingCommand, None] = OrderedDict()
-        self._signed: deque[list[PendingCommand]] = deque()  # one list for each of session.requests
+        self._signed: deque[list[PendingCommand]] = deque()  # one list for each open request
         # by the sequence of a committed request
         self._open_gets: dict[int, list[PendingCommand]] = {}
         self._next_cut_us = 0
@@ -60,7 +67,7 @@ class CommandQueue:
         """Return whether `command` was still unsigned. A signed request cannot be withdrawn."""
         return self._unsigned.pop(command, False) is None
 
-    def handle_timer(self, now_us: int) -> list[Submission]:
+    def handle_timer(self, now_us: int) -> Submissions | None:
         if now_us >= self._next_cut_us:
             while self._may_cut_request():
                 self._cut_request(now_us)
@@ -69,21 +76,27 @@ class CommandQueue:
         self._update_deadline()
         return submissions
 
-    def handle_reply(self, now_us: int, sender: int, reply: Reply) -> list[Submission]:
+    def handle_reply(self, now_us: int, sender: int, reply: Reply) -> Submissions | None:
         self._router.handle_reply(now_us, sender, reply)
         return self.handle_timer(now_us)
 
-    def handle_acknowledgement(
-        self, now_us: int, session: int, sequences: range, height: int
-    ) -> None:
-        for sequence in sequences:
+    def handle_acknowledgements(self, now_us: int, outcomes: IntArray, height: int) -> None:
+        ((_, last_sequence, request_count, *_),) = outcomes.tolist()
+        for sequence in range(last_sequence - request_count + 1, last_sequence + 1):
             for command in self._signed.popleft():
                 if command.value is None:
                     self._open_gets.setdefault(sequence, []).append(command)
                 else:
                     command.set_result(None)
 
-    def handle_results(self, now_us: int, session: int, entry: ResultEntry) -> None:
+    def handle_results(self, now_us: int, entries: ResultTable) -> None:
+        for _, entry, *_ in iterate_entries(entries):
+            self._answer_gets(entry)
+
+    def handle_lost_results(self, session: int, sequence: int) -> None:
+        self._repeat_gets(self._open_gets.pop(sequence))
+
+    def _answer_gets(self, entry: ResultEntry) -> None:
         results = iter(split_values(entry.value_lengths, entry.values))
         for sequence, read_count in enumerate(entry.read_counts, entry.first_sequence):
             request_results = list(islice(results, read_count))
@@ -92,9 +105,6 @@ class CommandQueue:
                 command.set_result(result)
             self._repeat_gets(commands[len(request_results) :])  # beyond the size limit of an entry
 
-    def handle_lost_results(self, session: int, sequence: int) -> None:
-        self._repeat_gets(self._open_gets.pop(sequence))
-
     def _repeat_gets(self, commands: list[PendingCommand]) -> None:
         """A get changes nothing, and its repetition takes effect within the same call."""
         for command in commands:
@@ -102,7 +112,8 @@ class CommandQueue:
                 self._unsigned[command] = None
 
     def _may_cut_request(self) -> bool:
-        return bool(self._unsigned) and self._session.size_bytes < self._config.max_run_bytes // 2
+        open_bytes: int = self._sessions.rows.item(self._session, session_row.OPEN_BYTES)
+        return bool(self._unsigned) and open_bytes < self._config.max_run_bytes // 2
 
     def _cut_request(self, now_us: int) -> None:
         commands: list[PendingCommand] = []
@@ -115,12 +126,9 @@ class CommandQueue:
         for command in commands:
             del self._unsigned[command]
         self._signed.append(commands)
-        self._router.append_request(
-            now_us,
-            self._session.index,
-            build_commands([(command.key, command.value) for command in commands]),
-            has_gets=any(command.value is None for command in commands),
-        )
+        columns = build_commands([(command.key, command.value) for command in commands])
+        unsigned = Request(self._session, 0, ZERO_DIGEST, self._owner_nonce, columns, b"")
+        self._router.append_requests(now_us, describe_requests([unsigned]))
 
     def _update_deadline(self) -> None:
         cut_us = self._next_cut_us if self._may_cut_request() else NEVER

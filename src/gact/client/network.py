@@ -5,9 +5,9 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Protocol
 
-from gact.client.router import Submission
-from gact.consensus.messages import Reply
+from gact.consensus.messages import Refusal, Reply
 from gact.core.environment import NEVER
+from gact.node.inputs import Submissions
 from gact.transport.clock import Clock
 from gact.transport.membership import ClusterDirectory
 from gact.transport.packets import Packet
@@ -17,9 +17,9 @@ from gact.transport.tcp import Shaper, TcpTransport
 class ClientLogic(Protocol):
     deadline_us: int
 
-    def handle_timer(self, now_us: int) -> list[Submission]: ...
+    def handle_timer(self, now_us: int) -> Submissions | None: ...
 
-    def handle_reply(self, now_us: int, sender: int, reply: Reply) -> list[Submission]: ...
+    def handle_reply(self, now_us: int, sender: int, reply: Reply) -> Submissions | None: ...
 
 
 class NetworkDriver:
@@ -73,13 +73,16 @@ class NetworkDriver:
 
     def _handle_packet(self, session: int, sender: int, packet: Packet) -> None:
         message = packet.message
-        if isinstance(message, Reply) and message.session == session:
+        if isinstance(message, Refusal) and message.session != session:
+            return
+        if isinstance(message, Reply):
             self._run_step(lambda now_us: self._logic.handle_reply(now_us, sender, message))
 
-    def _run_step(self, step: Callable[[int], list[Submission]]) -> None:
+    def _run_step(self, step: Callable[[int], Submissions | None]) -> None:
         try:
-            for submission in step(self._clock.get_time_us()):
-                self._transports[submission.session].send(submission.node, submission.submit)
+            if submissions := step(self._clock.get_time_us()):
+                for session, node, submit in submissions.iterate_messages():
+                    self._transports[session].send(node, submit)
         except Exception as error:
             self._on_error(error)
         else:

@@ -1,33 +1,40 @@
 """Verification of the proofs in replies. A client trusts no single node."""
 
-from gact.consensus.certificates import Verifier
 from gact.consensus.messages import Acknowledgement, Header, QuorumCertificate, ReadResults
-from gact.crypto.hashing import DIGEST_BYTES
-from gact.crypto.merkle import compute_root
-from gact.state.commands import hash_session_head
-from gact.state.results import verify_results
+from gact.consensus.shared import SharedWork
+from gact.state import head_row
+from gact.state.content import count_path_bytes
+from gact.state.heads import HEAD_BYTES, view_heads
+from gact.state.result_chains import verify_results
 
 
-def verify_acknowledgement(verifier: Verifier, reply: Acknowledgement) -> bool:
-    if len(reply.head.request_digest) != DIGEST_BYTES:
-        return False
-    header, child = reply.header, reply.child
-    leaf = hash_session_head(reply.session, reply.head)
+def verify_acknowledgement(shared: SharedWork, reply: Acknowledgement) -> bool:
+    header, child, content = reply.header, reply.child, shared.validator.content
+    count, remainder = divmod(len(reply.heads), HEAD_BYTES)
     return (
-        child.round == header.round + 1
+        count > 0
+        and not remainder
+        and len(reply.paths) == count * count_path_bytes(shared.config.session_count)
+        and child.round == header.round + 1
         and child.parent_qc.block_digest == header.digest
-        and _is_certified(verifier, child, reply.child_qc)
-        and compute_root(leaf, reply.session, reply.path) == header.sessions_root
+        and _is_certified(shared, child, reply.child_qc)
+        and content.verify_paths(
+            view_heads(reply.heads)[:, head_row.SESSION].copy(),
+            content.hash_heads(reply.heads),
+            reply.paths,
+            header.sessions_root,
+        )
     )
 
 
-def verify_read_results(verifier: Verifier, reply: ReadResults) -> bool:
-    return _is_certified(verifier, reply.header, reply.qc) and verify_results(
-        reply.proof, reply.session, reply.header.execution.results_root
+def verify_read_results(shared: SharedWork, reply: ReadResults) -> bool:
+    """The entries of `reply` must be well-formed."""
+    root = reply.header.execution.results_root
+    return _is_certified(shared, reply.header, reply.qc) and verify_results(
+        shared.validator.content, reply.proof, shared.config.session_count, root
     )
 
 
-def _is_certified(verifier: Verifier, header: Header, qc: QuorumCertificate) -> bool:
-    return (
-        qc.round == header.round and qc.block_digest == header.digest and verifier.is_valid_qc(qc)
-    )
+def _is_certified(shared: SharedWork, header: Header, qc: QuorumCertificate) -> bool:
+    is_matching = qc.round == header.round and qc.block_digest == header.digest
+    return is_matching and shared.verifier.is_valid_qc(qc)

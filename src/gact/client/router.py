@@ -1,274 +1,281 @@
-"""Sends the requests of a process's sessions until they are answered. It has no clock or I/O."""
+"""Sends the requests of a process's sessions until they are answered. It has no clock or I/O.
 
-from collections.abc import Sequence
+Kernels send and acknowledge for all sessions at once. Refusals and retries are handled here.
+"""
+
 from typing import Protocol
 
-from msgspec import Struct
+import numpy as np
 
+from gact.arrays import IntArray
+from gact.client import session_row
+from gact.client.compiled import kernels
 from gact.client.leader_tracker import LeaderTracker
-from gact.client.pacing import MAX_WITNESS_BYTES, RETRY_BYTES_PER_S, SendLimit, select_part
+from gact.client.pacing import MAX_COPY_BYTES, RETRY_BYTES_PER_S, compute_send_limits
 from gact.client.proofs import verify_acknowledgement, verify_read_results
-from gact.client.session import Session
-from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Reply, Submit
+from gact.client.session import Sessions
+from gact.consensus import submit_row
+from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Reply
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER
-from gact.state.commands import Commands, Request
-from gact.state.results import ResultEntry
+from gact.node.inputs import Submissions
+from gact.state import head_row, request_row
+from gact.state.heads import HEAD_BYTES, view_heads
+from gact.state.requests import RequestTable
+from gact.state.results import ROW_BYTES, ResultTable
 
-MAX_WITNESS_COUNT = 128
+MAX_COPY_COUNT = 128
 RESULT_QUERY_LIMIT = 6
 """Nodes keep results for a bounded time. A query counts if a block was certified since."""
 
-
-class Submission(Struct, frozen=True, gc=False):
-    """A message from the address of `session` to `node`."""
-
-    session: int
-    node: int
-    submit: Submit
+_NO_INDEX = -1
+_UNSET_COLUMNS = (
+    session_row.RESUME_US,
+    session_row.REFUSED_SEQUENCE,
+    session_row.RETRY_US,
+    session_row.RETRY_ROUND,
+    session_row.RESULT_RETRY_US,
+)
 
 
 class OutcomeListener(Protocol):
     """Receives verified outcomes. A request's acknowledgement precedes its results."""
 
-    def handle_acknowledgement(
-        self, now_us: int, session: int, sequences: range, height: int
-    ) -> None:
-        """The session's oldest open requests are committed, in blocks up to `height`."""
+    def handle_acknowledgements(self, now_us: int, outcomes: IntArray, height: int) -> None:
+        """The oldest open requests of some sessions are committed, in blocks up to `height`.
 
-    def handle_results(self, now_us: int, session: int, entry: ResultEntry) -> None: ...
+        A row is a session, its last sequence, and those requests' count, command count and total
+        microseconds since their commands' SCHEDULED_US.
+        """
+
+    def handle_results(self, now_us: int, entries: ResultTable) -> None: ...
 
     def handle_lost_results(self, session: int, sequence: int) -> None:
         """The request is committed, but no queried node still has the results of its gets."""
 
 
-class _Route(Struct, gc=False):
-    """The delivery state of one session."""
-
-    session: Session
-    limit: SendLimit
-    sent_count: int = 0  # of session.requests, to the current leader
-    resume_us: int = NEVER  # set while sending is suspended
-    link_free_us: int = 0  # when the submitted requests have left, at the declared bandwidth
-    refused_sequence: int = NEVER  # the lowest since the last acknowledgement, redirect or retry
-    retry_us: int = NEVER
-    payload_retry_us: int = 0  # an earlier retry carries no request
-    retry_round: int = NEVER  # the tracker's `progress_round` at the last retry
-    witness_count: int = 1
-    result_retry_us: int = NEVER
-    result_retry_round: int = 0
-    result_query_count: int = 0
-    overdue_sequence: int = 0  # the head at the first query for the oldest awaited result
-
-
 class Router:
-    """After `append_request` or `handle_reply`, and at `deadline_us`, call `take_submissions`."""
+    """After `append_requests` or `handle_reply`, and at `deadline_us`, call `take_submissions`."""
 
     def __init__(
         self,
         shared: SharedWork,
-        sessions: Sequence[Session],
+        sessions: Sessions,
         listener: OutcomeListener,
         retry_interval_us: int,
     ) -> None:
         self.deadline_us = NEVER
-        self._verifier = shared.verifier
+        self._shared = shared
+        self._sessions = sessions
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
         self._redirect_delay_us = shared.config.round_interval_us // 40
         self._retry_interval_us = retry_interval_us
         self._bytes_per_s = shared.config.egress_bytes_per_s
         self._listener = listener
         self._tracker = LeaderTracker(shared)
-        self._routes = {
-            session.index: _Route(session, SendLimit(shared.config)) for session in sessions
-        }
-        self._unsent: dict[int, _Route] = {}
-        self._submissions: list[Submission] = []
+        initial_bytes, *limits = compute_send_limits(shared.config)
+        self._min_limit_bytes, self._max_limit_bytes = limits
+        sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
+        sessions.rows[:, session_row.COPY_COUNT] = 1
+        sessions.rows[:, _UNSET_COLUMNS] = NEVER
+        self._has_unsent = False  # a session's HAS_UNSENT may be set
+        self._single_submits: list[list[int]] = []  # with at most one request each
 
     @property
     def is_idle(self) -> bool:
-        sessions = (route.session for route in self._routes.values())
-        return not any(session.requests or session.awaited_results for session in sessions)
+        return not self._sessions.requests and not len(self._sessions.awaited)
 
-    def append_request(self, now_us: int, session: int, commands: Commands, has_gets: bool) -> int:
-        """Return the request's stamp."""
-        route = self._unsent[session] = self._routes[session]
-        stamp = self._tracker.clock.compute_stamp(now_us)
-        route.session.append_request(commands, has_gets, stamp)
-        return stamp
+    def append_requests(self, now_us: int, unsigned: RequestTable) -> None:
+        """Stamp `unsigned` in place, and sign them. Their sessions ascend."""
+        unsigned.rows[:, request_row.STAMP] = self._tracker.clock.compute_stamp(now_us)
+        self._sessions.append_requests(unsigned)
+        self._has_unsent = True
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""
-        route = self._routes.get(reply.session)
-        if route is None:
-            return
         if type(reply) is Acknowledgement:
-            self._handle_acknowledgement(now_us, route, reply)
+            self._handle_acknowledgement(now_us, reply)
         elif type(reply) is ReadResults:
-            self._handle_results(now_us, route, reply)
+            self._handle_results(now_us, reply)
         elif type(reply) is Redirect:
             if self._tracker.adopt_certificates(now_us, reply.certificates):
-                # The acknowledgements of the other sessions are just behind the first redirect.
-                for route in self._routes.values():
-                    route.refused_sequence = NEVER
-                    self._resume_sending(route, 0, now_us + self._redirect_delay_us)
+                # The acknowledgements of the other groups are just behind the first redirect.
+                self._sessions.rows[:, session_row.REFUSED_SEQUENCE] = NEVER
+                self._resume_sending(self._sessions.rows, 0, now_us + self._redirect_delay_us)
         elif type(reply) is Refusal and sender == self._tracker.leader:
-            self._handle_refusal(now_us, route, reply)
+            self._handle_refusal(now_us, reply)
 
-    def take_submissions(self, now_us: int) -> list[Submission]:
+    def take_submissions(self, now_us: int) -> Submissions | None:
         if now_us >= self.deadline_us:
             self._handle_deadlines(now_us)
-        if self._unsent:
-            for route in self._unsent.values():
-                self._send_new_requests(now_us, route)
-            self._unsent.clear()
-        submissions = self._submissions
-        if not submissions:
-            return []
-        # The subscriber rotates, because a node may censor particular sessions.
-        subscriber = self._routes[submissions[self._tracker.view % len(submissions)].session]
-        for node in self._tracker.take_due_subscriptions(now_us):
-            self._submit_requests(subscriber, node, ())
-        self._submissions = []
-        return submissions
+        if not self._has_unsent:
+            return None
+        submits, singles, tracker = self._send_requests(now_us), self._single_submits, self._tracker
+        if not (count := len(singles) + len(submits)):
+            return None
+        for node in tracker.take_due_subscriptions(now_us):
+            # The subscriber rotates, because a node may censor particular sessions.
+            index = tracker.view % count - len(submits)
+            subscriber = submits[index] if index < 0 else singles[index]
+            self._add_submit(int(subscriber[submit_row.SESSION]), node)
+        if singles:
+            submits, self._single_submits = np.concatenate((submits, singles)), []
+            submits = submits[submits[:, submit_row.SESSION].argsort(kind="stable")]
+        return Submissions(submits, self._sessions.requests)
 
-    def _handle_acknowledgement(self, now_us: int, route: _Route, reply: Acknowledgement) -> None:
-        session, last_sequence = route.session, reply.head.sequence
-        if last_sequence <= session.head.sequence:
-            return
-        if not verify_acknowledgement(self._verifier, reply):
-            return
-        self._tracker.clock.record_certificate(now_us, reply.child.round)
-        self._tracker.progress_round = max(self._tracker.progress_round, reply.child.round)
-        backlog_bytes = session.size_bytes
-        count = session.advance_head(reply.head)
-        route.retry_us = self._schedule_retry(now_us) if session.requests else NEVER
-        route.retry_round, route.witness_count, route.refused_sequence = NEVER, 1, NEVER
-        if count == 0:
-            self._resume_sending(route, 0, now_us)
-            return
-        route.sent_count = max(route.sent_count - count, 0)
-        route.limit.record_acknowledgement(backlog_bytes - session.size_bytes, backlog_bytes)
-        if route.sent_count < len(session.requests):
-            self._unsent[session.index] = route
-        if route.result_retry_us == NEVER:
-            self._restart_result_timer(now_us, route)
-        sequences = range(last_sequence - count + 1, last_sequence + 1)
-        self._listener.handle_acknowledgement(now_us, session.index, sequences, reply.header.height)
+    def _send_requests(self, now_us: int) -> IntArray:
+        sessions, tracker, requests = self._sessions, self._tracker, self._sessions.requests.rows
+        submits = np.empty((len(requests), submit_row.WIDTH), np.int64)
+        deadline_us = np.array([self.deadline_us])
+        tables = sessions.rows, len(sessions.rows), sessions.heads, requests
+        times_us = now_us, now_us + self._retry_interval_us, self._refusal_delay_us
+        link = self._bytes_per_s, tracker.leader, tracker.view
+        count = kernels.send_requests(*tables, *times_us, *link, submits, deadline_us)
+        self.deadline_us, self._has_unsent = deadline_us.item(), False
+        return submits[:count]
 
-    def _handle_results(self, now_us: int, route: _Route, reply: ReadResults) -> None:
-        awaited = route.session.awaited_results
-        entries, oldest_sequence = reply.proof.entries, next(iter(awaited), NEVER)
-        if not entries or entries[-1].last_sequence < oldest_sequence:
+    def _handle_acknowledgement(self, now_us: int, reply: Acknowledgement) -> None:
+        sessions, tracker, new_count = self._sessions, self._tracker, len(reply.heads) // HEAD_BYTES
+        tables = sessions.rows, len(sessions.rows), sessions.heads
+        if not kernels.has_higher_head(*tables, reply.heads, new_count):
             return
-        if not verify_read_results(self._verifier, reply):
+        if not verify_acknowledgement(self._shared, reply):
             return
-        for entry in entries:
-            awaited_count = len(awaited)
-            for sequence in range(entry.first_sequence, entry.last_sequence + 1):
-                awaited.pop(sequence, None)
-            if len(awaited) < awaited_count:
-                self._listener.handle_results(now_us, reply.session, entry)
-                if oldest_sequence in awaited and route.result_query_count == 0:
-                    self.deadline_us = route.result_retry_us = now_us  # an earlier reply was lost
-        if oldest_sequence not in awaited:
-            self._restart_result_timer(now_us, route)
+        tracker.clock.record_certificate(now_us, reply.child.round)
+        tracker.progress_round = max(tracker.progress_round, reply.child.round)
+        requests, counts = sessions.requests.rows, np.empty(4, np.int64)
+        open_indexes = np.empty(len(requests), np.int64)
+        awaited = np.empty(len(requests) + len(sessions.awaited), np.int64)
+        outcomes, foreign_indexes = (
+            np.empty((new_count, 5), np.int64),
+            np.empty(new_count, np.int64),
+        )
+        inputs = *tables, requests, sessions.awaited, reply.heads, new_count
+        settings = (
+            now_us,
+            self._schedule_retry(now_us),
+            self._min_limit_bytes,
+            self._max_limit_bytes,
+        )
+        outputs = open_indexes, awaited, outcomes, foreign_indexes, counts
+        kernels.acknowledge_requests(*inputs, *settings, *outputs)
+        open_count, awaited_count, outcome_count, foreign_count = counts.tolist()
+        sessions.requests = sessions.requests.select_rows(open_indexes[:open_count])
+        sessions.awaited, self._has_unsent = awaited[:awaited_count], True
+        if outcome_count:
+            height = reply.header.height
+            self._listener.handle_acknowledgements(now_us, outcomes[:outcome_count], height)
+        for index in foreign_indexes[:foreign_count].tolist():
+            head = view_heads(reply.heads)[index]
+            sessions.take_over(head)
+            self._resume_sending(sessions.rows[head[head_row.SESSION]], 0, now_us)
 
-    def _handle_refusal(self, now_us: int, route: _Route, refusal: Refusal) -> None:
-        if refusal.sequence > route.refused_sequence:
+    def _handle_results(self, now_us: int, reply: ReadResults) -> None:
+        sessions, entries = self._sessions, reply.proof.entries
+        tables = sessions.rows, len(sessions.rows), sessions.awaited
+        if not entries.is_well_formed(len(sessions.rows)):
+            return
+        indexes = np.empty(len(entries.rows) // ROW_BYTES, np.int64)
+        count = kernels.list_awaited_entries(*tables, entries.rows, len(indexes), indexes)
+        if not count or not verify_read_results(self._shared, reply):
+            return
+        if count < len(indexes):
+            entries = entries.select_entries(indexes[:count])
+        deadline_us, retry_us = np.array([self.deadline_us]), now_us + self._retry_interval_us
+        count = kernels.accept_results(*tables, entries.rows, count, now_us, retry_us, deadline_us)
+        sessions.awaited, self.deadline_us = sessions.awaited[:count], deadline_us.item()
+        self._listener.handle_results(now_us, entries)
+
+    def _handle_refusal(self, now_us: int, refusal: Refusal) -> None:
+        if not 0 <= refusal.session < len(self._sessions.rows) or refusal.sequence < 0:
+            return
+        row = self._sessions.rows[refusal.session]
+        if refusal.sequence > row.item(session_row.REFUSED_SEQUENCE):
             return  # the submits that were in transit behind the refused one
-        route.refused_sequence = refusal.sequence or NEVER
+        row[session_row.REFUSED_SEQUENCE] = refusal.sequence or NEVER
         held_count = 0
         if refusal.reason == "overloaded":
-            held_count = max(refusal.sequence - route.session.head.sequence - 1, 0)
-        self._resume_sending(route, held_count, now_us + self._refusal_delay_us)
+            held_count = max(refusal.sequence - self._get_head_sequence(refusal.session) - 1, 0)
+        self._resume_sending(row, held_count, now_us + self._refusal_delay_us)
 
     def _handle_deadlines(self, now_us: int) -> None:
-        deadline_us = NEVER
-        for index, route in self._routes.items():
-            if now_us >= route.resume_us:
-                route.resume_us = NEVER
-                self._unsent[index] = route
-            if now_us >= route.retry_us:
-                self._resend_overdue_requests(now_us, route)
-            if now_us >= route.result_retry_us:
-                self._query_results(now_us, route)
-            deadline_us = min(deadline_us, route.resume_us, route.retry_us, route.result_retry_us)
+        rows = self._sessions.rows
+        overdue_sessions = np.empty(len(rows), np.int64)
+        count = kernels.expire_timers(rows, len(rows), now_us, overdue_sessions)
+        for session in overdue_sessions[:count].tolist():
+            if now_us >= rows.item(session, session_row.RETRY_US):
+                self._resend_overdue_requests(now_us, session)
+            if now_us >= rows.item(session, session_row.RESULT_RETRY_US):
+                self._query_results(now_us, session)
         # The lower bound keeps the cost of these scans linear in the session count.
-        self.deadline_us = max(deadline_us, now_us + self._refusal_delay_us // 2)
+        earliest_us = now_us + self._refusal_delay_us // 2
+        self.deadline_us = max(kernels.find_deadline(rows, len(rows)), earliest_us)
+        self._has_unsent = True
 
-    def _resume_sending(self, route: _Route, held_count: int, resume_us: int) -> None:
+    def _resume_sending(self, rows: IntArray, held_count: int, resume_us: int) -> None:
         """Send nothing until `resume_us`, and then every request after the first `held_count`."""
-        route.sent_count = min(route.sent_count, held_count)
-        route.resume_us = min(route.resume_us, resume_us)
+        for column, bound in (
+            (session_row.SENT_COUNT, held_count),
+            (session_row.RESUME_US, resume_us),
+        ):
+            np.minimum(rows[..., column], bound, out=rows[..., column])
         self.deadline_us = min(self.deadline_us, resume_us)
 
-    def _send_new_requests(self, now_us: int, route: _Route) -> None:
-        requests = route.session.requests
-        request_count = route.limit.count_sendable_requests(requests, route.session.size_bytes)
-        if route.sent_count < request_count and route.resume_us == NEVER:
-            while (start := route.sent_count) < request_count:
-                # Requests that are queued for one leader cannot be withdrawn for the next.
-                if route.link_free_us > now_us + self._refusal_delay_us:
-                    resume_us = route.link_free_us - self._refusal_delay_us
-                    self._resume_sending(route, route.sent_count, resume_us)
-                    break
-                route.sent_count, size_bytes = select_part(requests, start, request_count)
-                self._occupy_link(now_us, route, size_bytes)
-                self._submit_requests(
-                    route, self._tracker.leader, requests[start : route.sent_count]
-                )
-            if route.retry_us == NEVER:
-                route.retry_us = self._schedule_retry(now_us)
-
-    def _resend_overdue_requests(self, now_us: int, route: _Route) -> None:
-        tracker, requests = self._tracker, route.session.requests
-        route.retry_us, route.refused_sequence = self._schedule_retry(now_us), NEVER
-        if now_us < max(route.payload_retry_us, route.link_free_us - self._refusal_delay_us):
+    def _resend_overdue_requests(self, now_us: int, session: int) -> None:
+        tracker, row = self._tracker, self._sessions.rows[session]
+        row[session_row.RETRY_US] = self._schedule_retry(now_us)
+        row[session_row.REFUSED_SEQUENCE] = NEVER
+        link_free_us = row.item(session_row.LINK_FREE_US)
+        if now_us < max(row[session_row.PAYLOAD_RETRY_US], link_free_us - self._refusal_delay_us):
             # An empty submit still obtains a missed acknowledgement or redirect.
             nodes = [tracker.leader, tracker.get_fallback_leader(), *tracker.take_rotating_nodes(1)]
             for node in dict.fromkeys(nodes):
-                self._submit_requests(route, node, ())
+                self._add_submit(session, node)
             return
         # Blocks that are committed without this session suggest censorship, which more guards
         # should see. While views fail, more copies would only delay recovery.
-        is_censored = tracker.progress_round > route.retry_round
-        max_count = min(MAX_WITNESS_BYTES // requests[0].size_bytes or 1, MAX_WITNESS_COUNT)
-        route.witness_count = min(4 * route.witness_count, max_count) if is_censored else 1
-        route.retry_round = tracker.progress_round
-        witnesses = tracker.take_rotating_nodes(route.witness_count)
+        first_index, copy_count = self._sessions.get_range(session, session_row.OPEN_COUNT).start, 1
+        if tracker.progress_round > row[session_row.RETRY_ROUND]:
+            max_count = min(
+                MAX_COPY_BYTES // self._get_size_bytes(first_index) or 1, MAX_COPY_COUNT
+            )
+            copy_count = min(4 * row.item(session_row.COPY_COUNT), max_count)
+        row[session_row.COPY_COUNT], row[session_row.RETRY_ROUND] = (
+            copy_count,
+            tracker.progress_round,
+        )
         # A leader that lacks an earlier request answers "gap", so the last one is enough.
-        copies = [(tracker.leader, requests[route.sent_count - 1])] if route.sent_count else []
-        for node in dict.fromkeys([tracker.get_fallback_leader(), *witnesses]):
-            if node != tracker.leader:
-                copies.append((node, requests[0]))
-        for node, request in copies:
-            self._occupy_link(now_us, route, request.size_bytes)
-            self._submit_requests(route, node, [request])
-        sent_bytes = sum(request.size_bytes for _, request in copies)
-        route.payload_retry_us = now_us + sent_bytes * 1_000_000 // RETRY_BYTES_PER_S
+        sent_count = row.item(session_row.SENT_COUNT)
+        copies = [(tracker.leader, first_index + sent_count - 1)] if sent_count else []
+        nodes = [tracker.get_fallback_leader(), *tracker.take_rotating_nodes(copy_count)]
+        copies += [(node, first_index) for node in dict.fromkeys(nodes) if node != tracker.leader]
+        for node, index in copies:
+            self._add_submit(session, node, index)
+        sent_us = sum(self._get_size_bytes(index) for _, index in copies) * 1_000_000
+        row[session_row.LINK_FREE_US] = max(link_free_us, now_us) + sent_us // self._bytes_per_s
+        row[session_row.PAYLOAD_RETRY_US] = now_us + sent_us // RETRY_BYTES_PER_S
 
-    def _query_results(self, now_us: int, route: _Route) -> None:
-        tracker, session = self._tracker, route.session
-        awaited = session.awaited_results
-        if route.result_query_count == RESULT_QUERY_LIMIT:
-            for sequence in [key for key in awaited if key <= route.overdue_sequence]:
-                del awaited[sequence]
-                self._listener.handle_lost_results(session.index, sequence)
-            self._restart_result_timer(now_us, route)
+    def _query_results(self, now_us: int, session: int) -> None:
+        tracker, sessions, row = self._tracker, self._sessions, self._sessions.rows[session]
+        row[session_row.RESULT_RETRY_US] = self._schedule_retry(now_us)
+        if row[session_row.RESULT_QUERY_COUNT] == RESULT_QUERY_LIMIT:
+            for sequence in sessions.take_awaited(session, row.item(session_row.OVERDUE_SEQUENCE)):
+                self._listener.handle_lost_results(session, sequence)
+            row[session_row.RESULT_QUERY_COUNT] = 0
+            if not row[session_row.AWAITED_COUNT]:
+                row[session_row.RESULT_RETRY_US] = NEVER
             return
-        if route.result_query_count == 0:
-            route.overdue_sequence, route.result_retry_round = session.head.sequence, -1
-        route.result_query_count += tracker.clock.certified_round > route.result_retry_round
-        route.result_retry_round = tracker.clock.certified_round
-        route.result_retry_us = self._schedule_retry(now_us)
+        if row[session_row.RESULT_QUERY_COUNT] == 0:
+            row[session_row.OVERDUE_SEQUENCE] = self._get_head_sequence(session)
+            row[session_row.RESULT_RETRY_ROUND] = -1
+        certified_round = tracker.clock.certified_round
+        row[session_row.RESULT_QUERY_COUNT] += certified_round > row[session_row.RESULT_RETRY_ROUND]
+        row[session_row.RESULT_RETRY_ROUND] = certified_round
+        sequence = sessions.awaited.item(
+            sessions.get_range(session, session_row.AWAITED_COUNT).start
+        )
         for node in dict.fromkeys([tracker.leader, *tracker.take_rotating_nodes(1)]):
-            self._submit_requests(route, node, (), next(iter(awaited)))
-
-    def _restart_result_timer(self, now_us: int, route: _Route) -> None:
-        is_awaiting = bool(route.session.awaited_results)
-        route.result_retry_us = self._schedule_retry(now_us) if is_awaiting else NEVER
-        route.result_query_count = 0
+            self._add_submit(session, node, overdue_result_sequence=sequence)
 
     def _schedule_retry(self, now_us: int) -> int:
         retry_us = now_us + self._retry_interval_us
@@ -276,19 +283,19 @@ class Router:
             self.deadline_us = retry_us
         return retry_us
 
-    def _occupy_link(self, now_us: int, route: _Route, size_bytes: int) -> None:
-        start_us = route.link_free_us if route.link_free_us > now_us else now_us
-        route.link_free_us = start_us + size_bytes * 1_000_000 // self._bytes_per_s
+    def _get_head_sequence(self, session: int) -> int:
+        return self._sessions.heads.item(session, head_row.SEQUENCE)
 
-    def _submit_requests(
-        self,
-        route: _Route,
-        node: int,
-        requests: Sequence[Request],
-        overdue_result_sequence: int = 0,
+    def _get_size_bytes(self, index: int) -> int:
+        return self._sessions.requests.rows.item(index, request_row.SIZE_BYTES)
+
+    def _add_submit(
+        self, session: int, node: int, index: int = _NO_INDEX, overdue_result_sequence: int = 0
     ) -> None:
-        session = route.session
-        submit = Submit(
-            tuple(requests), self._tracker.view, session.head.sequence, overdue_result_sequence
+        """Add a message with the open request at `index`, or with none."""
+        request = (0, 0, 0) if index == _NO_INDEX else (self._get_size_bytes(index), index, 1)
+        sequences = self._get_head_sequence(session), overdue_result_sequence
+        group = self._sessions.rows.item(session, session_row.GROUP)
+        self._single_submits.append(
+            [session, node, *request, self._tracker.view, *sequences, group]
         )
-        self._submissions.append(Submission(session.index, node, submit))

@@ -1,84 +1,83 @@
-"""One session's hash chain: the requests that are signed and not yet acknowledged."""
+"""The hash chains of a process's sessions: the requests that are signed and not yet answered."""
 
+from collections.abc import Mapping
+
+import numpy as np
+
+from gact.arrays import IntArray
+from gact.client import session_row
+from gact.client.compiled import kernels
+from gact.consensus.shared import SharedWork
 from gact.core.environment import Signer
-from gact.crypto.hashing import hash_bytes
 from gact.errors import RunError
-from gact.state.commands import (
-    Commands,
-    Request,
-    SessionHead,
-    build_request_statement,
-    hash_request,
-)
+from gact.state import head_row
+from gact.state.heads import view_heads
+from gact.state.requests import NO_REQUESTS, RequestTable
 
 
 class SessionConflictError(RunError):
     """Another process signs with this session's key, so the outcome of open commands is unknown."""
 
 
-class Session:
-    """`requests` extend `head`, the highest head that is known to be committed."""
+class Sessions:
+    """Each table has a row for every session of the cluster, owned or not."""
 
-    def __init__(self, index: int, cluster_id: bytes, signer: Signer, owner_nonce: int) -> None:
-        self.index = index
-        self.head = SessionHead()
-        self.requests: list[Request] = []
-        self.size_bytes = 0  # of `requests`
-        self.awaited_results: dict[int, None] = {}  # acknowledged sequences with gets, ascending
-        self.acknowledged_digest = b""  # a hash chain over the own requests that became `head`
-        self._details: list[tuple[int, bool]] = []  # (size_bytes, has_gets) of each of `requests`
-        self._cluster_id = cluster_id
-        self._signer = signer
-        self._owner_nonce = owner_nonce
-        self._is_head_own = False
+    def __init__(
+        self, shared: SharedWork, signers: Mapping[int, Signer], groups: Mapping[int, int]
+    ) -> None:
+        """`signers` and `groups` are by owned session. See `Submit.group`."""
+        self.rows = np.zeros((shared.config.session_count, session_row.WIDTH), np.int64)
+        self.rows[:, session_row.GROUP] = session_row.NOT_OWNED
+        self.rows[list(groups), session_row.GROUP] = list(groups.values())
+        # The highest heads that are known to be committed, and the last signed requests.
+        self.heads = view_heads(shared.validator.genesis.block.head_rows).copy()
+        self.tails = self.heads.copy()
+        self.requests = NO_REQUESTS  # those between the two, by session and sequence
+        self.awaited = np.empty(0, np.int64)  # the acknowledged sequences with gets, likewise
+        self._content = shared.validator.content
+        self._signers = dict(signers)
 
-    def append_request(self, commands: Commands, has_gets: bool, stamp: int) -> None:
-        size_bytes = self._extend_chain(commands, stamp).size_bytes
-        self._details.append((size_bytes, has_gets))
-        self.size_bytes += size_bytes
+    def append_requests(self, unsigned: RequestTable) -> None:
+        """Sign `unsigned`, whose sessions ascend, as the next requests of their sessions."""
+        new = self._content.sign_requests(unsigned, self.tails, self._signers.__getitem__)
+        open_count, new_count = len(self.requests.rows), len(new.rows)
+        indexes = np.empty(open_count + new_count, np.int64)
+        kernels.add_requests(self.rows, len(self.rows), open_count, new.rows, new_count, indexes)
+        self.requests = self.requests.merge_rows(new, indexes)
 
-    def advance_head(self, head: SessionHead) -> int:
-        """Adopt a committed head above `self.head`; return how many of `requests` it acknowledges.
+    def take_over(self, head: IntArray) -> None:
+        """Adopt a higher committed `head_row` that is not in its session's own chain.
 
-        Zero means that the head is a previous owner's. That owner cannot have extended a request of
-        this one, so another request has the sequence of the first of `requests`, and none of them
-        can ever commit. They are signed again on the new head.
+        It is a previous owner's. That owner cannot have extended a request of this one, so another
+        request has the sequence of the first open one, and none of them can ever commit. They are
+        signed again on the new head.
         """
-        count = head.sequence - self.head.sequence
-        if count <= len(self.requests) and self.requests[count - 1].digest == head.request_digest:
-            acknowledged = enumerate(self._details[:count], self.head.sequence + 1)
-            for sequence, (size_bytes, has_gets) in acknowledged:
-                self.size_bytes -= size_bytes
-                if has_gets:
-                    self.awaited_results[sequence] = None
-            own_digest = self.requests[count - 1].digest
-            self.acknowledged_digest = hash_bytes(self.acknowledged_digest + own_digest)
-            del self.requests[:count], self._details[:count]
-            self.head, self._is_head_own = head, True
-            return count
-        if self._is_head_own:
+        session = head.item(head_row.SESSION)
+        if self.rows[session, session_row.IS_HEAD_OWN]:
             raise SessionConflictError(
-                f"session {self.index}: "
-                f"another process committed request {head.sequence} while this "
+                f"session {session}: "
+                f"another process committed request {head[head_row.SEQUENCE]} while this "
                 "one owned the session; give each host the keys of different sessions"
             )
-        obsolete_requests, self.requests, self.head = self.requests, [], head
-        for request in obsolete_requests:
-            self._extend_chain(request.commands, request.stamp)
-        return 0
-
-    def _extend_chain(self, commands: Commands, stamp: int) -> Request:
-        requests = self.requests
-        fields = (
-            self.index,
-            self.head.sequence + len(requests) + 1,
-            requests[-1].digest if requests else self.head.request_digest,
-            self._owner_nonce,
-            commands,
+        indexes, own = (
+            np.arange(len(self.requests)),
+            self.get_range(session, session_row.OPEN_COUNT),
         )
-        digest = hash_request(*fields, stamp)
-        signature = self._signer.sign(build_request_statement(self._cluster_id, digest))
-        request = Request(*fields, signature, stamp)
-        request.__dict__["digest"] = digest  # fills the cached property, which saves a second hash
-        requests.append(request)
-        return request
+        obsolete_requests = self.requests.select_rows(indexes[own])
+        self.requests = self.requests.select_rows(np.delete(indexes, own))
+        self.rows[session, [session_row.OPEN_COUNT, session_row.OPEN_BYTES]] = 0
+        self.heads[session] = self.tails[session] = head
+        self.append_requests(obsolete_requests)
+
+    def get_range(self, session: int, count_column: int) -> slice:
+        """Return the session's part of `requests` or `awaited`, whose counts are in that column."""
+        start = int(self.rows[:session, count_column].sum())
+        return slice(start, start + self.rows.item(session, count_column))
+
+    def take_awaited(self, session: int, last_sequence: int) -> list[int]:
+        """Stop awaiting the session's results up to `last_sequence`, and return their sequences."""
+        own = self.get_range(session, session_row.AWAITED_COUNT)
+        sequences = [item for item in self.awaited[own].tolist() if item <= last_sequence]
+        self.awaited = np.delete(self.awaited, slice(own.start, own.start + len(sequences)))
+        self.rows[session, session_row.AWAITED_COUNT] -= len(sequences)
+        return sequences

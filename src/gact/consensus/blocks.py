@@ -1,24 +1,27 @@
 """Blocks: proposals that are valid on their parent."""
 
 from collections.abc import Sequence
+from typing import TypedDict
 
 from msgspec import Struct
 
-from gact.consensus.certificates import MAX_SIGNATURE_BYTES
+from gact.arrays import IntArray
 from gact.consensus.effects import Commit
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint
 from gact.core.config import NO_NODE, ClusterConfig
-from gact.core.stamps import MAX_STAMP
 from gact.core.views import get_last_round, get_view
-from gact.core.waits import WaitCounts, count_waits
+from gact.core.waits import WaitCounts
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
-from gact.crypto.merkle import MerkleTree
 from gact.crypto.scheme import SignatureScheme
-from gact.state.columns import are_well_formed
-from gact.state.commands import Request, SessionHead, build_request_statement, hash_session_head
+from gact.state.commands import MAX_SEQUENCE, Request, SessionHead, build_request_statement
+from gact.state.compiled import request_kernels
+from gact.state.content import get_root
+from gact.state.content_schemes import CONTENT_SCHEMES
 from gact.state.digests import ExecutionDigests
+from gact.state.heads import PayloadSummary, iterate_heads, pack_heads, summarize_payload
 from gact.state.machine import State, create_genesis_state, restore_state
+from gact.state.requests import RequestTable
 
 _MAX_RECENT_LEADER_COUNT = 8
 MAX_UNCOMMITTED_DEPTH = 8
@@ -37,33 +40,18 @@ class Block(Struct, frozen=True, eq=False, weakref=True):
     parent_digest: bytes
     round: int
     height: int
-    heads: tuple[SessionHead, ...]
-    sessions_tree: MerkleTree
+    requests: RequestTable
+    spans: bytes  # see `iterate_spans`
+    head_rows: bytes  # a `head_row` per session
+    sessions_tree: bytes  # over `head_rows`
     session_counts: bytes  # commands per session, up to 255
     wait_counts: WaitCounts
     commits_parent: bool  # once it is certified
     ends_view: bool
 
-
-def create_block(proposal: Proposal, heads: tuple[SessionHead, ...]) -> Block:
-    header, counts = proposal.header, [0] * len(heads)
-    for request in proposal.requests:
-        counts[request.session] += request.command_count
-    stamps = [(item.session, item.stamp, item.command_count) for item in proposal.requests]
-    return Block(
-        proposal=proposal,
-        header=header,
-        digest=header.digest,
-        parent_digest=header.parent_qc.block_digest,
-        round=header.round,
-        height=header.height,
-        heads=heads,
-        sessions_tree=build_sessions_tree(heads),
-        session_counts=bytes([min(count, 255) for count in counts]),
-        wait_counts=count_waits(header.round, len(heads), stamps),
-        commits_parent=header.round == header.parent_qc.round + 1,
-        ends_view=header.round == get_last_round(get_view(header.round)),
-    )
+    @property
+    def heads(self) -> tuple[SessionHead, ...]:
+        return tuple([head for _, head in iterate_heads(self.head_rows)])
 
 
 class ExecutedBlock(Struct, frozen=True, eq=False, weakref=True):
@@ -77,43 +65,72 @@ class ExecutedBlock(Struct, frozen=True, eq=False, weakref=True):
     origin: bytes
 
 
-def _create_anchor(header: Header, heads: tuple[SessionHead, ...], state: State) -> ExecutedBlock:
-    block = create_block(Proposal(header, ()), heads)
-    origin = b"restored" + state.digests.snapshot_digest
-    return ExecutedBlock(block, state, Commit(block.proposal, state.digests), origin)
+class PayloadFields(TypedDict):
+    """The fields of a `Header` that follow from its requests."""
+
+    payload_digest: bytes
+    payload_bytes: int
+    command_count: int
+    sessions_root: bytes
 
 
 class BlockValidator:
     def __init__(self, config: ClusterConfig, scheme: SignatureScheme) -> None:
         self._config = config
         self._scheme = scheme
-        self.genesis = _build_genesis(config)
+        self.content = CONTENT_SCHEMES[scheme.content_hash](config.cluster_id)
+        self.genesis = self._build_genesis()
 
     def execute_block(self, block: Block, parent: ExecutedBlock) -> ExecutedBlock:
-        state = parent.state.execute(block.digest, block.proposal.requests)
+        state = parent.state.execute(block.digest, block.requests)
         has_snapshot = state.digests.snapshot_height == block.height
         origin = state.digests.snapshot_digest if has_snapshot else parent.origin
-        return ExecutedBlock(block, state, Commit(block.proposal, state.digests), origin)
+        commit = Commit(block.proposal, state.digests, block.spans)
+        return ExecutedBlock(block, state, commit, origin)
 
     def restore_anchor(self, checkpoint: Checkpoint) -> ExecutedBlock:
         """Return the snapshot's block, with its state and without its payload."""
-        offer = checkpoint.offer
-        return _create_anchor(offer.anchor, offer.heads, restore_state(checkpoint.snapshot))
+        offer, state = checkpoint.offer, restore_state(self.content, checkpoint.snapshot)
+        return self._create_anchor(offer.anchor, pack_heads(offer.heads), state)
 
-    def are_legal_requests(self, requests: Sequence[Request]) -> bool:
-        """Check the sizes and columns of `requests`, but not their signatures."""
-        config = self._config
-        for request in requests:
-            if not (
-                0 <= request.session < config.session_count
-                and 0 < request.command_count <= config.max_run_command_count
-                and request.size_bytes <= config.max_run_bytes
-                and 0 <= request.stamp <= MAX_STAMP
-                and len(request.signature) <= MAX_SIGNATURE_BYTES
-                and len(request.previous_digest) == DIGEST_BYTES
-            ):
-                return False
-        return are_well_formed(requests)
+    def tabulate_payload(self, proposal: Proposal) -> tuple[RequestTable, bytes]:
+        """Return the requests and their digest. The result is cached on the proposal."""
+        payload: tuple[RequestTable, bytes] | None = proposal.__dict__.get("payload")
+        if payload is None:
+            requests = self.content.tabulate_requests(proposal.requests)
+            payload = proposal.__dict__["payload"] = requests, self.content.hash_payload(requests)
+        return payload
+
+    def has_matching_payload(self, proposal: Proposal) -> bool:
+        return self.tabulate_payload(proposal)[1] == proposal.header.payload_digest
+
+    def has_matching_heads(self, header: Header, heads: Sequence[SessionHead]) -> bool:
+        return (
+            len(heads) == self._config.session_count
+            and all(0 <= head.sequence <= MAX_SEQUENCE for head in heads)
+            and all(len(head.request_digest) == DIGEST_BYTES for head in heads)
+            and get_root(self._build_sessions_tree(pack_heads(heads))) == header.sessions_root
+        )
+
+    def describe_payload(self, requests: RequestTable, parent_heads: bytes) -> PayloadFields:
+        """Return what the header of a block with the legal `requests` states about them."""
+        summary = summarize_payload(requests, parent_heads, 0)
+        return PayloadFields(
+            payload_digest=self.content.hash_payload(requests),
+            payload_bytes=summary.size_bytes,
+            command_count=summary.command_count,
+            sessions_root=get_root(self._build_sessions_tree(summary.heads)),
+        )
+
+    def are_legal_requests(self, requests: RequestTable) -> bool:
+        """Check the sessions, sizes and columns of `requests`, but not their signatures."""
+        config, count = self._config, len(requests.rows)
+        limits = config.session_count, config.max_run_command_count, config.max_run_bytes
+        return request_kernels.count_legal_requests(requests.rows, count, *limits) == count
+
+    def find_forged_request(self, requests: RequestTable, indexes: IntArray) -> int:
+        """Return the first of `indexes` whose signature is invalid, or -1."""
+        return self.content.find_forged_request(requests, indexes, self.is_signed_request)
 
     def is_signed_request(self, request: Request) -> bool:
         """The result is cached on the request: each leader that is sent it checks it twice."""
@@ -129,40 +146,87 @@ class BlockValidator:
 
     def validate_block(self, proposal: Proposal, parent: Block) -> Block | None:
         """Check a proposal, whose header and payload digest are verified, against its parent."""
-        header, requests = proposal.header, proposal.requests
+        header, config = proposal.header, self._config
+        requests, _ = self.tabulate_payload(proposal)
+        if not self.are_legal_requests(requests):
+            return None
+        block, summary = self.create_block(proposal, parent.head_rows)
         is_valid = (
             header.height == parent.height + 1
             and header.parent_qc.round == parent.round
             and header.first_position == parent.header.first_position + parent.header.command_count
-            and header.command_count == sum(request.command_count for request in requests)
-            and header.payload_bytes == sum(request.size_bytes for request in requests)
+            and header.command_count == summary.command_count
+            and header.payload_bytes == summary.size_bytes
             and header.recent_leaders
-            == extend_recent_leaders(self._config, parent.header, header.round, header.proposer)
-            and self.are_legal_requests(requests)
-            and self._extends_sessions(requests, parent.heads)
+            == extend_recent_leaders(config, parent.header, header.round, header.proposer)
+            and header.sessions_root == get_root(block.sessions_tree)
+            and self._extends_sessions(requests, summary)
         )
-        if not is_valid:
-            return None
-        block = create_block(proposal, advance_heads(parent.heads, requests))
-        return block if block.sessions_tree.root == header.sessions_root else None
+        return block if is_valid else None
 
-    def _extends_sessions(self, requests: Sequence[Request], heads: Sequence[SessionHead]) -> bool:
-        """Sessions appear in ascending order; the last signature of each covers its hash chain."""
-        session, sequence, digest = -1, 0, b""
-        last_requests: dict[int, Request] = {}
-        for request in requests:
-            if request.session > session:
-                session = request.session
-                sequence, digest = heads[session].sequence, heads[session].request_digest
-            if (request.session, request.sequence, request.previous_digest) != (
-                session,
-                sequence + 1,
-                digest,
-            ):
-                return False
-            sequence, digest = request.sequence, request.digest
-            last_requests[session] = request
-        return all(map(self.is_signed_request, last_requests.values()))
+    def create_block(self, proposal: Proposal, parent_heads: bytes) -> tuple[Block, PayloadSummary]:
+        """It checks nothing, so the proposal's requests must be legal."""
+        header, (requests, _) = proposal.header, self.tabulate_payload(proposal)
+        summary = summarize_payload(requests, parent_heads, header.round)
+        block = Block(
+            proposal=proposal,
+            header=header,
+            digest=header.digest,
+            parent_digest=header.parent_qc.block_digest,
+            round=header.round,
+            height=header.height,
+            requests=requests,
+            spans=summary.spans,
+            head_rows=summary.heads,
+            sessions_tree=self._build_sessions_tree(summary.heads),
+            session_counts=summary.session_counts,
+            wait_counts=summary.wait_counts,
+            commits_parent=header.round == header.parent_qc.round + 1,
+            ends_view=header.round == get_last_round(get_view(header.round)),
+        )
+        return block, summary
+
+    def _extends_sessions(self, requests: RequestTable, summary: PayloadSummary) -> bool:
+        """The last signature of each session covers its hash chain."""
+        return summary.is_chained and self.find_forged_request(requests, summary.last_indexes) < 0
+
+    def _build_sessions_tree(self, head_rows: bytes) -> bytes:
+        return self.content.build_tree(self.content.hash_heads(head_rows))
+
+    def _create_anchor(self, header: Header, head_rows: bytes, state: State) -> ExecutedBlock:
+        block, _ = self.create_block(Proposal(header, ()), head_rows)
+        origin = b"restored" + state.digests.snapshot_digest
+        return ExecutedBlock(block, state, Commit(block.proposal, state.digests), origin)
+
+    def _build_genesis(self) -> ExecutedBlock:
+        config = self._config
+        state = create_genesis_state(
+            self.content,
+            config.session_count,
+            config.snapshot_interval_bytes,
+            config.snapshot_interval_block_count,
+            config.preload,
+        )
+        head_rows = pack_heads((SessionHead(),) * config.session_count)
+        header = Header(
+            round=0,
+            height=0,
+            proposer=NO_NODE,
+            # Not round -1: genesis has no parent to commit.
+            parent_qc=QuorumCertificate(-2, ZERO_DIGEST, NO_NODE, b"", b"", b""),
+            entry_tc=None,
+            nominee=NO_NODE,
+            recent_leaders=(),
+            payload_digest=config.cluster_id,
+            payload_bytes=0,
+            first_position=0,
+            command_count=0,
+            is_full=False,
+            sessions_root=get_root(self._build_sessions_tree(head_rows)),
+            execution=state.digests,
+            signature=b"",
+        )
+        return self._create_anchor(header, head_rows, state)
 
 
 def may_carry_payload(parent: Header, round_number: int, execution: ExecutionDigests) -> bool:
@@ -177,19 +241,6 @@ def may_carry_payload(parent: Header, round_number: int, execution: ExecutionDig
     )
 
 
-def advance_heads(
-    heads: Sequence[SessionHead], requests: Sequence[Request]
-) -> tuple[SessionHead, ...]:
-    advanced = list(heads)
-    for session, request in {request.session: request for request in requests}.items():
-        advanced[session] = SessionHead(request.sequence, request.digest)
-    return tuple(advanced)
-
-
-def build_sessions_tree(heads: Sequence[SessionHead]) -> MerkleTree:
-    return MerkleTree([hash_session_head(session, head) for session, head in enumerate(heads)])
-
-
 def extend_recent_leaders(
     config: ClusterConfig, parent: Header, round_number: int, proposer: int
 ) -> tuple[int, ...]:
@@ -197,32 +248,3 @@ def extend_recent_leaders(
         return parent.recent_leaders
     count = min(_MAX_RECENT_LEADER_COUNT, config.f + 1)
     return (*parent.recent_leaders, proposer)[-count:]
-
-
-def _build_genesis(config: ClusterConfig) -> ExecutedBlock:
-    state = create_genesis_state(
-        config.session_count,
-        config.snapshot_interval_bytes,
-        config.snapshot_interval_block_count,
-        config.preload,
-    )
-    heads = (SessionHead(),) * config.session_count
-    header = Header(
-        round=0,
-        height=0,
-        proposer=NO_NODE,
-        # Not round -1: genesis has no parent to commit.
-        parent_qc=QuorumCertificate(-2, ZERO_DIGEST, NO_NODE, b"", b"", b""),
-        entry_tc=None,
-        nominee=NO_NODE,
-        recent_leaders=(),
-        payload_digest=config.cluster_id,
-        payload_bytes=0,
-        first_position=0,
-        command_count=0,
-        is_full=False,
-        sessions_root=build_sessions_tree(heads).root,
-        execution=state.digests,
-        signature=b"",
-    )
-    return _create_anchor(header, heads, state)

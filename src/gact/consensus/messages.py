@@ -7,7 +7,7 @@ from msgspec import Struct
 from gact.crypto.hashing import hash_fields
 from gact.state.commands import Request, SessionHead
 from gact.state.digests import ExecutionDigests
-from gact.state.results import ResultsProof
+from gact.state.result_chains import ResultsProof
 
 
 class WireStruct(Struct, frozen=True, array_like=True):
@@ -56,14 +56,10 @@ class Proposal(WireStruct, frozen=True, dict=True, tag=2):
     """A header with its payload. Commands run in the order of `requests`, grouped by session."""
 
     header: Header
-    requests: tuple[Request, ...]
+    requests: tuple[Request, ...]  # see `ContentScheme.export_requests`
 
     def __hash__(self) -> int:
         return hash(self.header)
-
-    @cached_property
-    def has_matching_payload(self) -> bool:
-        return hash_payload(self.requests) == self.header.payload_digest
 
 
 class Vote(WireStruct, frozen=True, gc=False, tag=3):
@@ -228,21 +224,20 @@ class Submit(WireStruct, frozen=True, tag=16):
     view: int  # the highest view that the client knows; 0 at first
     acknowledged_sequence: int
     overdue_result_sequence: int  # 0: no result is overdue
+    group: int = 0  # sessions that name one positive group share replies, at the lowest's address
 
 
 class Acknowledgement(WireStruct, frozen=True, tag=17):
-    """Proves that `head`, and so each earlier request of the session, is committed."""
+    """Proves that each of `heads`, and so each earlier request of its session, is committed."""
 
-    session: int
-    head: SessionHead
-    path: tuple[bytes, ...]  # from the head to header.sessions_root
+    heads: bytes  # a `head_row` for each of some sessions, ascending
+    paths: bytes  # from each head to header.sessions_root
     header: Header
     child: Header  # extends `header` in the very next round
     child_qc: QuorumCertificate
 
 
 class ReadResults(WireStruct, frozen=True, tag=18):
-    session: int
     proof: ResultsProof  # against header.execution.results_root
     header: Header
     qc: QuorumCertificate
@@ -297,7 +292,3 @@ class Encapsulated(WireStruct, frozen=True, tag=21):
 
 Reply = Acknowledgement | ReadResults | Redirect | Refusal
 Message = PeerMessage | Encapsulated | Submit | Reply
-
-
-def hash_payload(requests: tuple[Request, ...]) -> bytes:
-    return hash_fields("payload", [(request.digest, request.signature) for request in requests])

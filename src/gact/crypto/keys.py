@@ -9,6 +9,7 @@ from nacl.signing import SigningKey, VerifyKey
 
 from gact.crypto.bls import AggregateVerifier, ShareSigner, aggregate_shares
 from gact.crypto.hashing import hash_fields
+from gact.crypto.scheme import ContentHash
 
 SECRET_BYTES = 32
 
@@ -51,6 +52,8 @@ class PrivateKeys:
 
 class PublicKeyScheme:
     """The `SignatureScheme` of a live cluster. The first `node_count` members are nodes."""
+
+    content_hash: ContentHash = "blake3"
 
     def __init__(self, public_keys: Sequence[PublicKeys], node_count: int) -> None:
         self._verify_keys = [VerifyKey(keys.signing_key) for keys in public_keys]

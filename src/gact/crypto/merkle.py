@@ -19,6 +19,9 @@ class MerkleTree:
             level = list(map(_hash_children, level[::2], level[1::2]))
         self.root = level[0]
 
+    def join_levels(self) -> bytes:
+        return b"".join([node for level in self._levels for node in level]) + self.root
+
     def get_path(self, index: int) -> tuple[bytes, ...]:
         return tuple([level[(index >> depth) ^ 1] for depth, level in enumerate(self._levels)])
 

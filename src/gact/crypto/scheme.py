@@ -1,11 +1,17 @@
 """The signature interface that the real scheme and the simulator's token scheme implement."""
 
 from collections.abc import Iterable, Sequence
-from typing import Protocol
+from typing import Literal, Protocol
+
+MAX_SIGNATURE_BYTES = 256
+
+ContentHash = Literal["blake3", "modelled"]
 
 
 class SignatureScheme(Protocol):
     """The public keys of a cluster. No method raises on malformed signature bytes."""
+
+    content_hash: ContentHash  # of requests, session heads and results
 
     def verify(self, address: int, message: bytes, signature: bytes, /) -> bool:
         """Check an individual signature of a node or a session."""

@@ -14,6 +14,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from gact.crypto.hashing import hash_fields
+from gact.crypto.scheme import ContentHash
 
 SHARE_BYTES = 8
 CACHED_STATEMENT_COUNT = 64
@@ -47,7 +48,8 @@ class TokenScheme:
     of all of them.
     """
 
-    def __init__(self, seed: int, node_count: int) -> None:
+    def __init__(self, seed: int, node_count: int, content_hash: ContentHash = "blake3") -> None:
+        self.content_hash = content_hash
         self._key = hash_fields("token-key", seed)
         self._node_count = node_count
         self._signers: dict[int, TokenSigner] = {}

@@ -5,19 +5,21 @@ from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
-from blake3 import blake3
 from msgspec import Struct, msgpack
 
 from gact.arrays import IntArray
-from gact.core.stamps import NO_STAMP
+from gact.crypto.scheme import ContentHash
 from gact.errors import VersionError
 from gact.evidence.frames import CompressedFrameWriter, DamagedTraceError, FrameReader
-from gact.state.results import ResultEntry
+from gact.state import result_row
+from gact.state.content_schemes import CONTENT_SCHEMES
+from gact.state.requests import RequestTable
+from gact.state.results import ResultTable
 
 FORMAT_VERSION = 2
 """Covers the generated workload too: change it when a specification yields other commands.
 
-Version 1, which is read too, has no stamps.
+Version 1, which is read too, lacks the fields of `_Frame` that have a default.
 """
 
 # Each table is a list of int64 rows whose first column is the session.
@@ -37,8 +39,9 @@ class _Frame(Struct, frozen=True):
     results: bytes
     expiries: bytes
     signed_counts: list[int] | None  # by session, in the last frame only
-    acknowledged_digests: list[bytes] | None = None  # likewise, and optional
     stamps: bytes = b""
+    content_hash: ContentHash = "blake3"  # of the requests in the log, and of the results here
+    has_value_pool: bool = False  # see `Workload`
 
 
 class SessionEvidence(Struct, frozen=True):
@@ -46,13 +49,7 @@ class SessionEvidence(Struct, frozen=True):
     results: Table
     expiries: Table
     signed_count: int
-    # `Session.acknowledged_digest`: it covers the signed request of each row of `acknowledgements`.
-    acknowledged_digest: bytes
-    stamps: IntArray  # by sequence - 1
-
-    def get_stamps(self, sequences: range) -> list[int]:
-        stamps: list[int] = self.stamps[sequences.start - 1 : sequences.stop - 1].tolist()
-        return stamps + [NO_STAMP] * (len(sequences) - len(stamps))
+    stamps: IntArray  # by sequence - 1; empty in version 1
 
     def compute_request_indexes(self, sequences: IntArray) -> IntArray:
         """Return the offered request that each sequence carries; expired requests have none."""
@@ -64,6 +61,8 @@ class SessionEvidence(Struct, frozen=True):
 class ClientEvidence(Struct, frozen=True):
     sessions: list[SessionEvidence]
     is_complete: bool  # False if the load generator was killed, or its file is damaged
+    content_hash: ContentHash = "blake3"
+    has_value_pool: bool = True
 
     def find_acknowledged_height(self) -> int:
         return max(int(item.acknowledgements["height"].max(initial=0)) for item in self.sessions)
@@ -73,70 +72,86 @@ def get_evidence_path(run_directory: Path) -> Path:
     return run_directory / "clients" / "outcomes.trace"
 
 
-def hash_results(value_lengths: bytes, values: bytes) -> int:
-    """Return a 48-bit digest of the columns of a `ResultEntry`."""
-    return int.from_bytes(blake3(values + value_lengths).digest(6), "little")
-
-
 class EvidenceWriter:
     """An `OutcomeListener` that appends to the evidence file of a run directory."""
 
-    def __init__(self, run_directory: Path) -> None:
+    def __init__(self, run_directory: Path, content_hash: ContentHash) -> None:
         self.acknowledged_height = 0
         self._file = CompressedFrameWriter(get_evidence_path(run_directory))
-        self._acknowledgements: list[int] = []
-        self._results: list[int] = []
-        self._expiries: list[int] = []
-        self._stamps: list[int] = []
+        self._content_hash = content_hash
+        self._content = CONTENT_SCHEMES[content_hash](b"")
+        self._acknowledgements, self._results = _Rows(2), _Rows(3)
+        self._expiries, self._stamps = _Rows(3), _Rows(2)
+        self._result_digests: list[IntArray] = []
 
-    def handle_acknowledgement(
-        self, now_us: int, session: int, sequences: range, height: int
-    ) -> None:
-        self._acknowledgements += session, sequences[-1], height, now_us
+    def handle_acknowledgements(self, now_us: int, outcomes: IntArray, height: int) -> None:
+        self._acknowledgements.add_rows(outcomes, height, now_us)
         self.acknowledged_height = max(self.acknowledged_height, height)
-        if len(self._acknowledgements) >= _FRAME_ROW_COUNT * len(ACKNOWLEDGEMENT_COLUMNS):
+        if self._acknowledgements.count >= _FRAME_ROW_COUNT:
             self._write_frame()
 
-    def handle_results(self, now_us: int, session: int, entry: ResultEntry) -> None:
-        digest = hash_results(entry.value_lengths, entry.values)
-        self._results += session, entry.first_sequence, entry.last_sequence, digest, now_us
+    def handle_results(self, now_us: int, entries: ResultTable) -> None:
+        rows = entries.view_rows()
+        sizes = rows[:, result_row.RESULT_COUNT : result_row.VALUE_BYTES + 1].copy()
+        digests = self._content.hash_reads(sizes, entries.value_lengths, entries.values)
+        self._result_digests.append(digests)
+        self._results.add_rows(rows, now_us)
 
     def handle_lost_results(self, session: int, sequence: int) -> None:
         """Record nothing: a request without a result row counts as unanswered."""
 
-    def record_stamp(self, session: int, stamp: int) -> None:
-        self._stamps += session, stamp
+    def record_stamps(self, requests: RequestTable) -> None:
+        self._stamps.add_rows(requests.rows)
 
     def record_expiry(self, session: int, sequence: int, request_index: int) -> None:
-        self._expiries += session, sequence, request_index
+        self._expiries.add_rows(np.array([[session, sequence, request_index]]))
 
     def flush_expiries(self) -> None:
-        """Call this before sending: without the expiries, a request's commands cannot be
-        rebuilt.
-        """
-        if self._expiries:
+        """Call this before sending: a request's commands cannot be rebuilt without the expiries."""
+        if self._expiries.count:
             self._write_frame()
 
-    def close(
-        self, signed_counts: list[int], acknowledged_digests: list[bytes] | None = None
-    ) -> None:
-        self._write_frame(signed_counts, acknowledged_digests)
+    def close(self, signed_counts: list[int]) -> None:
+        self._write_frame(signed_counts)
 
-    def _write_frame(
-        self,
-        signed_counts: list[int] | None = None,
-        acknowledged_digests: list[bytes] | None = None,
-    ) -> None:
+    def _write_frame(self, signed_counts: list[int] | None = None) -> None:
+        results = self._results.take_rows()
+        if self._result_digests:
+            results = np.insert(results, 3, np.concatenate(self._result_digests), axis=1)
         frame = _Frame(
-            _encode_table(self._acknowledgements, ACKNOWLEDGEMENT_COLUMNS),
-            _encode_table(self._results, RESULT_COLUMNS),
-            _encode_table(self._expiries, EXPIRY_COLUMNS),
+            _encode_table(self._acknowledgements.take_rows()),
+            _encode_table(results),
+            _encode_table(self._expiries.take_rows()),
             signed_counts,
-            acknowledged_digests,
-            _encode_table(self._stamps, STAMP_COLUMNS),
+            _encode_table(self._stamps.take_rows()),
+            self._content_hash,
+            has_value_pool=True,
         )
-        self._acknowledgements, self._results, self._expiries, self._stamps = [], [], [], []
+        self._result_digests = []
         self._file.append_frame(bytes([FORMAT_VERSION]) + msgpack.encode(frame))
+
+
+class _Rows:
+    """Collects the first columns of tables, each followed by values that its rows share."""
+
+    def __init__(self, width: int) -> None:
+        self.count = 0
+        self._width = width
+        self._parts: list[bytes] = []
+        self._shared_values: list[tuple[int, ...]] = []
+
+    def add_rows(self, rows: IntArray, *shared_values: int) -> None:
+        self.count += len(rows)
+        self._parts.append(rows[:, : self._width].tobytes())
+        self._shared_values.append(shared_values)
+
+    def take_rows(self) -> IntArray:
+        rows = np.frombuffer(b"".join(self._parts), np.int64).reshape(-1, self._width)
+        if self.count:
+            counts = [len(part) // (8 * self._width) for part in self._parts]
+            rows = np.hstack((rows, np.array(self._shared_values, np.int64).repeat(counts, 0)))
+        self.count, self._parts, self._shared_values = 0, [], []
+        return rows
 
 
 def read_client_evidence(run_directory: Path, session_count: int) -> ClientEvidence:
@@ -153,11 +168,10 @@ def read_client_evidence(run_directory: Path, session_count: int) -> ClientEvide
         )
     )
     counts = signed_counts or [int(table["sequence"].max(initial=0)) for table in acknowledgements]
-    digests = (frames and frames[-1].acknowledged_digests) or [b""] * session_count
     stamps = [table["stamp"] for table in stamp_tables]
-    columns = acknowledgements, results, expiries, counts, digests, stamps
-    sessions = list(map(SessionEvidence, *columns))
-    return ClientEvidence(sessions, is_complete=signed_counts is not None)
+    sessions = list(map(SessionEvidence, acknowledgements, results, expiries, counts, stamps))
+    model = (frames[0].content_hash, frames[0].has_value_pool) if frames else ()
+    return ClientEvidence(sessions, signed_counts is not None, *model)
 
 
 def _read_frames(path: Path) -> list[_Frame]:
@@ -173,9 +187,8 @@ def _read_frames(path: Path) -> list[_Frame]:
     return frames
 
 
-def _encode_table(cells: list[int], columns: tuple[str, ...]) -> bytes:
+def _encode_table(rows: IntArray) -> bytes:
     """Group rows by session, and store the differences between rows by byte plane."""
-    rows = np.array(cells, np.int64).reshape(-1, len(columns))
     rows = rows[rows[:, 0].argsort(kind="stable")]
     return np.diff(rows, axis=0, prepend=0).astype("<i8", order="C").view(np.uint8).T.tobytes()
 

@@ -26,6 +26,11 @@ class RequestSchedule(Struct, frozen=True):
     last_scheduled_us: IntArray
     due_us: IntArray  # the end of the run interval in which the request's commands arrive
 
+    @property
+    def scheduled_us(self) -> IntArray:
+        """The time from which a request's commands wait on average."""
+        return (self.first_scheduled_us + self.last_scheduled_us) >> 1
+
 
 class RateProfile:
     """Converts between time and intensity: the expected command count so far, times MEAN_GAP."""

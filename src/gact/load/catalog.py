@@ -18,8 +18,8 @@ _CACHED_CHUNKS_PER_SESSION = 3
 class RequestCatalog:
     def __init__(self, run_directory: Path, spec: ExperimentSpec) -> None:
         session_count = spec.load.session_count
-        self._workload = Workload(spec)
-        self._evidence = read_client_evidence(run_directory, session_count).sessions
+        evidence = read_client_evidence(run_directory, session_count)
+        self._workload, self._evidence = Workload(spec, evidence.has_value_pool), evidence.sessions
         self._iterators = list(map(self._workload.iterate_schedules, range(session_count)))
         self._schedules: list[list[RequestSchedule]] = [[] for _ in range(session_count)]
         self._get_chunk = lru_cache(_CACHED_CHUNKS_PER_SESSION * session_count)(self._build_chunk)
@@ -47,7 +47,7 @@ class RequestCatalog:
             - 1
         )
         chunk = self._get_chunk(session, index)
-        return chunk.build_request(request_index - schedules[index].first_request_index)
+        return chunk.get_commands(request_index - schedules[index].first_request_index)
 
     def _build_chunk(self, session: int, chunk_index: int) -> CommandChunk:
         return self._workload.build_chunk(self._schedules[session][chunk_index])

@@ -7,9 +7,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gact.arrays import FloatArray, IntArray
-from gact.native.memory import Int64Column, UInt16Column, UInt32Column
+from gact.native.memory import Int64Column, UInt16Column, UInt32Column, get_address
+from gact.state import request_row
+from gact.state.commands import COMMAND_OVERHEAD_BYTES, NO_VALUE, REQUEST_OVERHEAD_BYTES
 
-_NO_VALUE = 0xFFFFFFFF
 _SLOT_BITS = 12
 _RANK_FRACTION_BITS = 12
 _OFFSET_BITS = 21  # an offset times a fixed-point rank below 2**30 fits in 63 bits
@@ -53,28 +54,53 @@ def select_values(
 
 
 def select_gets(
-    words: Int64Column,
-    probability: float,
-    value_lengths: NDArray[np.uint32],
-    bounds: IntArray,
-    value_bounds: IntArray,
-    get_counts: IntArray,
-    request_count: int,
+    words: Int64Column, probability: float, value_lengths: NDArray[np.uint32], count: int
 ) -> int:
     """Mark the gets in `value_lengths`, by the bits of `words` that `select_ranks` ignores."""
     threshold = int(np.rint(probability * (1 << _FLAG_BITS)))
-    for request in range(request_count):
-        value_bytes = get_count = 0
-        for index in range(bounds[request], bounds[request + 1]):
-            is_get = words[index] >> _OFFSET_BITS & ((1 << _FLAG_BITS) - 1) < threshold
-            get_count += is_get
-            value_bytes += value_lengths[index] * (1 - is_get)
-            value_lengths[index] |= _NO_VALUE * is_get
-        value_bounds[request + 1], get_counts[request] = (
-            value_bounds[request] + value_bytes,
-            get_count,
-        )
+    for index in range(count):
+        is_get = words[index] >> _OFFSET_BITS & ((1 << _FLAG_BITS) - 1) < threshold
+        value_lengths[index] |= NO_VALUE * is_get
     return 0
+
+
+def describe_requests(
+    session: int,
+    bounds: IntArray,
+    request_count: int,
+    scheduled_us: IntArray,
+    due_us: IntArray,
+    key_lengths: bytes,
+    value_lengths: NDArray[np.uint32],
+    keys: IntArray,
+    values: bytes,
+    value_offset: int,
+    value_period: int,
+    rows: IntArray,
+) -> int:
+    """Fill the zeroed `rows`, and return their address. Keys have 8 bytes."""
+    for request in range(request_count):
+        row, start, end = request * request_row.WIDTH, bounds[request], bounds[request + 1]
+        value_bytes = get_count = 0
+        for index in range(start, end):
+            get_count += value_lengths[index] == NO_VALUE
+            value_bytes += value_lengths[index]
+        value_bytes -= get_count * NO_VALUE
+        overhead_bytes = REQUEST_OVERHEAD_BYTES + COMMAND_OVERHEAD_BYTES * (end - start)
+        rows[row + request_row.SESSION] = session
+        rows[row + request_row.COMMAND_COUNT] = end - start
+        rows[row + request_row.SIZE_BYTES] = overhead_bytes + 8 * (end - start) + value_bytes
+        rows[row + request_row.KEY_BYTES] = 8 * (end - start)
+        rows[row + request_row.VALUE_BYTES] = value_bytes
+        rows[row + request_row.KEY_LENGTHS] = get_address(key_lengths)
+        rows[row + request_row.VALUE_LENGTHS] = get_address(value_lengths) + 4 * start
+        rows[row + request_row.KEYS] = get_address(keys) + 8 * start
+        rows[row + request_row.VALUES] = get_address(values) + value_offset % value_period
+        rows[row + request_row.HAS_GETS] = get_count > 0
+        rows[row + request_row.SCHEDULED_US] = scheduled_us[request]
+        rows[row + request_row.DUE_US] = due_us[request]
+        value_offset += value_bytes
+    return get_address(rows)
 
 
 def _interpolate(x: float, xs: FloatArray, ys: FloatArray, point_count: int) -> float:

@@ -42,9 +42,7 @@ async def _offer_load(
     terminated = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
     shared = SharedWork(directory.config, directory.membership.create_scheme())
-    generator = LoadGenerator(
-        spec, shared, directory.load_private_keys, run_directory, shares_memory=False
-    )
+    generator = LoadGenerator(spec, shared, directory.load_private_keys, run_directory)
     shapers = {
         session: LinkShaper(spec, directory.config.node_count + session, directory.path, clock)
         for session in range(spec.load.session_count)

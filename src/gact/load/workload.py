@@ -5,15 +5,13 @@ generated in chunks, each from its own bit streams, so one chunk is rebuilt with
 """
 
 from collections.abc import Iterator
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache
 from math import ceil, sqrt
 
 import numpy as np
-from blake3 import blake3
 from msgspec import Struct
 
 from gact.arrays import IntArray
-from gact.deferred import defer_bytes
 from gact.load import sampling
 from gact.load.arrivals import RateProfile, RequestSchedule
 from gact.load.compiled import kernels
@@ -21,54 +19,37 @@ from gact.load.population import build_population
 from gact.load.sampling import MEAN_GAP
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.load import KEY_BYTES
-from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, Commands
-
-OWNER_NONCE = 0
-"""Of every generated request: the load generator is the first and only owner of its sessions."""
+from gact.state import request_row
+from gact.state.commands import COMMAND_OVERHEAD_BYTES, NO_VALUE, REQUEST_OVERHEAD_BYTES, Commands
+from gact.state.requests import read_request
 
 _KEY_LENGTH = KEY_BYTES.to_bytes(2, "little")
 _MAX_CHUNK_BYTES = 512 << 10
 _MAX_TOTAL_CHUNK_BYTES = 64 << 20  # for one chunk of each session
+_POOL_PERIOD_BYTES = 65_521  # a prime, so that equally long values start at every offset
 
 
-class CommandChunk(Struct, frozen=True):
-    """The commands of one `RequestSchedule`, as the columns of `Commands`."""
+class CommandChunk(Struct, frozen=True, eq=False):
+    """The requests of one `RequestSchedule`. A key is its id in KEY_BYTES little-endian bytes."""
 
-    bounds: list[int]
-    get_counts: list[int]  # of each request
-    keys: bytes  # a key is its id in KEY_BYTES little-endian bytes
-    value_lengths: bytes
-    value_bounds: list[int]  # of each request, in `value_stream`
-    value_stream: blake3
+    rows: IntArray  # unsigned, with owner nonce 0: the generator is its sessions' only owner
+    address: int  # of `rows`
+    columns: tuple[object, ...]  # what the addresses in `rows` point into
 
-    def build_request(
-        self, index: int, defers_values: bool = False, request_count: int = 1
-    ) -> Commands:
-        """Return the commands of `request_count` consecutive requests.
-
-        Generating the values only now is faster than loading stored ones from memory.
-        """
-        start, stop = self.bounds[index], self.bounds[index + request_count]
-        offset, stream = self.value_bounds[index], self.value_stream
-        size_bytes = self.value_bounds[index + request_count] - offset
-        return Commands(
-            _KEY_LENGTH * (stop - start),
-            self.value_lengths[4 * start : 4 * stop],
-            self.keys[KEY_BYTES * start : KEY_BYTES * stop],
-            defer_bytes(partial(stream.digest, size_bytes, seek=offset), size_bytes)
-            if defers_values
-            else stream.digest(size_bytes, seek=offset),
-        )
+    def get_commands(self, index: int) -> Commands:
+        return read_request(self.rows[index], self).commands
 
 
 class Workload:
     """Specifications that offer the same load, such as a run's and its control's, compare equal."""
 
-    def __init__(self, spec: ExperimentSpec) -> None:
+    def __init__(self, spec: ExperimentSpec, has_value_pool: bool = True) -> None:
+        """Without a pool, each chunk has its own stream of values, as in stored earlier runs."""
         load, config = spec.load, build_cluster_config(spec)
         regions = spec.network.resolve_settings().regions
         self.population = build_population(load, regions)
         self._seed = spec.seed
+        self._has_value_pool = has_value_pool
         self._load = load
         self._profile = RateProfile(load, spec.duration_s)
         sizes = load.list_command_sizes()
@@ -81,6 +62,7 @@ class Workload:
         self._request_command_limit = max(1, min(config.max_run_command_count, fitting_count))
         chunk_bytes = min(_MAX_CHUNK_BYTES, _MAX_TOTAL_CHUNK_BYTES // load.session_count)
         self._chunk_command_limit = 1 + int(chunk_bytes / load.compute_mean_size_bytes())
+        self._key_lengths = _KEY_LENGTH * self._request_command_limit
         self._inputs = (spec.seed, spec.duration_s, load, regions, self._request_command_limit)
 
     def __eq__(self, other: object) -> bool:
@@ -128,28 +110,28 @@ class Workload:
         value_lengths = sampling.draw_weighted_values(
             ("sizes", *labels), self._value_lengths, self._size_weights, count
         )
-        request_count = len(bounds) - 1
-        value_bounds, get_counts = (
-            np.zeros(request_count + 1, np.int64),
-            np.empty(request_count, np.int64),
+        kernels.select_gets(words, load.read_fraction, value_lengths, count)
+        if self._has_value_pool:
+            offset, period = int.from_bytes(words[:4], "little"), _POOL_PERIOD_BYTES
+            values = self._value_pool
+        else:
+            size_bytes = int(value_lengths[value_lengths != NO_VALUE].sum())
+            values = sampling.open_stream(("values", *labels)).digest(size_bytes)
+            offset, period = 0, size_bytes + 1
+        rows = np.zeros((len(bounds) - 1, request_row.WIDTH), np.int64)
+        times_us = schedule.scheduled_us, schedule.due_us
+        columns = self._key_lengths, value_lengths, key_ids, values
+        address = kernels.describe_requests(
+            *(schedule.session, bounds, len(rows), *times_us, *columns, offset, period, rows)
         )
-        kernels.select_gets(
-            words,
-            load.read_fraction,
-            value_lengths,
-            bounds,
-            value_bounds,
-            get_counts,
-            request_count,
-        )
-        return CommandChunk(
-            bounds.tolist(),
-            get_counts.tolist(),
-            key_ids.tobytes(),
-            value_lengths.tobytes(),
-            value_bounds.tolist(),
-            sampling.open_stream(("values", *labels)),
-        )
+        return CommandChunk(rows, address, columns)
+
+    @cached_property
+    def _value_pool(self) -> bytes:
+        """A request's values are a range of these periodic bytes, so they need no memory."""
+        request_count = min(self._request_command_limit, self._chunk_command_limit)
+        period_count = 2 + request_count * int(self._value_lengths.max()) // _POOL_PERIOD_BYTES
+        return sampling.open_stream(("pool", self._seed)).digest(_POOL_PERIOD_BYTES) * period_count
 
     def _draw_arrivals(self, session: int, command_index: int, start: int, count: int) -> IntArray:
         if self._load.arrivals == "poisson":

@@ -1,9 +1,18 @@
 """The inputs of a node's step function."""
 
+from collections.abc import Iterator
+
+import numpy as np
 from msgspec import Struct
 
+from gact.arrays import BoolArray, IntArray
+from gact.consensus import submit_row
 from gact.consensus.messages import Message, Submit
 from gact.consensus.records import RecoveredState
+from gact.core.config import NO_NODE
+from gact.state.commands import MAX_SEQUENCE
+from gact.state.content import ContentScheme
+from gact.state.requests import RequestTable
 
 
 class Start(Struct, frozen=True):
@@ -15,10 +24,36 @@ class TimerExpiry(Struct, frozen=True):
     """At least one of the node's timers has expired. An early one does nothing."""
 
 
-class Submissions(Struct, frozen=True):
-    """Clients' messages that arrived together, each after its authenticated session."""
+class Submissions(Struct, frozen=True, eq=False):
+    """Clients' messages that are sent, or arrive, together. Nothing changes `submits`."""
 
-    items: tuple[tuple[int, Submit], ...]
+    submits: IntArray  # a `submit_row` each, by ascending authenticated session
+    requests: RequestTable  # those that `submits` name, and possibly others
+
+    @property
+    def sessions(self) -> IntArray:
+        return self.submits[:, submit_row.SESSION]
+
+    def select_submits(self, is_selected: BoolArray) -> "Submissions":
+        return Submissions(self.submits[is_selected], self.requests)
+
+    def remove_requests(self, is_selected: BoolArray) -> "Submissions":
+        """Return the same messages, the selected ones without their requests."""
+        submits = self.submits.copy()
+        submits[is_selected, submit_row.SIZE_BYTES : submit_row.REQUEST_COUNT + 1] = 0
+        return Submissions(submits, self.requests)
+
+    def iterate_messages(self) -> Iterator[tuple[int, int, Submit]]:
+        """Yield each message after its session and its destination."""
+        for session, node, _, first_index, count, *fields in self.submits.tolist():
+            yield session, node, Submit(self.requests[first_index : first_index + count], *fields)
+
+
+def tabulate_submit(content: ContentScheme, session: int, submit: Submit) -> Submissions:
+    fields = submit.view, submit.acknowledged_sequence, submit.overdue_result_sequence, submit.group
+    row = [session, NO_NODE, 0, 0, len(submit.requests)]
+    row += [min(max(field, 0), MAX_SEQUENCE) for field in fields]
+    return Submissions(np.array([row], np.int64), content.tabulate_requests(submit.requests))
 
 
 Input = Start | TimerExpiry | Submissions | Message

@@ -1,11 +1,10 @@
-"""Building, reading and validating columnar commands."""
+"""Building and reading columnar commands."""
 
 import struct
 from collections.abc import Iterable, Sequence
 
 from gact.errors import InputError
-from gact.state.commands import NO_VALUE, Commands, Request
-from gact.state.compiled import kernels
+from gact.state.commands import NO_VALUE, Commands
 
 MAX_KEY_BYTES = 0xFFFF
 
@@ -28,7 +27,7 @@ def read_commands(commands: Commands) -> list[Command]:
     key_lengths = struct.unpack(f"<{len(commands.key_lengths) >> 1}H", commands.key_lengths)
     end = 0
     keys = [commands.keys[end : (end := end + length)] for length in key_lengths]
-    values = split_values(commands.value_lengths, bytes(commands.values))
+    values = split_values(commands.value_lengths, commands.values)
     return list(zip(keys, values, strict=True))
 
 
@@ -45,30 +44,3 @@ def split_values(value_lengths: bytes, values: bytes) -> list[bytes | None]:
         None if length == NO_VALUE else values[end : (end := end + length)]
         for length in struct.unpack(f"<{len(value_lengths) >> 2}I", value_lengths)
     ]
-
-
-def concatenate_commands(parts: Sequence[Commands]) -> Commands:
-    return Commands(
-        b"".join([part.key_lengths for part in parts]),
-        b"".join([part.value_lengths for part in parts]),
-        b"".join([part.keys for part in parts]),
-        b"".join([bytes(part.values) for part in parts]),
-    )
-
-
-def are_well_formed(requests: Sequence[Request]) -> bool:
-    """Return whether each request's length columns describe exactly its data columns."""
-    check_lengths = kernels.check_lengths
-    for request in requests:
-        if request.has_checked_lengths:
-            continue
-        commands = request.commands
-        key_lengths, value_lengths = commands.key_lengths, commands.value_lengths
-        row_count = len(key_lengths) >> 1
-        if len(key_lengths) & 1 or len(value_lengths) != 4 * row_count:
-            return False
-        value_bytes = check_lengths(key_lengths, value_lengths, row_count, len(commands.keys))
-        if value_bytes != len(commands.values):
-            return False
-        request.__dict__["has_checked_lengths"] = True
-    return True

@@ -1,5 +1,6 @@
 """Columnar commands, and the signed requests in which a session sends them."""
 
+from collections.abc import Sequence
 from functools import cached_property, lru_cache
 from typing import ClassVar
 
@@ -13,13 +14,14 @@ NO_VALUE = 0xFFFFFFFF
 
 REQUEST_OVERHEAD_BYTES = 128
 COMMAND_OVERHEAD_BYTES = 6
+MAX_SEQUENCE = 1 << 61
 
 
 class Commands(Struct, frozen=True, array_like=True, gc=False):
     key_lengths: bytes  # little-endian uint16 per command
     value_lengths: bytes  # little-endian uint32 per command; NO_VALUE marks a get
     keys: bytes
-    values: bytes  # in a simulation it may be a DeferredBytes: read it through `bytes()`
+    values: bytes
 
 
 class Request(Struct, frozen=True, array_like=True, dict=True):
@@ -36,7 +38,6 @@ class Request(Struct, frozen=True, array_like=True, dict=True):
     # Derived attributes of each instance. ClassVar excludes them from the encoded fields.
     command_count: ClassVar[int]
     size_bytes: ClassVar[int]  # the approximate encoded size
-    has_checked_lengths: ClassVar[bool] = False  # `are_well_formed` has accepted it
 
     def __post_init__(self) -> None:
         commands, attributes = self.commands, self.__dict__
@@ -46,6 +47,7 @@ class Request(Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def digest(self) -> bytes:
+        """The digest under `ExactContent`."""
         link = self.session, self.sequence, self.previous_digest
         return hash_request(*link, self.owner_nonce, self.commands, self.stamp)
 
@@ -68,6 +70,10 @@ def hash_request(
     """NO_STAMP is not hashed: stored blocks hold requests that were signed without the field."""
     stamps = () if stamp == NO_STAMP else (stamp,)
     return hash_fields("run", session, sequence, previous_digest, owner_nonce, commands, *stamps)
+
+
+def hash_payload(requests: Sequence[Request]) -> bytes:
+    return hash_fields("payload", [(request.digest, request.signature) for request in requests])
 
 
 @lru_cache(128)  # the proposer, the validator and the client hash the same head

@@ -6,33 +6,22 @@ from numpy.typing import NDArray
 from gact.arrays import ByteArray, IntArray
 from gact.native.memory import (
     Int64Column,
-    UInt16Column,
-    UInt32Column,
     copy_memory,
     get_address,
     load_word,
     prefetch_memory,
     store_word,
 )
+from gact.state import request_row
+from gact.state.commands import NO_VALUE
+from gact.state.kernel_support import load_uint8, load_uint16, load_uint32
 
 _Slots = NDArray[np.int32]
 
-_NO_VALUE = 0xFFFFFFFF
 _CHUNK_BYTES = 1 << 20
 _SHARD_FIELD_COUNT = 256  # the next address, the extent's end, and a free list per size class
 _PREFETCH_DISTANCE = 12
 _MIXING_MULTIPLIER = 0x2545F4914F6CDD1D
-
-
-def check_lengths(
-    key_lengths: UInt16Column, value_lengths: UInt32Column, row_count: int, key_bytes: int
-) -> int:
-    """Return the total size of the values, or -1 unless that of the keys is `key_bytes`."""
-    value_bytes = 0
-    for row in range(row_count):
-        key_bytes -= key_lengths[row]
-        value_bytes += value_lengths[row] if value_lengths[row] != _NO_VALUE else 0
-    return value_bytes if key_bytes == 0 else -1
 
 
 def _mix_word(word: int, seed: int) -> int:
@@ -45,18 +34,18 @@ def _compute_next_slot(slot: int, tag: int, seed: int, slot_mask: int) -> int:
     return slot + (_mix_word(tag, seed) >> 32 | 1) & slot_mask
 
 
-def _compute_tag(keys: bytes, offset: int, length: int, seed: int) -> int:
+def _compute_tag(address: int, length: int, seed: int) -> int:
     """Return a key of at most 8 bytes itself, and a hash of a longer one."""
-    tag, end = 0, offset + length
+    tag, end = 0, address + length
     if length < 8:
-        for index in range(offset, end):
-            tag = tag << 8 | keys[index]
+        for index in range(length):
+            tag = tag << 8 | load_uint8(address, index)
         return tag
-    while offset + 8 < end:
-        tag = _mix_word(tag ^ load_word(get_address(keys) + offset) ^ seed, seed)
+    while address + 8 < end:
+        tag = _mix_word(tag ^ load_word(address) ^ seed, seed)
         tag ^= tag >> 29 & 0x7FFFFFFFF
-        offset += 8
-    return tag ^ load_word(get_address(keys) + end - 8)
+        address += 8
+    return tag ^ load_word(end - 8)
 
 
 def _are_equal(first_address: int, second_address: int, length: int) -> bool:
@@ -74,43 +63,49 @@ def resolve_ids(
     entries: IntArray,
     stored_keys: ByteArray,
     id_count: int,
-    key_lengths: UInt16Column,
-    value_lengths: UInt32Column,
-    keys: bytes,
+    requests: IntArray,
+    request_count: int,
     ids: IntArray,
-    row_count: int,
 ) -> int:
     """Fill `ids`, insert the keys of puts, and return the new `id_count`. See `KeyIndex`."""
-    offset = 0
-    for row in range(row_count):
-        ids[row] = _compute_tag(keys, offset, key_lengths[row], seed)
-        prefetch_memory(get_address(slots) + 4 * (ids[row] & slot_mask))
-        offset += key_lengths[row]
-    address, stored_address = get_address(keys), get_address(stored_keys)
-    for row in range(row_count):
-        if row + _PREFETCH_DISTANCE < row_count:
-            later_id = slots[ids[row + _PREFETCH_DISTANCE] & slot_mask]
-            prefetch_memory(get_address(entries) + 16 * later_id)
-        tag, length = ids[row], key_lengths[row]
-        slot = tag & slot_mask
-        while slots[slot]:
-            entry = 2 * slots[slot]
-            start = entries[entry - 1]
-            if (
-                entries[entry] == tag
-                and entries[entry + 1] - start == length
-                and (length <= 8 or _are_equal(address, stored_address + start, length))
-            ):
-                break
-            slot = _compute_next_slot(slot, tag, seed, slot_mask)
-        if slots[slot] == 0 and value_lengths[row] != _NO_VALUE:
-            start = entries[2 * id_count - 1]
-            copy_memory(stored_address + start, address, length)
-            entries[2 * id_count], entries[2 * id_count + 1] = tag, start + length
-            slots[slot] = id_count
-            id_count += 1
-        ids[row] = slots[slot]
-        address += length
+    total_count = 0
+    for request in range(request_count):
+        row = request * request_row.WIDTH
+        address, lengths = requests[row + request_row.KEYS], requests[row + request_row.KEY_LENGTHS]
+        for index in range(requests[row + request_row.COMMAND_COUNT]):
+            length = load_uint16(lengths, index)
+            tag = ids[total_count] = _compute_tag(address, length, seed)
+            prefetch_memory(get_address(slots) + 4 * (tag & slot_mask))
+            address, total_count = address + length, total_count + 1
+    position, stored_address = 0, get_address(stored_keys)
+    for request in range(request_count):
+        row = request * request_row.WIDTH
+        address, lengths = requests[row + request_row.KEYS], requests[row + request_row.KEY_LENGTHS]
+        value_lengths = requests[row + request_row.VALUE_LENGTHS]
+        for index in range(requests[row + request_row.COMMAND_COUNT]):
+            if position + _PREFETCH_DISTANCE < total_count:
+                later_id = slots[ids[position + _PREFETCH_DISTANCE] & slot_mask]
+                prefetch_memory(get_address(entries) + 16 * later_id)
+            tag, length = ids[position], load_uint16(lengths, index)
+            slot = tag & slot_mask
+            while slots[slot]:
+                entry = 2 * slots[slot]
+                start = entries[entry - 1]
+                if (
+                    entries[entry] == tag
+                    and entries[entry + 1] - start == length
+                    and (length <= 8 or _are_equal(address, stored_address + start, length))
+                ):
+                    break
+                slot = _compute_next_slot(slot, tag, seed, slot_mask)
+            if slots[slot] == 0 and load_uint32(value_lengths, index) != NO_VALUE:
+                start = entries[2 * id_count - 1]
+                copy_memory(stored_address + start, address, length)
+                entries[2 * id_count], entries[2 * id_count + 1] = tag, start + length
+                slots[slot] = id_count
+                id_count += 1
+            ids[position] = slots[slot]
+            address, position = address + length, position + 1
     return id_count
 
 
@@ -166,68 +161,77 @@ def apply_commands(
     shard_shift: int,
     last_shard: int,
     ids: IntArray,
-    value_lengths: UInt32Column,
-    values: bytes,
-    requests: Int64Column,
+    total_count: int,
+    requests: IntArray,
     request_count: int,
+    max_result_bytes: int,
     request_results: IntArray,
     result_lengths: NDArray[np.uint32],
     results: ByteArray,
     result_capacity: int,
     cursor: IntArray,
 ) -> int:
-    """Execute from `cursor`. Return -1 at the end, or the row for which memory is missing.
+    """Execute from `cursor`. Return -1 at the end, or else the value length of the next command.
 
-    A request is its end row, and the byte limit of the results of the group that it starts, or -1.
-    Its `request_results` are its get count, and its ends in `result_lengths` and in `results`.
+    Memory is missing for that command, whose position in `ids` is the first item of `cursor`. A
+    request's `request_results` are the counts of its gets, its results and their bytes.
     """
-    request, row, value_offset, free_bytes = cursor[0], cursor[1], cursor[2], cursor[3]
-    result_count, result_bytes = cursor[4], cursor[5]
+    position, request, start, value_offset = cursor[0], cursor[1], cursor[2], cursor[3]
+    free_bytes, result_count, result_bytes, length = cursor[4], cursor[5], cursor[6], 0
     while request < request_count:
-        if row == requests[2 * request]:
-            request_results[3 * request + 1], request_results[3 * request + 2] = (
-                result_count,
-                result_bytes,
-            )
-            request += 1
-            if request < request_count and requests[2 * request + 1] >= 0:
-                free_bytes = requests[2 * request + 1]
-            continue
-        if row + 2 * _PREFETCH_DISTANCE < requests[2 * request_count - 2]:
-            prefetch_memory(get_address(entries) + 16 * ids[row + 2 * _PREFETCH_DISTANCE])
-            later_address = max(entries[2 * ids[row + _PREFETCH_DISTANCE]], get_address(cursor))
-            prefetch_memory(later_address)
-            prefetch_memory(later_address + 55)
-        key_id, length = ids[row], value_lengths[row]
-        location, stored_length = entries[2 * key_id], entries[2 * key_id + 1]
-        if length != _NO_VALUE:
-            address = location
-            if location <= 0 or length != stored_length:
-                shard = min(key_id >> shard_shift, last_shard) * _SHARD_FIELD_COUNT
-                address = _allocate_cell(shards, shard, length)
-                if address == 0:
-                    break
-                if location > 0:
-                    free_list = shard + _compute_size_class(stored_length)[0]
-                    store_word(location, shards[free_list])
-                    shards[free_list] = location
-                entries[2 * key_id], entries[2 * key_id + 1] = address, length
-            copy_memory(address, get_address(values) + value_offset, length)
-            value_offset += length
-        else:
-            if stored_length <= free_bytes:
-                if result_bytes + stored_length > result_capacity:
-                    break
-                _copy_value(get_address(results) + result_bytes, location, 0, stored_length, chunks)
-                result_lengths[result_count] = stored_length if key_id else _NO_VALUE
-                result_count += 1
-                result_bytes += stored_length
-            free_bytes -= stored_length
-            request_results[3 * request] += 1
-        row += 1
-    cursor[0], cursor[1], cursor[2], cursor[3] = request, row, value_offset, free_bytes
-    cursor[4], cursor[5] = result_count, result_bytes
-    return int(row) if request < request_count else -1
+        row = request * request_row.WIDTH
+        end = start + requests[row + request_row.COMMAND_COUNT]
+        lengths, values = (
+            requests[row + request_row.VALUE_LENGTHS],
+            requests[row + request_row.VALUES],
+        )
+        session = row + request_row.SESSION
+        if position == start and (
+            request == 0 or requests[session] != requests[session - request_row.WIDTH]
+        ):
+            free_bytes = max_result_bytes
+        while position < end:
+            if position + 2 * _PREFETCH_DISTANCE < total_count:
+                prefetch_memory(get_address(entries) + 16 * ids[position + 2 * _PREFETCH_DISTANCE])
+                later_location = entries[2 * ids[position + _PREFETCH_DISTANCE]]
+                later_address = max(later_location, get_address(cursor))
+                prefetch_memory(later_address)
+                prefetch_memory(later_address + 55)
+            key_id, length = ids[position], load_uint32(lengths, position - start)
+            location, stored_length = entries[2 * key_id], entries[2 * key_id + 1]
+            if length != NO_VALUE:
+                address = location
+                if location <= 0 or length != stored_length:
+                    shard = min(key_id >> shard_shift, last_shard) * _SHARD_FIELD_COUNT
+                    address = _allocate_cell(shards, shard, length)
+                    if address == 0:
+                        break
+                    if location > 0:
+                        free_list = shard + _compute_size_class(stored_length)[0]
+                        store_word(location, shards[free_list])
+                        shards[free_list] = location
+                    entries[2 * key_id], entries[2 * key_id + 1] = address, length
+                copy_memory(address, values + value_offset, length)
+                value_offset += length
+            else:
+                if stored_length <= free_bytes:
+                    if result_bytes + stored_length > result_capacity:
+                        break
+                    target = get_address(results) + result_bytes
+                    _copy_value(target, location, 0, stored_length, chunks)
+                    result_lengths[result_count] = stored_length if key_id else NO_VALUE
+                    result_count, result_bytes = result_count + 1, result_bytes + stored_length
+                    request_results[3 * request + 1] += 1
+                    request_results[3 * request + 2] += stored_length
+                free_bytes -= stored_length
+                request_results[3 * request] += 1
+            position += 1
+        if position < end:
+            break
+        request, start, value_offset = request + 1, end, 0
+    cursor[0], cursor[1], cursor[2], cursor[3] = position, request, start, value_offset
+    cursor[4], cursor[5], cursor[6] = free_bytes, result_count, result_bytes
+    return length if request < request_count else -1
 
 
 def export_chunk(

@@ -5,6 +5,7 @@ import os
 import numpy as np
 
 from gact.arrays import ByteArray, IntArray, reserve_capacity
+from gact.state import request_row
 from gact.state.compiled import kernels
 
 _MIN_SLOTS_PER_KEY = 3
@@ -29,10 +30,14 @@ class KeyIndex:
         ends = self._entries[1 : 2 * self.id_count : 2]
         return (ends[1:] - ends[:-1]).astype("<u2").tobytes(), self._keys[: ends[-1]].data
 
-    def resolve_ids(self, key_lengths: bytes, value_lengths: bytes, keys: bytes) -> IntArray:
-        """Return the id of each command's key at its turn. A put inserts its key."""
-        row_count, id_count = len(key_lengths) >> 1, self.id_count
-        self._keys = reserve_capacity(self._keys, self._entries.item(2 * id_count - 1) + len(keys))
+    def resolve_ids(self, requests: IntArray) -> IntArray:
+        """Return the id of each command's key at its turn. A put inserts its key.
+
+        `requests` are the rows of a `RequestTable`.
+        """
+        sums, id_count = requests[:, : request_row.KEY_BYTES + 1].sum(0).tolist(), self.id_count
+        row_count, key_bytes = sums[request_row.COMMAND_COUNT], sums[request_row.KEY_BYTES]
+        self._keys = reserve_capacity(self._keys, self._entries.item(2 * id_count - 1) + key_bytes)
         entries = self._entries = reserve_capacity(self._entries, 2 * (id_count + row_count))
         min_slot_count = _MIN_SLOTS_PER_KEY * (id_count + row_count)
         if len(self._slots) < min_slot_count:
@@ -40,7 +45,5 @@ class KeyIndex:
             kernels.fill_slots(self._slots, len(self._slots) - 1, _HASH_SEED, entries, id_count)
         ids = np.empty(row_count, np.int64)
         index = (self._slots, len(self._slots) - 1, _HASH_SEED, entries, self._keys, id_count)
-        self.id_count = kernels.resolve_ids(
-            *index, key_lengths, value_lengths, keys, ids, row_count
-        )
+        self.id_count = kernels.resolve_ids(*index, requests, len(requests), ids)
         return ids

@@ -1,106 +1,149 @@
-"""Read results: a hash chain per session, under the Merkle root that headers certify."""
+"""Read results as tables. An entry holds the results of one session's gets in one block."""
 
+import struct
+from collections.abc import Iterator, Sequence
+
+import numpy as np
 from msgspec import Struct
-from msgspec.structs import replace
 
-from gact.core.config import MAX_RESULT_BYTES
-from gact.crypto.hashing import ZERO_DIGEST, hash_fields
-from gact.crypto.merkle import compute_root
+from gact.arrays import IntArray
+from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
+from gact.state import result_row
+from gact.state.compiled import result_kernels
 
+ROW_BYTES = 8 * result_row.WIDTH
+
+# A session's window is the longest suffix of its chain within these limits. The least count
+# applies at any size.
 MIN_WINDOW_ENTRY_COUNT = 8
 MAX_WINDOW_ENTRY_COUNT = 32
 MAX_WINDOW_BYTES = 512 << 10
 
+_ROW = struct.Struct("<7q" + f"{DIGEST_BYTES}s" * 4)
 
-class ResultEntry(Struct, frozen=True, array_like=True, dict=True):
-    """The results of the gets in one session's requests of one block, in order.
 
-    A session without a get in a block has no entry for it. The columns end before the first get
-    whose value would exceed MAX_RESULT_BYTES, so they can hold fewer than sum(read_counts) results.
+class ResultTable(Struct, frozen=True, array_like=True, gc=False):
+    """One `result_row` per entry, by session and sequence, and the entries' joined columns.
+
+    A session without a get in a block has no entry for it. An entry's results end before the first
+    get whose value would exceed MAX_RESULT_BYTES, so they can be fewer than its read counts say.
     """
+
+    rows: bytes = b""
+    read_counts: bytes = b""  # little-endian uint32 per request
+    value_lengths: bytes = b""  # little-endian uint32 per get; NO_VALUE marks an absent key
+    values: bytes = b""  # in a simulation, those of an old block may be a DeferredBytes
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.rows) + len(self.read_counts) + len(self.value_lengths) + len(self.values)
+
+    def view_rows(self) -> IntArray:
+        return np.ndarray((len(self.rows) // ROW_BYTES, result_row.WIDTH), np.int64, self.rows)
+
+    def is_well_formed(self, session_count: int) -> bool:
+        """The other methods and the kernels rely on this check of a received table."""
+        count, remainder = divmod(len(self.rows), ROW_BYTES)
+        sizes = len(self.read_counts), len(self.value_lengths), len(self.values)
+        return not remainder and bool(
+            result_kernels.check_entries(self.rows, count, session_count, *sizes)
+        )
+
+    def select_entries(self, indexes: IntArray) -> "ResultTable":
+        """The distinct `indexes` may be inverted, as ~index, to select only that entry's digest."""
+        count = len(self.rows) // ROW_BYTES
+        rows, sizes = np.empty((len(indexes), result_row.WIDTH), np.int64), np.empty(3, np.int64)
+        offsets = np.empty((count, 3), np.int64)
+        if result_kernels.select_rows(self.rows, count, indexes, len(rows), rows, offsets, sizes):
+            return self
+        columns = [np.empty(size_bytes, np.uint8) for size_bytes in sizes.tolist()]
+        sources = self.read_counts, self.value_lengths, bytes(self.values)
+        result_kernels.copy_columns(rows, indexes, len(rows), offsets, *sources, *columns)
+        return ResultTable(rows.tobytes(), *[column.tobytes() for column in columns])
+
+
+def join_tables(tables: Sequence[ResultTable]) -> ResultTable:
+    """Return the entries of `tables`, which are in the order of their blocks."""
+    if len(tables) == 1 and type(tables[0].values) is bytes:  # and not deferred
+        return tables[0]
+    joined = ResultTable(
+        b"".join([table.rows for table in tables]),
+        b"".join([table.read_counts for table in tables]),
+        b"".join([table.value_lengths for table in tables]),
+        b"".join([bytes(table.values) for table in tables]),
+    )
+    return joined.select_entries(joined.view_rows()[:, result_row.SESSION].argsort(kind="stable"))
+
+
+class ResultEntry(Struct, frozen=True, array_like=True, gc=False):
+    """The form in which an entry is hashed with BLAKE3, and stored in a snapshot."""
 
     first_sequence: int
     last_sequence: int
     last_request_digest: bytes
     read_counts: tuple[int, ...]  # one per request
-    value_lengths: bytes  # little-endian uint32 per get; NO_VALUE marks an absent key
-    values: bytes  # in a simulation, that of an old entry in a window may be a DeferredBytes
-
-    @property
-    def size_bytes(self) -> int:
-        return len(self.value_lengths) + len(self.values)
-
-
-class ResultsProof(Struct, frozen=True, array_like=True):
-    """A suffix of one session's chain of result entries."""
-
-    previous_digest: bytes
-    entries: tuple[ResultEntry, ...]
-    path: tuple[bytes, ...]
-    later_digests: tuple[bytes, ...] = ()  # of the following entries, which did not fit
+    value_lengths: bytes
+    values: bytes
 
 
 class ResultWindow(Struct, frozen=True, array_like=True, gc=False):
-    """The latest entries of one session's chain."""
+    """The latest entries of one session's chain, as a snapshot stores them."""
 
     entries: tuple[ResultEntry, ...] = ()
     entry_digests: tuple[bytes, ...] = ()
     chain_digests: tuple[bytes, ...] = (ZERO_DIGEST,)  # before each entry, and after the last
-    size_bytes: int = 0
+    size_bytes: int = 0  # of the entries' lengths and values
 
-    def add_entry(self, entry: ResultEntry) -> "ResultWindow":
-        entries = (*self.entries, entry)
-        size_bytes = self.size_bytes + entry.size_bytes
-        start = 0
-        while len(entries) - start > (
-            MIN_WINDOW_ENTRY_COUNT if size_bytes > MAX_WINDOW_BYTES else MAX_WINDOW_ENTRY_COUNT
-        ):
-            size_bytes -= entries[start].size_bytes
-            start += 1
-        digest = _hash_entry(entry)
-        return ResultWindow(
-            entries[start:],
-            (*self.entry_digests[start:], digest),
-            (*self.chain_digests[start:], _extend_chain(self.chain_digests[-1], digest)),
-            size_bytes,
+
+def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, bytes, bytes, bytes]]:
+    """Yield each entry after its session, and with its DIGEST, PREVIOUS_CHAIN and CHAIN."""
+    counts = struct.unpack(f"<{len(table.read_counts) >> 2}I", table.read_counts)
+    lengths, values = table.value_lengths, table.values
+    count_end = length_end = value_end = 0
+    for row in _ROW.iter_unpack(table.rows):
+        session, first, last, _, request_count, result_count, value_bytes, request_digest = row[:8]
+        entry = ResultEntry(
+            first,
+            last,
+            request_digest,
+            counts[count_end : (count_end := count_end + request_count)],
+            lengths[length_end : (length_end := length_end + 4 * result_count)],
+            values[value_end : (value_end := value_end + value_bytes)],
         )
-
-    def build_proof(self, first_sequence: int, path: tuple[bytes, ...]) -> ResultsProof | None:
-        """Prove the entries whose `last_sequence` is at least `first_sequence`, if any."""
-        entries = self.entries
-        start = len(entries)
-        while start and entries[start - 1].last_sequence >= first_sequence:
-            start -= 1
-        if start == len(entries):
-            return None
-        end, size_bytes = start + 1, entries[start].size_bytes
-        while end < len(entries) and size_bytes + entries[end].size_bytes <= MAX_RESULT_BYTES:
-            size_bytes += entries[end].size_bytes
-            end += 1
-        proven = tuple(map(_load_entry, entries[start:end]))
-        return ResultsProof(self.chain_digests[start], proven, path, self.entry_digests[end:])
+        yield session, entry, row[8], row[9], row[10]
 
 
-def verify_results(proof: ResultsProof, session: int, results_root: bytes) -> bool:
-    """Return whether `proof.entries` are consecutive entries of the chain of `session`."""
-    digest = proof.previous_digest
-    for entry_digest in (*map(_hash_entry, proof.entries), *proof.later_digests):
-        digest = _extend_chain(digest, entry_digest)
-    # Without an entry, `digest` could be an interior node of the tree.
-    return bool(proof.entries) and compute_root(digest, session, proof.path) == results_root
+def export_windows(table: ResultTable, session_count: int) -> tuple[ResultWindow, ...]:
+    windows, items, end = [ResultWindow()] * session_count, list(iterate_entries(table)), 0
+    rows = table.view_rows()
+    sessions = rows[:, result_row.SESSION]
+    sizes = 4 * rows[:, result_row.RESULT_COUNT] + rows[:, result_row.VALUE_BYTES]
+    for session, count in enumerate(np.bincount(sessions).tolist()):
+        if count:
+            start, end = end, end + count
+            _, entries, digests, previous_chains, chains = zip(*items[start:end], strict=True)
+            size_bytes = sum(sizes[start:end].tolist())
+            windows[session] = ResultWindow(
+                entries, digests, (previous_chains[0], *chains), size_bytes
+            )
+    return tuple(windows)
 
 
-def _load_entry(entry: ResultEntry) -> ResultEntry:
-    return entry if type(entry.values) is bytes else replace(entry, values=bytes(entry.values))
-
-
-def _hash_entry(entry: ResultEntry) -> bytes:
-    # In a simulation, the client verifies the object that the state machine has hashed.
-    digest: bytes | None = entry.__dict__.get("digest")
-    if digest is None:
-        digest = entry.__dict__["digest"] = hash_fields("result-entry", entry)
-    return digest
-
-
-def _extend_chain(chain_digest: bytes, entry_digest: bytes) -> bytes:
-    return hash_fields("result-chain", chain_digest, entry_digest)
+def import_windows(windows: Sequence[ResultWindow]) -> ResultTable:
+    rows = []
+    for session, window in enumerate(windows):
+        previous_sequence = 0
+        for index, entry in enumerate(window.entries):
+            sequences = entry.first_sequence, entry.last_sequence, previous_sequence
+            sizes = len(entry.read_counts), len(entry.value_lengths) >> 2, len(entry.values)
+            digests = window.entry_digests[index], *window.chain_digests[index : index + 2]
+            rows.append(_ROW.pack(session, *sequences, *sizes, entry.last_request_digest, *digests))
+            previous_sequence = entry.last_sequence
+    entries = [entry for window in windows for entry in window.entries]
+    counts = [count for entry in entries for count in entry.read_counts]
+    return ResultTable(
+        b"".join(rows),
+        struct.pack(f"<{len(counts)}I", *counts),
+        b"".join([entry.value_lengths for entry in entries]),
+        b"".join([entry.values for entry in entries]),
+    )

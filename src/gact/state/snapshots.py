@@ -7,7 +7,6 @@ import numpy as np
 from msgspec import Struct, msgpack
 
 from gact.crypto.hashing import hash_bytes
-from gact.deferred import encode_deferred
 from gact.errors import RunError, VersionError
 from gact.state.commands import NO_VALUE
 from gact.state.digests import Snapshot
@@ -57,7 +56,7 @@ class _Header(Struct, frozen=True, array_like=True):
 def encode_snapshot(
     height: int, block_digest: bytes, metadata: SnapshotMetadata, columns: Columns
 ) -> Snapshot:
-    encoded_metadata = msgpack.encode(metadata, enc_hook=encode_deferred)
+    encoded_metadata = msgpack.encode(metadata)
     unsplit = (encoded_metadata, columns.key_lengths, columns.value_lengths, columns.keys)
     sections = [
         [bytes(data[start : start + CHUNK_BYTES]) for start in range(0, len(data), CHUNK_BYTES)]

@@ -2,16 +2,16 @@
 
 import struct
 import sys
-from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
 
 from gact.arrays import ByteArray, IntArray, reserve_capacity
-from gact.state.columns import concatenate_commands
-from gact.state.commands import NO_VALUE, Commands
+from gact.state import request_row
+from gact.state.commands import NO_VALUE
 from gact.state.compiled import kernels
 from gact.state.key_index import KeyIndex
+from gact.state.requests import RequestTable
 from gact.state.snapshots import CHUNK_BYTES, Columns
 
 _SHARD_CHUNK_COUNT = 16
@@ -21,10 +21,10 @@ _MIN_EXTENT_BYTES = 16 << 10
 _MAX_EXTENT_BYTES = CHUNK_BYTES + sys.getsizeof(b"")
 
 
-class Reads(Struct, frozen=True, gc=False):
-    """The results of one group of commands. The fields are those of `ResultEntry`."""
+class Reads(Struct, frozen=True):
+    """The results of a block's gets, with the columns of `ResultTable`."""
 
-    read_counts: tuple[int, ...]
+    request_results: IntArray  # per request, the counts of its gets, its results and their bytes
     value_lengths: bytes
     values: bytes
 
@@ -43,46 +43,36 @@ class Table:
         self._entries: IntArray = np.zeros(2, np.int64)
         self._results: ByteArray = np.zeros(0, np.uint8)
         if columns is not None:
-            ids = self._index.resolve_ids(
-                columns.key_lengths, columns.value_lengths, bytes(columns.keys)
-            )
+            ids = self._index.resolve_ids(_describe_keys(columns))
             lengths = np.frombuffer(columns.value_lengths, "<u4").astype(np.int64)
             self._entries = np.zeros(2 * self._index.id_count, np.int64)
             self._entries[0::2][ids] = lengths - lengths.cumsum()
             self._entries[1::2][ids] = lengths
         self._reset_overlay(columns.value_chunks if columns else ())
 
-    def apply_commands(
-        self, groups: Sequence[Sequence[Commands]], max_result_bytes: int
-    ) -> list[Reads]:
-        """Execute well-formed commands in order, and return the results of each group.
+    def apply_requests(self, requests: RequestTable, max_result_bytes: int) -> Reads:
+        """Execute `requests`, which are grouped by session, in order.
 
-        A group's results end before the first value that would exceed `max_result_bytes` in total.
+        A session's results end before the first value that would exceed `max_result_bytes` in all.
         """
-        parts, requests, row_count = [], [0, -1], 0  # an empty request precedes the first group
-        for group in groups:
-            limit_bytes = max_result_bytes
-            for part in group:
-                parts.append(part)
-                row_count += len(part.key_lengths) >> 1
-                requests += row_count, limit_bytes
-                limit_bytes = -1
-        request_results, lengths = self._execute_requests(concatenate_commands(parts), requests)
-        read_counts = tuple(request_results[3::3])
-        result_ends, byte_ends = request_results[1::3], request_results[2::3]
-        values = self._results[: byte_ends[-1]].tobytes()
-        reads, start = [], 0
-        for group in groups:
-            end = start + len(group)
-            reads.append(
-                Reads(
-                    read_counts[start:end],
-                    lengths[4 * result_ends[start] : 4 * result_ends[end]],
-                    values[byte_ends[start] : byte_ends[end]],
-                )
-            )
-            start = end
-        return reads
+        rows = requests.rows
+        ids = self._index.resolve_ids(rows)
+        entries = self._entries = reserve_capacity(self._entries, 2 * self._index.id_count)
+        request_results, lengths = np.zeros((len(rows), 3), np.int64), np.empty(len(ids), np.uint32)
+        table = (entries, self._addresses, self._shards, self._shard_shift, len(self._extents) - 1)
+        block, cursor = (ids, len(ids), rows, len(rows), max_result_bytes), np.zeros(7, np.int64)
+        while True:
+            output = (request_results, lengths, self._results, len(self._results))
+            length = kernels.apply_commands(*table, *block, *output, cursor)
+            position, *_, result_count, result_bytes = cursor.tolist()
+            if length < 0:
+                values = self._results[:result_bytes].tobytes()
+                return Reads(request_results, lengths[:result_count].tobytes(), values)
+            if length == NO_VALUE:
+                value_bytes = entries.item(2 * ids.item(position) + 1)
+                self._results = reserve_capacity(self._results, len(self._results) + value_bytes)
+            else:
+                self._add_extent(self._get_shard(ids.item(position)), length)
 
     def export_columns(self) -> Columns:
         """Return one put per key, in the order of the keys' first puts, and empty the overlay."""
@@ -99,36 +89,9 @@ class Table:
         key_lengths, keys = self._index.export_keys()
         return Columns(key_lengths, lengths.astype("<u4").tobytes(), keys, self._chunks)
 
-    def _execute_requests(self, commands: Commands, requests: list[int]) -> tuple[list[int], bytes]:
-        """Return the kernel's `request_results` and `result_lengths`; values are in `_results`."""
-        ids = self._index.resolve_ids(commands.key_lengths, commands.value_lengths, commands.keys)
-        entries = self._entries = reserve_capacity(self._entries, 2 * self._index.id_count)
-        request_count, request_column = (
-            len(requests) >> 1,
-            struct.pack(f"{len(requests)}q", *requests),
-        )
-        request_results, lengths = (
-            np.zeros(3 * request_count, np.int64),
-            np.empty(len(ids), np.uint32),
-        )
-        table = (entries, self._addresses, self._shards, self._shard_shift, len(self._extents) - 1)
-        block = (ids, commands.value_lengths, commands.values, request_column, request_count)
-        cursor = np.zeros(6, np.int64)
-        while True:
-            output = (request_results, lengths, self._results, len(self._results))
-            row = kernels.apply_commands(*table, *block, *output, cursor)
-            if row < 0:
-                return request_results.tolist(), lengths[: request_results[-2]].tobytes()
-            (length,) = struct.unpack_from("<I", commands.value_lengths, 4 * row)
-            if length == NO_VALUE:
-                value_bytes = entries.item(2 * ids.item(row) + 1)
-                self._results = reserve_capacity(self._results, len(self._results) + value_bytes)
-            else:
-                self._add_extent(self._get_shard(ids.item(row)), length)
-
     def _reset_overlay(self, chunks: tuple[bytes, ...]) -> None:
         self._chunks = chunks  # keeps `_addresses` valid
-        addresses = [np.frombuffer(chunk, np.uint8).ctypes.data for chunk in chunks]
+        addresses = map(_get_address, chunks)
         self._addresses = struct.pack(f"{len(chunks)}q", *addresses)
         id_count = self._index.id_count
         self._shard_shift = (id_count * _SHARD_CHUNK_COUNT // (len(chunks) + 1)).bit_length()
@@ -145,3 +108,18 @@ class Table:
         extents.append(np.empty(max(size_bytes, 8 * value_bytes), np.uint8))
         address = extents[-1].ctypes.data
         self._shards[shard, :2] = address, address + len(extents[-1])
+
+
+def _get_address(data: bytes | memoryview) -> int:
+    return np.frombuffer(data, np.uint8).ctypes.data
+
+
+def _describe_keys(columns: Columns) -> IntArray:
+    """Return the row of one request with the keys of `columns`, and without their values."""
+    row = np.zeros((1, request_row.WIDTH), np.int64)
+    row[0, request_row.COMMAND_COUNT] = len(columns.key_lengths) >> 1
+    row[0, request_row.KEY_BYTES] = len(columns.keys)
+    row[0, request_row.KEY_LENGTHS] = _get_address(columns.key_lengths)
+    row[0, request_row.VALUE_LENGTHS] = _get_address(columns.value_lengths)
+    row[0, request_row.KEYS] = _get_address(columns.keys)
+    return row

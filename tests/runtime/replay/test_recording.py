@@ -13,7 +13,6 @@ from gact.consensus.messages import (
     Proposal,
     Submit,
     SyncResponse,
-    hash_payload,
 )
 from gact.consensus.records import RecoveredState
 from gact.core.config import ClusterConfig
@@ -22,7 +21,7 @@ from gact.runtime.replay.index import SharedIndex, decode_record, write_index
 from gact.runtime.replay.recording import InputRecorder
 from gact.runtime.replay.records import SharedRecord
 from gact.runtime.replay.restoration import InputRestorer, ReplayDifference
-from gact.state.commands import Commands, Request, build_request_statement
+from gact.state.commands import Commands, Request, build_request_statement, hash_payload
 from gact.transport.packets import encode_packet
 
 CONFIG = ClusterConfig(cluster_id=bytes(32), seed=1, node_count=4, f=1, session_count=1)

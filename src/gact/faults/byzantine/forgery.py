@@ -2,16 +2,12 @@
 
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from gact.consensus import messages
 from gact.consensus.block_tree import BlockTree
-from gact.consensus.blocks import (
-    advance_heads,
-    build_sessions_tree,
-    create_block,
-    extend_recent_leaders,
-)
+from gact.consensus.blocks import BlockValidator, extend_recent_leaders
 from gact.consensus.effects import Resend, Transmission
 from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
 from gact.consensus.statements import (
@@ -24,28 +20,33 @@ from gact.consensus.statements import (
 from gact.core.effects import Effect
 from gact.core.views import get_view
 from gact.faults.byzantine.wrapper import Attack, Behavior
-from gact.state.commands import Request
+from gact.state.requests import RequestTable
 
 
 def _flip_last_bit(data: bytes) -> bytes:
     return bytes(data[:-1]) + bytes([data[-1] ^ 1]) if data else b"\x01"
 
 
-def _alter_requests(requests: tuple[Request, ...], variant: int) -> tuple[Request, ...]:
+def _alter_requests(validator: BlockValidator, proposal: Proposal, variant: int) -> RequestTable:
     """Alter a command, repeat a request, or skip a sequence number."""
-    first = requests[0]
+    requests, _ = validator.tabulate_payload(proposal)
+    indexes, first = np.arange(len(requests)), requests[0]
+    if variant % 3 == 1:
+        return requests.select_rows(np.append(0, indexes))
     if variant % 3 == 0:
         commands = replace(first.commands, keys=_flip_last_bit(first.commands.keys))
-        return (replace(first, commands=commands), *requests[1:])
-    if variant % 3 == 1:
-        return (first, *requests)
-    return (replace(first, sequence=first.sequence + 1), *requests[1:])
+        first = replace(first, commands=commands)
+    else:
+        first = replace(first, sequence=first.sequence + 1)
+    indexes[0] = len(requests)
+    return requests.merge_rows(validator.content.tabulate_requests([first]), indexes)
 
 
-def _corrupt_proposal(proposal: Proposal) -> Proposal:
+def _corrupt_proposal(validator: BlockValidator, proposal: Proposal) -> Proposal:
     header = proposal.header
     if proposal.requests:
-        return Proposal(header, _alter_requests(proposal.requests, header.round))
+        requests = _alter_requests(validator, proposal, header.round)
+        return Proposal(header, validator.content.export_requests(requests))
     return Proposal(replace(header, is_full=not header.is_full), ())
 
 
@@ -66,6 +67,8 @@ class InvalidSigner(_Forger):
     An even node id signs its bad share, which makes it attributable. An odd one does not, so that
     each collector has to detect it again.
     """
+
+    outgoing_types = (Header, Proposal, Vote, Timeout, messages.TimeoutSignal)
 
     def forge_message(self, attack: Attack, message: Message) -> Message:
         if isinstance(message, Header):
@@ -99,19 +102,19 @@ class CommandForger(_Forger):
     After a view change, it tries to displace the last certified block instead.
     """
 
+    outgoing_types = (Header, Proposal, messages.ReadResults)
+
     def forge_message(self, attack: Attack, message: Message) -> Message:
         if isinstance(message, Header):
             forged = self._forge_block(attack, message)
             return forged.header if forged else message
         if isinstance(message, Proposal):
             if message.header.proposer != attack.environment.node_id:
-                return _corrupt_proposal(message)
+                return _corrupt_proposal(self.logic.shared.validator, message)
             return self._forge_block(attack, message.header) or message
         if isinstance(message, messages.ReadResults):
-            entries = tuple(
-                replace(entry, values=_flip_last_bit(entry.values))
-                for entry in message.proof.entries
-            )
+            entries = message.proof.entries
+            entries = replace(entries, values=_flip_last_bit(entries.values))
             return replace(message, proof=replace(message.proof, entries=entries))
         return message
 
@@ -127,7 +130,8 @@ class CommandForger(_Forger):
         statement = build_header_statement(self.config.cluster_id, forged.header)
         header = replace(forged.header, signature=attack.environment.get_signer().sign(statement))
         # Collect votes for the forgery, so that it is certified if voters accept it.
-        block = create_block(Proposal(header, forged.requests), tree.tip.heads)
+        validator = self.logic.shared.validator
+        block, _ = validator.create_block(Proposal(header, forged.requests), tree.tip.head_rows)
         leader = replace(replica.leader, block=block)
         attack.node = replace(attack.node, replica=replace(replica, leader=leader))
         return block.proposal
@@ -155,26 +159,32 @@ class CommandForger(_Forger):
         block = tree.find_block(original.digest)
         if block is None or not block.proposal.requests:
             return None
-        requests = _alter_requests(block.proposal.requests, get_view(original.round))
-        header = replace(
-            original,
-            payload_digest=messages.hash_payload(requests),
-            payload_bytes=sum(request.size_bytes for request in requests),
-            command_count=sum(request.command_count for request in requests),
-            sessions_root=build_sessions_tree(advance_heads(block.heads, requests)).root,
-        )
-        return Proposal(header, requests)
+        validator = self.logic.shared.validator
+        requests = _alter_requests(validator, block.proposal, get_view(original.round))
+        header = replace(original, **validator.describe_payload(requests, block.head_rows))
+        return Proposal(header, validator.content.export_requests(requests))
 
 
 class SyncCorrupter(_Forger):
     """Corrupts its responses to nodes that fetch, catch up or restart."""
 
+    outgoing_types = (
+        messages.PayloadResponse,
+        messages.SyncResponse,
+        messages.SnapshotOffer,
+        messages.ChunkResponse,
+        messages.RestartAnswer,
+        messages.PollAnswer,
+        messages.PollResult,
+    )
+
     def forge_message(self, attack: Attack, message: Message) -> Message:
+        validator = self.logic.shared.validator
         if isinstance(message, messages.PayloadResponse):
-            return messages.PayloadResponse(_corrupt_proposal(message.proposal))
+            return messages.PayloadResponse(_corrupt_proposal(validator, message.proposal))
         if isinstance(message, messages.SyncResponse):
             first, *others = message.proposals
-            return replace(message, proposals=(_corrupt_proposal(first), *others))
+            return replace(message, proposals=(_corrupt_proposal(validator, first), *others))
         if isinstance(message, messages.SnapshotOffer) and attack.replica.entry.round % 2:
             return replace(message, chunk_digests=tuple(map(_flip_last_bit, message.chunk_digests)))
         if isinstance(message, messages.ChunkResponse):

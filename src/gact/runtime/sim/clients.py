@@ -1,16 +1,22 @@
 """Connects the load generator's sessions to the kernel's links. Clients cost no virtual time."""
 
-from collections.abc import Sequence
+from typing import TYPE_CHECKING
 
-from gact.client.router import Submission
-from gact.consensus.messages import Message, Reply, Submit
+import numpy as np
+
+from gact.consensus.messages import Message, Reply
 from gact.load.generator import LoadGenerator
+from gact.native.loader import KernelModule
 from gact.node.inputs import Submissions
-from gact.runtime.sim.costs import CostModel
+from gact.runtime.sim.costs import FRAME_BYTES, CostModel
 from gact.runtime.sim.kernel import loop
-from gact.runtime.sim.kernel.layout import NONE
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.runtime.sim.objects import ObjectTable
+
+if TYPE_CHECKING:
+    from gact.runtime.sim import client_kernels as kernels
+else:
+    kernels = KernelModule("gact.runtime.sim.client_kernels")
 
 _BATCH_WINDOW_US = 1_000
 
@@ -24,8 +30,7 @@ class ClientDriver:
         self.generator = generator
         self._kernel = kernel
         self._objects = objects
-        self._costs = costs
-        self._window_us = _BATCH_WINDOW_US + int(kernel.run["jitter_us"])
+        self._model = _BATCH_WINDOW_US + int(kernel.run["jitter_us"]), *costs.payload_rates
 
     def handle_timer(self, time_us: int) -> None:
         if submissions := self.generator.handle_timer(time_us):
@@ -37,38 +42,20 @@ class ClientDriver:
         ):
             self._send_submissions(time_us, submissions)
 
-    def _send_submissions(self, time_us: int, submissions: Sequence[Submission]) -> None:
-        kernel, node_count = self._kernel, self._kernel.node_count
-        words: list[int] = []
-        costs_us = []
-        for item in submissions:
-            size_bytes, cost_us = self._costs.measure_submit(item.submit)
-            words += (node_count + item.session, item.node, size_bytes, 0)
-            costs_us.append(cost_us)
-        count = kernel.write_effects(words)
+    def _send_submissions(self, time_us: int, submissions: Submissions) -> None:
+        kernel, submits, count = self._kernel, submissions.submits, len(submissions.submits)
+        effects = kernel.grow_array("effects", count)
+        kernels.list_transmissions(submits, count, kernel.node_count, FRAME_BYTES, effects)
         kernel.call(loop.TRANSMIT_SUBMISSIONS, time_us, count)
-        arrivals_us = kernel.arrays.effects[:count, 3].tolist()
-        batches: list[list[int]] = []
-        batch_node = end_us = NONE
-        for node, arrival_us, index in sorted(
-            zip(words[1::4], arrivals_us, range(count), strict=True)
-        ):
-            if arrival_us != NONE:
-                if node != batch_node or arrival_us > end_us:
-                    batch_node, end_us = node, arrival_us + self._window_us
-                    batches.append([])
-                batches[-1].append(index)
-        last_arrivals_us = kernel.get_session_arrivals()
-        for batch in batches:
-            node, arrival_us = submissions[batch[0]].node, arrivals_us[batch[-1]]
-            items: list[tuple[int, Submit]] = []
-            size_bytes = cost_us = 0
-            for index in batch:
-                item = submissions[index]
-                items.append((item.session, item.submit))
-                last_arrivals_us[item.session, node] = arrival_us
-                size_bytes += words[4 * index + 2]
-                cost_us += costs_us[index]
-            object_id = self._objects.add_object(Submissions(tuple(items)))
+        arrivals_us, batches = kernel.get_session_arrivals(), np.empty((count, 5), np.int64)
+        order, batch_indexes = np.empty(count, np.int64), np.empty(count, np.int64)
+        inputs = submits, kernel.arrays.effects, count, *self._model
+        outputs = arrivals_us, arrivals_us.shape[1], order, batch_indexes, batches
+        batch_count = kernels.group_arrivals(*inputs, *outputs)
+        for index, batch in enumerate(batches[:batch_count].tolist()):
+            node, arrival_us, size_bytes, cost_us, submit_count = batch
+            is_whole = submit_count == count
+            item = submissions if is_whole else submissions.select_submits(batch_indexes == index)
+            object_id = self._objects.add_object(item)
             self._objects.set_costs(object_id, size_bytes, cost_us, False)
             kernel.call(loop.PUSH_SUBMISSIONS, arrival_us, node, object_id)

@@ -12,9 +12,11 @@ from gact.consensus import messages
 from gact.consensus.messages import Message
 from gact.crypto.scheme import SignatureScheme
 from gact.spec.hardware import CpuSpec
+from gact.state import request_row
 from gact.state.commands import Request
+from gact.state.requests import RequestTable
 
-_FRAME_BYTES = 100  # TCP/IP headers, the length prefix and the MAC
+FRAME_BYTES = 100  # TCP/IP headers, the length prefix and the MAC
 _SIGNATURES_BYTES = 96 + 64  # a BLS share and an Ed25519 signature
 
 
@@ -22,6 +24,7 @@ class MeteredScheme:
     """A `SignatureScheme` that adds the modelled time of each check to `elapsed_us`."""
 
     def __init__(self, inner: SignatureScheme, cpu: CpuSpec) -> None:
+        self.content_hash = inner.content_hash
         self._inner = inner
         self._verify_us = round(cpu.verify_us)
         self._verify_aggregate_us = round(cpu.verify_aggregate_us)
@@ -41,30 +44,31 @@ class MeteredScheme:
 
 class CostModel:
     def __init__(self, cpu: CpuSpec, node_count: int) -> None:
-        self._cpu = cpu
         self.send_us = round(cpu.send_us)
         self.vote_us = round(cpu.sign_share_us + cpu.sign_us)
         # A node enters a round by verifying one certificate, and signs a timeout as it does a vote.
         self.round_entry_us = round(cpu.verify_aggregate_us)
         self.restart_us = round(1000 * cpu.restart_ms)
         self.execute_command_ns = round(1000 * cpu.execute_command_us)
+        # The time per message, the bytes per microsecond, and the time per signature.
+        self.payload_rates = cpu.receive_us, cpu.payload_mb_per_s, cpu.verify_us
 
         receive_us = round(cpu.receive_us)
         share_us = round(cpu.receive_us + cpu.aggregate_share_us)
         qc_bytes = 140 + node_count // 4
-        self._header_bytes = header_bytes = _FRAME_BYTES + 300 + qc_bytes
+        self._header_bytes = header_bytes = FRAME_BYTES + 300 + qc_bytes
+        self._certificate_bytes = header_bytes + qc_bytes  # a header with its QC
         self.fixed_costs: dict[type, tuple[int, int]] = {
             messages.Header: (header_bytes, round(cpu.receive_us + cpu.verify_us)),
-            messages.Vote: (_FRAME_BYTES + 40 + _SIGNATURES_BYTES, share_us),
-            messages.Timeout: (_FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
-            messages.TimeoutSignal: (_FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
-            messages.SignalCertificate: (_FRAME_BYTES + qc_bytes, receive_us),
-            messages.Certificates: (_FRAME_BYTES + qc_bytes, receive_us),
-            messages.PayloadQuery: (_FRAME_BYTES + 40, receive_us),
-            messages.RestartQuery: (_FRAME_BYTES + 32, receive_us),
-            messages.RestartAnswer: (_FRAME_BYTES + 32 + qc_bytes, receive_us),
-            messages.Redirect: (_FRAME_BYTES + qc_bytes, receive_us),
-            messages.Acknowledgement: (2 * header_bytes + qc_bytes, receive_us),
+            messages.Vote: (FRAME_BYTES + 40 + _SIGNATURES_BYTES, share_us),
+            messages.Timeout: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
+            messages.TimeoutSignal: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
+            messages.SignalCertificate: (FRAME_BYTES + qc_bytes, receive_us),
+            messages.Certificates: (FRAME_BYTES + qc_bytes, receive_us),
+            messages.PayloadQuery: (FRAME_BYTES + 40, receive_us),
+            messages.RestartQuery: (FRAME_BYTES + 32, receive_us),
+            messages.RestartAnswer: (FRAME_BYTES + 32 + qc_bytes, receive_us),
+            messages.Redirect: (FRAME_BYTES + qc_bytes, receive_us),
         }
 
     def measure_message(self, message: Message) -> tuple[int, int]:
@@ -73,10 +77,14 @@ class CostModel:
             return fixed_costs
         match message:
             case messages.Proposal():
-                size_bytes = self._header_bytes + _sum_sizes(message.requests)
-                return self._measure_payload(
-                    size_bytes, len({request.session for request in message.requests})
-                )
+                size_bytes = self._header_bytes + message.header.payload_bytes
+                return self._measure_payload(size_bytes, _count_sessions(message.requests))
+            case messages.Acknowledgement():
+                size_bytes = self._certificate_bytes + len(message.heads) + len(message.paths)
+                return self._measure_payload(self._header_bytes + size_bytes, 0)
+            case messages.ReadResults():
+                size_bytes = message.proof.entries.size_bytes + len(message.proof.paths)
+                return self._measure_payload(self._certificate_bytes + size_bytes, 0)
             case messages.PayloadResponse():
                 return self.measure_message(message.proposal)
             case messages.Encapsulated():
@@ -84,24 +92,20 @@ class CostModel:
             case messages.SyncResponse():
                 costs = [self.measure_message(proposal) for proposal in message.proposals]
                 return (
-                    _FRAME_BYTES + sum(size_bytes for size_bytes, _ in costs),
+                    FRAME_BYTES + sum(size_bytes for size_bytes, _ in costs),
                     sum(cost_us + self.round_entry_us for _, cost_us in costs),
                 )
             case messages.ChunkResponse():
-                return self._measure_payload(_FRAME_BYTES + len(message.chunk), 0)
-        return self._measure_payload(_FRAME_BYTES + len(encode(message)), 0)
-
-    def measure_submit(self, submit: messages.Submit) -> tuple[int, int]:
-        size_bytes = _FRAME_BYTES
-        for request in submit.requests:
-            size_bytes += request.size_bytes
-        return self._measure_payload(size_bytes, len(submit.requests))
+                return self._measure_payload(FRAME_BYTES + len(message.chunk), 0)
+        return self._measure_payload(FRAME_BYTES + len(encode(message)), 0)
 
     def _measure_payload(self, size_bytes: int, signature_count: int) -> tuple[int, int]:
-        cpu = self._cpu
-        decode_us = size_bytes / cpu.payload_mb_per_s
-        return size_bytes, round(cpu.receive_us + decode_us + signature_count * cpu.verify_us)
+        receive_us, bytes_per_us, verify_us = self.payload_rates
+        cost_us = receive_us + size_bytes / bytes_per_us + signature_count * verify_us
+        return size_bytes, round(cost_us)
 
 
-def _sum_sizes(requests: Sequence[Request]) -> int:
-    return sum([request.size_bytes for request in requests])
+def _count_sessions(requests: Sequence[Request]) -> int:
+    if isinstance(requests, RequestTable):
+        return len(set(requests.rows[:, request_row.SESSION].tolist()))
+    return len({request.session for request in requests})

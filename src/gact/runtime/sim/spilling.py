@@ -1,4 +1,4 @@
-"""Moves the snapshots, payloads and read results that only stopped or lagging nodes use to files.
+"""Moves the snapshots and read results that only stopped or lagging nodes use to files.
 
 Each is replaced in place by an equal value that reads the file, so no result depends on this.
 """
@@ -14,7 +14,6 @@ from typing import Any
 from msgspec.structs import force_setattr
 
 from gact.consensus.effects import SaveCheckpoint
-from gact.consensus.messages import Proposal
 from gact.consensus.records import Checkpoint
 from gact.deferred import defer_bytes
 from gact.node.step import NodeState
@@ -53,7 +52,13 @@ class SpilledChunks(Sequence[bytes]):
     """It equals, hashes and slices as the tuple of a snapshot's chunks."""
 
     def __init__(self, chunks: Iterable[bytes]) -> None:
+        self.loaded: tuple[bytes, ...] | None = None
         self._chunks = tuple(chunks)
+
+    def __iter__(self) -> Iterator[bytes]:
+        """Nodes that restart together share one copy, until the next pass of the `Spiller`."""
+        self.loaded = self.loaded or self[:]
+        return iter(self.loaded)
 
     def __len__(self) -> int:
         return len(self._chunks)
@@ -70,13 +75,6 @@ class SpilledChunks(Sequence[bytes]):
         return hash(tuple(self))
 
 
-def _iterate_proposals(objects: Sequence[object], states: Iterable[object]) -> Iterator[Proposal]:
-    yield from (item for item in objects if type(item) is Proposal)
-    for state in states:
-        if isinstance(state, NodeState):
-            yield from (block.proposal for block in state.replica.tree.pruned_blocks)
-
-
 class Spiller:
     def __init__(self, directory: Path, snapshot_interval_bytes: int) -> None:
         self._directory = directory
@@ -86,7 +84,6 @@ class Spiller:
 
     def spill_old_data(self, objects: Sequence[object], states: Iterable[object]) -> None:
         """`objects` are the nodes' messages and disk operations."""
-        states = list(states)
         self._spill_results(states)
         checkpoints = [item.checkpoint for item in objects if type(item) is SaveCheckpoint]
         min_height = self._find_resident_height(checkpoints)
@@ -97,9 +94,8 @@ class Spiller:
                 if type(snapshot.chunks) is tuple:
                     chunks = SpilledChunks(map(self._store_bytes, snapshot.chunks))
                     force_setattr(snapshot, "chunks", chunks)
-        for proposal in _iterate_proposals(objects, states) if min_height else ():
-            if proposal.header.height < min_height:
-                self._spill_payload(proposal)
+                elif isinstance(snapshot.chunks, SpilledChunks):
+                    snapshot.chunks.loaded = None
 
     def _spill_results(self, states: Iterable[object]) -> None:
         """The results since the last snapshot can be many times larger than the state."""
@@ -107,11 +103,9 @@ class Spiller:
             start = max(self._result_height - tree.checkpoint_height, 0)
             for executed in tree.history[start:-_RESIDENT_RESULT_BLOCK_COUNT]:
                 self._result_height = executed.block.height + 1
-                entries = executed.state.list_latest_results()
-                entries = [entry for entry in entries if type(entry.values) is bytes]
-                if sum(entry.size_bytes for entry in entries) >= _MIN_SPILLED_RESULT_BYTES:
-                    for entry in entries:
-                        force_setattr(entry, "values", self._store_bytes(entry.values))
+                table = executed.state.results.latest
+                if type(table.values) is bytes and len(table.values) >= _MIN_SPILLED_RESULT_BYTES:
+                    force_setattr(table, "values", self._store_bytes(table.values))
 
     def _find_resident_height(self, checkpoints: list[Checkpoint]) -> int:
         """Return the height of the oldest snapshot that stays in memory, or 0 if all do."""
@@ -124,16 +118,6 @@ class Spiller:
             if index >= MIN_RESIDENT_SNAPSHOT_COUNT and total_bytes > MAX_RESIDENT_BYTES:
                 return heights[index - 1]
         return 0
-
-    def _spill_payload(self, proposal: Proposal) -> None:
-        vars(proposal).pop("log_frame", None)
-        if not vars(proposal).get("is_spilled"):
-            vars(proposal)["is_spilled"] = True
-            for request in proposal.requests:
-                if type(request.commands.values) is bytes:
-                    force_setattr(
-                        request.commands, "values", self._store_bytes(request.commands.values)
-                    )
 
     def _store_bytes(self, data: bytes) -> bytes:
         if self._file is None or self._file.size_bytes >= _FILE_BYTES:

@@ -1,0 +1,27 @@
+"""The columns of a session's row of int64 in a client."""
+
+(
+    GROUP,  # of its `Submit` messages; NOT_OWNED for another process's session
+    OPEN_COUNT,  # of its unacknowledged requests
+    OPEN_BYTES,
+    AWAITED_COUNT,  # of its acknowledged requests whose results are missing
+    IS_HEAD_OWN,  # this process has signed the committed head
+    # The state of delivery.
+    LIMIT_BYTES,  # how much of the backlog one leader is sent
+    HAS_UNSENT,  # a request may have become sendable
+    SENT_COUNT,  # of the open requests, to the current leader
+    RESUME_US,  # NEVER unless sending is suspended
+    LINK_FREE_US,  # when the submitted requests have left, at the declared bandwidth
+    REFUSED_SEQUENCE,  # the lowest since the last acknowledgement, redirect or retry
+    RETRY_US,
+    PAYLOAD_RETRY_US,  # an earlier retry carries no request
+    RETRY_ROUND,  # the tracker's `progress_round` at the last retry
+    COPY_COUNT,  # the rotating nodes that the last retry went to
+    RESULT_RETRY_US,
+    RESULT_RETRY_ROUND,
+    RESULT_QUERY_COUNT,
+    OVERDUE_SEQUENCE,  # the head at the first query for the oldest awaited result
+    WIDTH,
+) = range(20)
+
+NOT_OWNED = -1

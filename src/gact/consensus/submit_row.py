@@ -1,0 +1,14 @@
+"""The columns of a `Submit` as a row of int64."""
+
+(
+    SESSION,
+    NODE,  # the destination
+    SIZE_BYTES,  # of its requests
+    FIRST_REQUEST,  # an index into a table of requests
+    REQUEST_COUNT,
+    VIEW,
+    ACKNOWLEDGED_SEQUENCE,
+    OVERDUE_RESULT_SEQUENCE,
+    GROUP,
+    WIDTH,
+) = range(10)

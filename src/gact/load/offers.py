@@ -1,0 +1,164 @@
+"""Cursors over the requests that the workload offers and the sessions have not yet signed."""
+
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import TYPE_CHECKING
+
+import numpy as np
+from msgspec import Struct
+
+from gact.client.session import Sessions
+from gact.core.environment import NEVER
+from gact.load import offer_row
+from gact.load.arrivals import RequestSchedule
+from gact.load.window import Window
+from gact.load.workload import Workload
+from gact.native.loader import KernelModule
+from gact.state import head_row, request_row
+from gact.state.requests import RequestTable
+
+if TYPE_CHECKING:
+    from gact.load import offer_kernels as kernels
+else:
+    kernels = KernelModule("gact.load.offer_kernels")
+
+
+class Waits(Struct, frozen=True):
+    """Of some commands, each from the scheduled time of its request's middle command."""
+
+    command_count: int
+    total_us: int
+    longest_us: int
+
+
+ExpiryHandler = Callable[[int, int, int, int, Waits], None]
+"""Takes the time, a session, its next sequence, the next offered request, and what has expired."""
+
+
+class _Schedules:
+    """One session's schedules from the current chunk's on. Only a backlog loads later ones."""
+
+    def __init__(self, workload: Workload, session: int) -> None:
+        self._iterator = workload.iterate_schedules(session)
+        # Each with the sum of the scheduled times of the commands in those before it here.
+        self.items: deque[tuple[RequestSchedule, int]] = deque()
+
+    def load_schedule(self) -> bool:
+        """Return whether there was another."""
+        if (schedule := next(self._iterator, None)) is not None:
+            total_us = self._sum_commands(-1, len(self.items[-1][0].due_us))[1] if self.items else 0
+            self.items.append((schedule, total_us))
+        return schedule is not None
+
+    def measure_waits(self, position: int, end_us: int, now_us: int) -> tuple[Waits, int, int]:
+        """Measure the requests from `position` that are due before `end_us`.
+
+        Also return the index of the schedule in which they end, and their end in it.
+        """
+        items = self.items
+        while items[-1][0].due_us[-1] < end_us and self.load_schedule():
+            pass
+        index = bisect_left(items, end_us, hi=len(items) - 1, key=lambda item: item[0].due_us[-1])
+        end = int(items[index][0].due_us.searchsorted(end_us))
+        (first_count, first_us), (count, total_us) = map(
+            self._sum_commands, (0, index), (position, end)
+        )
+        count, oldest_us = count - first_count, items[0][0].scheduled_us.item(position)
+        return Waits(count, count * now_us - (total_us - first_us), now_us - oldest_us), index, end
+
+    def _sum_commands(self, index: int, end: int) -> tuple[int, int]:
+        """Return the count and the summed times of the commands before that schedule's request."""
+        schedule, total_us = self.items[index]
+        bounds = schedule.bounds[: end + 1]
+        total_us += int((bounds[1:] - bounds[:-1]) @ schedule.scheduled_us[:end])
+        return schedule.first_command_index + bounds.item(end), total_us
+
+
+class Offers:
+    """It holds the commands of one chunk per session, however long the backlog is."""
+
+    def __init__(
+        self,
+        workload: Workload,
+        windows: Sequence[Window],
+        timeout_us: int,
+        on_expiry: ExpiryHandler,
+    ) -> None:
+        self.next_due_us = NEVER  # among the sessions whose window is not full
+        self.blocked_count = 0  # of the sessions with a due request and a full window
+        self._workload = workload
+        self._timeout_us = timeout_us
+        self._on_expiry = on_expiry
+        self._schedules = [_Schedules(workload, session) for session in range(len(windows))]
+        self._chunks = np.empty(len(windows), object)
+        self._cursors = np.zeros((len(windows), offer_row.WIDTH), np.int64)
+        self._cursors[:, offer_row.WINDOW_BYTES] = [window.size_bytes for window in windows]
+        self._cursors[:, offer_row.WINDOW_COUNT] = [window.request_count for window in windows]
+        for session, schedules in enumerate(self._schedules):
+            self._open_chunk(session, 0)
+            if schedules.items:
+                self.next_due_us = min(self.next_due_us, schedules.items[0][0].due_us.item(0))
+
+    def take_requests(self, now_us: int, sessions: Sessions) -> RequestTable:
+        """Return the due requests that fit their windows, unsigned and by ascending session."""
+        cursors, expiry_us = self._cursors, now_us - self._timeout_us
+        rows = np.empty((len(cursors) + 4, request_row.WIDTH), np.int64)
+        progress, owners, start = np.array([0, 0, NEVER, 0]), [], 0
+        tables = cursors, sessions.rows, len(cursors)
+        while True:
+            has_ended = kernels.take_requests(*tables, now_us, expiry_us, rows, len(rows), progress)
+            session, count, self.next_due_us, self.blocked_count = progress.tolist()
+            owners.append(self._chunks.take(rows[start:count, request_row.SESSION]))
+            if has_ended:
+                return RequestTable(rows[:count], np.concatenate(owners) if start else owners[-1])
+            start, position = count, cursors.item(session, offer_row.POSITION)
+            if position == cursors.item(session, offer_row.COUNT):
+                self._schedules[session].items.popleft()
+                self._open_chunk(session, 0)
+            elif count == len(rows):
+                rows = np.concatenate((rows, rows))
+            else:
+                taken_count = np.count_nonzero(rows[:count, request_row.SESSION] == session)
+                sequence = sessions.tails.item(session, head_row.SEQUENCE) + int(taken_count) + 1
+                self._skip_requests(session, sequence, expiry_us, now_us)
+
+    def list_waits(self, now_us: int, sessions: Sessions) -> list[Waits]:
+        """Measure the unacknowledged requests, and those that are due and unsigned."""
+        rows, totals = sessions.requests.rows, np.empty(3, np.int64)
+        kernels.measure_waits(rows, len(rows), now_us, totals)
+        waits = [Waits(*totals.tolist())]
+        if self.blocked_count or self.next_due_us <= now_us:
+            due_sessions = np.empty(len(self._cursors), np.int64)
+            count = kernels.list_due_sessions(
+                self._cursors, len(due_sessions), now_us, due_sessions
+            )
+            for session in due_sessions[:count].tolist():
+                position = self._cursors.item(session, offer_row.POSITION)
+                waits.append(
+                    self._schedules[session].measure_waits(position, now_us + 1, now_us)[0]
+                )
+        return waits
+
+    def _skip_requests(self, session: int, sequence: int, expiry_us: int, now_us: int) -> None:
+        schedules, position = (
+            self._schedules[session],
+            self._cursors.item(session, offer_row.POSITION),
+        )
+        waits, index, end = schedules.measure_waits(position, expiry_us, now_us)
+        schedule = schedules.items[index][0]
+        self._on_expiry(now_us, session, sequence, schedule.first_request_index + end, waits)
+        if end == len(schedule.due_us):  # the session's last request has expired
+            index, end = index + 1, 0
+        for _ in range(index):
+            schedules.items.popleft()
+        self._cursors[session, offer_row.POSITION] = end
+        if index:
+            self._open_chunk(session, end)
+
+    def _open_chunk(self, session: int, position: int) -> None:
+        schedules, address, count = self._schedules[session], 0, 0
+        if schedules.items or schedules.load_schedule():
+            chunk = self._chunks[session] = self._workload.build_chunk(schedules.items[0][0])
+            address, count = chunk.address, len(chunk.rows)
+        self._cursors[session, : offer_row.COUNT + 1] = address, position, count
