@@ -1,6 +1,6 @@
 """Bytes that are computed at each use instead of being stored. See journal/large-states.md."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import cast
 
 
@@ -43,8 +43,10 @@ def defer_bytes(compute_bytes: Callable[[], bytes], length: int) -> bytes:
     return cast(bytes, DeferredBytes(compute_bytes, length))
 
 
-def encode_deferred(value: object) -> bytes:
-    """The `enc_hook` of every encoder that may meet a simulated client's commands."""
+def encode_deferred(value: object) -> object:
+    """The `enc_hook` of every encoder that may meet a simulation's bytes or table of requests."""
+    if isinstance(value, Sequence):
+        return tuple(value)
     if isinstance(value, DeferredBytes):
         return bytes(value)
     raise TypeError(f"cannot encode an object of type {type(value).__name__}")

@@ -5,10 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from gact.consensus.accumulator import Accumulator
-from gact.consensus.certificates import MAX_SIGNATURE_BYTES
 from gact.consensus.messages import Vote
 from gact.consensus.statements import build_group_statement, sign_statement
 from gact.core.config import NO_NODE
+from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 from gact.node.node import NodeEnvironment
 from tests.consensus.builders import CLUSTER_ID, NETWORK, QUORUM, build_tc
 

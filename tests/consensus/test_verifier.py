@@ -5,9 +5,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.certificates import MAX_SIGNATURE_BYTES, Verifier
+from gact.consensus.certificates import Verifier
 from gact.consensus.messages import SIGNAL_GROUP, Certificates, SignalCertificate
 from gact.core.config import NO_NODE
+from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 from tests.consensus.builders import (
     NETWORK,
     QUORUM,

@@ -3,17 +3,19 @@
 import json
 from itertools import count
 
+import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus import block_tree, blocks, chain, proposer, restart, safety_rules
+from gact.consensus import block_tree, blocks, chain, restart, safety_rules
 from gact.consensus.effects import Persist
+from gact.consensus.mempool import Mempool
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
 from gact.guard import budgets, control, decision, waits
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
-from gact.state import machine
-from gact.state.results import ResultEntry
+from gact.state.requests import NO_REQUESTS
+from gact.state.table import Table
 
 
 def use_quorum_of_2f_plus_1(patch):
@@ -54,13 +56,14 @@ def vote_at_once_after_restart(patch):
 
 
 def execute_a_request_twice(patch):
-    original = proposer.select_batch
+    original = Mempool.select_batch
 
     def select_batch(*arguments):
         requests, is_full = original(*arguments)
-        return requests[:1] + requests, is_full
+        indexes = np.arange(len(requests))
+        return requests.select_rows(np.append(indexes[:1], indexes)), is_full
 
-    patch.setattr(proposer, "select_batch", select_batch)
+    patch.setattr(Mempool, "select_batch", select_batch)
     patch.setattr(blocks.BlockValidator, "_extends_sessions", lambda *arguments: True)
 
 
@@ -69,11 +72,13 @@ def accept_forged_commands(patch):
 
 
 def return_wrong_read_results(patch):
-    def build_entry(*fields):
-        entry = ResultEntry(*fields)
-        return replace(entry, values=entry.values[::-1])
+    original = Table.apply_requests
 
-    patch.setattr(machine, "ResultEntry", build_entry)
+    def apply_requests(*arguments, **keywords):
+        reads = original(*arguments, **keywords)
+        return replace(reads, values=reads.values[::-1])
+
+    patch.setattr(Table, "apply_requests", apply_requests)
 
 
 def enforce_other_policy(**changes):
@@ -142,7 +147,7 @@ def change_arguments(owner, name, change):
 
 
 ignore_window = change_arguments(
-    proposer, "select_batch", lambda *arguments: (*arguments[:4], 1 << 40, *arguments[5:])
+    Mempool, "select_batch", lambda *arguments: (*arguments[:4], 1 << 40, *arguments[5:])
 )
 forgive_debt = change_arguments(
     budgets,
@@ -168,8 +173,13 @@ def ignore_waits(patch):
 
 
 def count_no_waits(patch):
-    original = blocks.count_waits
-    patch.setattr(blocks, "count_waits", lambda *arguments: original(*arguments)[:1])
+    original = blocks.summarize_payload
+
+    def summarize_payload(*arguments):
+        summary = original(*arguments)
+        return replace(summary, wait_counts=summary.wait_counts[:1])
+
+    patch.setattr(blocks, "summarize_payload", summarize_payload)
 
 
 def reserve_no_view(patch):
@@ -199,9 +209,11 @@ def send_each_timeout_once(patch):
 
 
 def depend_on_process_state(patch):
-    original, call_counter = proposer.select_batch, count()
+    original, call_counter = Mempool.select_batch, count()
     patch.setattr(
-        proposer,
+        Mempool,
         "select_batch",
-        lambda *arguments: ((), False) if next(call_counter) == 5 else original(*arguments),
+        lambda *arguments: (
+            (NO_REQUESTS, False) if next(call_counter) == 5 else original(*arguments)
+        ),
     )

@@ -12,6 +12,7 @@ from gact.evidence.compare import find_first_difference
 from gact.node.step import CorrectLogic
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.loading import build_experiment
+from gact.state.modelled_content import ModelledContent
 
 F = 3
 
@@ -57,11 +58,16 @@ def has_corrupt_sync_data(traffic, metrics):
     offers = (item for _, _, item in traffic.received if type(item) is messages.SnapshotOffer)
     digests = {digest for offer in offers for digest in offer.chunk_digests}
     chunks = traffic.list_byzantine(messages.ChunkResponse)
+    content = ModelledContent(b"")
     responses = traffic.list_byzantine(messages.SyncResponse)
     return (
         traffic.milestones["snapshot_installed"]
         and any(hash_bytes(item.chunk) not in digests for item in chunks)
-        and any(not item.proposals[0].has_matching_payload for item in responses)
+        and any(
+            content.hash_payload(content.tabulate_requests(item.proposals[0].requests))
+            != item.proposals[0].header.payload_digest
+            for item in responses
+        )
     )
 
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from gact.client.round_clock import RoundClock
-from gact.client.router import Router
+from gact.client.session import Sessions
 from gact.core.stamps import STAMP_STEP_COUNT
+from gact.state import request_row
 from tests.runtime.sim.runs import run_and_check
 
 SESSION_COUNT = 4
@@ -37,20 +37,16 @@ def measure_ratio(tmp_path, metric="latency_mean_ms", **tables):
 
 def falsify_stamps(monkeypatch, shift_rounds):
     """`shift_rounds` maps the true round to the shift of session 0's stamps."""
-    append_request, compute_stamp = Router.append_request, RoundClock.compute_stamp
+    append_requests = Sessions.append_requests
 
-    def compute_false_stamp(clock, now_us):
-        stamp = compute_stamp(clock, now_us)
-        shift = STAMP_STEP_COUNT * shift_rounds(stamp // STAMP_STEP_COUNT)
-        return stamp and max(stamp + shift, 1)
+    def append_false_requests(sessions, unsigned):
+        for row in unsigned.rows:
+            if row[request_row.SESSION] == 0 and (stamp := row.item(request_row.STAMP)):
+                shift = STAMP_STEP_COUNT * shift_rounds(stamp // STAMP_STEP_COUNT)
+                row[request_row.STAMP] = max(stamp + shift, 1)
+        append_requests(sessions, unsigned)
 
-    def append_false_request(router, now_us, session, *arguments):
-        with monkeypatch.context() as patch:
-            if session == 0:
-                patch.setattr(RoundClock, "compute_stamp", compute_false_stamp)
-            return append_request(router, now_us, session, *arguments)
-
-    monkeypatch.setattr(Router, "append_request", append_false_request)
+    monkeypatch.setattr(Sessions, "append_requests", append_false_requests)
 
 
 @pytest.mark.parametrize(

@@ -1,14 +1,31 @@
 """The charge for the wait of commands. A view has 400 commands per session, and lasts 1,600 ms."""
 
 import pytest
+from msgspec.structs import replace
 
-from gact.core.waits import count_waits
+from gact.state.commands import SessionHead
+from gact.state.heads import pack_heads, summarize_payload
+from gact.state.requests import describe_requests
 from tests.guard.builders import GuardDriver
+from tests.support.tables import build_request
 
 PROMPT = ((100, 100),)
 ONE_ROUND = ((100, 100), (100, 100))
 CARRIED_US = 1_600_000
 MARGIN_US = 15_625
+
+
+def count_waits(round_number, session_count, requests):
+    """Each of `requests` is a session, a stamp and a command count."""
+    table = describe_requests(
+        [
+            replace(build_request(session, 1, [(b"k", None)] * count), stamp=stamp)
+            for session, stamp, count in requests
+        ]
+    )
+    return summarize_payload(
+        table, pack_heads([SessionHead()] * session_count), round_number
+    ).wait_counts
 
 
 class ChainDriver(GuardDriver):

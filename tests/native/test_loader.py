@@ -7,7 +7,8 @@ import pytest
 
 from gact.errors import RunError
 from gact.native import loader
-from gact.state.compiled import KERNEL_MODULE
+
+KERNEL_MODULE = "gact.state.kernels"
 
 
 @pytest.fixture
@@ -92,7 +93,7 @@ def test_compiler_failure_names_the_module():
 
 def test_calling_a_kernel_does_not_import_numba():
     script = (
-        "import sys; from gact.state.compiled import kernels; "
-        "print(kernels.check_lengths(bytes(2), bytes([7, 0, 0, 0]), 1, 0), 'numba' in sys.modules)"
+        "import sys, numpy; from gact.state.compiled import kernels; row = numpy.zeros(2, int); "
+        "print(kernels.fill_slots(row, 1, 1, row, 1), 'numba' in sys.modules)"
     )
-    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "7 False\n"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "0 False\n"

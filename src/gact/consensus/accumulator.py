@@ -9,12 +9,13 @@ from typing import Any
 
 import numpy as np
 
-from gact.consensus.certificates import MAX_SIGNATURE_BYTES, MAX_TC_GROUP_COUNT
+from gact.consensus.certificates import MAX_TC_GROUP_COUNT
 from gact.consensus.messages import Encapsulated, ShareMessage, SignedShare
 from gact.consensus.replica import Replica
 from gact.consensus.shares import BANNED, audit_shares, screen_share
 from gact.core.environment import Environment, MessageTable, Register, Table
 from gact.core.local import get_minimum, read_exact
+from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 
 NO_GROUP = -2
 """A *group* is an integer above this, which determines the statement that a share signs."""

@@ -21,9 +21,8 @@ from gact.consensus.statements import (
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.views import get_last_round, get_view
 from gact.crypto.hashing import DIGEST_BYTES
-from gact.crypto.scheme import SignatureScheme
+from gact.crypto.scheme import MAX_SIGNATURE_BYTES, SignatureScheme
 
-MAX_SIGNATURE_BYTES = 256
 MAX_TC_GROUP_COUNT = 8
 """Each group costs every node one pairing. Correct nodes converge on one QC, and so one group."""
 

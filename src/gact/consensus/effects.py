@@ -86,6 +86,7 @@ class Commit(Effect, frozen=True):
 
     proposal: Proposal
     execution: ExecutionDigests
+    spans: bytes = b""  # see `iterate_spans`
 
 
 MilestoneKind = Literal[

@@ -21,7 +21,6 @@ from gact.consensus.messages import (
     Proposal,
     QuorumCertificate,
     SnapshotOffer,
-    hash_payload,
 )
 from gact.consensus.records import Checkpoint, RecoveredState, SafetyRecord
 from gact.consensus.schedule import get_entered_round
@@ -32,6 +31,7 @@ from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.environment import Signer
 from gact.core.views import get_view
 from gact.crypto.bitmaps import build_bitmap
+from gact.state.requests import NO_REQUESTS
 
 
 class KeptChain(Struct, frozen=True):
@@ -50,6 +50,7 @@ class SurvivingBlocks:
         self._certificates: set[Certificates] = set()
 
     def add_disk(self, state: RecoveredState) -> None:
+        validator = self._shared.validator
         if (checkpoint := state.checkpoint) and self._is_higher_checkpoint(checkpoint):
             self._checkpoint = checkpoint
             self._certificates.add(Certificates(checkpoint.offer.qc, None))
@@ -57,7 +58,9 @@ class SurvivingBlocks:
             if isinstance(record, SafetyRecord):
                 self._certificates.add(record.certificates)
                 self._certificates.add(Certificates(record.certificates.high_qc, None))
-            elif record.header.digest not in self._proposals and record.has_matching_payload:
+            elif record.header.digest not in self._proposals and validator.has_matching_payload(
+                record
+            ):
                 self._proposals[record.header.digest] = record
                 self._certificates.add(Certificates(record.header.parent_qc, None))
 
@@ -123,7 +126,7 @@ def build_epoch_checkpoint(
     while True:
         unsigned_qc = QuorumCertificate(header.round, header.digest, NO_NODE, b"", b"", b"")
         header = replace(_build_child(shared, header, unsigned_qc), execution=state.digests)
-        state = state.execute(header.digest, ())
+        state = state.execute(header.digest, NO_REQUESTS)
         if state.snapshot is not None and state.snapshot.height == header.height:
             break
     child = _build_child(shared, header, _certify_header(shared, signers, header))
@@ -154,7 +157,7 @@ def _build_child(shared: SharedWork, parent: Header, parent_qc: QuorumCertificat
         entry_tc=None,
         nominee=NO_NODE,
         recent_leaders=extend_recent_leaders(shared.config, parent, round_number, proposer),
-        payload_digest=hash_payload(()),
+        payload_digest=shared.validator.content.hash_payload(NO_REQUESTS),
         payload_bytes=0,
         first_position=parent.first_position + parent.command_count,
         command_count=0,

@@ -82,7 +82,7 @@ def _handle_proposal(replica: Replica, proposal: Proposal) -> None:
     if header.round <= replica.tree.committed.round:
         return
     entry = replica.shared.verifier.check_header(header)
-    if entry is not None and proposal.has_matching_payload:
+    if entry is not None and replica.shared.validator.has_matching_payload(proposal):
         dissemination.relay_proposal(replica, proposal)
         dissemination.record_relayed(replica, header)
         previous_tip = replica.tree.tip
@@ -96,7 +96,7 @@ def _handle_payload_response(replica: Replica, response: messages.PayloadRespons
     if proposal.header.round <= replica.tree.tip.round:
         return
     entry = replica.shared.verifier.check_header(proposal.header)
-    if entry is not None and proposal.has_matching_payload:
+    if entry is not None and replica.shared.validator.has_matching_payload(proposal):
         dissemination.record_fetched(replica, proposal.header)
         _accept_proposal(replica, proposal, entry)
 

@@ -11,7 +11,7 @@ from functools import partial
 from msgspec import Struct
 
 from gact.consensus.accumulator import NO_GROUP, Accumulator
-from gact.consensus.certificates import MAX_SIGNATURE_BYTES, MAX_TC_GROUP_COUNT
+from gact.consensus.certificates import MAX_TC_GROUP_COUNT
 from gact.consensus.effects import Multicast, Send
 from gact.consensus.messages import Poll, PollAnswer, PollResult
 from gact.consensus.replica import Replica
@@ -22,6 +22,7 @@ from gact.core.local import get_maximum, get_minimum, read_exact
 from gact.core.views import RESERVED_VIEW_PERIOD
 from gact.crypto.hashing import DIGEST_BYTES, hash_fields
 from gact.crypto.merkle import MerkleTree, compute_root
+from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 
 COLLECTOR_COUNT = 12
 _MAX_TRANSMISSION_COUNT = 4  # of a poll, after the latest query

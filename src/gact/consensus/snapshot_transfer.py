@@ -3,12 +3,11 @@
 from collections.abc import Sequence
 from copy import copy
 
-from gact.consensus.blocks import build_sessions_tree
 from gact.consensus.messages import SnapshotOffer
 from gact.consensus.records import Checkpoint
 from gact.consensus.shared import SharedWork
 from gact.consensus.sync_source import PendingQuery, SyncSource
-from gact.crypto.hashing import DIGEST_BYTES, hash_bytes
+from gact.crypto.hashing import hash_bytes
 from gact.state.digests import Snapshot, hash_snapshot
 from gact.state.snapshots import CHUNK_BYTES
 
@@ -20,9 +19,7 @@ def is_valid_offer(offer: SnapshotOffer, shared: SharedWork) -> bool:
         offer.qc.block_digest == offer.certified_header.digest
         and offer.certified_header.execution.snapshot_digest
         == hash_snapshot(anchor.height, anchor.digest, offer.chunk_digests)
-        and len(offer.heads) == shared.config.session_count
-        and all(len(head.request_digest) == DIGEST_BYTES for head in offer.heads)
-        and build_sessions_tree(offer.heads).root == anchor.sessions_root
+        and shared.validator.has_matching_heads(anchor, offer.heads)
         and shared.verifier.is_valid_qc(offer.qc)
     )
 

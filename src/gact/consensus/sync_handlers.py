@@ -57,7 +57,7 @@ def _add_blocks(replica: Replica, response: messages.SyncResponse) -> bool:
     for proposal, qc in zip(proposals, qcs, strict=True):
         # Correct voters have verified the header of a certified block.
         is_certified = qc.block_digest == proposal.header.digest and verifier.is_valid_qc(qc)
-        if not is_certified or not proposal.has_matching_payload:
+        if not is_certified or not replica.shared.validator.has_matching_payload(proposal):
             return False
         rounds.adopt_entry(replica, verifier.get_entry(Certificates(qc, None)))
         chain.add_certified_proposal(replica, proposal, qc)

@@ -1,9 +1,5 @@
 """How long the commands of a block waited, according to their clients' stamps."""
 
-from collections.abc import Iterable
-
-from gact.core.stamps import NO_STAMP, STAMP_STEP_COUNT
-
 MAX_WAIT_ROUND_COUNT = 3
 """Longer waits count as this one, which bounds the effect of a false stamp."""
 
@@ -15,18 +11,3 @@ WaitCounts = tuple[tuple[int, ...], ...]
 
 Trailing rows of zeros are absent, so a block without a stamped command has no row.
 """
-
-
-def count_waits(
-    round_number: int, session_count: int, requests: Iterable[tuple[int, int, int]]
-) -> WaitCounts:
-    """`requests` are the session, stamp and command count of each request of the round's block."""
-    rows: list[list[int]] = []
-    for session, stamp, command_count in requests:
-        if stamp != NO_STAMP:
-            row_count = round_number - stamp // STAMP_STEP_COUNT
-            for index in range(min(max(row_count, 1), MAX_WAIT_ROUND_COUNT + 1)):
-                if index == len(rows):
-                    rows.append([0] * min(session_count, MAX_GROUP_COUNT))
-                rows[index][session % MAX_GROUP_COUNT] += command_count
-    return tuple(map(tuple, rows))

@@ -36,7 +36,7 @@ from gact.core.environment import (
 )
 from gact.core.local import check_index, check_integer, check_integers
 from gact.guard.hints import ReceivedHint
-from gact.node.inputs import Input, Start, Submissions, TimerExpiry
+from gact.node.inputs import Input, Start, TimerExpiry, tabulate_submit
 from gact.node.interface import NodeStatus
 from gact.node.step import Logic
 
@@ -164,7 +164,8 @@ class Node:
         if session < 0:
             return self._execute_step(now_us, sender, message)
         if isinstance(message, Submit):
-            return self._execute_step(now_us, sender, Submissions(((session, message),)))
+            submissions = tabulate_submit(self.logic.shared.validator.content, session, message)
+            return self._execute_step(now_us, sender, submissions)
         return []
 
     def handle_timer(self, now_us: int) -> list[Effect]:

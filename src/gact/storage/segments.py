@@ -7,7 +7,8 @@ from msgspec import Struct, msgpack
 
 from gact.consensus.messages import Proposal, WireStruct
 from gact.consensus.records import LogRecord
-from gact.deferred import DeferredBytes, defer_bytes
+from gact.deferred import defer_bytes
+from gact.state.requests import RequestTable
 from gact.storage.files import Extent
 from gact.storage.frames import FrameReader, encode_frame
 
@@ -60,7 +61,7 @@ def encode_record(record: LogRecord, known_frame: Extent | None = None) -> tuple
     if isinstance(record, Proposal):
         # Growing the buffer instead would copy the payload several times.
         frame = known_frame or encode_frame(record, record.header.payload_bytes + 2048)
-        if record.requests and isinstance(record.requests[0].commands.values, DeferredBytes):
+        if isinstance(record.requests, RequestTable):
             copy = Proposal(record.header, record.requests)  # `record` will refer to the frame
             data = defer_bytes(lambda: bytes(encode_frame(copy).data), len(frame.data))
             frame = Extent(data, decoded=copy)

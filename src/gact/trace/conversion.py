@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from functools import reduce
+from itertools import starmap
 
 from msgspec.structs import replace
 
@@ -31,7 +32,7 @@ from gact.evidence.entries import (
     Start,
 )
 from gact.guard import records
-from gact.state.commands import Request
+from gact.state.heads import iterate_spans
 
 NO_RECORDS = LogSync(0, ())
 
@@ -107,7 +108,7 @@ def convert_outcome(outcome: records.Outcome) -> Outcome:
 def convert_commit(commit: Commit) -> CommittedBlock:
     return CommittedBlock(
         header=_convert_header(commit.proposal),
-        spans=merge_requests(commit.proposal.requests),
+        spans=tuple(starmap(RequestSpan, iterate_spans(commit.spans))),
         state_digest=commit.execution.state_digest,
         results_root=commit.execution.results_root,
         snapshot_digest=commit.execution.snapshot_digest,
@@ -159,24 +160,6 @@ def convert_recovered_state(recovered: RecoveredState) -> Start:
         block_digests=tuple(header.digest for header in log.payloads),
         proposed_round=max((record.proposed_round for record in safety_records), default=0),
     )
-
-
-def merge_requests(requests: Iterable[Request]) -> tuple[RequestSpan, ...]:
-    """Start a new span at each request that does not extend its predecessor's hash chain."""
-    spans: list[RequestSpan] = []
-    expected_link = None
-    for request in requests:
-        first_sequence, command_count = request.sequence, request.command_count
-        if (request.session, request.sequence, request.previous_digest) == expected_link:
-            span = spans.pop()
-            first_sequence, command_count = span.first_sequence, span.command_count + command_count
-        spans.append(
-            RequestSpan(
-                request.session, first_sequence, request.sequence, command_count, request.digest
-            )
-        )
-        expected_link = (request.session, request.sequence + 1, request.digest)
-    return tuple(spans)
 
 
 def _convert_header(proposal: Proposal) -> BlockHeader:

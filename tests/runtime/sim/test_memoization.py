@@ -112,8 +112,8 @@ def test_view_change_storm_does_not_depend_on_shared_caches(tmp_path):
 
 @pytest.mark.parametrize("restart_disk", ["empty", "intact"])
 def test_agreement_fails_if_a_restored_state_lacks_keys(tmp_path, monkeypatch, restart_disk):
-    def restore_without_keys(snapshot):
-        state = restore_state(snapshot)
+    def restore_without_keys(content, snapshot):
+        state = restore_state(content, snapshot)
         state._table = Table(None)
         return state
 

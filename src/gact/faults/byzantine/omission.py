@@ -2,8 +2,10 @@
 
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
+from gact.consensus import submit_row
 from gact.consensus.dissemination import FETCH_TIMER
 from gact.consensus.effects import Broadcast, Multicast, Resend, Send, Transmission
 from gact.consensus.messages import ChunkResponse, Header, PayloadResponse, Proposal, SyncResponse
@@ -56,18 +58,17 @@ class CensoringNode(Behavior):
     def rewrite_incoming(self, attack: Attack, event: Input) -> Input:
         if not isinstance(event, Submissions):
             return event
-        items = tuple(
-            (session, replace(submit, requests=()) if session in self.spec.sessions else submit)
-            for session, submit in event.items
+        is_censored = np.array(
+            [item in self.spec.sessions for item in event.sessions.tolist()], bool
         )
-        if items == event.items:
+        if not event.submits[is_censored, submit_row.REQUEST_COUNT].any():
             return event
         if self.spec.delay_ms is not None:
             due_us = read_exact(attack.environment.now_us) + round(1000 * self.spec.delay_ms)
-            late = Submissions(tuple(item for item in event.items if item[0] in self.spec.sessions))
+            late = event.select_submits(is_censored)
             held = attack.behaviors[self] = (*(attack.behaviors[self] or ()), (due_us, late))
             attack.environment[self._release_timer] = held[0][0]
-        return Submissions(items)
+        return event.remove_requests(is_censored)
 
 
 class SelectiveSender(Behavior):

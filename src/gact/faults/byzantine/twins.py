@@ -174,7 +174,7 @@ class EquivocatingNode(Behavior):
             channel, event = event.channel, event.message
         elif isinstance(event, Submissions):
             # Only instance 0 receives from even sessions, so that the instances' blocks differ.
-            odd = Submissions(tuple(item for item in event.items if item[0] % 2))
+            odd = event.select_submits(event.sessions % 2 == 1)
             return [event, *[odd] * len(self._names)]
         elif not isinstance(event, Start | TimerExpiry):
             # With the default groups, each instance gets all correct leaders' blocks.

@@ -23,7 +23,7 @@ from gact.errors import RunError
 from gact.evidence.layout import get_journal_path
 from gact.guard.hint_compaction import compact_hint
 from gact.guard.hints import decode_hint
-from gact.native.loader import load_kernels
+from gact.native.loader import load_declared_kernels
 from gact.runtime.live.construction import create_node
 from gact.runtime.live.disk import NodeDisk
 from gact.runtime.live.driver import NodeDriver
@@ -31,7 +31,6 @@ from gact.runtime.live.launch import NodeLaunch
 from gact.runtime.live.status import StatusWriter
 from gact.runtime.live.tuning import trim_heap_after_growth, tune_process
 from gact.runtime.replay.recording import InputRecorder
-from gact.state.compiled import KERNEL_MODULE
 from gact.storage.disk import DiskDirectory
 from gact.storage.signing_file import SigningFile
 from gact.storage.store import NodeStore, compute_checkpoint_delay_s
@@ -49,7 +48,7 @@ _NONCE_BYTES = 16
 @lru_cache(maxsize=1)
 def load_cluster(cluster_directory: str) -> tuple[ClusterDirectory, SharedWork]:
     """A fork server calls this first, so that its nodes inherit the keys and the kernels."""
-    load_kernels(KERNEL_MODULE)
+    load_declared_kernels()
     directory = ClusterDirectory(cluster_directory)
     return directory, SharedWork(directory.config, directory.membership.create_scheme())
 

@@ -11,7 +11,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from gact.consensus.blocks import BlockValidator
-from gact.consensus.messages import Proposal, Submit, hash_payload
+from gact.consensus.messages import Proposal, Submit
 from gact.consensus.records import RecoveredState
 from gact.crypto.hashing import hash_bytes
 from gact.durable_files import write_durably
@@ -30,7 +30,7 @@ from gact.runtime.replay.records import (
     StoredMessage,
     TimerInput,
 )
-from gact.state.commands import Request
+from gact.state.commands import Request, hash_payload
 from gact.transport.packets import Packet
 
 # Each receiver stores a message with at most this many receivers, which spares the sender a sync.
@@ -84,7 +84,7 @@ class InputRecorder:
         """Return the argument for `record_message`. Call this before the node can relay it."""
         if packet.is_recorded:
             if type(packet.message) is Proposal:
-                self._remember_payload(_compute_payload_digest(packet.message))
+                self._remember_payload(hash_payload(packet.message.requests))
             return packet.digest[:MESSAGE_KEY_BYTES]
         stored, proposals = self._strip_packet(packet)
         for digest in proposals:
@@ -162,7 +162,7 @@ class _ContentRemover(ContentMapper):
         return contents
 
     def map_proposal(self, proposal: Proposal) -> Proposal:
-        digest = _compute_payload_digest(proposal)
+        digest = hash_payload(proposal.requests)
         self._digests.append(digest)
         self._proposals[digest] = proposal
         return Proposal(proposal.header, ())
@@ -181,9 +181,3 @@ class _ContentRemover(ContentMapper):
             path.parent.mkdir(exist_ok=True)
             write_durably(path, chunk)
         return b""
-
-
-def _compute_payload_digest(proposal: Proposal) -> bytes:
-    if proposal.has_matching_payload:
-        return proposal.header.payload_digest
-    return hash_payload(proposal.requests)

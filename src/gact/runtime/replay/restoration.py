@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import Message, Proposal, Submit, hash_payload
+from gact.consensus.messages import Message, Proposal, Submit
 from gact.consensus.records import RecoveredState
 from gact.crypto.hashing import hash_bytes
 from gact.runtime.replay.content import ContentMapper, get_chunk_path
@@ -18,7 +18,7 @@ from gact.runtime.replay.records import (
     StartInput,
     StoredMessage,
 )
-from gact.state.commands import Commands, Request
+from gact.state.commands import Commands, Request, hash_payload
 from gact.transport.packets import decode_message
 
 # The nodes of a worker advance together in time, so they use the same few contents.

@@ -78,7 +78,7 @@ class Simulation:
         self._transition_us, self._collection_us = 0, _COLLECTION_INTERVAL_US
         self._held_effects: dict[int, IntArray] = {}  # they wait for a sync that a fault may end
 
-        scheme = TokenScheme(spec.seed, node_count)
+        scheme = TokenScheme(spec.seed, node_count, content_hash="modelled")
         self._meter = meter = MeteredScheme(scheme, spec.hardware.cpu)
 
         def create_factory() -> LogicFactory:
