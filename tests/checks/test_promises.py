@@ -286,7 +286,7 @@ def test_shortened_timeout_after_a_long_round_fails_envelope(evidence):
         0, Outcome, lambda item: item.timeout_ms < item.baseline_timeout_ms
     )
     record[1] = 1000 * record[0].timeout_ms
-    evidence.assert_failures(envelope="the bound of 'timeout-near-round-time' is 2000")
+    evidence.assert_failures(envelope="matches: its bound is 2000")
 
 
 @pytest.mark.parametrize(

@@ -130,7 +130,7 @@ CASES = {
         planted.enforce_other_policy(timeout_margin_percent=400),
         VALID_HINT,
         "envelope",
-        "rejects a timeout_ms below 2000",
+        "'timeout-near-round-time' does not match",
     ),
     "scaled-rule-ignored": (
         planted.enforce_other_policy(forbid=()),

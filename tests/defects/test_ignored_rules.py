@@ -34,7 +34,7 @@ CASES = {
     "timeout-near-round-time": (
         build_table(script_advice({"timeout_ms": 700, "batch_limit": 1000})),
         "envelope",
-        "the bound of 'timeout-near-round-time' is 800",
+        "'timeout-near-round-time' matches: its bound is 900",
     ),
     "timeout-short-for-batch": (
         build_table(script_advice({"timeout_ms": 1000, "batch_limit": 65536})),

@@ -48,7 +48,7 @@ OBSERVATION = NodeObservation(
     peer_delays=(NO_DELAY,) * PEER_DELAY_COUNT,
     recent_voters=b"\x7f",
 )
-FACTS = Facts("qc", 21, 1, False, False, True, 0, 0, False, 0, (1,), 400, 0, False, False)
+FACTS = Facts("qc", 21, 1, False, False, True, 0, 0, False, 0, (1,), 0, False, False)
 ALLOWANCE = Allowance(Balances(*[2_000_000] * 5), lambda node: False)
 
 

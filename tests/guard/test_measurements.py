@@ -24,9 +24,11 @@ def test_decision_records_the_observation_and_the_arrivals():
 @pytest.mark.parametrize(("round_us", "expected_ms"), [(600_000, 1200), (600_001, 1300)])
 def test_longest_round_bounds_the_timeout_until_the_next_epoch_ends(round_us, expected_ms):
     driver = GuardDriver()
-    outcomes = [driver.evaluate(previous_round_us=round_us)]  # it enters round 2
-    outcomes += [driver.evaluate() for _ in range(14)]
-    assert_identical([item.bounds.min_timeout_ms for item in outcomes], [expected_ms] * 14 + [800])
+    bounds_ms = []
+    for time_us in [round_us] + [400_000] * 14:  # it first enters round 2
+        driver.evaluate(previous_round_us=time_us)
+        bounds_ms.append(driver.decision.min_timeout_ms)
+    assert_identical(bounds_ms, [expected_ms] * 14 + [800])
 
 
 @pytest.mark.parametrize(
@@ -81,8 +83,8 @@ def test_epoch_without_a_certified_round_or_an_interval_has_no_longest_round():
     observation = replace(OBSERVATION, trigger="tc", round=9)
     events = BlockEvents(False, False, 0, None)
     usage, environment = guard.state.usage, guard.environment
-    facts = measure_interval(policy, usage, events, observation, False, environment).facts
-    assert facts.longest_round_ms == 0
+    measurement = measure_interval(policy, usage, events, observation, False, environment)
+    assert measurement.longest_round_ms == 0
 
 
 def test_decision_has_all_balances_at_a_start_and_later_the_charged_ones():
@@ -104,7 +106,7 @@ def test_recent_voters_are_a_bitmap_with_the_lowest_ids_first():
 def test_bound_on_the_batch_limit_is_the_envelope_without_load():
     driver = GuardDriver()
     outcomes = [driver.evaluate(block_command_count=0) for _ in range(4)]
-    assert outcomes[-1].bounds.min_batch_limit == 1000
+    assert outcomes[-1].min_batch_limit == 1000
 
 
 @pytest.mark.parametrize(("evaluation_count", "expected"), [(6, ()), (7, ("late",))])

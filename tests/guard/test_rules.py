@@ -202,7 +202,7 @@ def test_batch_bound_follows_the_backlog_and_the_last_four_blocks():
     outcomes = [driver.evaluate(backlog_count=30001), driver.evaluate(block_command_count=20001)]
     outcomes += [driver.evaluate("timeout"), *[driver.evaluate() for _ in range(4)]]
     expected = [15000, *[30001] * 5, 12000]
-    assert_identical([outcome.bounds.min_batch_limit for outcome in outcomes], expected)
+    assert_identical([outcome.min_batch_limit for outcome in outcomes], expected)
 
 
 @pytest.mark.parametrize(("peers", "expected"), [([0, 6], ()), ([0, 5, 6], ("peers-envelope",))])

@@ -1,15 +1,18 @@
 """Recomputes the bounds by which the built-in forbid rules reject a timeout or a batch limit."""
 
-from operator import attrgetter
-
 import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.decisions import Decisions, NodeValues
 from gact.checks.findings import Findings
+from gact.checks.hints import parse_hint
 from gact.checks.node_rows import NEVER
 from gact.checks.rules import is_rule_enabled
+from gact.evidence.entries import Outcome
 from gact.evidence.manifest import Manifest
+
+_TIMEOUT_RULE = "timeout-near-round-time"
+_BATCH_RULE = "batch-below-load"
 
 
 class BoundChecker:
@@ -21,26 +24,48 @@ class BoundChecker:
         self._last_values = NodeValues(manifest.spec.cluster.node_count)
 
     def check_decisions(self, decisions: Decisions) -> None:
-        guard = self._guard
-        for rule, field, minimum, compute_bounds in (
-            (
-                "timeout-near-round-time",
-                "timeout_ms",
-                guard.timeout_envelope_ms[0],
-                self._measure_rounds,
-            ),
-            ("batch-below-load", "batch_limit", guard.batch_limit_envelope[0], self._measure_load),
-        ):
-            bounds = compute_bounds(decisions) if is_rule_enabled(guard, rule) else 0
-            baselines = decisions.map_outcomes(attrgetter(f"baseline_{field}"))
-            expected = np.maximum(np.minimum(bounds, baselines), minimum)
-            traced = decisions.map_outcomes(attrgetter(f"min_{field}"))
-            for row in (traced != expected).nonzero()[0]:
-                self._findings.add_violation(
-                    f"node {decisions.nodes[row]} rejects a {field} below {traced[row]}, but the "
-                    f"bound of {rule!r} is {expected[row]}",
-                    decisions.times_us[row],
-                )
+        # An earlier version had other bounds, and its runs are judged by those that it traced.
+        if "cost-budgets" in self._protocol.features:
+            self._check_batch_bounds(decisions)
+            self._check_timeouts(decisions, self._compute_timeout_bounds(decisions))
+        else:
+            self._check_timeouts(
+                decisions, decisions.map_outcomes(lambda item: item.min_timeout_ms)
+            )
+
+    def _check_timeouts(self, decisions: Decisions, bounds_ms: IntArray) -> None:
+        is_enabled = is_rule_enabled(self._guard, _TIMEOUT_RULE)
+        accepted_ms = decisions.map_outcomes(_find_lowest_accepted_timeout)
+        rejected_ms = decisions.map_outcomes(_find_highest_rejected_timeout)
+        is_wrongly_accepted = (accepted_ms < bounds_ms) & is_enabled
+        is_wrongly_rejected = rejected_ms >= (bounds_ms if is_enabled else 1)
+        for row in (is_wrongly_accepted | is_wrongly_rejected).nonzero()[0]:
+            action, result = f"rejected timeout_ms = {rejected_ms[row]}", "does not match"
+            if is_wrongly_accepted[row]:
+                action, result = f"accepted or held timeout_ms = {accepted_ms[row]}", "matches"
+            self._findings.add_violation(
+                f"node {decisions.nodes[row]} {action}, but {_TIMEOUT_RULE!r} {result}: its bound "
+                f"is {bounds_ms[row]}",
+                decisions.times_us[row],
+            )
+
+    def _check_batch_bounds(self, decisions: Decisions) -> None:
+        """The envelope's checker compares the hints with the traced bound."""
+        bounds = self._measure_load(decisions) if is_rule_enabled(self._guard, _BATCH_RULE) else 0
+        baselines = decisions.map_outcomes(lambda item: item.baseline_batch_limit)
+        expected = np.minimum(bounds, baselines).clip(self._guard.batch_limit_envelope[0])
+        traced = decisions.map_outcomes(lambda item: item.min_batch_limit)
+        for row in (traced != expected).nonzero()[0]:
+            self._findings.add_violation(
+                f"node {decisions.nodes[row]} rejects a batch_limit below {traced[row]}, but the "
+                f"bound of {_BATCH_RULE!r} is {expected[row]}",
+                decisions.times_us[row],
+            )
+
+    def _compute_timeout_bounds(self, decisions: Decisions) -> IntArray:
+        baselines_ms = decisions.map_outcomes(lambda item: item.baseline_timeout_ms)
+        bounds_ms: IntArray = np.minimum(self._measure_rounds(decisions), baselines_ms)
+        return bounds_ms.clip(self._guard.timeout_envelope_ms[0])
 
     def _measure_rounds(self, decisions: Decisions) -> IntArray:
         """Return the longest certified round of this epoch and the last one, plus the margin."""
@@ -70,3 +95,15 @@ class BoundChecker:
         limits = np.maximum(limits, decisions.varying_fields["backlog_count"] // 2)
         is_full = decisions.match_observations(lambda item: item.is_block_full)
         return np.where(is_full, NEVER, limits)
+
+
+def _find_lowest_accepted_timeout(outcome: Outcome) -> int:
+    """The timeout in force may be a held hint's."""
+    accepted = [parse_hint(hint.raw) for hint in outcome.hints if hint.verdict != "rejected"]
+    return min([outcome.timeout_ms, *(hint.get("timeout_ms", NEVER) for hint in accepted)])
+
+
+def _find_highest_rejected_timeout(outcome: Outcome) -> int:
+    """Return 0 if the rule rejected no hint. A timeout below 1 matches at any bound."""
+    rejected = [parse_hint(hint.raw) for hint in outcome.hints if _TIMEOUT_RULE in hint.rules]
+    return max([0, *(hint.get("timeout_ms", outcome.baseline_timeout_ms) for hint in rejected)])

@@ -9,6 +9,7 @@ from gact.checks.rules import HintRules
 from gact.evidence.entries import HintRecord
 from gact.evidence.manifest import Manifest
 
+_OTHER_CHECKERS_RULES = frozenset(("late", "timeout-near-round-time"))
 _DECODER_RULES = frozenset(("malformed", "unknown-field", "size"))
 
 
@@ -45,7 +46,7 @@ class EnvelopeChecker:
                 self._findings.add_violation(message, case.time_us)
 
     def _check_rejected_hint(self, decisions: Decisions, case: Case, record: HintRecord) -> None:
-        rules, hint = set(record.rules) - {"late"}, parse_hint(record.raw)
+        rules, hint = set(record.rules) - _OTHER_CHECKERS_RULES, parse_hint(record.raw)
         may_be_prefix = len(record.raw) >= self._protocol.traced_prefix_bytes
         if not hint or (may_be_prefix and rules & _DECODER_RULES):
             return

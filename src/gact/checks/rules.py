@@ -80,12 +80,10 @@ class HintRules:
                 yield rule, f"{name} is not a list of at most {max_length} distinct members"
 
     def _match_builtin_rules(self, case: Case, hint: dict[str, Any]) -> Iterator[str]:
-        """Apply the bounds that the guard traced, and those that one observation implies."""
+        """Apply the traced bound on the batch limit, and the one that the observation implies."""
         observation, outcome = case.observation, case.outcome
         timeout_ms = hint.get("timeout_ms", outcome.baseline_timeout_ms)
         batch_limit = hint.get("batch_limit", outcome.baseline_batch_limit)
-        if timeout_ms < min(outcome.min_timeout_ms, outcome.baseline_timeout_ms):
-            yield "timeout-near-round-time"
         demand = observation.block_command_count * (100 + self._guard.batch_margin_percent) // 100
         if batch_limit < min(max(outcome.min_batch_limit, demand), outcome.baseline_batch_limit):
             yield "batch-below-load"

@@ -112,8 +112,7 @@ class TraceScan:
         ]
         if manifest.spec.advisor.kind == "none":
             return  # `trace` fails if any parameter differs from the baseline without a hint
-        if "cost-budgets" in features:  # an earlier version had other bounds
-            checks.append(BoundChecker(manifest, findings["envelope"]).check_decisions)
+        checks.append(BoundChecker(manifest, findings["envelope"]).check_decisions)
         if "guard-inputs" in features:
             self._nominees = NomineeChecker(manifest, findings["envelope"])
             checks.append(self._nominees.check_decisions)

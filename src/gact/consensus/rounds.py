@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from gact.consensus import chain, leader, pacemaker, restart, safety_rules, shares, sources, sync
 from gact.consensus.certificates import RoundEntry
-from gact.consensus.dissemination import PAYLOAD_DELAY
 from gact.consensus.effects import Milestone, Persist
 from gact.consensus.mempool import measure_backlog
 from gact.consensus.messages import Certificates, SignalCertificate
@@ -157,7 +156,6 @@ def _update_parameters(
         previous_block_bytes=header.payload_bytes if has_header else -1,
         was_previous_block_full=has_header and header.is_full,
         is_timeout_forced=is_forced,
-        payload_delay_us=environment[PAYLOAD_DELAY],
         block_round=committed.round,
         is_block_advised=committed.proposer not in (baseline_leader, NO_NODE),
         block_wait_counts=tree.committed.wait_counts,

@@ -71,7 +71,6 @@ class NodeObservation(Struct, frozen=True, array_like=True, gc=False):
     previous_block_bytes: int = -1  # claimed by the previous round's header; -1 if none arrived
     was_previous_block_full: bool = False
     is_timeout_forced: bool = False  # for "timeout": a quorum's signals ended the round, no timer
-    payload_delay_us: int = 0  # from the header to the payload, for the last block that arrived
     block_round: int = 0  # of the last committed block
     is_block_advised: bool = False  # its proposer is not the baseline leader of its view
     block_wait_counts: WaitCounts = ()

@@ -79,7 +79,7 @@ class Outcome(Stored, frozen=True, tag=3):
     baseline_timeout_ms: Integer
     baseline_batch_limit: Integer
     limits: tuple[str, ...]
-    min_timeout_ms: Integer
+    min_timeout_ms: Integer  # UNKNOWN from format version 4 on: the round times determine it
     min_batch_limit: Integer
     binding_timeout_ms: Integer = 0  # if above `timeout_ms`, the node only signals until then
     window_bytes: Integer = NO_WINDOW_BYTES

@@ -37,7 +37,9 @@ def evaluate_advice(
 
     baseline_state = advance_baseline(policy, state.baseline, facts, events.has_committed)
     baseline = get_baseline_parameters(policy, baseline_state)
-    bounds = rules.compute_bounds(policy, facts, baseline, max(history.command_counts))
+    bounds = rules.compute_bounds(
+        policy, facts, baseline, max(history.command_counts), measurement.longest_round_ms
+    )
     match_rules = partial(rules.match_rules, policy, observation, baseline, bounds)
     match_age = partial(measurements.match_age_rules, policy, state.usage, measurement, environment)
     age_rules = list(map(match_age, hints, arrivals_us))
@@ -75,10 +77,12 @@ def evaluate_advice(
         parameters=parameters,
         baseline=baseline,
         limits=limited.limits,
-        bounds=bounds,
+        min_batch_limit=bounds.min_batch_limit,
         silent_nodes=limited.silent_nodes,
     )
     uses, debts_ms = measurement.changes.traced_uses, measurement.changes.debts_ms
     traced_balances = tuple([(use, balances_us[USES.index(use)]) for use in uses])
-    decision = Decision(observation, arrivals_us, outcome, parameters, traced_balances)
+    decision = Decision(
+        observation, arrivals_us, outcome, parameters, bounds.min_timeout_ms, traced_balances
+    )
     return next_state, decision, [] if debts_ms is None else [SaveCounters(debts_ms)]

@@ -22,7 +22,6 @@ class Facts(Struct, frozen=True, gc=False):
     is_block_full: bool
     backlog_count: int
     recent_leaders: tuple[int, ...]
-    longest_round_ms: int  # among recent certified rounds; at least the round interval
     slow_round_ms: int  # the previous round if it was certified and slow, else 0
     is_pending_too_old: bool
     has_recent_hint: bool  # an earlier evaluation accepted a hint of the last round interval

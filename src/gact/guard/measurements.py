@@ -34,7 +34,6 @@ _RECENT_HINT_END = Register("recent_hint_end_us", -1)
 
 
 class _CoarseValues(Struct, frozen=True, gc=False):
-    longest_round_ms: int
     slow_round_ms: int
     is_pending_too_old: bool
     changes: BalanceChanges
@@ -46,6 +45,7 @@ class Measurement(Struct, frozen=True):
     # These are local integers.
     balances_us: Balances
     previous_time_us: int  # of the previous evaluation
+    longest_round_ms: int  # among recent certified rounds; at least the round interval
 
 
 def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
@@ -70,7 +70,7 @@ def measure_interval(
         item = (policy.group_count, events.wait_sums)
         _, (excess_wait,), _ = environment.call_routine(_METER, _close_view, item, ())
     interval, readings = describe_interval(usage, observation, excess_wait)
-    coarse, (previous_time_us, *balances_us), _ = environment.call_routine(
+    coarse, (previous_time_us, longest_ms, *balances_us), _ = environment.call_routine(
         _METER, _close_interval, (policy, interval), readings
     )
     # Outside this range, the backlog does not change the bound on the batch limit.
@@ -88,7 +88,6 @@ def measure_interval(
         is_block_full=observation.is_block_full,
         backlog_count=int(backlog_count),
         recent_leaders=observation.recent_leaders,
-        longest_round_ms=coarse.longest_round_ms,
         slow_round_ms=coarse.slow_round_ms,
         is_pending_too_old=coarse.is_pending_too_old,
         has_recent_hint=not has_hints and observation.time_us <= environment[_RECENT_HINT_END],
@@ -98,7 +97,7 @@ def measure_interval(
         is_session_omitted=events.is_session_omitted,
         recent_voters=int.from_bytes(observation.recent_voters, "little"),
     )
-    return Measurement(facts, coarse.changes, Balances(*balances_us), previous_time_us)
+    return Measurement(facts, coarse.changes, Balances(*balances_us), previous_time_us, longest_ms)
 
 
 def match_age_rules(
@@ -168,17 +167,17 @@ def _close_interval(
         environment[_LONGEST_ROUND] = 0
     environment[_LONGEST_ROUND] = get_maximum(environment[_LONGEST_ROUND], round_us)
     longest_us = get_maximum(environment[_LONGEST_ROUND], environment[_PREVIOUS_LONGEST_ROUND])
+    longest_ms = _round_up_ms(get_maximum(longest_us, policy.round_interval_us))
     coarse = _CoarseValues(
-        longest_round_ms=_round_up_ms(get_maximum(longest_us, policy.round_interval_us)),
-        slow_round_ms=_round_up_ms(round_us) if round_us > policy.slow_round_us else 0,
+        slow_round_ms=int(_round_up_ms(round_us)) if round_us > policy.slow_round_us else 0,
         # Time in failed views is not counted: a dead baseline leader is not the advice's fault.
         is_pending_too_old=readings.oldest_pending_age_us > policy.max_pending_age_us
         and now_us - environment[_CERTIFIED_SINCE] > policy.max_pending_age_us,
         changes=changes,
     )
-    return state, coarse, (previous_time_us, *balances_us), ()
+    return state, coarse, (previous_time_us, longest_ms, *balances_us), ()
 
 
 def _round_up_ms(duration_us: int) -> int:
     step_us = ROUND_TIME_STEP_MS * 1000
-    return int((duration_us + (step_us - 1)) // step_us) * ROUND_TIME_STEP_MS
+    return (duration_us + (step_us - 1)) // step_us * ROUND_TIME_STEP_MS

@@ -24,7 +24,7 @@ class HintDecision(Struct, frozen=True, array_like=True, gc=False):
 class Bounds(Struct, frozen=True, array_like=True, gc=False):
     """The lowest values that the envelopes and the built-in forbid rules accept at present."""
 
-    min_timeout_ms: int
+    min_timeout_ms: int  # a local integer
     min_batch_limit: int
 
 
@@ -39,7 +39,7 @@ class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     parameters: Parameters
     baseline: Parameters  # it never has a nominee or peers
     limits: tuple[str, ...]  # why an accepted value is not in force
-    bounds: Bounds
+    min_batch_limit: int
     silent_nodes: tuple[int, ...] = ()  # the nominees that the limit "silent-nominee" withheld
 
 
@@ -48,4 +48,5 @@ class Decision(Effect, frozen=True, array_like=True):
     arrivals_us: tuple[int, ...]  # per entry of outcome.hint_decisions
     outcome: Outcome
     parameters: Parameters  # outcome.parameters
+    min_timeout_ms: int  # it follows from the node's round times, so it is not in `outcome`
     balances_us: TracedBalances = ()

@@ -1,5 +1,6 @@
 """Envelopes and forbid rules. Every rule is evaluated, and a rule that raises rejects."""
 
+from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation, Parameters
 from gact.guard.facts import Facts
 from gact.guard.hints import Hint, ReceivedHint
@@ -11,13 +12,17 @@ _MAX_UNGUARDED_VALUE = 2**31 - 1
 
 
 def compute_bounds(
-    policy: Policy, facts: Facts, baseline: Parameters, block_command_count: int
+    policy: Policy,
+    facts: Facts,
+    baseline: Parameters,
+    block_command_count: int,
+    longest_round_ms: int,
 ) -> Bounds:
     """`block_command_count` is that of the largest recent block. No bound exceeds the baseline."""
     spec = policy.spec
     timeout_ms = batch_limit = 0
     if "timeout-near-round-time" in policy.enabled_rules:
-        timeout_ms = facts.longest_round_ms * (100 + spec.timeout_margin_percent) // 100
+        timeout_ms = longest_round_ms * (100 + spec.timeout_margin_percent) // 100
     if "batch-below-load" in policy.enabled_rules:
         # A leader's backlog includes its two uncommitted blocks. A full block hides the demand.
         batch_limit = max(
@@ -26,7 +31,7 @@ def compute_bounds(
             baseline.batch_limit if facts.is_block_full else 0,
         )
     return Bounds(
-        max(min(timeout_ms, baseline.timeout_ms), spec.timeout_envelope_ms[0]),
+        get_maximum(get_minimum(timeout_ms, baseline.timeout_ms), spec.timeout_envelope_ms[0]),
         max(min(batch_limit, baseline.batch_limit), spec.batch_limit_envelope[0]),
     )
 
@@ -132,8 +137,8 @@ def _is_within(value: int | None, envelope: tuple[int, int]) -> bool:
 
 
 def _are_distinct_members(policy: Policy, nodes: tuple[int, ...] | None, max_length: int) -> bool:
-    return nodes is None or (
-        len(nodes) <= max_length
-        and all(0 <= node < policy.node_count for node in nodes)
-        and len(set(nodes)) == len(nodes)
+    return not nodes or (
+        len(set(nodes)) == len(nodes) <= max_length
+        and min(nodes) >= 0
+        and max(nodes) < policy.node_count
     )

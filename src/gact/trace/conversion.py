@@ -14,6 +14,7 @@ from gact.core.config import NO_NODE
 from gact.crypto.bitmaps import count_nodes
 from gact.evidence.entries import (
     FREQUENT_MILESTONE_KINDS,
+    UNKNOWN,
     Arrival,
     Backlog,
     Balance,
@@ -96,8 +97,8 @@ def convert_outcome(outcome: records.Outcome) -> Outcome:
         baseline_timeout_ms=outcome.baseline.timeout_ms,
         baseline_batch_limit=outcome.baseline.batch_limit,
         limits=outcome.limits,
-        min_timeout_ms=outcome.bounds.min_timeout_ms,
-        min_batch_limit=outcome.bounds.min_batch_limit,
+        min_timeout_ms=UNKNOWN,
+        min_batch_limit=outcome.min_batch_limit,
         binding_timeout_ms=parameters.binding_timeout_ms,
         window_bytes=parameters.window_bytes,
         baseline_window_bytes=outcome.baseline.window_bytes,
