@@ -26,11 +26,14 @@ def falsify_decision(decision, value):
         leader_outcome=LeaderOutcome(1, value, True, True, value),
     )
     parameters = replace(decision.parameters, timeout_ms=value, batch_limit=value)
-    bounds = replace(decision.outcome.bounds, min_timeout_ms=value, min_batch_limit=value)
     outcome = replace(
-        decision.outcome, mode="advised", parameters=parameters, baseline=parameters, bounds=bounds
+        decision.outcome,
+        mode="advised",
+        parameters=parameters,
+        baseline=parameters,
+        min_batch_limit=value,
     )
-    return replace(decision, observation=report, outcome=outcome)
+    return replace(decision, observation=report, outcome=outcome, min_timeout_ms=value)
 
 
 def list_cluster_fields(directory, faulty_nodes, value):

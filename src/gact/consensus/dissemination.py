@@ -13,7 +13,6 @@ FETCH_TIMER = Timer("fetch")
 _RETRY_SOURCE_COUNT = 3
 _MAX_RETRY_EXPONENT = 5
 
-PAYLOAD_DELAY = Register("payload_delay_us")  # from the header to the payload, in the latest round
 _FORWARDED_ROUND = Register("forwarded_round")
 _HEADER_ROUND = Register("awaited_round")  # of the last header that came without its payload
 _HEADER_TIME = Register("awaited_since_us")
@@ -70,11 +69,7 @@ def record_relayed(replica: Replica, header: Header) -> None:
     if environment[_HEADER_ROUND] == header.round:
         delay_us = environment.now_us - environment[_HEADER_TIME]
         environment[_RELAY_DELAY] = get_maximum(delay_us, environment[_RELAY_DELAY] * 3 // 4)
-        if replica.awaited_header is not None:
-            environment[PAYLOAD_DELAY] = delay_us
-    elif environment[_HEADER_ROUND] < header.round:
-        environment[PAYLOAD_DELAY] = 0
-    else:
+    elif environment[_HEADER_ROUND] > header.round:
         return
     environment[_MISSED_VIEW] = 0
     _stop_fetching(replica)
@@ -85,7 +80,6 @@ def record_fetched(replica: Replica, header: Header) -> None:
     if awaited is None or header.digest != awaited.digest:
         return
     _stop_fetching(replica)
-    environment[PAYLOAD_DELAY] = environment.now_us - environment[_HEADER_TIME]
     query_us = environment.load_value(_QUERY_TIMES, environment.sender)
     if query_us >= environment[_HEADER_TIME]:
         environment[_MISSED_VIEW], environment[_LAST_SOURCE] = (

@@ -18,7 +18,6 @@ def split_observation(observation: NodeObservation) -> tuple[NodeObservation, Se
         previous_round_us=0,
         backlog_count=0,
         oldest_pending_age_us=0,
-        payload_delay_us=0,
         leader_outcome=outcome and replace(outcome, duration_us=0),
         peer_delays=(),
     )
@@ -26,7 +25,6 @@ def split_observation(observation: NodeObservation) -> tuple[NodeObservation, Se
         observation.previous_round_us,
         observation.backlog_count,
         observation.oldest_pending_age_us,
-        observation.payload_delay_us,
         outcome.duration_us if outcome else 0,
         *observation.peer_delays,
     )
@@ -35,7 +33,7 @@ def split_observation(observation: NodeObservation) -> tuple[NodeObservation, Se
 def join_observation(
     shared: NodeObservation, values: Sequence[int], environment: Environment
 ) -> NodeObservation:
-    round_us, backlog_count, pending_age_us, payload_delay_us, view_us, *peer_delays = values
+    round_us, backlog_count, pending_age_us, view_us, *peer_delays = values
     outcome = shared.leader_outcome
     return replace(
         shared,
@@ -44,7 +42,6 @@ def join_observation(
         previous_round_us=round_us,
         backlog_count=backlog_count,
         oldest_pending_age_us=pending_age_us,
-        payload_delay_us=payload_delay_us,
         leader_outcome=outcome and replace(outcome, duration_us=view_us),
         peer_delays=tuple(peer_delays),
     )

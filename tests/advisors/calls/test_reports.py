@@ -13,7 +13,7 @@ from gact.advisors.calls.reports import LatestReports, encode_report
 from gact.advisors.hosting.encoding import encode_observation
 from gact.core.parameters import NO_DELAY, LeaderOutcome, decode_peer_delays, encode_peer_delay
 from gact.crypto.bitmaps import list_nodes
-from gact.guard.records import Bounds, HintDecision
+from gact.guard.records import HintDecision
 from tests.guard.builders import GuardDriver
 
 TEMPLATE = GuardDriver().decision
@@ -54,9 +54,9 @@ def draw_decision(random, node, round_number):
         mode=random.choice(["advised", "baseline"]),
         parameters=draw_parameters(),
         baseline=draw_parameters(),
-        bounds=Bounds(draw_value(), draw_value()),
+        min_batch_limit=draw_value(),
     )
-    return replace(TEMPLATE, observation=report, outcome=outcome)
+    return replace(TEMPLATE, observation=report, outcome=outcome, min_timeout_ms=draw_value())
 
 
 def store_decisions(latest, decisions):
@@ -79,7 +79,9 @@ def update_row(row, decision):
         outcome.hint_decisions[-1] if outcome.hint_decisions else HintDecision(b"", "missing", ())
     )
     row.update(
-        asdict(report) | asdict(outcome.parameters) | asdict(outcome.bounds),
+        asdict(report) | asdict(outcome.parameters),
+        min_timeout_ms=decision.min_timeout_ms,
+        min_batch_limit=outcome.min_batch_limit,
         trigger=row.get("trigger", "start") if report.trigger == "timeout" else report.trigger,
         history=history,
         views=tuple(astuple(item)[:4] for item in history),

@@ -14,6 +14,7 @@ from gact.advisors.calls.report_layout import (
     REPORT_DECISION,
     REPORT_DELAYS,
     REPORT_KIND,
+    REPORT_MIN_TIMEOUT,
     REPORT_NODE,
     REPORT_PENDING_AGE,
     REPORT_ROUND,
@@ -44,9 +45,9 @@ _DELAY_COUNT = REPORT_WIDTH - REPORT_DELAYS
     BASELINE_TIMEOUT,
     BASELINE_BATCH_LIMIT,
     IS_BASELINE,
-    MIN_TIMEOUT,
     MIN_BATCH_LIMIT,
     ROUND,
+    MIN_TIMEOUT,
     BACKLOG,
     ROUND_TIME,
     PENDING_AGE,
@@ -100,6 +101,7 @@ def store_reports(
             if field != ENTRY_TRIGGER or reports[report + REPORT_KIND] == ENTRY_REPORT:
                 table[field * node_count + node] = _clip_value(summaries[summary + field])
         table[ROUND * node_count + node] = reports[report + REPORT_ROUND]
+        table[MIN_TIMEOUT * node_count + node] = reports[report + REPORT_MIN_TIMEOUT]
         table[BACKLOG * node_count + node] = reports[report + REPORT_BACKLOG]
         table[ROUND_TIME * node_count + node] = reports[report + REPORT_ROUND_TIME]
         table[PENDING_AGE * node_count + node] = reports[report + REPORT_PENDING_AGE]

@@ -26,7 +26,7 @@ def encode_report(time_us: int, decision: Decision) -> IntArray:
     kind = TIMEOUT_REPORT if report.trigger == "timeout" else ENTRY_REPORT
     row = (
         *(report.node, 0, time_us, report.round, kind, report.backlog_count),
-        *(report.previous_round_us, report.oldest_pending_age_us, report.payload_delay_us),
+        *(report.previous_round_us, report.oldest_pending_age_us, decision.min_timeout_ms),
         (report.leader_outcome or _NO_OUTCOME).duration_us,
         *(report.peer_delays + (NO_DELAY,) * PEER_DELAY_COUNT)[:PEER_DELAY_COUNT],
     )
@@ -161,8 +161,7 @@ class LatestReports:
             outcome.baseline.timeout_ms,
             outcome.baseline.batch_limit,
             outcome.mode == "baseline",
-            outcome.bounds.min_timeout_ms,
-            outcome.bounds.min_batch_limit,
+            outcome.min_batch_limit,
             index,
             report.trigger == "start",
             view.view,

@@ -193,7 +193,7 @@ class Translator:
                 observation.previous_round_us,
             )
             words += (observation.oldest_pending_age_us, layout.REPORT_VALUES)
-            words += (observation.payload_delay_us, outcome.duration_us if outcome else 0)
+            words += (decision.min_timeout_ms, outcome.duration_us if outcome else 0)
             delays = observation.peer_delays
             words += (delays[0], layout.REPORT_VALUES, *delays[1:])
 
