@@ -39,7 +39,11 @@ def plan_trials(directory: Path, manifest: Manifest, harm: Harm, budget_s: float
     timeout_s, run_end_s = manifest.spec.cluster.base_timeout_ms / 1000, ceil(manifest.end_us / 1e6)
     onset_s, last_s = harm.window_s
     if harm.metric in _TOTAL_METRICS:
-        onset_s, last_s = _locate_excess(directory, manifest, floor(onset_s), ceil(last_s))
+        # The threshold is on the worse side of the control.
+        is_gain = (harm.advised - harm.control) * (harm.threshold - harm.control) < 0
+        onset_s, last_s = _locate_excess(
+            directory, manifest, floor(onset_s), ceil(last_s), -1 if is_gain else 1
+        )
     elif harm.metric == "progress":
         last_s = _locate_excess(directory, manifest, min(floor(onset_s), run_end_s - 1), run_end_s)[
             1
@@ -74,14 +78,17 @@ def estimate_min_cost_s(spec: ExperimentSpec, harm: Harm) -> float:
 
 
 def _locate_excess(
-    directory: Path, manifest: Manifest, start_s: int, end_s: int
+    directory: Path, manifest: Manifest, start_s: int, end_s: int, sign: int = 1
 ) -> tuple[int, int]:
-    """Return the interval in which the advised run's excess latency is concentrated."""
+    """Return the interval in which the advised run's excess latency, times `sign`, is largest."""
     control_directory = directory / CONTROL_DIRECTORY
     excess_ms = (
-        compute_waits_ms(directory / ADVISED_DIRECTORY, manifest, end_s)
-        - compute_waits_ms(control_directory, read_manifest(control_directory), end_s)
-    )[start_s:]
+        sign
+        * (
+            compute_waits_ms(directory / ADVISED_DIRECTORY, manifest, end_s)
+            - compute_waits_ms(control_directory, read_manifest(control_directory), end_s)
+        )[start_s:]
+    )
     # The maximum subarray. The offset excludes seconds with hardly any excess.
     sums = np.append(0, (excess_ms - abs(excess_ms.mean()) / 20).cumsum())
     last = int((sums - np.minimum.accumulate(sums)).argmax())
