@@ -43,6 +43,7 @@ TIMERS: dict[Timer, Callable[[Replica], None]] = {
     pacemaker.SIGNAL_TIMER: pacemaker.send_signal,
     pacemaker.REMINDER_TIMER: pacemaker.send_reminder,
     dissemination.FETCH_TIMER: dissemination.request_payload,
+    payload_server.WAITER_TIMER: payload_server.answer_waiter,
     sync_server.ANSWER_TIMER: sync_server.send_answers,
     sync.DOWNLOAD_TIMER: sync.handle_timer,
     restart.QUERY_TIMER: restart.send_query,
@@ -106,7 +107,7 @@ def _accept_proposal(replica: Replica, proposal: Proposal, entry: RoundEntry) ->
         _adopt_header(replica, proposal.header, entry)
     else:
         rounds.adopt_entry(replica, entry)
-    payload_server.answer_waiters(replica, proposal)
+    payload_server.schedule_answers(replica)
     was_lagging = sync.is_lagging(replica)
     chain.add_proposal(replica, proposal)
     if was_lagging:
