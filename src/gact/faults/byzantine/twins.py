@@ -2,7 +2,7 @@
 
 from collections.abc import Hashable, Sequence
 from dataclasses import replace as rename
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -33,9 +33,11 @@ from gact.core.environment import (
     Table,
 )
 from gact.core.local import look_up
+from gact.core.parameters import NodeObservation, Parameters
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_recipients
+from gact.guard.records import Mode
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
-from gact.node.step import NodeState
+from gact.node.step import CorrectLogic, NodeState
 
 _ALL_CHANNELS = -1
 _NameT = TypeVar("_NameT", bound=Register | Table | Routine | Slot[Any])
@@ -53,8 +55,9 @@ class _Names(dict[Any, Any]):
 class _TwinEnvironment(Environment):
     """The node's environment with separate registers and tables, and with no hints."""
 
-    def __init__(self, inner: Environment, names: _Names) -> None:
-        self._inner, self._names = inner, names
+    def __init__(self, attack: Attack, names: _Names) -> None:
+        inner = attack.environment
+        self._inner, self._names, self.first_instance = inner, names, attack.node
         self.node_id, self.now_us, self.sender = inner.node_id, inner.now_us, inner.sender
         self.deadline_us, self.share_signer = NEVER, inner.share_signer
 
@@ -103,14 +106,25 @@ class _TwinEnvironment(Environment):
         return (), (), 0
 
 
+class _TwinLogic(CorrectLogic):
+    """An instance with no guard of its own."""
+
+    def get_parameters(
+        self, observation: NodeObservation, environment: Environment, effects: list[Effect]
+    ) -> tuple[Parameters, Mode]:
+        state = cast(_TwinEnvironment, environment).first_instance
+        return state.replica.parameters, state.mode
+
+
 class EquivocatingNode(Behavior):
     """Instance k is connected to group k, to instance k of each colluder, and to nodes in no group.
 
-    Only instance 0 has a disk and a trace. The behavior's state is that of the others. They start
-    as copies of instance 0 at the window's first input, and end with the window.
+    Only instance 0 has a disk, a trace and a guard. The behavior's state is that of the others.
+    They start as copies of instance 0 at the window's first input, and end with the window.
     """
 
     def prepare_behavior(self) -> None:
+        self._twin_logic = _TwinLogic(self.logic.shared, self.logic.policy)
         colluders = self.nodes
         others = tuple(sorted(set(range(self.config.node_count)) - colluders))
         middle = len(others) // 2
@@ -143,8 +157,8 @@ class EquivocatingNode(Behavior):
         for index, (names, own_event) in enumerate(zip(self._names, events[1:], strict=True)):
             effects: list[Effect] = []
             if own_event is not None:
-                environment = _TwinEnvironment(attack.environment, names)
-                states[index], effects = self.logic.step(states[index], own_event, environment)
+                environment = _TwinEnvironment(attack, names)
+                states[index], effects = self._twin_logic.step(states[index], own_event, environment)
             outputs.append(effects)
         attack.behaviors[self] = tuple(states)
         return [
