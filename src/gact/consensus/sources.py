@@ -7,13 +7,13 @@ in four of the rest go to the node's own host.
 
 from bisect import bisect
 
-from gact.consensus.effects import Milestone
+from gact.consensus.effects import OptionalMilestone
 from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
 from gact.core.environment import Register, Table
 from gact.core.local import get_maximum, get_minimum, look_up, read_exact
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
-from gact.core.selection import flag_different, flag_less, select_value
+from gact.core.selection import flag_different, select_value
 from gact.crypto.bitmaps import has_node
 
 _UNFILTERED_PERIOD = 4
@@ -25,35 +25,38 @@ _PEER_DELAYS = [Register(f"peer_delay_{index}", NO_DELAY) for index in range(PEE
 
 def select_source(replica: Replica, attempt: int, prefers_host: bool = False) -> int:
     """Return the next peer to ask. `attempt` counts the queries for one item, from 0."""
-    environment, config, peers = replica.environment, replica.config, replica.parameters.peers
-    node_id, node_count = environment.node_id, config.node_count
+    environment, node_id = replica.environment, replica.environment.node_id
     count = environment[_QUERY_COUNT] = environment[_QUERY_COUNT] + 1
     is_host_turn = prefers_host and count % _HOST_PERIOD > 1
     if is_host_turn and (peer := select_host_source(replica)) != NO_NODE:
         return peer
-    if peers:
-        # Any id that is not a member's becomes the node's own, which it never asks.
-        peer = look_up(peers, (node_id + attempt // 2) % len(peers))
-        if not 0 <= min(peers) <= max(peers) < node_count:
-            peer = select_value(flag_less(-1, peer) * flag_less(peer, node_count), peer, node_id)
-        is_usable = flag_different(peer, node_id) - environment.load_value(_IS_UNRESPONSIVE, peer)
-        peer = int(select_value(count % 2 * get_maximum(is_usable, 0), peer, NO_NODE))
-        if peer != NO_NODE:
-            replica.effects.append(Milestone("advised_peer", peer))
-            return peer
-    # Signers of the highest QC were running recently, and hold its whole chain.
+    peer = _select_baseline_source(replica, count)
+    if members := list_advised_members(replica):
+        index = (node_id + attempt // 2) % len(members)
+        advised = look_up(members, index)
+        is_responsive = 1 - environment.load_value(_IS_UNRESPONSIVE, advised)
+        is_advised = count % 2 * is_responsive * flag_different(advised, node_id)
+        index = select_value(is_advised, index, len(members))
+        replica.effects.append(OptionalMilestone("advised_peer", members, index))
+        return select_value(is_advised, advised, peer)
+    return peer
+
+
+def _select_baseline_source(replica: Replica, count: int) -> int:
+    """Signers of the highest QC were running recently, and hold its whole chain."""
     voters = replica.shared.list_signers(replica.entry.high_qc.voters)
     rotated = _rotate_peers(replica, count)
     if not voters:
         return rotated
-    voter = look_up(voters, rotated * len(voters) // node_count)
-    voter = select_value(flag_different(voter, node_id), voter, rotated)
+    voter = look_up(voters, rotated * len(voters) // replica.config.node_count)
+    voter = select_value(flag_different(voter, replica.environment.node_id), voter, rotated)
     unfiltered = _rotate_peers(replica, -(count // _UNFILTERED_PERIOD))
     return select_value(get_minimum(count % _UNFILTERED_PERIOD, 1), voter, unfiltered)
 
 
-def list_advised_members(replica: Replica) -> list[int]:
-    return [peer for peer in replica.parameters.peers if 0 <= peer < replica.config.node_count]
+def list_advised_members(replica: Replica) -> tuple[int, ...]:
+    node_count = replica.config.node_count
+    return tuple([peer for peer in replica.parameters.peers if 0 <= peer < node_count])
 
 
 def select_host_source(replica: Replica) -> int:
