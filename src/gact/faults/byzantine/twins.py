@@ -158,7 +158,9 @@ class EquivocatingNode(Behavior):
             effects: list[Effect] = []
             if own_event is not None:
                 environment = _TwinEnvironment(attack, names)
-                states[index], effects = self._twin_logic.step(states[index], own_event, environment)
+                states[index], effects = self._twin_logic.step(
+                    states[index], own_event, environment
+                )
             outputs.append(effects)
         attack.behaviors[self] = tuple(states)
         return [
