@@ -1,12 +1,17 @@
+import shutil
 import sys
 
 import pytest
 import tomli_w
+from playwright.sync_api import sync_playwright
 
 import gact
 from gact.campaign.outcomes import read_outcomes
+from gact.report.page import write_report
 from tests.report.support import MARKUP
 
+BROWSER_NAMES = ("chromium", "chromium-browser", "google-chrome")
+BROWSER_PATH = next(filter(None, map(shutil.which, BROWSER_NAMES)), None)
 MARKUP_ADVISOR = f"import sys\nfor line in sys.stdin: print({MARKUP!r}, flush=True)"
 
 
@@ -47,3 +52,37 @@ def campaign_directory(tmp_path_factory):
 @pytest.fixture
 def outcomes(campaign_directory):
     return read_outcomes(campaign_directory).outcomes
+
+
+@pytest.fixture(scope="module")
+def browser():
+    if BROWSER_PATH is None:
+        pytest.skip("Chromium is not on PATH")
+    arguments = ["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND"]
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=BROWSER_PATH, args=arguments)
+
+
+@pytest.fixture(scope="module")
+def report_uri(campaign_directory):
+    return write_report(campaign_directory).as_uri()
+
+
+@pytest.fixture
+def page(browser):
+    """Fails the test on a script error, a console message, injected markup or a second request."""
+    page = browser.new_page(offline=True, viewport={"width": 1366, "height": 650})
+    problems = []
+    page.on("pageerror", lambda error: problems.append(error))
+    page.on("console", lambda message: problems.append(message))
+    page.on("request", lambda request: request.is_navigation_request() or problems.append(request))
+    yield page
+    assert page.locator("img").count() == 0
+    assert page.evaluate("window.injected") is None
+    assert problems == []
+    page.close()
+
+
+@pytest.fixture
+def campaign_copy(campaign_directory, tmp_path):
+    return shutil.copytree(campaign_directory, tmp_path / "copy", symlinks=True)

@@ -7,7 +7,7 @@ function buildLines(arms, column, unit, options = {}) {
     .filter((arm) => arm in arms)
     .map((arm) => ({
       x: arms[arm].time_s,
-      y: arms[arm][column].map((value, index) => (arms[arm][`${column}_is_open`]?.[index] ? null : value)),
+      y: arms[arm][column]?.map((value, index) => (arms[arm][`${column}_is_open`]?.[index] ? null : value)),
       name: arm + suffix,
       legendgroup: arm,
       mode: "lines",
