@@ -167,9 +167,11 @@ def _update_parameters(
 def _merge_recent_voters(replica: Replica) -> bytes:
     """Read the QCs from the chain, so that a leader and its voters agree on the result."""
     tree, high_qc = replica.tree, replica.entry.high_qc
-    committed = [executed.block for executed in tree.history[-VOTER_ROUND_COUNT:]]
+    blocks = [executed.block for executed in tree.history[-VOTER_ROUND_COUNT:]]
+    if len(blocks) < VOTER_ROUND_COUNT:
+        blocks += tree.pruned_blocks
     voters = int.from_bytes(high_qc.voters, "little")
-    for block in (*tree.pruned_blocks, *committed, tree.tip):
+    for block in (*blocks, tree.tip):
         if (qc := block.header.parent_qc).round > high_qc.round - VOTER_ROUND_COUNT:
             voters |= int.from_bytes(qc.voters, "little")
     return voters.to_bytes((replica.config.node_count + 7) // 8, "little")

@@ -101,15 +101,18 @@ class _Limiter(Struct):
         return batch_limit, window_bytes
 
     def select_nominee(self, leader_order: tuple[int, ...]) -> int:
-        candidates = [node for node in leader_order if node != self.facts.leader]
-        if not candidates:
+        leader = self.facts.leader
+        if leader_order.count(leader) == len(leader_order):
             return NO_NODE
         if is_reserved_view(get_view(self.facts.round) + 1):
             self.limits.add("reserved-view")
             return NO_NODE
         if self.check_budget(self.allowance.balances_us.leader):
             return NO_NODE
-        return next((node for node in candidates if not self.check_nominee(node)), NO_NODE)
+        for node in leader_order:
+            if node != leader and not self.check_nominee(node):
+                return node
+        return NO_NODE
 
     def check_nominee(self, node: int) -> bool:
         """Return whether a limit withholds `node`."""

@@ -67,8 +67,7 @@ def measure_interval(
     """`usage` describes the previous evaluation."""
     excess_wait = 0
     if events.wait_sums is not None and "cost-budget" in policy.enabled_rules:
-        item = (policy.group_count, events.wait_sums)
-        _, (excess_wait,), _ = environment.call_routine(_METER, _close_view, item, ())
+        excess_wait = waits.measure_excess_wait(events.wait_sums, policy.group_count, environment)
     interval, readings = describe_interval(usage, observation, excess_wait)
     coarse, (previous_time_us, longest_ms, *balances_us), _ = environment.call_routine(
         _METER, _close_interval, (policy, interval), readings
@@ -131,13 +130,6 @@ def _open_budgets(
 ) -> RoutineResult:
     accounting.store_balances(policy, Balances(*arguments), environment)
     return state, None, (), ()
-
-
-def _close_view(
-    state: None, item: tuple[int, waits.WaitSums], _: Sequence[int], environment: Environment
-) -> RoutineResult:
-    group_count, sums = item
-    return state, None, (waits.measure_excess_wait(sums, group_count, environment),), ()
 
 
 def _date_hint(

@@ -13,6 +13,9 @@ BUSY_COMMAND_COUNT = 16
 OMISSION_BLOCK_COUNT = 3  # the blocks of a view that are committed when it ends
 # A session that is absent for longer has stopped sending: two baseline leaders have had a turn.
 _MAX_WAIT_BLOCK_COUNT = 2 * RESERVED_VIEW_PERIOD * VIEW_ROUND_COUNT
+# They translate a session's command count to its binary digit in a bitmap.
+_PRESENT_DIGITS = b"0".ljust(256, b"1")
+_BUSY_DIGITS = (b"0" * BUSY_COMMAND_COUNT).ljust(256, b"1")
 
 
 class SessionActivity(Struct, frozen=True, gc=False):
@@ -25,10 +28,11 @@ class SessionActivity(Struct, frozen=True, gc=False):
 
 
 def add_block(activity: SessionActivity, session_counts: bytes) -> SessionActivity:
-    present = busy = 0
-    for session, count in enumerate(session_counts):
-        present |= (count > 0) << session
-        busy |= (count >= BUSY_COMMAND_COUNT) << session
+    counts = b"\0" + session_counts[::-1]
+    present, busy = (
+        int(counts.translate(_PRESENT_DIGITS), 2),
+        int(counts.translate(_BUSY_DIGITS), 2),
+    )
     waiting = wait_block_count = 0
     if activity.waiting & present:
         wait_block_count = activity.wait_block_count

@@ -5,12 +5,13 @@ leader, whichever leader commits the command. Each group of sessions is compared
 so one client's false stamps cannot cancel the charge for another's commands.
 """
 
+from collections.abc import Sequence
 from operator import add
 from typing import Literal
 
 from msgspec import Struct
 
-from gact.core.environment import Environment, Register
+from gact.core.environment import Environment, Register, Routine, RoutineResult
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
 from gact.core.waits import MAX_GROUP_COUNT, MAX_WAIT_ROUND_COUNT
@@ -30,12 +31,15 @@ _Sums = tuple[int, ...]  # by group
 _ZEROS = (0,) * MAX_GROUP_COUNT
 _NO_SOURCES = tuple[Source, ...](["excluded"] * MAX_WAIT_ROUND_COUNT)
 
+_LEDGER = Routine("waits")
+# Registers of that routine. Commands and waits are in units of 1/SCALE.
 _MEAN_LOAD = Register("mean_view_command_count")
+_LOAD = Register("weighing_command_count")  # the mean, or more in a view far above it
 _VIEW_COUNT = Register("load_view_count")
-_GROUPS = [
-    tuple(Register(f"{name}_{group}") for name in ("baseline_commands", "baseline_waits", "excess"))
-    for group in range(MAX_GROUP_COUNT)
-]
+_BASELINE_COMMANDS, _BASELINE_WAITS, _EXCESSES = (
+    [Register(f"{name}_{group}") for group in range(MAX_GROUP_COUNT)]
+    for name in ("baseline_commands", "baseline_waits", "excess")
+)
 
 
 class WaitSums(Struct, frozen=True, gc=False):
@@ -75,32 +79,59 @@ def add_block_waits(
 
 
 def measure_excess_wait(sums: WaitSums, group_count: int, environment: Environment) -> int:
-    """Return the added wait in 1/SCALE rounds, per command of a view with the mean load."""
-    view_count = environment[_VIEW_COUNT] = get_minimum(
-        environment[_VIEW_COUNT] + 1, LOAD_VIEW_COUNT
-    )
-    view_load = sums.command_count * SCALE
-    environment[_MEAN_LOAD] += (view_load - environment[_MEAN_LOAD]) // view_count
-    load = get_maximum(environment[_MEAN_LOAD], view_load // MAX_LOAD_FACTOR + 1)
+    """Return the added wait in 1/SCALE rounds, per command of a view with the mean load.
 
-    baseline = zip(_GROUPS, sums.baseline_commands, sums.baseline_waits, strict=False)
-    for (commands, waits, _), command_count, wait_count in baseline:
-        if command_count or wait_count:
-            for register, count in ((commands, command_count), (waits, wait_count)):
-                total = environment[register]
-                environment[register] = total - total // BASELINE_VIEW_COUNT + count * SCALE
-
-    if not any(sums.advised_commands + sums.advised_waits):
+    The counts are arguments of the routine, so its items recur while the same groups are active.
+    """
+    groups, counts = _select_groups(sums.baseline_commands, sums.baseline_waits)
+    environment.call_routine(_LEDGER, _update_means, groups, (sums.command_count, *counts))
+    groups, counts = _select_groups(sums.advised_commands, sums.advised_waits)
+    if not groups:
         return 0
-    max_excess = load * CARRIED_ROUND_COUNT // group_count
+    return environment.call_routine(_LEDGER, _add_excess, (group_count, groups), counts)[1][0]
+
+
+def _select_groups(commands: _Sums, waits: _Sums) -> tuple[tuple[int, ...], list[int]]:
+    """Return the groups with a count above zero, and the two counts of each in turn."""
+    pairs = list(zip(commands, waits, strict=False))
+    groups = tuple([group for group, pair in enumerate(pairs) if pair != (0, 0)])
+    return groups, [count for group in groups for count in pairs[group]]
+
+
+def _update_means(
+    state: None, groups: tuple[int, ...], arguments: Sequence[int], environment: Environment
+) -> RoutineResult:
+    view_load, counts = arguments[0] * SCALE, iter(arguments[1:])
+    view_count = get_minimum(environment[_VIEW_COUNT] + 1, LOAD_VIEW_COUNT)
+    environment[_VIEW_COUNT] = view_count
+    environment[_MEAN_LOAD] += (view_load - environment[_MEAN_LOAD]) // view_count
+    environment[_LOAD] = get_maximum(environment[_MEAN_LOAD], view_load // MAX_LOAD_FACTOR + 1)
+    for group in groups:
+        for register in (_BASELINE_COMMANDS[group], _BASELINE_WAITS[group]):
+            total = environment[register]
+            environment[register] = total - total // BASELINE_VIEW_COUNT + next(counts) * SCALE
+    return state, None, (), ()
+
+
+def _add_excess(
+    state: None,
+    item: tuple[int, tuple[int, ...]],
+    arguments: Sequence[int],
+    environment: Environment,
+) -> RoutineResult:
+    (group_count, groups), counts = item, iter(arguments)
+    max_excess = environment[_LOAD] * CARRIED_ROUND_COUNT // group_count
     max_excess = get_maximum(max_excess, MIN_CARRIED_WAIT_COUNT * SCALE)
     charged = 0
-    advised = zip(_GROUPS, sums.advised_commands, sums.advised_waits, strict=False)
-    for (commands, waits, excess), command_count, wait_count in advised:
-        if command_count or wait_count:
-            mean_wait = environment[waits] * SCALE // get_maximum(environment[commands], 1)
-            added = wait_count * SCALE - command_count * MARGIN - mean_wait * command_count
-            total = get_maximum(environment[excess] + added, 0)
-            environment[excess] = get_minimum(total, max_excess)
-            charged += total - environment[excess]
-    return charged * SCALE // load
+    for group in groups:
+        command_count, wait_count = next(counts), next(counts)
+        commands, waits = (
+            environment[_BASELINE_COMMANDS[group]],
+            environment[_BASELINE_WAITS[group]],
+        )
+        allowed = waits * SCALE // get_maximum(commands, 1) + MARGIN
+        excess = environment[_EXCESSES[group]] + wait_count * SCALE - command_count * allowed
+        excess = get_maximum(excess, 0)
+        environment[_EXCESSES[group]] = get_minimum(excess, max_excess)
+        charged += excess - environment[_EXCESSES[group]]
+    return state, None, (charged * SCALE // environment[_LOAD],), ()
