@@ -39,7 +39,7 @@ class Estimator:
     def __init__(self, context: AdvisorContext) -> None:
         self._context = context
         self._all_nodes = (1 << context.node_count) - 1
-        self._peak_timeout_ms = 0.0
+        self._peak_timeout_ms = self._peak_batch_limit = 0.0
         self._recovery_end_round = 0
         self._last_view = 0
         self._committed_height = 0
@@ -93,10 +93,12 @@ class Estimator:
         return timeout_ms if timeout_ms < context.base_timeout_ms else None
 
     def _estimate_batch_limit(self, observation: Observation) -> int | None:
-        """Twice the guard's bound, except while the backlog of a failed view drains."""
+        """Twice the guard's recent peak bound, except while the backlog of a failed view drains."""
         if observation.trigger != "qc":
             self._recovery_end_round = observation.round + _RECOVERY_ROUND_COUNT
-        batch_limit = max(2 * observation.min_batch_limit, observation.backlog_count)
+        peak = max(self._peak_batch_limit * _PEAK_DECAY, observation.min_batch_limit)
+        self._peak_batch_limit = peak
+        batch_limit = max(int(2 * peak), observation.backlog_count)
         is_recovering = observation.round < self._recovery_end_round
         if is_recovering or batch_limit >= observation.baseline_batch_limit:
             return None
