@@ -174,9 +174,9 @@ class SimEnvironment(Environment):
         return value
 
     def _load_stored(self, table: Table, index: int, exact_index: int) -> int:
-        column, arrays = self._get_column(table), self._kernel.arrays
-        offset = arrays.registers.item(self._node, column)
-        value: int = offset and arrays.arena.item(offset + exact_index)
+        column = self._get_column(table)
+        stored = self._kernel.view_table(self._node, column)
+        value: int = 0 if stored is None else stored.item(exact_index)
         if self._tape is not None:
             value = self._tape.add_load(layout.LOAD_TABLE, column, index, value)
         return value
@@ -192,11 +192,11 @@ class SimEnvironment(Environment):
         self._writes.pop(table, None)
 
     def read_table(self, table: Table) -> IntArray:
-        column, size = self._get_column(table), table.size or self._kernel.node_count
-        offset = self._kernel.arrays.registers.item(read_exact(self.node_id), column)
-        values = np.zeros(size, np.int64)
-        if offset and table not in self._cleared:
-            values[:] = self._kernel.arrays.arena[offset : offset + size]
+        stored = self._kernel.view_table(read_exact(self.node_id), self._get_column(table))
+        if stored is None or table in self._cleared:
+            values = np.zeros(table.size or self._kernel.node_count, np.int64)
+        else:
+            values = stored.copy()
         for index, value in self._writes.get(table, ()):
             values[read_exact(index)] = read_exact(value)
         return values

@@ -26,6 +26,7 @@ from gact.runtime.sim.kernel import (
     randomness,
     reports,
     resources,
+    tables,
 )
 from gact.transport import link_time
 
@@ -50,6 +51,7 @@ _MODULES = (
     randomness,
     reports,
     resources,
+    tables,
 )
 # The last axis of any other array with several has a constant length.
 _VARIABLE_WIDTHS = (

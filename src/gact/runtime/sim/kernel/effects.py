@@ -9,13 +9,14 @@ from gact.runtime.sim.kernel.links import send_copy
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
 
 
-def perform_effects(arrays: Arrays, state: int, count: int) -> None:
-    """Move the pending event's node to `state`, and perform the first `count` rows of `effects`.
+def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, stop: int) -> None:
+    """Move the pending event's node to `state`, and perform those rows of `effects`.
 
     If a sync does not end before the node's `hold_us`, the effects that wait for it are left in
-    the first `held_count` rows. The others, the trace among them, are performed all the same.
+    the first `held_count` rows of `arrays.effects`. The others, the trace among them, are performed
+    all the same.
     """
-    run, effects = arrays.run[0], arrays.effects
+    run = arrays.run[0]
     node, process = run.node, arrays.processes[run.node]
     if process.state != NONE:
         arrays.holder_counts[process.state] -= 1
@@ -23,7 +24,7 @@ def perform_effects(arrays: Arrays, state: int, count: int) -> None:
     process.state, run.held_count = state, 0
     message, signer, skipped, recipients = NO_OBJECT, node, (NONE, NONE), NONE
     is_held = has_failed = has_set_timer = False
-    for row in range(count):
+    for row in range(start, stop):
         code = effects[row, 0]
         first, second, third = effects[row, 1], effects[row, 2], effects[row, 3]
         if code == layout.SET_TIMER:
@@ -36,7 +37,7 @@ def perform_effects(arrays: Arrays, state: int, count: int) -> None:
                 _perform_record(arrays, effects, row)
         elif is_held or has_failed:
             for column in range(4):
-                effects[run.held_count, column] = effects[row, column]
+                arrays.effects[run.held_count, column] = effects[row, column]
             run.held_count += is_held
         elif code == layout.SELECT_MESSAGE:
             message, signer = first, node if second == NONE else second

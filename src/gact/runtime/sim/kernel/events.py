@@ -15,7 +15,7 @@ from gact.runtime.sim.kernel.layout import (
     WORD_COUNT,
     Arrays,
 )
-from gact.runtime.sim.kernel.prefetch import prefetch_bytes, prefetch_node
+from gact.runtime.sim.kernel.prefetch import prefetch_bytes, prefetch_event
 
 
 def create_event(arrays: Arrays, kind: int, destination: int) -> int:
@@ -76,7 +76,19 @@ def pop_event(arrays: Arrays, end_us: int) -> int:
     run.event_us = run.time_us
     if arrays.wheel[row, 0] == NONE:
         arrays.occupancy[run.word] = bits & (bits - 1)
+    _prefetch_next_event(arrays)
     return index
+
+
+def _prefetch_next_event(arrays: Arrays) -> None:
+    """Its memory then loads while the current event is handled."""
+    word = arrays.run[0].word
+    while word < WORD_COUNT and not arrays.occupancy[word]:
+        word += 1
+    arrays.run[0].word = word
+    if word < WORD_COUNT:
+        row = word << 5 | _count_trailing_zeros(arrays.occupancy[word])
+        prefetch_event(arrays, arrays.wheel[row, 0])
 
 
 def _select_list(arrays: Arrays, time_us: int) -> int:
@@ -97,9 +109,9 @@ def _open_next_bucket(arrays: Arrays) -> None:
     index, arrays.wheel[row, 0] = arrays.wheel[row, 0], NONE
     while index != NONE:
         following = arrays.events[index].next
-        prefetch_node(arrays, arrays.events[index].destination)
         push_event(arrays, arrays.events[index].time_us, index)
         index = following
+    _prefetch_next_event(arrays)
 
 
 def _count_trailing_zeros(word: int) -> int:

@@ -4,6 +4,7 @@ A routine's writes take effect when it returns, but its caller may yet lack a br
 in Python. So each frame logs the results of its calls, and no call is executed twice.
 """
 
+from gact.arrays import IntArray
 from gact.runtime.sim.kernel import layout, processes
 from gact.runtime.sim.kernel.layout import NO_OBJECT, Arrays
 
@@ -33,9 +34,9 @@ def push_frame(arrays: Arrays, call: int, is_unique: int) -> None:
         arrays.values[run.depth * layout.VALUE_COUNT + index] = arrays.values[index]
 
 
-def pop_frame(arrays: Arrays, state: int, effect_count: int) -> None:
+def pop_frame(arrays: Arrays, state: int, effects: IntArray, start: int, stop: int) -> None:
     """Apply a routine's writes, log its results, and keep its other effects for the caller."""
-    run, effects, log = arrays.run[0], arrays.effects, arrays.call_log
+    run, log = arrays.run[0], arrays.call_log
     node, frame = run.node, arrays.frames[run.depth]
     if state != frame.state:
         arrays.objects[state].holder_count += 1
@@ -45,7 +46,7 @@ def pop_frame(arrays: Arrays, state: int, effect_count: int) -> None:
     index, column = arrays.frames[depth].logged_count, layout.CALL_OUTCOME
     arrays.frames[depth].logged_count = index + 1
     log[depth, index, layout.CALL_START] = count = run.call_effect_count
-    for row in range(effect_count):
+    for row in range(start, stop):
         code = effects[row, 0]
         first, second, third = effects[row, 1], effects[row, 2], effects[row, 3]
         if code == layout.RETURN_VALUES:

@@ -173,7 +173,7 @@ PROCESS = _create_dtype(
     "disk_bytes_per_us",
     "has_report hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
     "bulk_last incarnation is_compacted held_first held_last last_destination arrival_row "
-    "host_index link_fault_count first_table_offset first_report last_report "
+    "host_index link_fault_count first_report last_report "
     "has_synced",
 )
 EVENT = _create_dtype(
@@ -191,7 +191,7 @@ FRAME = _create_dtype(
     # A step that starts again takes its first `logged_count` calls from `call_log`.
     "call_count logged_count"
 )
-COLUMN = _create_dtype("initial table_size holds_messages holds_state timer")
+COLUMN = _create_dtype("initial table_size stride holds_messages holds_state timer")
 
 
 class Arrays(NamedTuple):
@@ -204,7 +204,7 @@ class Arrays(NamedTuple):
     objects: NDArray[Any]  # an OBJECT per id
     columns: NDArray[Any]  # a COLUMN per register, table or routine; `timer` lists the timers
     registers: NDArray[np.int64]  # by node and column; for a table, its offset in `arena` or 0
-    arena: NDArray[np.int64]  # each table, after its summary: see `processes.store_table`
+    arena: NDArray[np.int64]  # the tables: see `tables`
     constants: NDArray[np.int64]
     mailboxes: NDArray[np.int64]  # by node, rows of (hint, arrival time)
     memo: NDArray[np.int64]  # a hash table with rows of (state and input, first instruction)

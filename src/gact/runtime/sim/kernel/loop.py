@@ -95,14 +95,14 @@ def lacks_space(arrays: Arrays) -> bool:
 
 def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> int:
     """Unless `effect_count` is NONE, the current frame has finished with these results."""
-    run = arrays.run[0]
+    run, effects, start = arrays.run[0], arrays.effects, 0
     while True:
         if effect_count != NONE and run.depth:
-            frames.pop_frame(arrays, state, effect_count)
+            frames.pop_frame(arrays, state, effects, start, start + effect_count)
             if arrays.frames[run.depth].position == layout.IN_PYTHON:
                 return layout.HAS_RETURNED
         elif effect_count != NONE:
-            perform_effects(arrays, state, effect_count)
+            perform_effects(arrays, state, effects, start, start + effect_count)
             run.is_pending = 0
             if run.held_count:
                 return layout.HAS_HELD_EFFECTS
@@ -120,15 +120,17 @@ def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> i
                     return layout.HAS_REPLY
                 frames.begin_step(arrays, is_unique)
                 reports.send_early_reports(arrays, run.node)
-        reason, state, effect_count = run_frame(arrays)
-        if reason == layout.NEEDS_ADVISOR:
-            return reason
-        if reason != layout.FINISHED:
+        position = run_frame(arrays)
+        if position == -layout.NEEDS_ADVISOR:
+            return layout.NEEDS_ADVISOR
+        if position < 0:
             arrays.frames[run.depth].position = layout.IN_PYTHON
             if run.depth:
-                is_recorded = reason == layout.NEEDS_RECORDED_STEP
+                is_recorded = position == -layout.NEEDS_RECORDED_STEP
                 return layout.NEEDS_RECORDED_CALL if is_recorded else layout.NEEDS_CALL
-            return reason
+            return -position
+        effects, start = arrays.code, position + 1
+        state, effect_count = effects[position, 1], effects[position, 2]
 
 
 def _begin_event(arrays: Arrays, index: int) -> bool:
@@ -147,7 +149,6 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
     prefetch_bytes(
         arrays.disk_logs, 3 * (node * arrays.disk_logs.shape[1] + process.disk_count), 65
     )
-    prefetch_bytes(arrays.arena, process.first_table_offset - 1, 256)
     prefetch_bytes(arrays.rows, 2 * run.row_count + 64, 128)
     run.node, run.sender, run.signer, run.message = node, event.sender, event.signer, event.message
     is_handled = False

@@ -106,13 +106,26 @@ class Kernel:
         elif isinstance(item, Table):
             size = columns["table_size"][column] = item.size or self.node_count
             columns["holds_messages"][column] = isinstance(item, MessageTable)
-            self.run["arena_margin"] += size + 1
+            if item.size and not isinstance(item, MessageTable):
+                start, columns["stride"][column] = self.run["arena_count"], self.node_count
+                registers[:, column] = np.arange(self.node_count) + start + self.node_count
+                self.run["arena_count"] += (size + 1) * self.node_count
+                self.grow_array("arena", self.run["arena_count"])
+            else:
+                columns["stride"][column] = 1
+                self.run["arena_margin"] += size + 1
         else:
             registers[:, column] = columns["initial"][column] = item.initial
         if isinstance(item, Timer) and scope == NONE:
             columns["timer"][self.run["timer_count"]] = column
             self.run["timer_count"] += 1
         return column
+
+    def view_table(self, node: int, column: int) -> NDArray[np.int64] | None:
+        """Return None if the node has never written to the table."""
+        offset = self.arrays.registers.item(node, column)
+        _, size, stride, *_ = self.arrays.columns.item(column)
+        return self.arrays.arena[offset : offset + size * stride : stride] if offset else None
 
     def grow_array(self, name: str, length: int, axis: int = 0) -> NDArray[Any]:
         """Return the array, extended with zeros to at least `length` items."""

@@ -10,6 +10,7 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.events import create_event, free_event, push_event, push_events_first
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.propagation import forget_arrivals
+from gact.runtime.sim.kernel.tables import clear_table, store_table
 
 MAX_HELD_INPUT_BYTES = 32 << 20
 _MILLION = 1_000_000
@@ -43,29 +44,6 @@ def add_trace_row(arrays: Arrays, node: int, entry: int, value: int) -> None:
     run = arrays.run[0]
     arrays.rows[run.row_count, 0], arrays.rows[run.row_count, 1] = entry << 32 | node, value
     run.row_count += 1
-
-
-def store_table(arrays: Arrays, node: int, column: int, index: int, value: int) -> None:
-    """A table's summary is 0 while it is empty; then its only message's id, or else NONE."""
-    offset, run = arrays.registers[node, column], arrays.run[0]
-    if not offset:
-        if not value:
-            return
-        offset = arrays.registers[node, column] = run.arena_count + 1
-        arrays.processes[node].first_table_offset = (
-            arrays.processes[node].first_table_offset or offset
-        )
-        run.arena_count = offset + arrays.columns[column].table_size
-    message, summary = value >> layout.ADDRESS_BITS, arrays.arena[offset - 1]
-    is_uniform = message != 0 and summary in (0, message)
-    arrays.arena[offset - 1], arrays.arena[offset + index] = message if is_uniform else NONE, value
-
-
-def clear_table(arrays: Arrays, node: int, column: int) -> None:
-    offset = arrays.registers[node, column]
-    if offset and arrays.arena[offset - 1]:
-        for index in range(offset - 1, offset + arrays.columns[column].table_size):
-            arrays.arena[index] = 0
 
 
 def perform_write(

@@ -9,6 +9,7 @@ writes nothing before its last such instruction, but the routines that it calls 
 from gact.core.local import MAX_INTEGER, MIN_INTEGER
 from gact.runtime.sim.kernel import frames, layout
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
+from gact.runtime.sim.kernel.tables import load_table
 
 SEEN_ONCE = -2
 _HAS_CALLED = layout.HAS_FAILED + 1
@@ -45,10 +46,11 @@ def _find_frame_row(arrays: Arrays) -> int:
     return find_memo_row(arrays, frame.state | min(depth, 1) << 30, frame.input)
 
 
-def run_frame(arrays: Arrays) -> tuple[int, int, int]:
-    """Return FINISHED with the current frame's next state and effect count, or what it needs.
+def run_frame(arrays: Arrays) -> int:
+    """Return the position of the current frame's leaf, or the negated reason to stop.
 
-    The frame may be that of a routine which was called meanwhile.
+    The leaf's effects then have the node's values. The frame may be that of a routine which was
+    called meanwhile.
     """
     run, code, position = arrays.run[0], arrays.code, -_HAS_CALLED
     while position == -_HAS_CALLED:
@@ -57,17 +59,12 @@ def run_frame(arrays: Arrays) -> tuple[int, int, int]:
             position = _find_program(arrays)
         if position >= 0:
             position = _find_leaf(arrays, position)
-    if position < 0:
-        return -position, 0, 0
-    effect_count, base = code[position, 2], run.depth * layout.VALUE_COUNT
-    for index in range(effect_count):
-        for column in range(4):
-            arrays.effects[index, column] = code[position + 1 + index, column]
-    first = position + 1 + effect_count
-    for index in range(first, first + code[position, 3]):
-        value = arrays.values[base + code[index, 1]]
-        arrays.effects[code[index, 0] >> 2, code[index, 0] & 3] = value
-    return layout.FINISHED, code[position, 1], effect_count
+    if position >= 0:
+        first, base = position + 1 + code[position, 2], run.depth * layout.VALUE_COUNT
+        for index in range(first, first + code[position, 3]):
+            word, value = code[index, 0], arrays.values[base + code[index, 1]]
+            code[position + 1 + (word >> 2), word & 3] = value
+    return position
 
 
 def _find_program(arrays: Arrays) -> int:
@@ -126,8 +123,7 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
             if not 0 <= right < source:
                 return -layout.NEEDS_STEP
         elif operation == layout.LOAD_TABLE:
-            offset = arrays.registers[node, source]
-            values[base + target] = arrays.arena[offset + right] if offset else 0
+            values[base + target] = load_table(arrays, node, source, right)
         elif operation == layout.LOOK_UP:
             values[base + target] = arrays.constants[source + right]
         elif operation == layout.LOAD_MAILBOX:
