@@ -19,8 +19,7 @@ A small permanent harm can therefore lose to a one-time cost before the finalist
 observations, so their own state equals that of a separate run, and so does the trace digest. The shared
 part is usually the 8 s of the streak, and policies whose rules never fire share the whole run.
 
-**Resumption repeats the optimizer** on results that are stored by input digest. It needs no study database,
-but costs 6 s for 256 trials and 52 s for 1,024.
+**Resumption repeats the optimizer** on results that are stored by input digest. It needs no study database.
 
 ## The optimizer
 
@@ -51,3 +50,23 @@ same policy won again, and on twelve seeds it scored 9.5 against 8.1. The two ar
 **The search found nothing above 1.1 under the full guard,** but it ran on fixed scenarios. The three
 leader attacks in [cost-budgets.md](cost-budgets.md) need delays that the night's scenarios lack, and were found
 by sweeping those delays.
+
+## Screening before sampling
+
+Ten censors hold commands for 700 ms under a load that triples for 3.5 of every 7 s. With the guard that inferred the wait from block
+sizes, timed nominations cost 1.28 times, and 96 trials found 1.04. There were three causes.
+
+| Cause | Change |
+|---|---|
+| A Byzantine window counts as a fault, so `during-fault` always held, and no condition followed the load. | `during-burst`, `between-bursts` and `lead_s` |
+| No interval shrinks below 12 s, so 85 periods kept each trial at 600 s. | A frequent burst keeps its period and repeats less often. |
+| The right pool (1 of 9) with the right condition and lead (about 1 in 100) is not drawn in 96 trials. | Screening: each constant hint once, then each restriction of each field's worst. |
+
+On that guard the same 96 trials now find 1.314 (1.306 to 1.322, six fresh seeds), which exceeds the known attack. On the guard that
+measures the wait, 160 trials find 1.037 (1.033 to 1.041). Their best short trial scored 1.146, which is the bias of a full bucket.
+
+A mutation step on the best trial was considered instead. It would need the same rare pair of draws, one after the other.
+
+**The optimizer's cost** grew with the square of the trials, because each draw refits the estimator to the whole history: 301 CPU-seconds
+for 2,048 trials. Each generation now gets new studies with the 16 best and the 96 latest trials. With a random objective on a busy
+machine, 256, 512, 1,024 and 2,048 trials take 4, 13, 29 and 75 s.
