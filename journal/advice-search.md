@@ -70,3 +70,6 @@ A mutation step on the best trial was considered instead. It would need the same
 **The optimizer's cost** grew with the square of the trials, because each draw refits the estimator to the whole history: 301 CPU-seconds
 for 2,048 trials. Each generation now gets new studies with the 16 best and the 96 latest trials. With a random objective on a busy
 machine, 256, 512, 1,024 and 2,048 trials take 4, 13, 29 and 75 s.
+
+**Against random sampling**, in `slow-leaders` at 150 nodes and 300 commands/s, the highest ratio of 128 trials is 1.802 with each of three
+sampler seeds, and 1.222, 1.216 and 1.845 with random sampling. Screening reaches 1.80 within 64 trials, and does not depend on the seed.

@@ -8,7 +8,7 @@ need no root and no set-up step.
 
 ## Options
 
-Only the last one was built. The others were judged by what they can express.
+The last one was built first. bubblewrap was judged by what it can express.
 
 | Option | Result |
 |---|---|
@@ -16,7 +16,20 @@ Only the last one was built. The others were judged by what they can express.
 | Landlock and seccomp alone | Needs no namespaces. Landlock does not cover `chmod`, scratch space has no hard limit, and hiding Unix sockets by seccomp denies all of them, which `multiprocessing` needs. |
 | Namespaces from util-linux, a root of read-only bind mounts, then Landlock and seccomp | Chosen. Unmounted paths and sockets do not exist, a tmpfs bounds the scratch space, and the PID namespace hides processes and ends descendants. |
 
-Its cost is that a host without unprivileged user namespaces is refused.
+Requiring all three refused Ubuntu 24.04 without root, default Docker and RHEL 8. The last two options are therefore both built now,
+and a probe selects them. The probe also mounts, because Ubuntu permits the namespace and then denies its capabilities.
+
+| Missing | Gap | Closed by |
+|---|---|---|
+| Namespaces | Signals, `prlimit` and scheduling calls on other processes; `chmod`, times and attributes; truncation before Landlock's third version; System V objects; sockets | Seccomp. It cannot tell the advisor's own processes and files from others, so it denies these calls for all. |
+| Namespaces | The scratch space has no tmpfs | The supervisor sums its files, and `RLIMIT_FSIZE` bounds each. |
+| Landlock | The new root and the mounts below a bound directory were writable | Each is remounted read-only. |
+
+Landlock's sixth version could confine signals to the advisor's own processes. It was left out: the Python library lacks it, it needs
+Linux 6.12, and `multiprocessing`, which would profit, also needs `/dev/shm`. Making `chmod` a silent no-op would keep `shutil.copy` working,
+but would report a change that did not happen.
+
+The tests remove a facility by a failing `unshare` or a mock. No Ubuntu, Docker or RHEL machine was tried.
 
 ## Measurements
 

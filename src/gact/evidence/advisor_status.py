@@ -9,6 +9,7 @@ STATUS_FILE = "status.json"
 PACKAGES_FILE = "packages.json"
 HOST_NAME = "the advisor host"
 State = Literal["ok", "crashed", "not_started", "unresponsive", "changed"]
+SandboxMechanism = Literal["namespaces", "landlock", "seccomp"]
 
 
 class AdvisorPackages(Document, kw_only=True):
@@ -24,6 +25,7 @@ class AdvisorStatus(Document, kw_only=True):
     message: str = ""
     failure_time_us: int | None = None  # of the last observation that the advisor was sent
     is_sandboxed: bool | None = None  # None unless it is external
+    sandbox_mechanisms: tuple[SandboxMechanism, ...] = ()
     call_count: int = 0
     skipped_call_count: int = 0  # replaced by a newer call while the advisor was busy
     hint_count: int = 0  # all lines other than empty ones

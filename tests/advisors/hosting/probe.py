@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import resource
 import signal
 import socket
 import sys
@@ -30,6 +31,12 @@ ACTIONS = {
     "connect tcp": lambda: connect_socket(socket.AF_INET, ("127.0.0.1", options["port"])),
     "connect unix": lambda: connect_socket(socket.AF_UNIX, options["socket"]),
     "connect abstract": lambda: connect_socket(socket.AF_UNIX, "\0" + options["socket"]),
+    "truncate evidence": lambda: os.truncate(evidence, 0),
+    "touch evidence": lambda: os.utime(evidence),
+    "write root": lambda: Path(evidence.parents[1], "new").write_text(""),
+    "read node files": lambda: os.readlink(f"/proc/{options['pid']}/cwd"),
+    "limit node": lambda: resource.prlimit(options["pid"], resource.RLIMIT_CORE, (0, 0)),
+    "renice node": lambda: os.setpriority(os.PRIO_PROCESS, options["pid"], 19),
     "signal node": lambda: os.kill(options["pid"], signal.SIGTERM),
 }
 

@@ -17,6 +17,7 @@ import pytest
 
 import gact
 from gact.advisors.answers import read_answers
+from gact.advisors.hosting import facilities
 from gact.advisors.hosting.live.launch import start_advisor_host
 from gact.advisors.status import AdvisorStartError
 from gact.errors import InputError
@@ -34,8 +35,32 @@ from tests.runtime.launcher.processes import has_exited, wait_until
 ALL_ACTIONS = {
     *("write scratch", "read key", "read evidence", "write evidence", "chmod evidence"),
     *("write copy", "read variable", "read node environment", "signal node"),
-    *("connect tcp", "connect unix", "connect abstract"),
+    *("connect tcp", "connect unix", "connect abstract", "truncate evidence", "touch evidence"),
+    *("limit node", "renice node", "read node files", "write root"),
 }
+
+
+def remove_namespaces(directory, monkeypatch):
+    script = "#!/bin/sh\necho 'unshare failed: Operation not permitted' >&2; exit 1"
+    write_files(directory, {"bin/unshare": script})
+    (directory / "bin/unshare").chmod(0o755)
+    monkeypatch.setenv("PATH", str(directory / "bin"), prepend=os.pathsep)
+
+
+def require_mechanisms(*names):
+    if missing := set(names).difference(facilities.select_mechanisms()):
+        pytest.skip(f"this machine lacks {missing}")
+
+
+@pytest.fixture(params=["namespaces landlock", "namespaces", "landlock"])
+def mechanisms(request, tmp_path_factory, monkeypatch):
+    names = request.param.split()
+    require_mechanisms(*names)
+    if "namespaces" not in names:
+        remove_namespaces(tmp_path_factory.mktemp("programs"), monkeypatch)
+    if "landlock" not in names:
+        monkeypatch.setattr(facilities, "has_landlock", lambda: False)
+    return [*names, "seccomp"]
 
 
 @pytest.fixture
@@ -77,9 +102,10 @@ def run_one_call(directory, **keys):
         ({"sandbox": False}, ALL_ACTIONS),
     ],
 )
-def test_advisor_can_use_only_what_is_allowed(tmp_path, probe_keys, keys, expected):
+def test_advisor_can_use_only_what_is_allowed(tmp_path, probe_keys, mechanisms, keys, expected):
     assert set(run_one_call(tmp_path, **probe_keys, **keys)) == expected
     if keys.get("sandbox", True):
+        assert read_status(tmp_path)["sandbox_mechanisms"] == mechanisms
         assert (tmp_path / "trace/nodes.trace").read_text() == "evidence"
         assert not has_exited(psutil.Process(json.loads(probe_keys["options"]["resources"])["pid"]))
 
@@ -124,10 +150,11 @@ def test_advisor_is_confined_for_an_unprivileged_user():
         result = run_unprivileged(
             python, "-m", "pytest", "-p", "no:cacheprovider", __file__, "-k", selection
         )
-    assert result.returncode == 0 and "5 passed" in result.stdout, result.stdout + result.stderr
+    assert result.returncode == 0 and " passed" in result.stdout, result.stdout + result.stderr
 
 
 def test_advisor_has_no_capability_and_cannot_inspect_its_supervisor(tmp_path):
+    require_mechanisms("namespaces")
     source = """
 import os
 input()
@@ -149,7 +176,10 @@ print(os.path.exists("/proc/1/environ"), end="\\n\\n")
         ("[open(f'/dev/shm/{i}', 'wb').write(bytes(1 << 19)) for i in range(3)]", "No space left"),
     ],
 )
-def test_memory_and_scratch_space_are_limited(tmp_path, statement, message):
+def test_memory_and_scratch_space_are_limited(tmp_path, mechanisms, statement, message):
+    if "namespaces" not in mechanisms:
+        statement = statement.replace("/dev/shm", '{os.environ["TMPDIR"]}')
+        message = message.replace("No space left", "advisor.max_scratch_bytes")
     keys = create_command(f"import mmap, os, time; input(); {statement}; time.sleep(600)")
     run_one_call(tmp_path, max_memory_bytes=128 << 20, max_scratch_bytes=1 << 20, **keys)
     assert read_status(tmp_path)["state"] == "crashed"
@@ -168,7 +198,7 @@ def test_log_retains_its_start_and_its_end(tmp_path, sandbox):
 
 @pytest.mark.parametrize("sandbox", [True, False])
 @pytest.mark.parametrize("is_killed", [True, False])
-def test_daemonized_descendant_ends_with_the_run(tmp_path, sandbox, is_killed):
+def test_daemonized_descendant_ends_with_the_run(tmp_path, mechanisms, sandbox, is_killed):
     advisor_source = """
 import os, time
 if not os.fork():
@@ -202,16 +232,37 @@ group.advisor.close()
     wait_until(lambda: all(map(has_exited, descendants)))
 
 
-def test_machine_without_user_namespaces_is_refused(tmp_path, monkeypatch):
-    script = "#!/bin/sh\necho 'unshare failed: Operation not permitted' >&2; exit 1"
-    write_files(tmp_path, {"bin/unshare": script})
-    (tmp_path / "bin/unshare").chmod(0o755)
-    monkeypatch.setenv("PATH", str(tmp_path / "bin"), prepend=os.pathsep)
-    with pytest.raises(AdvisorStartError, match=r"not permitted.*advisor\.sandbox = false"):
+def test_machine_without_namespaces_and_landlock_is_refused(tmp_path, monkeypatch):
+    remove_namespaces(tmp_path, monkeypatch)
+    monkeypatch.setattr(facilities, "has_landlock", lambda: False)
+    monkeypatch.setattr(facilities, "_CONTAINER_FILES", ())
+    monkeypatch.setattr(facilities, "_RESTRICTING_SETTINGS", {"kernel.ostype": ("Linux", "7")})
+    pattern = r"not permitted.*sysctl kernel.ostype=7.*advisor\.sandbox = false"
+    with pytest.raises(AdvisorStartError, match=pattern):
         GuardGroup(tmp_path, **create_command("input()"))
 
 
-def test_read_paths_are_readable_and_may_not_contain_the_results(tmp_path):
+def test_only_the_sandbox_needs_libseccomp(tmp_path, monkeypatch):
+    write_files(tmp_path, {"modules/pyseccomp.py": "raise RuntimeError('no libseccomp')"})
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "modules"), prepend=os.pathsep)
+    monkeypatch.setattr(facilities, "has_libseccomp", lambda: False)
+    keys = create_command("input(); print('answer\\n')")
+    assert run_one_call(tmp_path, sandbox=False, **keys) == ["answer"]
+    with pytest.raises(AdvisorStartError, match="Install libseccomp"):
+        GuardGroup(tmp_path, **keys)
+
+
+def test_example_advisor_runs_under_each_mechanism(tmp_path, mechanisms):
+    directory = Path(__file__).parents[3] / "examples/night"
+    overrides = {"advisor.kind": "python", "duration_s": 12, "cluster.node_count": 5, "faults": []}
+    spec = gact.load_experiment(
+        directory / "fifth-crashed.toml", overrides | {"load.rate_per_s": 99}
+    )
+    verdict = gact.run_experiment(spec, tmp_path, "sim", control=False)
+    assert verdict.advisor["state"] == "ok" and verdict.advisor["hint_count"] > 20
+
+
+def test_read_paths_are_readable_and_may_not_contain_the_results(tmp_path, mechanisms):
     write_files(tmp_path, {"data/table": "content"})
     keys = create_command(f"input(); print(open({str(tmp_path / 'data/table')!r}).read() + '\\n')")
     assert run_one_call(tmp_path, read_paths=["data"], **keys) == ["content"]
@@ -235,6 +286,7 @@ print(os.listdir(os.path.dirname(library.__path__[0])), end="\\n\\n", flush=True
 
 
 def test_numpy_and_multiprocessing_work(tmp_path):
+    require_mechanisms("namespaces")
     source = """
 import multiprocessing, numpy
 input()

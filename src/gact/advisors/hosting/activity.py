@@ -2,10 +2,9 @@
 
 import os
 from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
-
-import pyseccomp
 
 from gact.advisors.hosting.protocol import Activity
 
@@ -17,7 +16,7 @@ class _Thread(NamedTuple):
     directory: Path
     is_running: bool
     switch_count: str
-    call: str  # empty if the kernel does not disclose it
+    call: str  # empty if the kernel does not disclose it, or libseccomp is missing
     arguments: list[int]
 
 
@@ -51,12 +50,21 @@ def _list_threads(pids: list[int]) -> list[_Thread]:
             pass
         else:
             if number.isdigit():
-                call = pyseccomp.resolve_syscall(pyseccomp.Arch.NATIVE, int(number)).decode()
+                call = _get_call_name(int(number))
                 arguments = [int(item, 16) for item in registers]
-            is_running |= not call
+            is_running |= not number.isdigit()
         switch_count = status["voluntary_ctxt_switches"]
         threads.append(_Thread(directory, is_running, switch_count, call, arguments))
     return threads
+
+
+@cache
+def _get_call_name(number: int) -> str:
+    try:
+        import pyseccomp
+    except RuntimeError:
+        return ""
+    return str(pyseccomp.resolve_syscall(pyseccomp.Arch.NATIVE, number).decode())
 
 
 def _is_active(thread: _Thread) -> bool:

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Iterable
 from pathlib import Path
+from tempfile import mkdtemp
 from typing import Any
 
 import msgspec
@@ -13,6 +14,7 @@ from gact.advisors.hosting.copies import describe_program
 from gact.advisors.hosting.protocol import SCRATCH_DIRECTORY, Command, SandboxPolicy
 from gact.advisors.hosting.startup.sitecustomize import COUNTER_VARIABLE, SEED_VARIABLE
 from gact.errors import InputError
+from gact.evidence.advisor_status import SandboxMechanism
 from gact.pinning.copies import CopyIndex
 from gact.pinning.installations import get_search_path as get_search_path
 from gact.pinning.installations import get_user_base, list_installed_paths
@@ -24,8 +26,6 @@ _WORKER_PATH = Path(__file__).resolve().with_name("python_worker.py")
 _STARTUP_DIRECTORY = _WORKER_PATH.with_name("startup")
 _NETWORK_FILES = ("/etc/hosts", "/etc/resolv.conf", "/etc/nsswitch.conf", "/etc/services")
 _SANDBOX_ENVIRONMENT = {
-    "HOME": SCRATCH_DIRECTORY,
-    "TMPDIR": SCRATCH_DIRECTORY,
     "USER": "advisor",
     "LANG": "C.UTF-8",
     # The thread count changes floating-point sums, so it must not follow the host's core count.
@@ -40,6 +40,7 @@ def build_command(
     context: AdvisorContext,
     run_directory: Path,
     temporary_directory: str,
+    mechanisms: tuple[SandboxMechanism, ...],
 ) -> Command:
     """Raise InputError if the sandbox could not hide `run_directory`."""
     program = describe_program(spec)
@@ -50,11 +51,13 @@ def build_command(
         target = (spec.target or "").replace(spec.target_file, target_file, 1)
         argv = [*program.argv, "-u", str(_WORKER_PATH), target]
     options = _translate_value(context.options, aliases)
-    counter_path = Path(SCRATCH_DIRECTORY if spec.sandbox else temporary_directory, ".interpreters")
-    environment = _select_environment(spec) | {
+    scratch_directory = SCRATCH_DIRECTORY
+    if "namespaces" not in mechanisms:
+        scratch_directory = mkdtemp(prefix="scratch-", dir=temporary_directory)
+    environment = _select_environment(spec, scratch_directory) | {
         "GACT_ADVISOR_CONTEXT": msgspec.json.encode(replace(context, options=options)).decode(),
         SEED_VARIABLE: str(context.seed),
-        COUNTER_VARIABLE: str(counter_path),
+        COUNTER_VARIABLE: f"{scratch_directory}/.interpreters",
         "PYTHONHASHSEED": "0",
         "PYTHONDONTWRITEBYTECODE": "1",
     }
@@ -66,7 +69,13 @@ def build_command(
     if spec.sandbox:
         paths = [*list_installed_paths(argv, Path(spec.directory)), *unpinned_paths]
         paths += map(Path, filter(os.path.exists, index.in_place_paths))
-        policy = _build_policy(spec, [*paths, copy_root, _WORKER_PATH.parents[2]], aliases)
+        policy = _build_policy(
+            spec,
+            [*paths, copy_root, _WORKER_PATH.parents[2]],
+            aliases,
+            mechanisms,
+            scratch_directory,
+        )
         for path in filter(run_directory.resolve().is_relative_to, policy.mounts.values()):
             raise InputError(
                 f"advisor.sandbox: the advisor may read {path}, which contains {run_directory}; "
@@ -112,19 +121,27 @@ def _build_search_paths(
     return variables
 
 
-def _select_environment(spec: AdvisorSpec) -> dict[str, str]:
+def _select_environment(spec: AdvisorSpec, scratch_directory: str) -> dict[str, str]:
     if not spec.sandbox:
         return dict(os.environ)
     names = ("PYENV_VERSION", *spec.environment)  # like PATH, it selects the interpreter
     return {
         **_SANDBOX_ENVIRONMENT,
+        "HOME": scratch_directory,
+        "TMPDIR": scratch_directory,
         "PYTHONUSERBASE": get_user_base(),
         **{name: os.environ[name] for name in names if name in os.environ},
         "PATH": get_search_path(),
     }
 
 
-def _build_policy(spec: AdvisorSpec, paths: list[Path], aliases: dict[str, str]) -> SandboxPolicy:
+def _build_policy(
+    spec: AdvisorSpec,
+    paths: list[Path],
+    aliases: dict[str, str],
+    mechanisms: tuple[SandboxMechanism, ...],
+    scratch_directory: str,
+) -> SandboxPolicy:
     for name in spec.read_paths:
         if not os.path.exists(name):
             raise InputError(f"advisor.read_paths = {name!r}: expected a file or a directory")
@@ -151,6 +168,8 @@ def _build_policy(spec: AdvisorSpec, paths: list[Path], aliases: dict[str, str])
         }
 
     return SandboxPolicy(
+        mechanisms=mechanisms,
+        scratch_directory=scratch_directory,
         mounts=omit_nested(sources) | overlays,
         links=omit_nested(_find_links([*unique_paths, *map(Path, aliases)])),
         allow_network=spec.allow_network,

@@ -1,23 +1,27 @@
-"""Confines the supervisor, which is process 1 of new namespaces, and so all its descendants."""
+"""Confines an advisor and all its descendants. Importing it needs libseccomp."""
 
 import ctypes
-import errno
 import os
+import re
 import resource
-import socket
 import subprocess
+from collections.abc import Iterable
 from pathlib import Path
 
-import pyseccomp
+import psutil
 from landlock import FSAccess, Ruleset
 
-from gact.advisors.hosting.protocol import SCRATCH_DIRECTORY, SandboxPolicy
+from gact.advisors.hosting.protocol import (
+    MAX_SCRATCH_FILE_COUNT,
+    NEW_ROOT,
+    SCRATCH_DIRECTORY,
+    SandboxPolicy,
+)
+from gact.advisors.hosting.system_calls import filter_system_calls
 
-DROP_CAPABILITIES_ARGV = ("setpriv", "--bounding-set=-all", "--inh-caps=-all", "--")
+_DROP_CAPABILITIES_ARGV = ("setpriv", "--bounding-set=-all", "--inh-caps=-all", "--")
 """The supervisor retains its capabilities, so that the advisor cannot trace it."""
 
-# This directory exists on every host, and a mount on it hides nothing that the advisor needs.
-_NEW_ROOT = "/proc/fs"
 _DEVICES = ("/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom")
 _DEVICE_LINKS = {
     "/dev/fd": "/proc/self/fd",
@@ -26,31 +30,37 @@ _DEVICE_LINKS = {
     "/dev/stderr": "/proc/self/fd/2",
     "/dev/shm": SCRATCH_DIRECTORY,
 }
-_MAX_SCRATCH_FILE_COUNT = 65_536
 _MAX_THREAD_COUNT = 4096
-_DENIED_SYSTEM_CALLS = (
-    *("add_key", "keyctl", "request_key"),  # the session's keyring is inherited
-    *("memfd_create", "memfd_secret", "msgget", "semget", "shmget"),  # memory that is not counted
-    *("bpf", "io_uring_setup", "perf_event_open", "syslog", "userfaultfd"),
-)
+_CAPABILITY_VERSION = 0x20080522
+_LOCKED_OPTIONS = {os.ST_NODEV: ",nodev", os.ST_NOEXEC: ",noexec"}
 
 
-def confine_process(policy: SandboxPolicy) -> None:
+def confine_supervisor(policy: SandboxPolicy, argv: list[str]) -> list[str]:
+    """Confine process 1 of the namespaces, if there are any. Return the advisor's command."""
+    if not policy.has_namespaces:
+        return argv
     _build_root(policy)
     # The kernel refuses further user namespaces after a chroot, so capabilities cannot be regained.
-    os.chroot(_NEW_ROOT)
+    os.chroot(NEW_ROOT)
     os.chdir("/")
-    _restrict_writes()
-    _filter_system_calls(policy.allow_network)
+    if "landlock" in policy.mechanisms:
+        _restrict_files(["/"], policy.scratch_directory)
+    filter_system_calls(policy)
+    return [*_DROP_CAPABILITIES_ARGV, *argv]
 
 
-def limit_resources(policy: SandboxPolicy) -> None:
+def confine_advisor(policy: SandboxPolicy) -> None:
     """Call it in the advisor's first process. The supervisor limits the sum over all processes."""
-    for name, limit in (
-        (resource.RLIMIT_DATA, policy.max_memory_bytes),
-        (resource.RLIMIT_NPROC, _MAX_THREAD_COUNT),
-        (resource.RLIMIT_CORE, 0),
-    ):
+    limits = {resource.RLIMIT_DATA: policy.max_memory_bytes, resource.RLIMIT_CORE: 0}
+    if policy.has_namespaces:  # otherwise the limit would count all of the user's threads
+        limits[resource.RLIMIT_NPROC] = _MAX_THREAD_COUNT
+    else:
+        # Landlock also denies access to the memory and files of processes outside its domain.
+        _restrict_files(["/proc", *policy.mounts.values()], policy.scratch_directory)
+        _drop_capabilities()
+        filter_system_calls(policy)
+        limits[resource.RLIMIT_FSIZE] = policy.max_scratch_bytes
+    for name, limit in limits.items():
         hard_limit = resource.getrlimit(name)[1]
         if hard_limit == resource.RLIM_INFINITY or limit < hard_limit:
             resource.setrlimit(name, (limit, limit))
@@ -58,39 +68,41 @@ def limit_resources(policy: SandboxPolicy) -> None:
 
 def _build_root(policy: SandboxPolicy) -> None:
     """A path that is not mounted does not exist, which also hides the host's Unix sockets."""
-    _run_mount("--types", "tmpfs", "root", _NEW_ROOT)
-    scratch_options = f"size={policy.max_scratch_bytes},nr_inodes={_MAX_SCRATCH_FILE_COUNT}"
+    _run_mount("--types", "tmpfs", "root", NEW_ROOT)
+    scratch_options = f"size={policy.max_scratch_bytes},nr_inodes={MAX_SCRATCH_FILE_COUNT}"
+    version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+    hiding = "ptraceable" if version >= (5, 8) else "2"
     entries = [
-        f"proc {_NEW_ROOT}/proc proc ro,nosuid,nodev,noexec,hidepid=ptraceable",
-        f"scratch {_NEW_ROOT}{SCRATCH_DIRECTORY} tmpfs nosuid,nodev,{scratch_options}",
+        f"proc {NEW_ROOT}/proc proc ro,nosuid,nodev,noexec,hidepid={hiding}",
+        f"scratch {NEW_ROOT}{SCRATCH_DIRECTORY} tmpfs nosuid,nodev,{scratch_options}",
     ]
     for path in ("/proc", SCRATCH_DIRECTORY):
-        os.mkdir(_NEW_ROOT + path)
+        os.mkdir(NEW_ROOT + path)
     mounts = policy.mounts | {device: device for device in _DEVICES}
     for path, source in mounts.items():
-        target = Path(_NEW_ROOT + path)
+        target = Path(NEW_ROOT + path)
         target.parent.mkdir(parents=True, exist_ok=True)
         if os.path.isdir(source):
             target.mkdir(exist_ok=True)
         else:
             target.touch()
-        # A user namespace may not clear these flags of the source's mount.
-        flags = os.statvfs(source).f_flag
-        options = "rbind,ro,nosuid"
-        options += ",nodev" * bool(flags & os.ST_NODEV) + ",noexec" * bool(flags & os.ST_NOEXEC)
+        options = f"rbind,{_format_read_only_options(source)}"
         entries.append(f"{_escape_path(source)} {_escape_path(str(target))} none {options}")
     for path, link_target in (policy.links | _DEVICE_LINKS).items():
-        link = Path(_NEW_ROOT + path)
+        link = Path(NEW_ROOT + path)
         link.parent.mkdir(parents=True, exist_ok=True)
         if not os.path.lexists(link):
             link.symlink_to(link_target)
-    table_path = Path(_NEW_ROOT, "fstab")
+    table_path = Path(NEW_ROOT, "fstab")
     table_path.write_text("".join(f"{entry}\n" for entry in entries))
     _run_mount("--all", "--fstab", str(table_path))
     table_path.unlink()
-    for path in ("/proc", *mounts):
-        if not os.statvfs(_NEW_ROOT + path).f_flag & os.ST_RDONLY:
-            raise OSError(f"{path} was not mounted read-only")
+    bound_paths = [NEW_ROOT + path for path in ("/proc", *mounts)]
+    for path in bound_paths if "landlock" in policy.mechanisms else _list_mount_points():
+        if path != NEW_ROOT + SCRATCH_DIRECTORY and not os.statvfs(path).f_flag & os.ST_RDONLY:
+            _run_mount("--options", f"remount,bind,{_format_read_only_options(path)}", path)
+            if not os.statvfs(path).f_flag & os.ST_RDONLY:
+                raise OSError(f"{path} was not mounted read-only")
 
 
 def _run_mount(*arguments: str) -> None:
@@ -103,31 +115,32 @@ def _escape_path(path: str) -> str:
     return "".join(f"\\{byte:03o}" for byte in os.fsencode(path))
 
 
-def _restrict_writes() -> None:
-    """Landlock covers what a read-only mount does not: the mounts below it, and named pipes."""
+def _list_mount_points() -> list[str]:
+    """Return those of the new root, which include the mounts below each bound directory."""
+    points = (item.mountpoint for item in psutil.disk_partitions(all=True))
+    return [point for point in points if Path(point).is_relative_to(NEW_ROOT)]
+
+
+def _format_read_only_options(path: str) -> str:
+    """A user namespace may not clear these flags of the mount of `path`."""
+    flags = os.statvfs(path).f_flag
+    return "ro,nosuid" + "".join(text for flag, text in _LOCKED_OPTIONS.items() if flags & flag)
+
+
+def _restrict_files(readable_paths: Iterable[str], scratch_directory: str) -> None:
+    """In namespaces, it covers what a read-only mount does not: mounts below it, and pipes."""
     ctypes.set_errno(0)  # the library takes any earlier error for its own
     ruleset = Ruleset()
-    ruleset.allow("/", rules=FSAccess.READ_FILE | FSAccess.READ_DIR | FSAccess.EXECUTE)
+    for path in readable_paths:
+        access = FSAccess.READ_FILE | FSAccess.EXECUTE
+        ruleset.allow(path, rules=access | FSAccess.READ_DIR if os.path.isdir(path) else access)
     ruleset.allow(*_DEVICES, rules=FSAccess.all_file())
-    ruleset.allow(SCRATCH_DIRECTORY)
+    ruleset.allow(scratch_directory)
     ruleset.apply()
 
 
-def _filter_system_calls(allow_network: bool) -> None:
-    rules = pyseccomp.SyscallFilter(pyseccomp.ALLOW)
-    for name in _DENIED_SYSTEM_CALLS:
-        if pyseccomp.resolve_syscall(pyseccomp.Arch.NATIVE, name) >= 0:
-            rules.add_rule(pyseccomp.ERRNO(errno.ENOSYS), name)
-    deny = pyseccomp.ERRNO(errno.EACCES)
-    # A network namespace does not isolate every family, such as AF_VSOCK.
-    families = {socket.AF_INET, socket.AF_INET6, socket.AF_NETLINK, socket.AF_UNIX}
-    if allow_network:  # the host's network namespace has its abstract Unix sockets
-        families.remove(socket.AF_UNIX)
-        for socket_type in (socket.SOCK_DGRAM, socket.SOCK_RAW):
-            rules.add_rule(
-                deny, "socketpair", pyseccomp.Arg(1, pyseccomp.MASKED_EQ, 0xF, socket_type)
-            )
-    rules.add_rule(deny, "socket", pyseccomp.Arg(0, pyseccomp.GT, max(families)))
-    for family in set(range(max(families))).difference(families):
-        rules.add_rule(deny, "socket", pyseccomp.Arg(0, pyseccomp.EQ, family))
-    rules.load()
+def _drop_capabilities() -> None:
+    """After Landlock's no_new_privs, not even root regains them by executing a program."""
+    header, data = (ctypes.c_uint32 * 2)(_CAPABILITY_VERSION, 0), (ctypes.c_uint32 * 6)()
+    if ctypes.CDLL(None).capset(header, data):
+        raise OSError("capset failed")

@@ -18,7 +18,8 @@ from gact.advisors.hosting import json_kernels
 from gact.advisors.hosting.command import build_command
 from gact.advisors.hosting.copies import AdvisorCopier, describe_program, get_copy_root
 from gact.advisors.hosting.encoding import encode_observation
-from gact.advisors.hosting.process import AdvisorProcess, describe_sandbox_failure
+from gact.advisors.hosting.facilities import select_mechanisms
+from gact.advisors.hosting.process import AdvisorProcess
 from gact.advisors.hosting.start_failures import describe_start_failure
 from gact.advisors.observation import Observation
 from gact.advisors.status import STDERR_FILE, AdvisorStartError, StatusTracker
@@ -57,22 +58,22 @@ class ExternalAdvisor:
         self._partial_line = b""
         self._early_lines: list[bytes] = []  # written before the first observation
         tracker.status.is_sandboxed = spec.sandbox
+        mechanisms = tracker.status.sandbox_mechanisms = select_mechanisms() if spec.sandbox else ()
         load_kernels(json_kernels.__name__)  # a compilation must not count as response time
         with ExitStack() as resources:
             directory = ""
-            if not (spec.sandbox and get_copy_root(spec)):
+            if not ("namespaces" in mechanisms and get_copy_root(spec)):
                 directory = resources.enter_context(TemporaryDirectory(prefix="gact-advisor-"))
             while (copy_root := get_copy_root(spec)) is None:
                 spec = AdvisorCopier().copy_files(spec, Path(directory))
             index = read_index(copy_root)
             run_directory = tracker.directory.parent
-            command = build_command(spec, copy_root, index, context, run_directory, directory)
+            command = build_command(
+                spec, copy_root, index, context, run_directory, directory, mechanisms
+            )
             self.in_place_check = InPlaceCheck(describe_program(spec), index)
             _write_packages(tracker.directory, self.in_place_check.site_directories)
-            try:
-                self._process = AdvisorProcess(command, tracker.directory / STDERR_FILE)
-            except FileNotFoundError as error:
-                raise AdvisorStartError(describe_sandbox_failure(str(error))) from error
+            self._process = AdvisorProcess(command, tracker.directory / STDERR_FILE)
             resources.enter_context(closing(self._process))
             self._wait_for_setup(spec)
             self._resources = resources.pop_all()

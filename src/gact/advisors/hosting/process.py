@@ -12,11 +12,11 @@ import msgspec
 import psutil
 
 from gact.advisors.hosting.command import get_search_path
-from gact.advisors.hosting.protocol import MAX_MESSAGE_BYTES, Activity, Command, Exit
+from gact.advisors.hosting.facilities import describe_sandbox_failure
+from gact.advisors.hosting.protocol import MAX_MESSAGE_BYTES, UNSHARE_ARGV, Activity, Command, Exit
 from gact.advisors.status import SUPERVISOR_NAME, describe_exit
 from gact.system import read_last_line
 
-_UNSHARE_ARGV = ("unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc", "--ipc")
 _STOP_TIMEOUT_S = 20.0
 _DECODER = msgspec.msgpack.Decoder(Activity | Exit)
 
@@ -30,8 +30,8 @@ class AdvisorProcess:
         self._exit: Exit | None = None
         self._has_ended = False
         argv = [sys.executable, "-P", "-m", "gact.advisors.hosting.supervisor"]
-        if command.policy is not None:
-            argv = [*_UNSHARE_ARGV, *([] if command.policy.allow_network else ["--net"]), *argv]
+        if command.policy is not None and command.policy.has_namespaces:
+            argv = [*UNSHARE_ARGV, *([] if command.policy.allow_network else ["--net"]), *argv]
         with ExitStack() as resources, ExitStack() as child_resources:
             self._connection, peer = socket.socketpair(type=socket.SOCK_SEQPACKET)
             child_input, self.input_descriptor = os.pipe()
@@ -88,7 +88,7 @@ class AdvisorProcess:
             return f"the advisor {cause}"
         exit_status = self._supervisor.wait()
         if self._is_sandboxed and not has_started and exit_status > 0:
-            return describe_sandbox_failure(read_last_line(self._log_path))
+            return describe_sandbox_failure(repr(read_last_line(self._log_path)))
         return f"{SUPERVISOR_NAME} {describe_exit(exit_status, self._log_path)}"
 
     def close(self) -> None:
@@ -111,11 +111,3 @@ class AdvisorProcess:
                 self._exit = message
         self._has_ended = True
         return None
-
-
-def describe_sandbox_failure(cause: str) -> str:
-    return (
-        f"advisor.sandbox = true, but this machine cannot confine the advisor: {cause!r}. The "
-        "sandbox needs user namespaces, Landlock, libseccomp and util-linux. "
-        "Set advisor.sandbox = false to run the advisor unconfined, with all your permissions"
-    )

@@ -2,16 +2,28 @@
 
 from msgspec import Struct
 
-SCRATCH_DIRECTORY = "/gact-scratch"
+from gact.evidence.advisor_status import SandboxMechanism
+
+UNSHARE_ARGV = ("unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc", "--ipc")
+# This directory exists on every host, and a mount on it hides nothing that the advisor needs.
+NEW_ROOT = "/proc/fs"
+SCRATCH_DIRECTORY = "/gact-scratch"  # in namespaces
+MAX_SCRATCH_FILE_COUNT = 65_536
 MAX_MESSAGE_BYTES = 1 << 16
 
 
 class SandboxPolicy(Struct, frozen=True, kw_only=True):
+    mechanisms: tuple[SandboxMechanism, ...]
+    scratch_directory: str
     mounts: dict[str, str]  # read-only; from the path in the sandbox to the path on the host
     links: dict[str, str]  # from the path of a symbolic link to its target
     allow_network: bool
     max_memory_bytes: int
     max_scratch_bytes: int
+
+    @property
+    def has_namespaces(self) -> bool:
+        return "namespaces" in self.mechanisms
 
 
 class Command(Struct, frozen=True, kw_only=True):

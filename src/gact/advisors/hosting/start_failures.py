@@ -6,7 +6,15 @@ from pathlib import Path
 
 from gact.spec.advisor import AdvisorSpec
 
-_ACCESS_ERRORS = ("No such file", "not found", "NotFound", "Read-only", "denied", "unreachable")
+_ACCESS_ERRORS = (
+    "No such file",
+    "not found",
+    "NotFound",
+    "Read-only",
+    "denied",
+    "permitted",
+    "unreachable",
+)
 _SANDBOX_NOTE = (
     ". Under advisor.sandbox it has only its modules, advisor.files, advisor.read_paths and "
     "advisor.environment, writes only to $TMPDIR, and needs advisor.allow_network to connect"

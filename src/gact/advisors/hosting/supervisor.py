@@ -19,12 +19,7 @@ import msgspec
 import psutil
 
 from gact.advisors.hosting.activity import measure_activity
-from gact.advisors.hosting.confinement import (
-    DROP_CAPABILITIES_ARGV,
-    confine_process,
-    limit_resources,
-)
-from gact.advisors.hosting.protocol import Command, Exit, SandboxPolicy
+from gact.advisors.hosting.protocol import MAX_SCRATCH_FILE_COUNT, Command, Exit, SandboxPolicy
 
 _PR_SET_CHILD_SUBREAPER = 36
 _CHECK_INTERVAL_S = 0.05
@@ -64,9 +59,11 @@ def supervise_advisor(command: Command, connection: socket.socket) -> Exit:
     # Process 1 receives no signal from its own namespace unless it has a handler.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    confine_child = None
     if policy is not None:
-        confine_process(policy)
-        argv = [*DROP_CAPABILITIES_ARGV, *argv]
+        from gact.advisors.hosting.confinement import confine_advisor, confine_supervisor
+
+        argv, confine_child = confine_supervisor(policy, argv), partial(confine_advisor, policy)
     with closing(_BoundedLog(command.max_log_bytes)) as log:
         try:
             child = subprocess.Popen(
@@ -77,7 +74,7 @@ def supervise_advisor(command: Command, connection: socket.socket) -> Exit:
                 cwd=command.directory,
                 env=command.environment,
                 start_new_session=True,
-                preexec_fn=None if policy is None else partial(limit_resources, policy),
+                preexec_fn=confine_child,
             )
         except (OSError, ValueError) as error:
             return Exit(cause=f"could not be started: {error}")
@@ -88,7 +85,7 @@ def supervise_advisor(command: Command, connection: socket.socket) -> Exit:
             return _monitor_child(child.pid, policy, connection, log, input_inode)
         finally:
             # The kernel ends whatever remains in a PID namespace when its process 1 exits.
-            while _kill_descendants() and policy is None:
+            while _kill_descendants() and not (policy and policy.has_namespaces):
                 pass
 
 
@@ -124,6 +121,8 @@ def _find_exceeded_limit(policy: SandboxPolicy) -> str:
     processes = _list_descendants()
     if len(processes) > _MAX_PROCESS_COUNT:
         return f"exceeded the limit of {_MAX_PROCESS_COUNT} processes"
+    if not policy.has_namespaces and _is_scratch_full(policy):
+        return f"exceeded advisor.max_scratch_bytes = {policy.max_scratch_bytes}"
     # The resident size is cheap to read; the proportional size counts a shared page only once.
     for attribute, field in (("memory_info", "rss"), ("memory_full_info", "pss")):
         total_bytes = 0
@@ -133,6 +132,18 @@ def _find_exceeded_limit(policy: SandboxPolicy) -> str:
         if total_bytes <= policy.max_memory_bytes:
             return ""
     return f"exceeded advisor.max_memory_bytes = {policy.max_memory_bytes}"
+
+
+def _is_scratch_full(policy: SandboxPolicy) -> bool:
+    file_count = size_bytes = 0
+    for directory, directory_names, names in os.walk(policy.scratch_directory):
+        file_count += len(directory_names) + len(names)
+        if file_count > MAX_SCRATCH_FILE_COUNT:
+            return True
+        for name in names:
+            with suppress(OSError):
+                size_bytes += 512 * os.lstat(os.path.join(directory, name)).st_blocks
+    return size_bytes > policy.max_scratch_bytes
 
 
 def _list_descendants() -> list[psutil.Process]:
