@@ -74,7 +74,8 @@ def _describe_advisor(experiment: PlannedExperiment, spec: ExperimentSpec) -> _D
     if advisor.kind not in FILE_ADVISOR_KINDS:  # a built-in kind ignores the other keys
         keys = ("kind", "latency", "phases", "knows_byzantine")
         advisor = AdvisorSpec(**{key: getattr(advisor, key) for key in keys})
-    return ", ".join([describe_advisor(replace(advisor, options={})), *swept]), advisor
+    name = experiment.labels.get("advisor") or describe_advisor(replace(advisor, options={}))
+    return ", ".join([name, *swept]), advisor
 
 
 def _describe_policy(guard: GuardSpec) -> _Description:
