@@ -99,7 +99,6 @@ def _handle_payload_response(replica: Replica, response: messages.PayloadRespons
     entry = replica.shared.verifier.check_header(proposal.header)
     if entry is not None and replica.shared.validator.has_matching_payload(proposal):
         dissemination.record_fetched(replica, proposal.header)
-        sync.record_fetched_block(replica, proposal.header.round)
         _accept_proposal(replica, proposal, entry)
 
 

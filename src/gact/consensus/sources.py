@@ -13,7 +13,7 @@ from gact.core.config import NO_NODE
 from gact.core.environment import Register, Table
 from gact.core.local import get_maximum, get_minimum, look_up, read_exact
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
-from gact.core.selection import flag_different, flag_less, select_value
+from gact.core.selection import flag_different, select_value
 from gact.crypto.bitmaps import has_node
 
 _UNFILTERED_PERIOD = 4
@@ -98,11 +98,3 @@ def list_peer_delays(replica: Replica) -> tuple[int, ...]:
     """Return the encoded response times of the last few fetches, oldest first."""
     environment = replica.environment
     return tuple([environment[register] for register in _PEER_DELAYS])
-
-
-def estimate_delay_us(replica: Replica) -> int:
-    """Return the shortest of the last few response times, or 0 if there is none."""
-    *earlier, shortest = list_peer_delays(replica)
-    for delay in earlier:
-        shortest = get_minimum(shortest, select_value(flag_less(delay, 0), shortest, delay))
-    return get_maximum(shortest, 0) // encode_peer_delay(0, 1)

@@ -9,6 +9,7 @@ from gact.consensus.sync_state import DownloadState
 from gact.consensus.sync_window import MEMBER_RATE_DIVISOR
 from gact.core.config import ClusterConfig
 from gact.core.local import read_exact
+from gact.core.parameters import decode_peer_delays
 
 _MAX_ACTIVE_COUNT = 8
 _MAX_KNOWN_COUNT = 32
@@ -135,11 +136,6 @@ class SourcePool:
         self._postpone_probe()
         sources.record_timeout(self._replica, source.peer)
 
-    def record_earlier_timeout(self, peer: int) -> None:
-        """`peer` has not answered the query that preceded the download."""
-        self._state.backoff += 1
-        sources.record_timeout(self._replica, peer)
-
     def expire_sources(self) -> None:
         now_us, state = self._now_us, self._state
         expired = [source for source, due_us in self._list_deadlines() if due_us <= now_us]
@@ -176,5 +172,6 @@ class SourcePool:
         return min(timeout_us, self.retry_us * _MAX_TIMEOUT_RETRY_COUNT)
 
     def _estimate_latency_us(self) -> int:
-        delay_us = read_exact(sources.estimate_delay_us(self._replica))
-        return delay_us or self._state.window.round_trip_us
+        samples = decode_peer_delays(map(read_exact, sources.list_peer_delays(self._replica)))
+        delays_us = [delay_us for _, delay_us in samples]
+        return min(delays_us, default=self._state.window.round_trip_us)
