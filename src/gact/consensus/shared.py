@@ -5,6 +5,7 @@ them. A step's result therefore does not depend on what they hold, or on which n
 """
 
 from collections import deque
+from dataclasses import dataclass
 from functools import lru_cache
 from weakref import WeakValueDictionary
 
@@ -87,6 +88,13 @@ class CachingValidator(BlockValidator):
         return result
 
 
+@dataclass(frozen=True)
+class SharedChunk:
+    """A verified chunk of a snapshot. Unlike `bytes`, it can be referred to weakly."""
+
+    data: bytes
+
+
 class SharedWork:
     """All nodes of one process may share one instance. `scheme` is not cached."""
 
@@ -99,4 +107,6 @@ class SharedWork:
         genesis_digest = self.validator.genesis.block.digest
         self.genesis_qc = QuorumCertificate(0, genesis_digest, NO_NODE, b"", b"", b"")
         self.verifier = CachingVerifier(config, scheme, self.schedule, self.genesis_qc)
+        # By digest, while any download holds it: nodes that assemble a chunk keep one copy.
+        self.chunks: WeakValueDictionary[bytes, SharedChunk] = WeakValueDictionary()
         self.list_signers = lru_cache(maxsize=4)(lambda bitmap: tuple(list_nodes(bitmap)))

@@ -5,7 +5,7 @@ from copy import copy
 
 from gact.consensus.messages import SnapshotOffer
 from gact.consensus.records import Checkpoint
-from gact.consensus.shared import SharedWork
+from gact.consensus.shared import SharedChunk, SharedWork
 from gact.consensus.sync_source import PendingQuery, SyncSource
 from gact.crypto.hashing import hash_bytes
 from gact.state.digests import Snapshot, hash_snapshot
@@ -31,7 +31,7 @@ class SnapshotTransfer:
         """Chunks that are unchanged since the `previous` transfer's snapshot are reused."""
         self.offer = offer
         known = previous._chunks if previous else {}
-        self._chunks: dict[bytes, bytes] = {
+        self._chunks: dict[bytes, SharedChunk] = {
             digest: known[digest] for digest in offer.chunk_digests if digest in known
         }
         indexes = {digest: index for index, digest in enumerate(offer.chunk_digests)}
@@ -54,9 +54,10 @@ class SnapshotTransfer:
 
         An idle source duplicates a chunk that another has not finished within `hedge_delay_us`.
         """
-        for own_index, prefix in list(source.partial_chunks.items()):
+        for own_index, parts in list(source.partial_chunks.items()):
             queries = [item for item in source.queries if item.chunk_index == own_index]
-            offset = max([len(prefix), *[item.offset + item.size_bytes for item in queries]])
+            ends = [item.offset + item.size_bytes for item in queries]
+            offset = max([sum(map(len, parts)), *ends])
             if own_index not in self._missing:
                 del source.partial_chunks[own_index]
             elif offset < CHUNK_BYTES and not (queries and own_index in source.ended_chunks):
@@ -66,29 +67,32 @@ class SnapshotTransfer:
             index = min(self._missing, key=self._missing.__getitem__, default=None)
             if index is None or source.queries or now_us < self._missing[index] + hedge_delay_us:
                 return None
-        self._missing[index], source.partial_chunks[index] = now_us, b""
+        self._missing[index], source.partial_chunks[index] = now_us, ()
         return index, 0
 
-    def add_range(self, source: SyncSource, query: PendingQuery, data: bytes) -> bool:
+    def add_range(
+        self, shared: SharedWork, source: SyncSource, query: PendingQuery, data: bytes
+    ) -> bool:
         """Return False if `data` completes a chunk that does not match its digest."""
         index = query.chunk_index
-        prefix = source.partial_chunks.get(index)
-        if prefix is None or index not in self._missing:
+        parts = source.partial_chunks.get(index)
+        if parts is None or index not in self._missing:
             return True
-        if query.offset > len(prefix):
+        prefix_bytes = sum(map(len, parts))
+        if query.offset > prefix_bytes:
             # A short range can overtake longer ones. It is requested again after those.
             if len(data) < query.size_bytes:
                 source.ended_chunks.add(index)
             return True
-        prefix += data[len(prefix) - query.offset :]
-        if len(data) == query.size_bytes and len(prefix) < CHUNK_BYTES:
-            source.partial_chunks[index] = prefix
+        parts += (data[prefix_bytes - query.offset :],)
+        if len(data) == query.size_bytes and sum(map(len, parts)) < CHUNK_BYTES:
+            source.partial_chunks[index] = parts
             return True
         del source.partial_chunks[index]
-        digest = self.offer.chunk_digests[index]
-        if hash_bytes(prefix) != digest:
+        digest, chunk = self.offer.chunk_digests[index], b"".join(parts)
+        if hash_bytes(chunk) != digest:
             return False
-        self._chunks[digest] = prefix
+        self._chunks[digest] = shared.chunks.setdefault(digest, SharedChunk(chunk))
         del self._missing[index]
         return True
 
@@ -97,5 +101,5 @@ class SnapshotTransfer:
         if self._missing:
             return None
         anchor, digests = self.offer.anchor, self.offer.chunk_digests
-        chunks = tuple(self._chunks[digest] for digest in digests)
+        chunks = tuple(self._chunks[digest].data for digest in digests)
         return Checkpoint(self.offer, Snapshot(anchor.height, anchor.digest, digests, chunks))

@@ -1,6 +1,7 @@
 """The answers to a lagging node's queries for blocks and snapshot chunks."""
 
 from collections.abc import Sequence
+from typing import cast
 
 from gact.consensus.block_tree import PRUNED_PROPOSAL_COUNT
 from gact.consensus.blocks import Block
@@ -62,7 +63,10 @@ def answer_chunk_query(replica: Replica, query: ChunkQuery) -> ChunkResponse | S
         return _offer_snapshot(replica) if is_pruned else None
     if not 0 <= query.index < len(snapshot.chunks) or min(query.offset, query.size_bytes) < 0:
         return None
-    data = snapshot.chunks[query.index][query.offset : query.offset + query.size_bytes]
+    # Simulated nodes pass the response by reference, so all ranges share one copy of the chunk.
+    data = tuple(snapshot.chunks)[query.index]
+    if query.offset or query.size_bytes < len(data):
+        data = cast(bytes, memoryview(data)[query.offset : query.offset + query.size_bytes])
     return ChunkResponse(query.height, query.index, data, query.query_id)
 
 

@@ -161,7 +161,8 @@ class Download:
             return None
         if (query := source.find_query(response.query_id)) is None:
             return None
-        if query.heights or not transfer.add_range(source, query, response.chunk):
+        shared = self._replica.shared
+        if query.heights or not transfer.add_range(shared, source, query, response.chunk):
             source.cancel_chunks()
             self.pool.record_failure(source)
             return None

@@ -46,7 +46,7 @@ class SyncSource(Struct):
     is_active: bool = True  # False after a timeout or an invalid response, until a valid one
     queries: list[PendingQuery] = []  # oldest first
     abandoned_queries: list[PendingQuery] = []  # reassigned, but a late response still counts
-    partial_chunks: dict[int, bytes] = {}  # the received prefix, by chunk index
+    partial_chunks: dict[int, tuple[bytes, ...]] = {}  # the received ranges, by chunk index
     ended_chunks: set[int] = set()  # a range that reaches the end of these was requested
     failure_count: int = 0  # its timeouts and invalid responses
     latency_us: int = 0  # of the last response with data; 0 before the first
