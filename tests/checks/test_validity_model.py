@@ -12,14 +12,20 @@ PARTS = st.lists(st.tuples(KEYS, st.none() | st.binary(max_size=20)), max_size=2
 
 
 @settings(max_examples=300, derandomize=True, deadline=None)
-@given(st.lists(st.lists(PARTS, max_size=3), max_size=4), st.sampled_from([0, 10, 2000]))
-def test_model_equals_sequential_execution(spans, max_result_bytes):
+@given(
+    st.lists(st.lists(PARTS, max_size=3), max_size=4),
+    st.sampled_from([0, 10, 2000]),
+    st.integers(0, 4),
+)
+def test_model_equals_sequential_execution(spans, max_result_bytes, copied_count):
     model, store = KeyValueModel(20, max_result_bytes), {}
     requests = describe_requests([build_request(0, 1, part) for parts in spans for part in parts])
     counts = np.array(list(map(len, spans)), np.int64)
     actual = []
-    for sizes, *columns in model.execute_spans(
-        requests.rows, np.column_stack((counts.cumsum() - counts, counts))
+    copied, others = np.split(np.column_stack((counts.cumsum() - counts, counts)), [copied_count])
+    for sizes, *columns in (
+        *model.execute_spans(requests.rows, copied, copies_values=True),
+        *model.execute_spans(requests.rows, others, copies_values=False),
     ):
         results = iter(split_values(*columns))
         actual += [([next(results) for _ in range(count)], size) for count, size in sizes.tolist()]

@@ -117,7 +117,7 @@ def test_deferred_result_values_change_no_proof_and_no_snapshot():
     states = [create_genesis_state(EXACT, 3, 4000, 16)]
     for requests in BLOCKS:
         states.append(execute_block(states[-1], requests))
-        values = bytes((table := states[-1].results.latest).values)
+        values = bytes((table := states[-1].results.history.table).values)
         force_setattr(table, "values", defer_bytes(values.__bytes__, len(values)))
     assert msgpack.encode(observe_states(states)) == msgpack.encode(
         observe_states(execute_all_blocks())

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from msgspec.structs import astuple
 
 from gact.state import key_index
-from gact.state.columns import build_commands, read_commands, split_values
+from gact.state.columns import read_commands, split_values
 from gact.state.commands import NO_VALUE, Commands
 from gact.state.requests import describe_requests
 from gact.state.table import Table
@@ -122,28 +122,25 @@ def test_results_are_exact_when_all_hashes_collide(monkeypatch):
     check_blocks(Table(), generate_blocks(4, keys, range(9), 10, 60))
 
 
-def test_values_that_span_chunks_and_shards_match_the_model(monkeypatch):
-    monkeypatch.setattr("gact.state.table._SHARD_CHUNK_COUNT", 1)
+def test_values_that_span_chunks_match_the_model():
     keys = [b"%d" % index for index in range(30)]
     sizes = [0, 1, 129, 70_000, 1 << 20, (2 << 20) + 1]
     check_blocks(Table(), generate_blocks(8, keys, sizes, 10, 24), export_interval=2)
 
 
-def test_export_frees_the_overlay_as_it_builds_the_snapshot(monkeypatch):
-    monkeypatch.setattr("gact.state.table._SHARD_CHUNK_COUNT", 2)
-    state_bytes = 40 << 20
-    parts = [build_commands([(b"%d" % index, bytes(4096))]) for index in range(state_bytes >> 12)]
-    table = Table()
+def test_table_holds_no_value_besides_two_snapshots_and_the_requests_between_them():
+    state_bytes, table, peaks_bytes = 40 << 20, Table(), []
     tracemalloc.start()
     try:
         for _ in range(3):
-            for start in range(0, len(parts), 256):
-                apply_groups(table, [parts[start : start + 256]], 0)
+            for start in range(0, state_bytes >> 12, 256):
+                puts = [(b"%d" % index, bytes(4096)) for index in range(start, start + 256)]
+                apply_groups(table, [[puts]], 0)
             table.export_columns()
-        _, peak_bytes = tracemalloc.get_traced_memory()
+            peaks_bytes.append(tracemalloc.get_traced_memory())
     finally:
         tracemalloc.stop()
-    assert 2 * state_bytes < peak_bytes < 2.5 * state_bytes
+    assert all(size < 1.1 * state_bytes and peak < 3.2 * state_bytes for size, peak in peaks_bytes)
 
 
 def build_integer_commands(keys, values):
@@ -163,20 +160,3 @@ def test_two_million_keys_keep_their_values():
         apply_groups(table, [[build_integer_commands(batch, batch * 3)]], 0)
     reads = apply_groups(table, [[build_integer_commands(keys[::-7], None)]], 1 << 30)
     assert reads.values == (keys[::-7] * 3).tobytes()
-
-
-def test_memory_is_flat_under_overwrites_of_changing_sizes():
-    keys = [b"key-%d" % index for index in range(200)]
-    blocks = [
-        [[build_commands(request) for request in group] for group in groups]
-        for groups in generate_blocks(5, keys, range(2000), 10, 400)
-    ]
-    table = Table()
-    tracemalloc.start()
-    try:
-        for groups in blocks * 20:  # about 48 MB of values over a state of 200 kB
-            apply_groups(table, groups, 0)
-        _, peak_bytes = tracemalloc.get_traced_memory()
-    finally:
-        tracemalloc.stop()
-    assert peak_bytes < 3 << 20

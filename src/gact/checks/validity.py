@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
-from operator import attrgetter
+from operator import attrgetter, eq
 from pathlib import Path
 
 import numpy as np
@@ -121,57 +121,51 @@ class _Replica:
         self._content = CONTENT_SCHEMES[evidence.content_hash](b"")
         self._tails = view_heads(pack_heads([SessionHead()] * len(self._sent))).copy()
         self._model = _create_model(spec.load)
+        self._pooled_workload = workload if evidence.has_value_pool else None  # owns the values
 
     def execute_spans(self, start: int, end: int) -> int:
         """Return the end of the spans from `start` that equal what the clients sent."""
-        log = self._log
-        sessions = log.sessions[start:end]
+        log, sessions = self._log, self._log.sessions[start:end]
         counts = log.last_sequences[start:end] - log.first_sequences[start:end] + 1
-        requests, session_counts = self._rebuild_requests(np.bincount(sessions, counts))
+        requests = self._rebuild_requests(np.bincount(sessions, counts).astype(np.int64))
         if not requests:
             return start
-        # The rows are sorted by session, so a span ends after the earlier spans of its own.
-        order, ends = sessions.argsort(kind="stable"), np.empty(len(sessions), np.int64)
-        totals = counts[order].cumsum()
-        ends[order] = (
-            totals - (totals - counts[order])[sessions[order].searchsorted(sessions[order])]
-        )
-        is_sent = ends <= session_counts[sessions]
-        ends = (
-            ends.clip(max=session_counts[sessions])
-            + (session_counts.cumsum() - session_counts)[sessions]
-        )
-        starts, rows = ends - counts, requests.rows
-        command_totals = np.append(0, rows[:, request_row.COMMAND_COUNT].cumsum())
-        is_sent &= (
-            command_totals[ends] - command_totals[starts.clip(0)] == log.command_counts[start:end]
-        )
-        digests = (
-            rows[ends - 1, request_row.DIGEST :].copy().view(f"V{DIGEST_BYTES}").ravel().tolist()
-        )
-        is_sent &= [
-            span.last_digest == item
-            for span, item in zip(log.spans[start:end], digests, strict=True)
-        ]
+        # A span's rows follow those of its session's earlier spans, unless the load has too few.
+        rows, order = requests.rows, sessions.argsort(kind="stable")
+        offsets, starts = counts[order].cumsum() - counts[order], np.empty_like(counts)
+        starts[order] = offsets - offsets[sessions[order].searchsorted(sessions[order])]
+        starts += rows[:, request_row.SESSION].searchsorted(sessions)
+        is_sent = starts + counts <= rows[:, request_row.SESSION].searchsorted(sessions, "right")
         spans = np.column_stack((starts, counts))[: _count_leading(is_sent)]
-        for sizes, *columns in self._model.execute_spans(rows, spans):
+        spans = spans[: self._count_equal_spans(start, requests, spans)]
+        for sizes, *columns in self._model.execute_spans(rows, spans, not self._pooled_workload):
             own = slice(start, start := start + len(sizes))
             self.result_counts[own] = sizes[:, 0]
             self.result_digests[own] = self._content.hash_reads(sizes, *columns)
         return start
 
-    def _rebuild_requests(self, counts: IntArray) -> tuple[RequestTable, IntArray]:
-        """Return up to `counts` next requests of each session, hashed, and how many there were."""
+    def _rebuild_requests(self, counts: IntArray) -> RequestTable:
+        """Return up to `counts` next requests of each session, unsigned."""
         parts = [
             part
-            for sent, count in zip(self._sent, counts.astype(np.int64).tolist(), strict=False)
+            for sent, count in zip(self._sent, counts.tolist(), strict=False)
             for part in sent.take_rows(count)
         ]
         rows = np.concatenate([NO_REQUESTS.rows, *[rows for _, rows in parts]])
         chunks = np.fromiter([chunk for chunk, _ in parts], object, len(parts))
-        table = RequestTable(rows, chunks.repeat([len(rows) for _, rows in parts]))
-        counts = np.bincount(rows[:, request_row.SESSION], minlength=len(counts))
-        return self._content.sign_requests(table, self._tails, None), counts
+        return RequestTable(rows, chunks.repeat([len(rows) for _, rows in parts]))
+
+    def _count_equal_spans(self, start: int, requests: RequestTable, spans: IntArray) -> int:
+        """Compare the log from `start` with `spans`: each is a first row and a row count."""
+        rows = self._content.sign_requests(requests, self._tails, None).rows
+        starts, ends, own = spans[:, 0], spans.sum(1), slice(start, start + len(spans))
+        totals = np.append(0, rows[:, request_row.COMMAND_COUNT].cumsum())
+        digests = rows[ends - 1, request_row.DIGEST :].view(f"V{DIGEST_BYTES}").ravel().tolist()
+        log_digests = map(attrgetter("last_digest"), self._log.spans[own])
+        is_equal = np.fromiter(map(eq, digests, log_digests), np.bool_, len(spans))
+        return _count_leading(
+            is_equal & (totals[ends] - totals[starts] == self._log.command_counts[own])
+        )
 
 
 def _create_model(load: LoadSpec) -> KeyValueModel:
@@ -179,7 +173,7 @@ def _create_model(load: LoadSpec) -> KeyValueModel:
     model, preload = KeyValueModel(max_size_bytes, MAX_RESULT_BYTES), load.build_preload()
     for puts in iterate_preload_puts(preload) if preload else ():
         requests = describe_requests([Request(0, 1, ZERO_DIGEST, 0, puts, b"")])
-        deque(model.execute_spans(requests.rows, np.array([[0, 1]])))
+        deque(model.execute_spans(requests.rows, np.array([[0, 1]]), copies_values=True))
     return model
 
 

@@ -57,17 +57,6 @@ def _store_value(
     return int(offset)
 
 
-def _prefetch_values(
-    buckets: IntArray, bucket_mask: int, heap: ByteArray, keys: int, count: int
-) -> None:
-    for command in range(count):
-        prefetch_memory(get_address(buckets) + 16 * (load_int64(keys, command) & bucket_mask))
-    for command in range(count):
-        address = get_address(heap) + buckets[2 * (load_int64(keys, command) & bucket_mask) + 1]
-        prefetch_memory(address)
-        prefetch_memory(address + 55)
-
-
 def execute_spans(
     buckets: IntArray,
     bucket_mask: int,
@@ -80,6 +69,7 @@ def execute_spans(
     result_lengths: NDArray[np.uint32],
     results: ByteArray,
     max_result_bytes: int,
+    copies_values: int,
 ) -> int:
     """Return the number of spans that were executed before `results` were half full.
 
@@ -98,21 +88,27 @@ def execute_spans(
                 requests[row + request_row.COMMAND_COUNT],
                 requests[row + request_row.VALUES],
             )
-            _prefetch_values(buckets, bucket_mask, heap, keys, count)
+            for command in range(count):
+                prefetch_memory(
+                    get_address(buckets) + 16 * (load_int64(keys, command) & bucket_mask)
+                )
             for command in range(count):
                 key, length = load_int64(keys, command), load_uint32(lengths, command)
                 index = _find_bucket(buckets, bucket_mask, key)
                 if length != _NO_VALUE:
-                    offset = _store_value(buckets, index, heap, counters, key, length)
-                    copy_memory(get_address(heap) + offset, values, length)
+                    if copies_values:
+                        offset = _store_value(buckets, index, heap, counters, key, length)
+                        copy_memory(get_address(heap) + offset, values, length)
+                    else:
+                        counters[0] += buckets[index + 1] == 0
+                        buckets[index], buckets[index + 1] = key << 32 | length, -values
                     values += length
                     continue
                 length, offset = buckets[index] & _LENGTH_MASK, buckets[index + 1]
                 read_bytes += length
                 if read_bytes <= max_result_bytes:
-                    copy_memory(
-                        get_address(results) + result_bytes, get_address(heap) + offset, length
-                    )
+                    source = -offset if offset < 0 else get_address(heap) + offset
+                    copy_memory(get_address(results) + result_bytes, source, length)
                     result_lengths[result_count] = length if offset else _NO_VALUE
                     result_count, result_bytes = result_count + 1, result_bytes + length
         sizes[2 * span], sizes[2 * span + 1] = (

@@ -10,7 +10,6 @@ from gact.native.memory import (
     get_address,
     load_word,
     prefetch_memory,
-    store_word,
 )
 from gact.state import request_row
 from gact.state.commands import NO_VALUE
@@ -19,7 +18,6 @@ from gact.state.kernel_support import load_uint8, load_uint16, load_uint32
 _Slots = NDArray[np.int32]
 
 _CHUNK_BYTES = 1 << 20
-_SHARD_FIELD_COUNT = 256  # the next address, the extent's end, and a free list per size class
 _PREFETCH_DISTANCE = 12
 _MIXING_MULTIPLIER = 0x2545F4914F6CDD1D
 
@@ -119,27 +117,6 @@ def fill_slots(slots: _Slots, slot_mask: int, seed: int, entries: IntArray, id_c
     return 0
 
 
-def _compute_size_class(length: int) -> tuple[int, int]:
-    """Return the index of a shard's free list, and its cell size: 8 sizes per power of two."""
-    shift = 3
-    while length > 16 << shift:
-        shift += 1
-    step_count = (max(length, 1) - 1 >> shift) + 1
-    return 1 + 8 * (shift - 3) + step_count, step_count << shift
-
-
-def _allocate_cell(shards: IntArray, shard: int, length: int) -> int:
-    """Return the address of a cell for `length` bytes, or 0 if the shard needs a new extent."""
-    size_class, cell_bytes = _compute_size_class(length)
-    address: int = shards[shard + size_class]
-    if address:
-        shards[shard + size_class] = load_word(address)
-    elif shards[shard] + cell_bytes <= shards[shard + 1]:
-        address = shards[shard]
-        shards[shard] += cell_bytes
-    return address
-
-
 def _copy_value(target: int, location: int, start: int, end: int, chunks: Int64Column) -> None:
     """Copy bytes `start` to `end` of the value at `location` to the address `target`."""
     if location > 0:
@@ -156,10 +133,6 @@ def _copy_value(target: int, location: int, start: int, end: int, chunks: Int64C
 
 def apply_commands(
     entries: IntArray,
-    chunks: Int64Column,
-    shards: IntArray,
-    shard_shift: int,
-    last_shard: int,
     ids: IntArray,
     total_count: int,
     requests: IntArray,
@@ -167,71 +140,69 @@ def apply_commands(
     max_result_bytes: int,
     request_results: IntArray,
     result_lengths: NDArray[np.uint32],
-    results: ByteArray,
-    result_capacity: int,
-    cursor: IntArray,
+    result_locations: IntArray,
 ) -> int:
-    """Execute from `cursor`. Return -1 at the end, or else the value length of the next command.
+    """Return the number of results. A put stores the address of its value in the request.
 
-    Memory is missing for that command, whose position in `ids` is the first item of `cursor`. A
-    request's `request_results` are the counts of its gets, its results and their bytes.
+    A request's `request_results` are the counts of its gets, its results and their bytes.
     """
-    position, request, start, value_offset = cursor[0], cursor[1], cursor[2], cursor[3]
-    free_bytes, result_count, result_bytes, length = cursor[4], cursor[5], cursor[6], 0
-    while request < request_count:
+    for position in range(total_count):
+        prefetch_memory(get_address(entries) + 16 * ids[position])
+    position = result_count = free_bytes = 0
+    for request in range(request_count):
         row = request * request_row.WIDTH
-        end = start + requests[row + request_row.COMMAND_COUNT]
-        lengths, values = (
+        session = row + request_row.SESSION
+        if request == 0 or requests[session] != requests[session - request_row.WIDTH]:
+            free_bytes = max_result_bytes
+        lengths, address = (
             requests[row + request_row.VALUE_LENGTHS],
             requests[row + request_row.VALUES],
         )
-        session = row + request_row.SESSION
-        if position == start and (
-            request == 0 or requests[session] != requests[session - request_row.WIDTH]
-        ):
-            free_bytes = max_result_bytes
-        while position < end:
-            if position + 2 * _PREFETCH_DISTANCE < total_count:
-                prefetch_memory(get_address(entries) + 16 * ids[position + 2 * _PREFETCH_DISTANCE])
-                later_location = entries[2 * ids[position + _PREFETCH_DISTANCE]]
-                later_address = max(later_location, get_address(cursor))
-                prefetch_memory(later_address)
-                prefetch_memory(later_address + 55)
-            key_id, length = ids[position], load_uint32(lengths, position - start)
-            location, stored_length = entries[2 * key_id], entries[2 * key_id + 1]
-            if length != NO_VALUE:
-                address = location
-                if location <= 0 or length != stored_length:
-                    shard = min(key_id >> shard_shift, last_shard) * _SHARD_FIELD_COUNT
-                    address = _allocate_cell(shards, shard, length)
-                    if address == 0:
-                        break
-                    if location > 0:
-                        free_list = shard + _compute_size_class(stored_length)[0]
-                        store_word(location, shards[free_list])
-                        shards[free_list] = location
-                    entries[2 * key_id], entries[2 * key_id + 1] = address, length
-                copy_memory(address, values + value_offset, length)
-                value_offset += length
-            else:
-                if stored_length <= free_bytes:
-                    if result_bytes + stored_length > result_capacity:
-                        break
-                    target = get_address(results) + result_bytes
-                    _copy_value(target, location, 0, stored_length, chunks)
-                    result_lengths[result_count] = stored_length if key_id else NO_VALUE
-                    result_count, result_bytes = result_count + 1, result_bytes + stored_length
-                    request_results[3 * request + 1] += 1
-                    request_results[3 * request + 2] += stored_length
-                free_bytes -= stored_length
-                request_results[3 * request] += 1
+        first_count, get_count, result_bytes = result_count, 0, 0
+        for index in range(requests[row + request_row.COMMAND_COUNT]):
+            entry, length = 2 * ids[position], load_uint32(lengths, index)
             position += 1
-        if position < end:
-            break
-        request, start, value_offset = request + 1, end, 0
-    cursor[0], cursor[1], cursor[2], cursor[3] = position, request, start, value_offset
-    cursor[4], cursor[5], cursor[6] = free_bytes, result_count, result_bytes
-    return length if request < request_count else -1
+            if length != NO_VALUE:
+                entries[entry], entries[entry + 1] = address, length
+                address += length
+                continue
+            length, get_count = entries[entry + 1], get_count + 1
+            if length <= free_bytes:
+                result_lengths[result_count] = length if entry else NO_VALUE
+                result_locations[result_count] = entries[entry]
+                result_count, result_bytes = result_count + 1, result_bytes + length
+            free_bytes -= length
+        request_results[3 * request] = get_count
+        request_results[3 * request + 1] = result_count - first_count
+        request_results[3 * request + 2] = result_bytes
+    return result_count
+
+
+def measure_results(result_lengths: NDArray[np.uint32], count: int) -> int:
+    size_bytes = 0
+    for index in range(count):
+        size_bytes += result_lengths[index] if result_lengths[index] != NO_VALUE else 0
+    return size_bytes
+
+
+def copy_results(
+    chunks: Int64Column,
+    result_lengths: NDArray[np.uint32],
+    result_locations: IntArray,
+    count: int,
+    values: ByteArray,
+) -> int:
+    for index in range(count):
+        location = result_locations[index]
+        if location < 0 and result_lengths[index]:
+            location = chunks[-location // _CHUNK_BYTES] + -location % _CHUNK_BYTES
+        prefetch_memory(location)
+    target = get_address(values)
+    for index in range(count):
+        if result_lengths[index] != NO_VALUE:
+            _copy_value(target, result_locations[index], 0, result_lengths[index], chunks)
+            target += result_lengths[index]
+    return 0
 
 
 def export_chunk(

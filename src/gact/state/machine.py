@@ -11,7 +11,7 @@ from gact.state.digests import ExecutionDigests, Snapshot, hash_snapshot
 from gact.state.preload import build_preload_columns
 from gact.state.requests import RequestTable
 from gact.state.result_chains import ResultChains, restore_chains
-from gact.state.results import ResultWindow, export_windows
+from gact.state.results import ResultWindow
 from gact.state.snapshots import (
     SnapshotMetadata,
     SnapshotPolicy,
@@ -98,8 +98,7 @@ class State:
             remaining = (remaining_bytes, remaining_block_count - 1)
             return State(digests, self.snapshot, self._policy, results, table, history, remaining)
         table = table or self._rebuild_table()
-        results = results.trim_history()
-        windows = export_windows(results.latest, results.session_count)
+        windows, results = results.export_windows()
         metadata = SnapshotMetadata(self._policy, state_digest, results_root, windows)
         snapshot = encode_snapshot(height, block_digest, metadata, table.export_columns())
         return State(_build_digests(snapshot, metadata), snapshot, self._policy, results, table)

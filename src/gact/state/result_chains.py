@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.core.config import MAX_RESULT_BYTES
@@ -12,7 +13,14 @@ from gact.state import result_row
 from gact.state.compiled import result_kernels
 from gact.state.content import ContentScheme, count_path_bytes, list_paths
 from gact.state.requests import RequestTable
-from gact.state.results import ROW_BYTES, ResultTable, ResultWindow, import_windows, join_tables
+from gact.state.results import (
+    ROW_BYTES,
+    ResultTable,
+    ResultWindow,
+    export_windows,
+    import_windows,
+    join_tables,
+)
 from gact.state.table import Reads
 
 
@@ -23,14 +31,20 @@ class ResultsProof(Struct, frozen=True, array_like=True):
     paths: bytes
 
 
+class _Tables(Struct, frozen=True):
+    """A linked list, newest first."""
+
+    table: ResultTable
+    previous: "_Tables | None"
+
+
 class ResultChains(Struct, frozen=True, eq=False):
     """The chains after a block. Only each session's window of latest entries is provable."""
 
     content: ContentScheme
     tree: bytes  # its leaves are the chains' digests
     last_sequences: bytes  # int64 per session, of its latest entry
-    latest: ResultTable  # the entries of the last block with a get, or all windows
-    previous: "ResultChains | None"
+    history: _Tables  # at least the entries of all windows
 
     @property
     def session_count(self) -> int:
@@ -50,22 +64,26 @@ class ResultChains(Struct, frozen=True, eq=False):
         self.content.hash_results(rows, read_counts, *columns)
         table = ResultTable(rows.tobytes(), read_counts, *columns)
         leaves = self.tree[: self.session_count * DIGEST_BYTES]
-        return _record_entries(self.content, leaves, self.last_sequences, table, self)
+        return _record_entries(
+            self.content, leaves, self.last_sequences, _Tables(table, self.history)
+        )
 
-    def trim_history(self) -> "ResultChains":
-        """Return equal chains whose `latest` are all windows, and that retain nothing else."""
-        first_sequences = np.ones(self.session_count, np.int64)
-        windows = self._collect_entries(first_sequences)
-        return ResultChains(self.content, self.tree, self.last_sequences, windows, None)
+    def export_windows(self) -> tuple[tuple[ResultWindow, ...], "ResultChains"]:
+        """Return the windows, and equal chains that retain no other entry."""
+        tables, history = self._collect_entries(np.ones(self.session_count, np.int64)), None
+        for table in tables:
+            history = _Tables(table, history)
+        chains = replace(self, history=history or self.history)
+        return export_windows(tables, self.session_count), chains
 
     def prove_results(self, first_sequences: IntArray) -> list[ResultsProof]:
         """Prove each window's entries that reach its session's first sequence, if that is not 0.
 
         A proof with more than MAX_RESULT_BYTES is split by session.
         """
-        entries = self._collect_entries(first_sequences)
-        if not entries.rows:
+        if not (tables := self._collect_entries(first_sequences)):
             return []
+        entries = join_tables(tables)
         proof = self._build_proof(entries)
         if entries.size_bytes + len(proof.paths) <= MAX_RESULT_BYTES:
             return [proof]
@@ -82,28 +100,29 @@ class ResultChains(Struct, frozen=True, eq=False):
         sessions, _ = _list_leaves(entries.rows)
         return ResultsProof(entries, list_paths(self.tree, self.session_count, sessions))
 
-    def _collect_entries(self, first_sequences: IntArray) -> ResultTable:
+    def _collect_entries(self, first_sequences: IntArray) -> list[ResultTable]:
+        """Return the selected entries of each table, oldest first."""
         cursors = np.empty((len(first_sequences), 3), np.int64)
         pending_count = np.empty(1, np.int64)
         pending_count[0] = result_kernels.begin_windows(
             first_sequences, len(cursors), self.last_sequences, cursors
         )
-        tables, chains = [], self if pending_count[0] else None
-        while chains is not None:
-            table = chains.latest
+        tables, history = [], self.history if pending_count[0] else None
+        while history is not None:
+            table = history.table
             indexes = np.empty(len(table.rows) // ROW_BYTES, np.int64)
             start = result_kernels.extend_windows(
                 table.rows, len(indexes), cursors, pending_count, indexes
             )
             if start < len(indexes):
                 tables.append(table.select_entries(indexes[start:]))
-            chains = chains.previous if pending_count[0] else None
-        return join_tables(tables[::-1]) if tables else ResultTable()
+            history = history.previous if pending_count[0] else None
+        return tables[::-1]
 
 
 def restore_chains(content: ContentScheme, windows: Sequence[ResultWindow]) -> ResultChains:
     leaves, last_sequences = bytes(DIGEST_BYTES * len(windows)), bytes(8 * len(windows))
-    return _record_entries(content, leaves, last_sequences, import_windows(windows), None)
+    return _record_entries(content, leaves, last_sequences, _Tables(import_windows(windows), None))
 
 
 def verify_results(
@@ -134,12 +153,11 @@ def _record_entries(
     content: ContentScheme,
     leaves: bytes,
     last_sequences: bytes,
-    table: ResultTable,
-    previous: ResultChains | None,
+    history: _Tables,
 ) -> ResultChains:
     next_leaves = np.frombuffer(bytearray(leaves), np.int64)
     next_sequences = np.frombuffer(bytearray(last_sequences), np.int64)
-    count = len(table.rows) // ROW_BYTES
-    result_kernels.record_entries(table.rows, count, next_leaves, next_sequences)
+    rows = history.table.rows
+    result_kernels.record_entries(rows, len(rows) // ROW_BYTES, next_leaves, next_sequences)
     tree = content.build_tree(next_leaves.tobytes())
-    return ResultChains(content, tree, next_sequences.tobytes(), table, previous)
+    return ResultChains(content, tree, next_sequences.tobytes(), history)

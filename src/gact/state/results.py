@@ -98,7 +98,7 @@ class ResultWindow(Struct, frozen=True, array_like=True, gc=False):
 def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, bytes, bytes, bytes]]:
     """Yield each entry after its session, and with its DIGEST, PREVIOUS_CHAIN and CHAIN."""
     counts = struct.unpack(f"<{len(table.read_counts) >> 2}I", table.read_counts)
-    lengths, values = table.value_lengths, table.values
+    lengths, values = table.value_lengths, bytes(table.values)
     count_end = length_end = value_end = 0
     for row in _ROW.iter_unpack(table.rows):
         session, first, last, _, request_count, result_count, value_bytes, request_digest = row[:8]
@@ -113,16 +113,19 @@ def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, byte
         yield session, entry, row[8], row[9], row[10]
 
 
-def export_windows(table: ResultTable, session_count: int) -> tuple[ResultWindow, ...]:
-    windows, items, end = [ResultWindow()] * session_count, list(iterate_entries(table)), 0
-    rows = table.view_rows()
-    sessions = rows[:, result_row.SESSION]
-    sizes = 4 * rows[:, result_row.RESULT_COUNT] + rows[:, result_row.VALUE_BYTES]
-    for session, count in enumerate(np.bincount(sessions).tolist()):
-        if count:
-            start, end = end, end + count
-            _, entries, digests, previous_chains, chains = zip(*items[start:end], strict=True)
-            size_bytes = sum(sizes[start:end].tolist())
+def export_windows(tables: Sequence[ResultTable], session_count: int) -> tuple[ResultWindow, ...]:
+    """`tables` are in the order of their blocks."""
+    sessions: list[list[tuple[int, ResultEntry, bytes, bytes, bytes]]] = [
+        [] for _ in range(session_count)
+    ]
+    for table in tables:
+        for item in iterate_entries(table):
+            sessions[item[0]].append(item)
+    windows = [ResultWindow()] * session_count
+    for session, items in enumerate(sessions):
+        if items:
+            _, entries, digests, previous_chains, chains = zip(*items, strict=True)
+            size_bytes = sum([len(entry.value_lengths) + len(entry.values) for entry in entries])
             windows[session] = ResultWindow(
                 entries, digests, (previous_chains[0], *chains), size_bytes
             )

@@ -8,6 +8,7 @@ import numpy as np
 from gact.arrays import IntArray
 from gact.consensus import submit_row
 from gact.runtime.sim.kernel.layout import NONE
+from gact.state.kernel_support import copy_words
 
 
 def list_transmissions(
@@ -54,8 +55,9 @@ def group_arrivals(
     order: IntArray,
     batch_indexes: IntArray,
     batches: IntArray,
+    batched: IntArray,
 ) -> int:
-    """Return the number of `batches`: a node, an arrival, a size, a cost and a message count.
+    """Return the number of `batches`: a node, an arrival, a size, a cost and an end in `batched`.
 
     A message arrives with the last of its batch, and no later one of its session overtakes it.
     """
@@ -76,12 +78,16 @@ def group_arrivals(
         batches[5 * batch + 2] += size_bytes
         batches[5 * batch + 3] += int(np.rint(cost_us))
         batches[5 * batch + 4] += 1
-    for position in range(count):
-        index = order[position]
+    end = 0
+    for row in range(0, 5 * batch + 5, 5):
+        batches[row + 4], end = end, end + batches[row + 4]
+    for index in range(count):
         if batch_indexes[index] != NONE:
-            session, row = (
-                submits[index * submit_row.WIDTH + submit_row.SESSION],
-                5 * batch_indexes[index],
+            row, submit = 5 * batch_indexes[index], index * submit_row.WIDTH
+            copy_words(
+                batched, batches[row + 4] * submit_row.WIDTH, submits, submit, submit_row.WIDTH
             )
-            last_arrivals_us[session * address_count + batches[row]] = batches[row + 1]
+            batches[row + 4] += 1
+            pair = submits[submit + submit_row.SESSION] * address_count + batches[row]
+            last_arrivals_us[pair] = max(last_arrivals_us[pair], batches[row + 1])
     return batch + 1

@@ -49,13 +49,12 @@ class ClientDriver:
         kernel.call(loop.TRANSMIT_SUBMISSIONS, time_us, count)
         arrivals_us, batches = kernel.get_session_arrivals(), np.empty((count, 5), np.int64)
         order, batch_indexes = np.empty(count, np.int64), np.empty(count, np.int64)
+        batched = np.empty(submits.shape, np.int64)
         inputs = submits, kernel.arrays.effects, count, *self._model
-        outputs = arrivals_us, arrivals_us.shape[1], order, batch_indexes, batches
-        batch_count = kernels.group_arrivals(*inputs, *outputs)
-        for index, batch in enumerate(batches[:batch_count].tolist()):
-            node, arrival_us, size_bytes, cost_us, submit_count = batch
-            is_whole = submit_count == count
-            item = submissions if is_whole else submissions.select_submits(batch_indexes == index)
+        outputs = arrivals_us, arrivals_us.shape[1], order, batch_indexes, batches, batched
+        batch_count, start = kernels.group_arrivals(*inputs, *outputs), 0
+        for node, arrival_us, size_bytes, cost_us, end in batches[:batch_count].tolist():
+            item = Submissions(batched[start : (start := end)], submissions.requests)
             object_id = self._objects.add_object(item)
             self._objects.set_costs(object_id, size_bytes, cost_us, False)
             kernel.call(loop.PUSH_SUBMISSIONS, arrival_us, node, object_id)

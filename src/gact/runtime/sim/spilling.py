@@ -103,7 +103,7 @@ class Spiller:
             start = max(self._result_height - tree.checkpoint_height, 0)
             for executed in tree.history[start:-_RESIDENT_RESULT_BLOCK_COUNT]:
                 self._result_height = executed.block.height + 1
-                table = executed.state.results.latest
+                table = executed.state.results.history.table
                 if type(table.values) is bytes and len(table.values) >= _MIN_SPILLED_RESULT_BYTES:
                     force_setattr(table, "values", self._store_bytes(table.values))
 
