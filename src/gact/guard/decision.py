@@ -1,40 +1,18 @@
 """The one decision point: a function from an observation and the arrived hints to parameters."""
 
 from functools import partial
-from types import SimpleNamespace
-
-from msgspec.structs import replace
 
 from gact.core.effects import Counters, Effect, SaveCounters
-from gact.core.environment import Environment, Routine
-from gact.guard.window import measure_round
+from gact.core.environment import Environment
 from gact.core.parameters import NodeObservation
 from gact.guard import control, measurements, nominees, rules
-from gact.guard.baseline import BaselineState, advance_baseline, get_baseline_parameters
+from gact.guard.baseline import advance_baseline, get_baseline_parameters
 from gact.guard.budgets import USES
 from gact.guard.control import ControlState
 from gact.guard.history import advance_history
 from gact.guard.limits import Allowance, LimitedHint, apply_hint
 from gact.guard.policy import Policy
 from gact.guard.records import Decision, Outcome
-
-
-_BASELINE = Routine("baseline", BaselineState())
-
-
-def _advance_baseline(state, item, arguments, environment):
-    policy, facts, has_committed, size_bytes, leader = item
-    observation = SimpleNamespace(
-        previous_block_bytes=size_bytes,
-        previous_leader=leader,
-        trigger=facts.trigger,
-        round=facts.round,
-        previous_round_us=arguments[0],
-        node=environment.node_id,
-    )
-    facts = replace(facts, round_sample=measure_round(policy.window, observation))
-    state = advance_baseline(policy, state, facts, has_committed)
-    return state, get_baseline_parameters(policy, state), (), ()
 
 
 def start_guard(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
@@ -57,9 +35,8 @@ def evaluate_advice(
     facts, balances_us = measurement.facts, measurement.balances_us
     nominees.record_failure(policy, observation, environment)
 
-    shared = replace(facts, backlog_count=0, has_recent_hint=False, is_pending_too_old=False)
-    item = policy, shared, events.has_committed, observation.previous_block_bytes, observation.previous_leader
-    baseline = environment.call_routine(_BASELINE, _advance_baseline, item, (observation.previous_round_us,))[0]
+    baseline_state = advance_baseline(policy, state.baseline, facts, events.has_committed)
+    baseline = get_baseline_parameters(policy, baseline_state)
     bounds = rules.compute_bounds(
         policy, facts, baseline, max(history.command_counts), measurement.longest_round_ms
     )
@@ -84,7 +61,7 @@ def evaluate_advice(
     parameters = limited.parameters
     next_state = ControlState(
         mode,
-        state.baseline,
+        baseline_state,
         applied,
         max(state.observed_round, review.observed_round),
         control.build_usage(state.usage, facts, parameters, baseline, events.omitted_block_count),

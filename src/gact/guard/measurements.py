@@ -20,6 +20,7 @@ from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockEvents
 from gact.guard.intervals import Interval, Readings, Usage, describe_interval
 from gact.guard.policy import Policy
+from gact.guard.window import measure_round
 
 _METER = Routine("meter")
 # Registers of that routine.
@@ -90,6 +91,7 @@ def measure_interval(
         is_pending_too_old=coarse.is_pending_too_old,
         has_recent_hint=not has_hints and observation.time_us <= environment[_RECENT_HINT_END],
         has_failed_view_block=observation.has_failed_view_block,
+        round_sample=measure_round(policy.window, observation),
         was_previous_block_full=observation.was_previous_block_full,
         is_session_omitted=events.is_session_omitted,
         recent_voters=int.from_bytes(observation.recent_voters, "little"),
