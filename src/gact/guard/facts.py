@@ -1,4 +1,4 @@
-"""The part of an observation that the rules read."""
+"""The part of an observation that the rules and the baseline controller read."""
 
 from msgspec import Struct
 
@@ -9,7 +9,10 @@ ROUND_TIME_STEP_MS = 50
 
 
 class Facts(Struct, frozen=True, gc=False):
-    """Durations are rounded up to ROUND_TIME_STEP_MS, so most nodes have equal facts."""
+    """Every value is plain, so a function of the facts needs no knowledge of local integers.
+
+    Durations are rounded up to a step, so most nodes have equal facts.
+    """
 
     trigger: Trigger
     round: int

@@ -1,0 +1,49 @@
+"""How often the simulator runs the parts of the guard in Python."""
+
+from collections import Counter
+
+from gact.guard import accounting, decision
+from tests.runtime.sim.runs import run_and_check
+
+TABLES = {"cluster": {"node_count": 31}, "advisor": {"kind": "good"}}
+
+
+def count_calls(monkeypatch, run_directory, **tables):
+    counts = Counter()
+
+    def wrap_function(patch, module, name):
+        original = getattr(module, name)
+
+        def count_call(*arguments):
+            counts[name] += 1
+            return original(*arguments)
+
+        patch.setattr(module, name, count_call)
+
+    with monkeypatch.context() as patch:
+        wrap_function(patch, decision, "advance_history")
+        wrap_function(patch, accounting, "charge_budgets")
+        counts["round"] = run_and_check(run_directory, **TABLES | tables).metrics.block_count
+    return counts
+
+
+def test_accounting_is_recorded_once_per_run_and_the_decision_once_per_class(tmp_path, monkeypatch):
+    short = count_calls(monkeypatch, tmp_path / "short", duration_s=60)
+    added = count_calls(monkeypatch, tmp_path / "long", duration_s=180) - short
+    assert added["round"] > 290
+    assert added["charge_budgets"] < added["round"] / 20
+    assert added["round"] <= added["advance_history"] < 2.5 * added["round"]
+
+
+def test_baseline_controller_gets_only_plain_values(tmp_path, monkeypatch):
+    """A local integer of the simulator cannot be hashed."""
+    original, inputs = decision.advance_baseline, set()
+
+    def advance_baseline(*arguments):
+        inputs.add(arguments)
+        return original(*arguments)
+
+    monkeypatch.setattr(decision, "advance_baseline", advance_baseline)
+    faults = [{"kind": "crash", "nodes": "leader", "window_s": [10, 15]}]
+    run_and_check(tmp_path, network={"preset": "wan"}, faults=faults, **TABLES)
+    assert {facts.trigger for _, _, facts, _ in inputs} == {"start", "qc", "timeout", "tc"}
