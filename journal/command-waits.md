@@ -62,3 +62,25 @@ Over 200 s with `good`, the archive grew by 2.2% at 1,000 nodes on `lan`, and by
 ## What remains unmeasured
 
 Waits before a failed view are left out, because a block does not tell how many of the rounds before its parent were certified.
+
+## The bound
+
+`benchmarks/held_commands.py` ran nine loads with 20 fresh seeds each, for 600 s. f nodes held every command for 100 to 700 ms, and the
+advisor nominated them always, or only in the high or the low half of the period. The trace was the first 200 values of
+`realAWSCloudwatch/elb_request_count_8c0756.csv` in the Numenta Anomaly Benchmark, at 3 s each. The mean ratio of a load was 1.029 to
+1.034, and the highest of the 180 pairs 1.052.
+
+`good` was never withheld a nominee under these loads. But its batch limit followed each trough, so bursts filled its blocks, and the
+batch budget withheld that limit in up to 27% of one node's evaluations. That charge was right, so the advisor now remembers the peak.
+
+Other ways to delay commands, at 60 nodes, 600 s and two seeds. The earlier figures are from `cost-budgets.md`.
+
+| Advised leaders | Inferred | Measured |
+|---|---|---|
+| Behind a latency fault of 15, 30, 60 or 100 ms | 1.054, 1.076, 1.043, 1.054 | 1.048, 1.058, 1.047, 1.039 |
+| Hold every command for 50, 100 or 250 ms | not run, 1.079, 1.078 | 1.040, 1.045, 1.035 |
+| Delay each block by 50, 100, 200, 350 or 380 ms | | 1.046, 1.040, 1.036, 1.028, 1.027 |
+| Uplinks of 50 or 150 Mbit/s | | 1.044, 1.038 |
+| 100 ms per fsync | 1.045 | 1.000: they sign no QC, so none is nominated |
+| Hold for 100 or 700 ms on `wan`; for 100 ms with 100 ms rounds | | 1.027, 1.027; 1.029 |
+| Hold 32 of 64 sessions for 400 ms; drop every command | | 1.037; 1.017 |
