@@ -57,7 +57,7 @@ def interpret_kernel(monkeypatch):
             arrays = Arrays(*map(CheckedArray, kernel.arrays))
             arrays = arrays._replace(streams=kernel.arrays.streams)
             with np.errstate(over="ignore"):  # the random streams wrap around
-                loop.write_exit(arrays, loop.execute_command(arrays, *command))
+                loop.write_exit(arrays, command[0], loop.execute_command(arrays, *command))
 
         initialize(kernel, *arguments)
         assert callable(kernel._entry_point)

@@ -5,12 +5,11 @@ their initial state recur, so they have a region of their own that is dropped on
 or when one of them refers to an object that is not retained.
 """
 
-from struct import pack_into
 from typing import Any
 
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import IMMEDIATE, NONE
-from gact.runtime.sim.kernel.machine import Kernel
+from gact.runtime.sim.kernel.machine import Kernel, pack_words
 from gact.runtime.sim.symbols import Symbol, Tape
 
 _RECURRING_ROW_COUNT = 1 << 15
@@ -74,5 +73,5 @@ class CodeStore:
 
     def _write_words(self, position: int, words: list[int]) -> int:
         code = self._kernel.grow_array("code", position + (len(words) >> 2))
-        pack_into(f"{len(words)}q", code.data, 32 * position, *words)
+        pack_words(code, position, words)
         return position

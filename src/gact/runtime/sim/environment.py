@@ -1,6 +1,7 @@
 """A simulated node's environment for one step: it reads the kernel's arrays and collects writes."""
 
 from collections.abc import Callable, Hashable, Sequence
+from itertools import count, repeat
 from typing import Any
 
 import numpy as np
@@ -21,16 +22,16 @@ from gact.core.environment import (
 )
 from gact.core.local import check_index, check_integer, check_integers, get_minimum, read_exact
 from gact.crypto.tokens import TokenScheme
-from gact.runtime.sim.kernel import layout
+from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.layout import ADDRESS_BITS, NONE
 from gact.runtime.sim.kernel.machine import Exit, Kernel
-from gact.runtime.sim.kernel.programs import read_mailbox
 from gact.runtime.sim.objects import ObjectTable
 from gact.runtime.sim.routines import Call, CallEffects, CallOutcome
 from gact.runtime.sim.shares import PlaceholderSigner, aggregate_group, resolve_share
 from gact.runtime.sim.symbols import Symbol, Tape, get_values
 
 _ADDRESS_MASK = (1 << ADDRESS_BITS) - 1
+_LOAD_REGISTER = layout.LOAD_REGISTER | layout.IMMEDIATE
 
 
 class Runtime(Struct):
@@ -45,6 +46,9 @@ class SimEnvironment(Environment):
     """That of one frame: the step function's, or a `call`. With a `tape`, it has symbols."""
 
     share_signer = PlaceholderSigner()
+    _call_count = 0
+    _cleared: tuple[Table, ...] = ()
+    _taken_hints: tuple[int, ...] = ()
 
     def __init__(
         self,
@@ -59,48 +63,44 @@ class SimEnvironment(Environment):
         self._run_call = run_call
         self._tape = tape
         self._node = event[1]
-        values: Any = [event[1], *event[5:]]
-        if call is None:
-            self._scope, self._depth, self._has_mailbox = NONE, 0, True
-        else:
-            self._scope, self._depth = call.column, call.depth
-            self._has_mailbox = call.routine.has_mailbox
-            start = call.depth * layout.VALUE_COUNT + layout.FIRST_VALUE
-            values += kernel.arrays.values[start : start + call.argument_count].tolist()
-        if tape is not None:
-            values = [Symbol(tape, slot, value) for slot, value in enumerate(values)]
-            tape.value_count = len(values)
-        self.node_id, self.now_us, self.sender, self.deadline_us, self._input, *self.arguments = (
-            values
-        )
-        self._exact_now_us = event[5]
-        self._columns = kernel.columns[self._scope]
-        self._call_count = 0
+        self._call = call
+        self._columns = kernel.columns[NONE if call is None else call.column]
         self._values: dict[Register, Any] = {}
         self._stores: dict[Register, Any] = {}
         self._writes: dict[Table, list[tuple[int, int]]] = {}
-        self._cleared: tuple[Table, ...] = ()
-        self._taken_hints: tuple[int, ...] = ()
+        values: Any = event[4:]
+        values[0] = event[1]
+        if call is not None:
+            start = call.depth * layout.VALUE_COUNT + layout.FIRST_VALUE
+            values += kernel.arrays.values[start : start + call.argument_count].tolist()
+        if tape is not None:
+            tape.value_count = len(values)
+            values = [*map(Symbol, repeat(tape), count(), values)]
+        self.node_id, self.now_us, self.sender, self.deadline_us, self._input = values[:5]
+        self.arguments = values[5:]
 
-    def __getitem__(self, register: Register) -> int:
-        value = self._values.get(register)
+    def __getitem__(self, register: Register) -> Any:
+        value: Any = self._values.get(register)
         if value is None:
-            column = self._get_column(register)
+            column, tape = self._columns.get(register) or self._get_column(register), self._tape
             value = self._kernel.arrays.registers.item(self._node, column)
-            if self._tape is not None:
-                value = self._tape.add_load(layout.LOAD_REGISTER, column, 0, value)
+            if tape is not None and tape.specific_position is None:
+                value = Symbol(tape, tape.value_count, value)
+                tape.words += (_LOAD_REGISTER, tape.value_count, column, 0)
+                tape.value_count += 1
             self._values[register] = value
         return value
 
     def __setitem__(self, register: Register, value: Any) -> None:
-        if type(value) is not Symbol:
+        if type(value) is not Symbol and (type(value) is not int or value.bit_length() > 63):
             value = check_integer(value)
         self._values[register] = self._stores[register] = value
 
     def call_routine(
         self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
     ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
-        kernel, objects, tape, depth = self._kernel, self._runtime.objects, self._tape, self._depth
+        kernel, objects, tape = self._kernel, self._runtime.objects, self._tape
+        depth = 0 if self._call is None else self._call.depth
         if depth + 1 == layout.MAX_DEPTH:
             raise RecursionError(f"the routine {routine.name} is nested too deeply")
         values = check_integers(get_values(arguments))
@@ -129,20 +129,19 @@ class SimEnvironment(Environment):
         return outcome.value, row[layout.CALL_FIRST_RESULT :], effects
 
     def finish_step(self) -> list[int]:
-        """End the step. Store its registers, or record that; return the other writes as effects."""
-        words, tape = [*self._taken_hints], self._tape
+        """End the step. Return its writes as effects, apart from the recorded stores."""
+        words, tape, columns = [*self._taken_hints], self._tape, self._columns
+        stores = tape.stores if tape is not None and tape.specific_position is None else None
         for register, value in self._stores.items():
-            column, is_symbol = self._get_column(register), type(value) is Symbol
-            if isinstance(register, Timer) and not self._depth:
+            column = columns.get(register) or self._get_column(register)
+            if isinstance(register, Timer) and self._call is None:
                 words += (layout.SET_TIMER, column, value, 0)
-            elif tape is None or tape.specific_position is not None:
-                self._kernel.arrays.registers[self._node, column] = (
-                    value.value if is_symbol else value
-                )
-            elif is_symbol:
-                tape.stores += (layout.STORE_REGISTER, column, 0, value.slot)
+            elif stores is None:
+                words += (layout.SET_REGISTER, column, value, 0)
+            elif type(value) is Symbol:
+                stores += (layout.STORE_REGISTER, column, 0, value.slot)
             else:
-                tape.stores += (layout.STORE_REGISTER | layout.IMMEDIATE, column, 0, value)
+                stores += (layout.STORE_REGISTER | layout.IMMEDIATE, column, 0, value)
         for table in self._cleared:
             words += (layout.CLEAR_TABLE, self._get_column(table), 0, 0)
         for table, writes in self._writes.items():
@@ -213,33 +212,34 @@ class SimEnvironment(Environment):
         scheme, items = self._runtime.scheme, self._runtime.objects.items
         retained = self.read_table(table)[indexes]
         messages, signers = retained >> ADDRESS_BITS, retained & _ADDRESS_MASK
-        return scheme.aggregate(
+        message_ids = set(messages.tolist())
+        shares = [
             aggregate_group(
-                scheme, table.select_retained(items[item])[0], signers[messages == item]
+                scheme,
+                table.select_retained(items[item])[0],
+                signers if len(message_ids) == 1 else signers[messages == item],
             )
-            for item in set(messages.tolist())
-        )
+            for item in message_ids
+        ]
+        return shares[0] if len(shares) == 1 else scheme.aggregate(shares)
 
     def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], int]:
-        if self._taken_hints or not self._has_mailbox:
+        if self._taken_hints or (self._call is not None and not self._call.routine.has_mailbox):
             return (), (), 0
-        if self._kernel.arrays.processes[self._node]["has_report"]:
+        kernel, tape = self._kernel, self._tape
+        while (event := kernel.call(loop.READ_MAILBOX))[0] == layout.NEEDS_ADVISOR:
             self._runtime.process_reports()
-        count = int(self._read_mailbox(layout.HINT_COUNT))
-        excess_count = int(self._read_mailbox(layout.EXCESS_COUNT))
-        self._taken_hints = (layout.TAKE_HINTS, count, excess_count, 0)
+        hint_count, excess_count = event[3:5]
+        rows = kernel.arrays.mailboxes[self._node, :hint_count].tolist()
+        if tape is not None:
+            int(tape.add_load(layout.LOAD_MAILBOX, layout.HINT_COUNT, 0, hint_count))
+            int(tape.add_load(layout.LOAD_MAILBOX, layout.EXCESS_COUNT, 0, excess_count))
+            for index, row in enumerate(rows):
+                int(tape.add_load(layout.LOAD_MAILBOX, layout.HINT_OBJECT, index, row[0]))
+                row[1] = tape.add_load(layout.LOAD_MAILBOX, layout.HINT_ARRIVAL, index, row[1])
+        self._taken_hints = (layout.TAKE_HINTS, hint_count, excess_count, 0)
         items = self._runtime.objects.items
-        return (
-            tuple([items[self._read_mailbox(layout.HINT_OBJECT, index)] for index in range(count)]),
-            tuple([self._read_mailbox(layout.HINT_ARRIVAL, index) for index in range(count)]),
-            excess_count,
-        )
-
-    def _read_mailbox(self, field: int, index: int = 0) -> int:
-        value = read_mailbox(self._kernel.arrays, self._node, field, index, self._exact_now_us)
-        if self._tape is not None:
-            value = self._tape.add_load(layout.LOAD_MAILBOX, field, index, value)
-        return value
+        return tuple([items[row[0]] for row in rows]), tuple([row[1] for row in rows]), excess_count
 
     def _check_index(self, table: Table, index: int) -> int:
         check = check_index if self._tape is None else self._tape.check_index
@@ -247,4 +247,6 @@ class SimEnvironment(Environment):
 
     def _get_column(self, item: Register | Table | Routine) -> int:
         column = self._columns.get(item)
-        return self._kernel.add_column(self._scope, item) if column is None else column
+        if column is None:
+            return self._kernel.add_column(NONE if self._call is None else self._call.column, item)
+        return column

@@ -103,15 +103,16 @@ class StepExecutor:
 
     def _run_call(self, call_id: int, is_unique: bool) -> None:
         """Serve the kernel until the call from the current frame is in the log."""
-        kernel, command = self._runtime.kernel, (loop.CALL_ROUTINE, call_id, int(is_unique))
-        while (event := kernel.call(command[0], 0, command[1], command[2]))[
-            0
-        ] != layout.HAS_RETURNED:
+        command, first, second = loop.CALL_ROUTINE, call_id, int(is_unique)
+        while True:
+            event = self._runtime.kernel.call(command, 0, first, second)
+            if event[0] == layout.HAS_RETURNED:
+                return
             if event[0] == layout.NEEDS_ADVISOR:
                 self._runtime.process_reports()
-                command = (loop.RUN, 0, 0)
+                command = loop.RUN
             else:
-                command = self.execute_call(event)
+                command, first, second = self.execute_call(event)
 
     def _translate_frame(
         self,

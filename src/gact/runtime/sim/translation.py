@@ -58,16 +58,11 @@ class Translator:
         if is_shared:
             self._trace_message(message)
         self.words += (layout.SELECT_MESSAGE, object_id, NONE, 0)
-        self._select_recipients(effect.recipients)
+        if effect.recipients is not None:
+            self._select_recipients(effect.recipients)
 
-    def _select_recipients(self, recipients: frozenset[int] | None) -> None:
-        if recipients is not None:
-            self.words += (
-                layout.SELECT_RECIPIENTS,
-                self._objects.intern_addresses(recipients),
-                0,
-                0,
-            )
+    def _select_recipients(self, recipients: frozenset[int]) -> None:
+        self.words += (layout.SELECT_RECIPIENTS, self._objects.intern_addresses(recipients), 0, 0)
 
     def _trace_message(self, message: Message) -> None:
         entry, author = conversion.convert_sent_message(message)
@@ -116,7 +111,8 @@ class Translator:
             retained % _ADDRESS_RADIX,
             0,
         )
-        self._select_recipients(effect.recipients)
+        if effect.recipients is not None:
+            self._select_recipients(effect.recipients)
         self.words += (layout.SEND_TO, NO_OBJECT, effect.destination, 0)
 
     def _add_persist(self, effect: effects.Persist) -> None:

@@ -11,5 +11,5 @@ def call_kernel(
     table: NDArray[np.int64], command: int, time_us: int, first: int, second: int
 ) -> int:
     arrays = bind_arrays(table)
-    loop.write_exit(arrays, loop.execute_command(arrays, command, time_us, first, second))
+    loop.write_exit(arrays, command, loop.execute_command(arrays, command, time_us, first, second))
     return 0

@@ -72,6 +72,7 @@ LESS, EQUAL, GREATER = 1, 2, 4
 WAITS_FOR_SYNC = 32
 (
     SET_TIMER,  # column, value
+    SET_REGISTER,  # column, value
     STORE_TABLE,  # column, index, value
     CLEAR_TABLE,  # column
     TAKE_HINTS,  # count, excess count
@@ -83,7 +84,7 @@ WAITS_FOR_SYNC = 32
     SAVE_COUNTERS,  # disk operation
     PERFORM_CALL,  # the start and the stop of a routine's rows in `call_effects`
     RETURN_VALUES,  # a routine's `CallOutcome` in `objects`, and then its results
-) = range(12)
+) = range(13)
 # These wait for the node's earlier syncs. Their first argument is an object id or NO_OBJECT.
 (
     SELECT_MESSAGE,  # message, its signer or NONE for the node itself

@@ -7,7 +7,7 @@ from gact.runtime.sim.kernel.effects import perform_effects
 from gact.runtime.sim.kernel.events import free_event, pop_event
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.prefetch import prefetch_bytes
-from gact.runtime.sim.kernel.programs import link_program, run_frame
+from gact.runtime.sim.kernel.programs import link_program, read_mailbox, run_frame
 from gact.runtime.sim.kernel.propagation import find_spare_row
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
 
@@ -27,8 +27,9 @@ MAX_INPUT_DELAY_US = 10_000_000
     DELIVER_HINTS,  # row count
     TRANSMIT_SUBMISSIONS,  # row count
     PUSH_SUBMISSIONS,  # node, object
+    READ_MAILBOX,  # the exit has the counts of hints and of excess ones, for the input and state
     MARK_OBJECTS,
-) = range(12)
+) = range(13)
 
 
 def execute_command(arrays: Arrays, command: int, time_us: int, first: int, second: int) -> int:
@@ -61,18 +62,24 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
         links.transmit_submissions(arrays, time_us, count=first)
     elif command == PUSH_SUBMISSIONS:
         links.push_submissions(arrays, time_us, node=first, submissions=second)
+    elif command == READ_MAILBOX and arrays.processes[run.node].has_report:
+        return layout.NEEDS_ADVISOR
     elif command == MARK_OBJECTS:
         _mark_objects(arrays)
     return layout.FINISHED
 
 
-def write_exit(arrays: Arrays, reason: int) -> None:
+def write_exit(arrays: Arrays, command: int, reason: int) -> None:
     run, values, frame = arrays.run[0], arrays.values, arrays.frames[arrays.run[0].depth]
     arrays.exit[0] = layout.HAS_FAILED if run.has_failed else reason
     arrays.exit[1], arrays.exit[2] = run.node, run.time_us
     arrays.exit[3], arrays.exit[4] = frame.input if run.depth else run.message, frame.state
     arrays.exit[5], arrays.exit[6] = values[layout.NOW_VALUE], run.sender
     arrays.exit[7], arrays.exit[8] = values[layout.DEADLINE_VALUE], values[layout.INPUT_VALUE]
+    if command == READ_MAILBOX:
+        now_us = values[layout.NOW_VALUE]
+        arrays.exit[3] = read_mailbox(arrays, run.node, layout.HINT_COUNT, 0, now_us)
+        arrays.exit[4] = read_mailbox(arrays, run.node, layout.EXCESS_COUNT, 0, now_us)
 
 
 def lacks_space(arrays: Arrays) -> bool:

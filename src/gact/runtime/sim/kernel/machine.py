@@ -1,6 +1,8 @@
 """Python's side of the kernel: it loads the entry point, and allocates and grows the arrays."""
 
-from collections.abc import Callable
+import struct
+from collections.abc import Callable, Sequence
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -13,6 +15,7 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 
 MAX_EVENT_COUNT = 1 << 26
+_INTERNAL_REASONS = (layout.NEEDS_SPACE, layout.HAS_FAILED)
 
 Exit = list[int]
 """The reason; then the current event's node and virtual time; then the current frame's input and
@@ -23,6 +26,16 @@ def load_entry_point() -> Callable[..., int]:
     """Return the compiled kernel. The first call after an installation compiles it."""
     entry_point: Callable[..., int] = load_kernels(f"{__package__}.entry")["call_kernel"]
     return entry_point
+
+
+def pack_words(array: Any, row: int, words: Sequence[int]) -> None:
+    """Write rows of four words. NumPy takes three times as long to convert a list."""
+    _get_packer(len(words))(array, 32 * row, *words)
+
+
+@cache
+def _get_packer(word_count: int) -> Callable[..., None]:
+    return struct.Struct(f"{word_count}q").pack_into
 
 
 class Kernel:
@@ -45,7 +58,8 @@ class Kernel:
             arrays.processes[name] = NEVER
         arrays.processes["arrival_row"][node_count:] = range(address_count - node_count)
         self.columns: dict[int, dict[Register | Table | Routine, int]] = {NONE: {}}  # by scope
-        self._column_count = self._item_count = self._disk_operation_count = 0
+        self._column_count = 1  # so that a column is never false
+        self._item_count = self._disk_operation_count = 0
         self._call_count = self._call_effect_count = 0
         self.reserve_space(16, 4)
 
@@ -62,10 +76,10 @@ class Kernel:
         while True:
             self._entry_point(self._table, command, time_us, first, second)
             result: Exit = self.arrays.exit.tolist()
+            if result[0] not in _INTERNAL_REASONS:
+                return result
             if result[0] == layout.HAS_FAILED:
                 raise RuntimeError("an event was scheduled in the past")
-            if result[0] != layout.NEEDS_SPACE:
-                return result
             self._grow_arrays()
 
     def reserve_space(self, item_count: int, disk_operation_count: int = 0) -> None:
@@ -89,10 +103,15 @@ class Kernel:
         self.run["margin"] = 2 * self._item_count + effect_count + 4  # a bulk copy takes two events
         self.run["disk_margin"] = self._disk_operation_count + effect_count + 1
 
-    def write_effects(self, words: list[int] | NDArray[np.int64]) -> int:
+    def write_effects(self, words: Sequence[int] | NDArray[np.int64]) -> int:
         """Copy rows of four words to `effects`, and return their count."""
-        count = len(words) >> 2
-        self.grow_array("effects", count).ravel()[: len(words)] = words
+        count, effects = len(words) >> 2, self.arrays.effects
+        if count > len(effects):
+            effects = self.grow_array("effects", count)
+        if isinstance(words, np.ndarray):
+            effects.ravel()[: len(words)] = words
+        else:
+            pack_words(effects, 0, words)
         return count
 
     def add_column(self, scope: int, item: Register | Table | Routine) -> int:

@@ -180,8 +180,8 @@ def read_mailbox(arrays: Arrays, node: int, field: int, index: int, now_us: int)
     if field in (layout.HINT_OBJECT, layout.HINT_ARRIVAL):
         return int(arrays.mailboxes[node, index, int(field == layout.HINT_ARRIVAL)])
     process, count = arrays.processes[node], 0
-    while count < process["hint_count"] and arrays.mailboxes[node, count, 1] <= now_us:
+    while count < process.hint_count and arrays.mailboxes[node, count, 1] <= now_us:
         count += 1
     if field == layout.HINT_COUNT:
         return count
-    return int(process["excess_count"]) if count == process["hint_count"] else 0
+    return int(process.excess_count) if count == process.hint_count else 0
