@@ -24,8 +24,8 @@ def test_model_equals_sequential_execution(spans, max_result_bytes, copied_count
     actual = []
     copied, others = np.split(np.column_stack((counts.cumsum() - counts, counts)), [copied_count])
     for sizes, *columns in (
-        *model.execute_spans(requests.rows, copied, copies_values=True),
-        *model.execute_spans(requests.rows, others, copies_values=False),
+        *model.execute_spans(requests, copied, copies_values=True),
+        *model.execute_spans(requests, others, copies_values=False),
     ):
         results = iter(split_values(*columns))
         actual += [([next(results) for _ in range(count)], size) for count, size in sizes.tolist()]

@@ -138,7 +138,9 @@ class _Replica:
         is_sent = starts + counts <= rows[:, request_row.SESSION].searchsorted(sessions, "right")
         spans = np.column_stack((starts, counts))[: _count_leading(is_sent)]
         spans = spans[: self._count_equal_spans(start, requests, spans)]
-        for sizes, *columns in self._model.execute_spans(rows, spans, not self._pooled_workload):
+        for sizes, *columns in self._model.execute_spans(
+            requests, spans, not self._pooled_workload
+        ):
             own = slice(start, start := start + len(sizes))
             self.result_counts[own] = sizes[:, 0]
             self.result_digests[own] = self._content.hash_reads(sizes, *columns)
@@ -173,7 +175,7 @@ def _create_model(load: LoadSpec) -> KeyValueModel:
     model, preload = KeyValueModel(max_size_bytes, MAX_RESULT_BYTES), load.build_preload()
     for puts in iterate_preload_puts(preload) if preload else ():
         requests = describe_requests([Request(0, 1, ZERO_DIGEST, 0, puts, b"")])
-        deque(model.execute_spans(requests.rows, np.array([[0, 1]]), copies_values=True))
+        deque(model.execute_spans(requests, np.array([[0, 1]]), copies_values=True))
     return model
 
 

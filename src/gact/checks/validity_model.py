@@ -9,6 +9,7 @@ from gact.arrays import IntArray
 from gact.heap import release_free_memory
 from gact.native.loader import KernelModule
 from gact.state import request_row
+from gact.state.requests import RequestTable
 
 if TYPE_CHECKING:
     from gact.checks import validity_kernels as kernels
@@ -34,7 +35,7 @@ class KeyValueModel:
         self._results = np.empty(2 * max_result_bytes, np.uint8)
 
     def execute_spans(
-        self, requests: IntArray, spans: IntArray, copies_values: bool
+        self, requests: RequestTable, spans: IntArray, copies_values: bool
     ) -> Iterator[tuple[IntArray, bytes, bytes]]:
         """Execute `spans`, each the index of its first row of `requests` and its row count.
 
@@ -42,17 +43,17 @@ class KeyValueModel:
         data columns. A span's results end before the first that exceeds `max_result_bytes` in all.
         Once `copies_values` is false it stays so, and the values must outlive the model.
         """
-        command_count = int(requests[:, request_row.COMMAND_COUNT].sum())
+        command_count = requests.sum_column(request_row.COMMAND_COUNT)
         self._reserve_buckets(command_count)
         if copies_values:
-            self._reserve_heap(int(requests[:, request_row.VALUE_BYTES].sum()) + 8 * command_count)
+            self._reserve_heap(requests.sum_column(request_row.VALUE_BYTES) + 8 * command_count)
         lengths, results = np.empty(command_count, np.uint32), self._results
         model = (self._buckets, len(self._buckets) - 1, self._heap, self._counters)
         while len(spans):
             sizes = np.empty((len(spans), 2), np.int64)
             outputs = sizes, lengths, results, len(results) // 2
             count = kernels.execute_spans(
-                *model, requests, spans, len(spans), *outputs, copies_values
+                *model, requests.rows, spans, len(spans), *outputs, copies_values
             )
             result_count, result_bytes = self._counters[2:4].tolist()
             yield sizes[:count], lengths[:result_count].tobytes(), results[:result_bytes].tobytes()

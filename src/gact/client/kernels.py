@@ -30,7 +30,7 @@ from gact.consensus import submit_row
 from gact.core.environment import NEVER
 from gact.native.memory import Int64Column
 from gact.state import head_row, request_row, result_row
-from gact.state.kernel_support import are_equal_digests, copy_words
+from gact.state.kernel_support import are_equal_digests, copy_words, get_head_sequence
 
 _OUTCOME_WIDTH = 5
 
@@ -124,7 +124,7 @@ def send_requests(
             submits[submit + submit_row.FIRST_REQUEST] = first_index
             submits[submit + submit_row.REQUEST_COUNT] = index - first_index
             submits[submit + submit_row.VIEW] = view
-            sequence = heads[session * head_row.WIDTH + head_row.SEQUENCE]
+            sequence = get_head_sequence(heads, session)
             submits[submit + submit_row.ACKNOWLEDGED_SEQUENCE] = sequence
             submits[submit + submit_row.OVERDUE_RESULT_SEQUENCE] = 0
             submits[submit + submit_row.GROUP] = sessions[row + GROUP]
@@ -159,7 +159,7 @@ def find_deadline(sessions: IntArray, session_count: int) -> int:
 
 def _is_higher_head(sessions: IntArray, heads: IntArray, new: Int64Column, head: int) -> bool:
     session = new[head + head_row.SESSION]
-    known_sequence = heads[session * head_row.WIDTH + head_row.SEQUENCE]
+    known_sequence = get_head_sequence(heads, session)
     is_owned = sessions[session * WIDTH + GROUP] != NOT_OWNED
     return bool(is_owned and new[head + head_row.SEQUENCE] > known_sequence)
 
@@ -215,9 +215,10 @@ def acknowledge_requests(
 
     An outcome is a session, its last acknowledged sequence, and the acknowledged requests, commands
     and total wait. `foreign_indexes` name the other new heads. `counts` are those of the outputs.
+    Return whether a session has unsent requests.
     """
     open_count = awaited_count = outcome_count = foreign_count = 0
-    start = awaited_index = new_index = 0
+    start = awaited_index = new_index = has_unsent = 0
     for session in range(session_count):
         row, head = session * WIDTH, new_index * head_row.WIDTH
         end = start + sessions[row + OPEN_COUNT]
@@ -263,14 +264,10 @@ def acknowledge_requests(
             sessions[row + COPY_COUNT] = 1
         for index in range(start, end):
             open_indexes[open_count], open_count = index, open_count + 1
-        start = end
-    counts[0], counts[1], counts[2], counts[3] = (
-        open_count,
-        awaited_count,
-        outcome_count,
-        foreign_count,
-    )
-    return 0
+        start, has_unsent = end, has_unsent | sessions[row + HAS_UNSENT]
+    counts[0], counts[1] = open_count, awaited_count
+    counts[2], counts[3] = outcome_count, foreign_count
+    return has_unsent
 
 
 def _covers_sequence(entries: Int64Column, entry: int, sequence: int) -> bool:

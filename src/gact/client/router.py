@@ -158,10 +158,10 @@ class Router:
             self._max_limit_bytes,
         )
         outputs = open_indexes, awaited, outcomes, foreign_indexes, counts
-        kernels.acknowledge_requests(*inputs, *settings, *outputs)
+        self._has_unsent = bool(kernels.acknowledge_requests(*inputs, *settings, *outputs))
         open_count, awaited_count, outcome_count, foreign_count = counts.tolist()
         sessions.requests = sessions.requests.select_rows(open_indexes[:open_count])
-        sessions.awaited, self._has_unsent = awaited[:awaited_count], True
+        sessions.awaited = awaited[:awaited_count]
         if outcome_count:
             height = reply.header.height
             self._listener.handle_acknowledgements(now_us, outcomes[:outcome_count], height)

@@ -1,6 +1,5 @@
 """The requests that clients sent to this node and that are not yet committed."""
 
-import struct
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -51,8 +50,7 @@ class Mempool(Struct, frozen=True):
         `heads` are committed, and make none of the held requests obsolete.
         """
         config, held, submit_count = shared.config, self.requests, len(submits)
-        limits = struct.pack(
-            "4q",
+        limits = (
             config.session_count,
             config.max_run_command_count,
             config.max_run_bytes,
@@ -65,7 +63,7 @@ class Mempool(Struct, frozen=True):
         while True:
             inputs = held.rows, len(held.rows), requests.rows, submits, submit_count
             outputs = advanced_us, indexes, unverified, refusals, counts
-            count = kernels.admit_requests(*inputs, heads, tip_heads, limits, now_us, *outputs)
+            count = kernels.admit_requests(*inputs, heads, tip_heads, *limits, now_us, *outputs)
             unverified_count, refusal_count = counts.tolist()
             forged = shared.validator.find_forged_request(requests, unverified[:unverified_count])
             if forged < 0:
@@ -125,7 +123,7 @@ def store_mempool(environment: Environment, mempool: Mempool) -> None:
     count = len(rows)
     environment.store_slot(_MEMPOOL, mempool if count else EMPTY_MEMPOOL)
     environment[_HAS_REQUESTS] = count > 0
-    environment[_BACKLOG_COUNT] = kernels.count_commands(rows, count)
+    environment[_BACKLOG_COUNT] = mempool.requests.sum_column(request_row.COMMAND_COUNT)
     environment[_PENDING_SINCE] = kernels.find_pending_since(rows, count, mempool.advanced_us)
 
 

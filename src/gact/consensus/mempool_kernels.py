@@ -8,7 +8,12 @@ from gact.consensus import submit_row
 from gact.core.environment import NEVER
 from gact.native.memory import Int64Column, get_address
 from gact.state import head_row, request_row
-from gact.state.kernel_support import are_equal_digests, is_legal_request, load_int64
+from gact.state.kernel_support import (
+    are_equal_digests,
+    get_head_sequence,
+    is_legal_request,
+    load_int64,
+)
 from gact.state.request_row import COMMAND_COUNT, SEQUENCE, SESSION, SIZE_BYTES, WIDTH
 
 _INVALID, _GAP, _OVERLOADED = range(1, 4)  # as in `REFUSAL_REASONS`
@@ -19,10 +24,6 @@ def _extends_head(rows: IntArray, row: int, heads: Int64Column) -> bool:
     return are_equal_digests(rows, row + request_row.PREVIOUS_DIGEST, heads, head + head_row.DIGEST)
 
 
-def _get_head_sequence(heads: Int64Column, session: int) -> int:
-    return heads[session * head_row.WIDTH + head_row.SEQUENCE]
-
-
 def admit_requests(
     held: IntArray,
     held_count: int,
@@ -31,7 +32,10 @@ def admit_requests(
     submit_count: int,
     heads: Int64Column,
     tip_heads: Int64Column,
-    limits: Int64Column,
+    session_count: int,
+    max_command_count: int,
+    max_bytes: int,
+    quota_bytes: int,
     now_us: int,
     advanced_us: IntArray,
     indexes: IntArray,
@@ -44,12 +48,6 @@ def admit_requests(
     The result stands if the signatures of the `unverified` rows of `new` are valid. A refusal is a
     session, a sequence and a reason. `counts` are those of `unverified` and `refusals`.
     """
-    session_count, max_command_count, max_bytes, quota_bytes = (
-        limits[0],
-        limits[1],
-        limits[2],
-        limits[3],
-    )
 
     def get_field(index: int, column: int) -> int:
         if index < held_count:
@@ -70,10 +68,10 @@ def admit_requests(
                 indexes[count], count, held_index = held_index, count + 1, held_index + 1
             if count == start:
                 advanced_us[session] = now_us
-        next_sequence = _get_head_sequence(heads, session) + 1
+        next_sequence = get_head_sequence(heads, session) + 1
         # Requests up to this one are in blocks, so their absence is no gap.
         known_sequence = max(
-            _get_head_sequence(tip_heads, session),
+            get_head_sequence(tip_heads, session),
             submits[submit + submit_row.ACKNOWLEDGED_SEQUENCE],
         )
         first_index, reason, sequence = submits[submit + submit_row.FIRST_REQUEST], 0, 0
@@ -141,14 +139,14 @@ def _find_queue_end(rows: IntArray, row_count: int, start: int) -> int:
 
 def _skip_requests(rows: IntArray, start: int, end: int, heads: Int64Column) -> int:
     """Return the index of the queue's first request above its session's head, or `end`."""
-    sequence = _get_head_sequence(heads, rows[start * WIDTH + SESSION])
+    sequence = get_head_sequence(heads, rows[start * WIDTH + SESSION])
     while start < end and rows[start * WIDTH + SEQUENCE] <= sequence:
         start += 1
     return start
 
 
 def _is_next(rows: IntArray, row: int, heads: Int64Column) -> bool:
-    return bool(rows[row + SEQUENCE] == _get_head_sequence(heads, rows[row + SESSION]) + 1)
+    return bool(rows[row + SEQUENCE] == get_head_sequence(heads, rows[row + SESSION]) + 1)
 
 
 def list_open_requests(
@@ -173,13 +171,6 @@ def list_open_requests(
             indexes[count], count = index, count + 1
         start = end
     return count
-
-
-def count_commands(rows: IntArray, row_count: int) -> int:
-    command_count = 0
-    for index in range(row_count):
-        command_count += rows[index * WIDTH + COMMAND_COUNT]
-    return command_count
 
 
 def find_pending_since(rows: IntArray, row_count: int, advanced_us: IntArray) -> int:

@@ -114,6 +114,14 @@ def _interpolate(x: float, xs: FloatArray, ys: FloatArray, point_count: int) -> 
     return float((ys[high] - ys[low]) / (xs[high] - xs[low]) * (x - xs[low]) + ys[low])
 
 
+def _find_arrival(arrivals: IntArray, low: int, high: int, limit: int) -> int:
+    """Equals `bisect_left`."""
+    while low < high:
+        middle = (low + high) >> 1
+        low, high = (middle + 1, high) if arrivals[middle] < limit else (low, middle)
+    return low
+
+
 def cut_requests(
     times_us: FloatArray,
     intensities: FloatArray,
@@ -149,8 +157,7 @@ def cut_requests(
         elif due_us < last_due_us:
             intensity = _interpolate(due_us - 0.5, times_us, intensities, point_count)
             limit = int(np.ceil(intensity * share))
-            while cut < count and arrivals[cut] < limit:
-                cut += 1
+            cut = _find_arrival(arrivals, cut, count, limit)
             due_us += interval_us
         else:
             cut = count

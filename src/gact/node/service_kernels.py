@@ -7,7 +7,8 @@ due, the first sequence whose results are due or else 0, and whether the view is
 from gact.arrays import IntArray
 from gact.consensus import submit_row
 from gact.native.memory import Int64Column
-from gact.state import head_row, request_row
+from gact.state import request_row
+from gact.state.kernel_support import get_head_sequence
 
 # The columns of a session's subscription.
 (
@@ -20,10 +21,6 @@ from gact.state import head_row, request_row
     _WIDTH,
 ) = range(7)
 _REPLY_WIDTH = 5
-
-
-def _get_sequence(heads: Int64Column, session: int) -> int:
-    return heads[session * head_row.WIDTH + head_row.SEQUENCE]
 
 
 def _add_reply(
@@ -66,7 +63,7 @@ def renew_subscriptions(
         row = session * _WIDTH
         if not subscriptions[row + _LAST_VIEW]:
             subscriptions[row + _SUBMITTED_SEQUENCE] = 0
-            subscriptions[row + _REPORTED_SEQUENCE] = _get_sequence(executed_heads, session)
+            subscriptions[row + _REPORTED_SEQUENCE] = get_head_sequence(executed_heads, session)
         request_count = submits[submit + submit_row.REQUEST_COUNT]
         if request_count:
             last = (
@@ -79,7 +76,7 @@ def renew_subscriptions(
             submit + submit_row.ACKNOWLEDGED_SEQUENCE
         ]
         subscriptions[row + _GROUP] = submits[submit + submit_row.GROUP]
-        sequence = _get_sequence(proven_heads, session)
+        sequence = get_head_sequence(proven_heads, session)
         result_sequence = submits[submit + submit_row.OVERDUE_RESULT_SEQUENCE]
         count = _add_reply(subscriptions, session, sequence, result_sequence, view, replies, count)
     return count
@@ -104,10 +101,10 @@ def publish_progress(
             continue
         submitted_sequence, sequence = subscriptions[row + _SUBMITTED_SEQUENCE], 0
         if is_leading or subscriptions[row + _ACKNOWLEDGED_SEQUENCE] < submitted_sequence:
-            sequence = _get_sequence(proven_heads, session)
+            sequence = get_head_sequence(proven_heads, session)
         reported_sequence, result_sequence = subscriptions[row + _REPORTED_SEQUENCE], 0
-        if _get_sequence(executed_heads, session) > reported_sequence:
-            subscriptions[row + _REPORTED_SEQUENCE] = _get_sequence(executed_heads, session)
+        if get_head_sequence(executed_heads, session) > reported_sequence:
+            subscriptions[row + _REPORTED_SEQUENCE] = get_head_sequence(executed_heads, session)
             if is_leading or reported_sequence < submitted_sequence:
                 result_sequence = reported_sequence + 1
         count = _add_reply(subscriptions, session, sequence, result_sequence, view, replies, count)

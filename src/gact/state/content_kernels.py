@@ -6,7 +6,7 @@ Stored results depend on these digests. The arithmetic is unsigned, as only that
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.native.memory import Int64Column, get_address
+from gact.native.memory import Int64Column, get_address, prefetch_memory
 from gact.state import head_row, request_row, result_row
 from gact.state.kernel_support import are_equal_digests, copy_words, load_int64, load_uint8
 
@@ -14,6 +14,7 @@ _REQUEST, _PAYLOAD, _HEAD, _NODE, _ENTRY, _CHAIN, _READS = range(1, 8)  # the do
 _STEP = np.uint64(0x9E3779B97F4A7C15)
 _FIRST_MULTIPLIER, _SECOND_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB)
 _SHIFT = np.uint64(32)
+_PREFETCH_BYTES = 2048
 
 
 def _mix_word(word: np.uint64) -> np.uint64:
@@ -69,9 +70,19 @@ def hash_requests(rows: IntArray, count: int) -> int:
     return 0
 
 
+def _prefetch_commands(rows: IntArray, row: int) -> None:
+    """A generated request's columns are too short for the processor to detect their streams."""
+    for offset in range(0, min(rows[row + request_row.KEY_BYTES], _PREFETCH_BYTES), 64):
+        prefetch_memory(rows[row + request_row.KEYS] + offset)
+        prefetch_memory(rows[row + request_row.VALUE_LENGTHS] + (offset >> 1))
+        prefetch_memory(rows[row + request_row.VALUES] + offset)
+
+
 def sign_requests(rows: IntArray, count: int, tails: IntArray, key: int) -> int:
     for index in range(count):
         row = index * request_row.WIDTH
+        if index + 1 < count:
+            _prefetch_commands(rows, row + request_row.WIDTH)
         tail = rows[row + request_row.SESSION] * head_row.WIDTH
         tails[tail + head_row.SEQUENCE] += 1
         rows[row + request_row.SEQUENCE] = tails[tail + head_row.SEQUENCE]

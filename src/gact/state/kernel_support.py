@@ -7,7 +7,7 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic, register_jitable
 
-from gact.state import request_row
+from gact.state import head_row, request_row
 
 _Function = TypeVar("_Function")
 _intrinsic: Any = intrinsic
@@ -47,6 +47,12 @@ def are_equal_digests(first: Any, first_index: int, second: Any, second_index: i
     for offset in range(4):
         difference |= first[first_index + offset] ^ second[second_index + offset]
     return difference == 0
+
+
+@_inline_function
+def get_head_sequence(heads: Any, session: int) -> int:
+    sequence: int = heads[session * head_row.WIDTH + head_row.SEQUENCE]
+    return sequence
 
 
 @_inline_function

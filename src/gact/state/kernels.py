@@ -75,15 +75,14 @@ def resolve_ids(
             tag = ids[total_count] = _compute_tag(address, length, seed)
             prefetch_memory(get_address(slots) + 4 * (tag & slot_mask))
             address, total_count = address + length, total_count + 1
+    for position in range(total_count):
+        prefetch_memory(get_address(entries) + 16 * slots[ids[position] & slot_mask])
     position, stored_address = 0, get_address(stored_keys)
     for request in range(request_count):
         row = request * request_row.WIDTH
         address, lengths = requests[row + request_row.KEYS], requests[row + request_row.KEY_LENGTHS]
         value_lengths = requests[row + request_row.VALUE_LENGTHS]
         for index in range(requests[row + request_row.COMMAND_COUNT]):
-            if position + _PREFETCH_DISTANCE < total_count:
-                later_id = slots[ids[position + _PREFETCH_DISTANCE] & slot_mask]
-                prefetch_memory(get_address(entries) + 16 * later_id)
             tag, length = ids[position], load_uint16(lengths, index)
             slot = tag & slot_mask
             while slots[slot]:

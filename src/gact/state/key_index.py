@@ -7,6 +7,7 @@ import numpy as np
 from gact.arrays import ByteArray, IntArray, reserve_capacity
 from gact.state import request_row
 from gact.state.compiled import kernels
+from gact.state.requests import RequestTable
 
 _MIN_SLOTS_PER_KEY = 3
 _HASH_SEED = int.from_bytes(os.urandom(8), signed=True) | 1
@@ -30,13 +31,10 @@ class KeyIndex:
         ends = self._entries[1 : 2 * self.id_count : 2]
         return (ends[1:] - ends[:-1]).astype("<u2").tobytes(), self._keys[: ends[-1]].data
 
-    def resolve_ids(self, requests: IntArray) -> IntArray:
-        """Return the id of each command's key at its turn. A put inserts its key.
-
-        `requests` are the rows of a `RequestTable`.
-        """
-        sums, id_count = requests[:, : request_row.KEY_BYTES + 1].sum(0).tolist(), self.id_count
-        row_count, key_bytes = sums[request_row.COMMAND_COUNT], sums[request_row.KEY_BYTES]
+    def resolve_ids(self, requests: RequestTable) -> IntArray:
+        """Return the id of each command's key at its turn. A put inserts its key."""
+        row_count, id_count = requests.sum_column(request_row.COMMAND_COUNT), self.id_count
+        key_bytes = requests.sum_column(request_row.KEY_BYTES)
         self._keys = reserve_capacity(self._keys, self._entries.item(2 * id_count - 1) + key_bytes)
         entries = self._entries = reserve_capacity(self._entries, 2 * (id_count + row_count))
         min_slot_count = _MIN_SLOTS_PER_KEY * (id_count + row_count)
@@ -45,5 +43,5 @@ class KeyIndex:
             kernels.fill_slots(self._slots, len(self._slots) - 1, _HASH_SEED, entries, id_count)
         ids = np.empty(row_count, np.int64)
         index = (self._slots, len(self._slots) - 1, _HASH_SEED, entries, self._keys, id_count)
-        self.id_count = kernels.resolve_ids(*index, requests, len(requests), ids)
+        self.id_count = kernels.resolve_ids(*index, requests.rows, len(requests.rows), ids)
         return ids

@@ -84,7 +84,7 @@ class State:
             results = results.add_block(requests, reads)
             results_root = get_root(results.tree)
             history = _History(requests, history)
-            remaining_bytes -= sum(requests.rows[:, request_row.SIZE_BYTES].tolist())
+            remaining_bytes -= requests.sum_column(request_row.SIZE_BYTES)
         height = previous.height + 1
         state_digest = hash_fields("state", previous.state_digest, block_digest, results_root)
         if remaining_bytes > 0 and remaining_block_count > 1:

@@ -63,6 +63,13 @@ def gather_rows(
     return 0
 
 
+def sum_column(rows: IntArray, count: int, column: int) -> int:
+    total = 0
+    for index in range(count):
+        total += rows[index * request_row.WIDTH + column]
+    return total
+
+
 def count_legal_requests(
     rows: IntArray, count: int, session_count: int, max_command_count: int, max_bytes: int
 ) -> int:

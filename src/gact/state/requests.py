@@ -67,6 +67,9 @@ class RequestTable(Sequence[Request]):
         """An address has no meaning in another process."""
         return tuple, (self[:],)
 
+    def sum_column(self, column: int) -> int:
+        return request_kernels.sum_column(self.rows, len(self.rows), column)
+
     def select_rows(self, indexes: IntArray) -> "RequestTable":
         return RequestTable(self.rows.take(indexes, 0), self.owners.take(indexes))
 

@@ -48,7 +48,7 @@ class Table:
         """
         self._payloads.append(requests)
         rows = requests.rows
-        ids = self._index.resolve_ids(rows)
+        ids = self._index.resolve_ids(requests)
         entries = self._entries = reserve_capacity(self._entries, 2 * self._index.id_count)
         request_results = np.empty((len(rows), 3), np.int64)
         lengths, locations = np.empty(len(ids), np.uint32), np.empty(len(ids), np.int64)
@@ -81,12 +81,12 @@ def _get_address(data: bytes | memoryview) -> int:
     return np.frombuffer(data, np.uint8).ctypes.data
 
 
-def _describe_keys(columns: Columns) -> IntArray:
-    """Return the row of one request with the keys of `columns`, and without their values."""
+def _describe_keys(columns: Columns) -> RequestTable:
+    """Return one request with the keys of `columns`, and without their values."""
     row = np.zeros((1, request_row.WIDTH), np.int64)
     row[0, request_row.COMMAND_COUNT] = len(columns.key_lengths) >> 1
     row[0, request_row.KEY_BYTES] = len(columns.keys)
     row[0, request_row.KEY_LENGTHS] = _get_address(columns.key_lengths)
     row[0, request_row.VALUE_LENGTHS] = _get_address(columns.value_lengths)
     row[0, request_row.KEYS] = _get_address(columns.keys)
-    return row
+    return RequestTable(row, np.array([columns]))
