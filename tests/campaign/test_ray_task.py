@@ -1,21 +1,42 @@
-import tarfile
+import os
 import weakref
 from concurrent.futures import Future
 
 import pytest
 
-from gact.campaign.ray_task import pack_archive, unpack_archive
+from gact.campaign.archives import Entry, pack_entries, unpack_entries
+from gact.campaign.staging import publish_entries
+from tests.campaign.test_scheduler import create_job
 
 
-def test_archive_is_unpacked_by_a_python_without_extraction_filters(tmp_path, monkeypatch):
-    extract_all = tarfile.TarFile.extractall
-    monkeypatch.setattr(tarfile.TarFile, "extractall", lambda self, path: extract_all(self, path))
-    monkeypatch.delattr(tarfile, "data_filter", raising=False)
-    (tmp_path / "advisor").write_text("content")
-    (tmp_path / "advisor").chmod(0o755)
-    unpack_archive(pack_archive({"copy/advisor": tmp_path / "advisor"}), tmp_path)
-    assert (tmp_path / "copy/advisor").read_text() == "content"
-    assert (tmp_path / "copy/advisor").stat().st_mode & 0o777 == 0o755
+def test_entries_keep_modes_links_and_empty_directories(tmp_path):
+    (source := tmp_path / "source" / "copy" / "empty").mkdir(parents=True)
+    (source.parent / "advisor").write_text("content")
+    (source.parent / "advisor").chmod(0o755)
+    (source.parent / "link").symlink_to("advisor")
+    for follows_links in (False, True):
+        entries = pack_entries(tmp_path / "source", ["copy", "absent"], follows_links)
+        unpack_entries(entries, root := tmp_path / str(follows_links), is_durable=True)
+        assert sorted(os.listdir(root / "copy")) == ["advisor", "empty", "link"]
+        assert (root / "copy/link").is_symlink() != follows_links
+        assert (root / "copy/link").read_text() == "content"
+        assert os.access(root / "copy/advisor", os.X_OK)
+
+
+def test_verdict_is_published_after_everything_else_is_synced(tmp_path, monkeypatch):
+    job, synced = create_job("experiment", kind="verdict"), []
+    (directory := tmp_path / job.directory).mkdir()
+
+    def record_sync(descriptor):
+        name = os.path.basename(os.readlink(f"/proc/self/fd/{descriptor}"))
+        synced.append((name, sorted(os.listdir(directory))))
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    names = ["verdict.json", "series.json"]
+    publish_entries(job, [Entry(name, 0o100644, b"{}") for name in names], tmp_path)
+    assert synced[:2] == [(name, []) for name in names]
+    assert synced[-2:] == [("experiment", ["series.json"]), ("experiment", sorted(names))]
+    assert os.listdir(tmp_path / "staging") == []
 
 
 def test_outputs_are_freed_without_a_garbage_collection(tmp_path):

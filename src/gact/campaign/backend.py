@@ -1,5 +1,6 @@
 """Where jobs execute: the interface, and its implementation for one machine."""
 
+import shutil
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, Protocol
@@ -10,7 +11,7 @@ from gact.campaign.execution import get_job_result, submit_job
 from gact.campaign.hosts import LOCAL_HOST_ID, HostState
 from gact.campaign.jobs import Job, JobContext, JobResult
 from gact.campaign.resources import measure_local_capacity
-from gact.campaign.staging import create_staging_directory, publish_outputs
+from gact.campaign.staging import create_staging_path, publish_directory
 from gact.runtime.workers.pool import WorkerPool
 
 
@@ -70,13 +71,13 @@ class LocalBackend:
 
 
 class _LocalExecution:
-    """A job that creates no directory replaces its own result files atomically."""
+    """The worker syncs its files. One that creates no directory also publishes them."""
 
     def __init__(self, pool: WorkerPool, job: Job, context: JobContext) -> None:
         self._job, self._directory, self._staging = job, context.root_directory, None
         if job.creates_directory:
-            self._staging = create_staging_directory(self._directory)
-            context = replace(context, root_directory=Path(self._staging.name))
+            self._staging = create_staging_path(self._directory)
+            context = replace(context, root_directory=self._staging)
         self._task = submit_job(pool, job, context)
         self.end = self.transfer = self._task.future
 
@@ -88,9 +89,9 @@ class _LocalExecution:
 
     def store_outputs(self) -> None:
         if self._staging is not None:
-            publish_outputs(self._job, Path(self._staging.name), self._directory)
+            publish_directory(self._job, self._staging / self._job.directory, self._directory)
 
     def close(self) -> None:
         self._task.stop()
         if (staging := self._staging) is not None:
-            self.end.add_done_callback(lambda _: staging.cleanup())
+            self.end.add_done_callback(lambda _: shutil.rmtree(staging, ignore_errors=True))

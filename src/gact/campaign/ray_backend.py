@@ -10,13 +10,14 @@ from typing import Any, NamedTuple
 import ray
 
 from gact.advisors.hosting.copies import get_copy_root
+from gact.campaign.archives import Entry, pack_entries
 from gact.campaign.backend import Execution, LocalBackend
 from gact.campaign.execution import describe_failure
 from gact.campaign.hosts import LOCAL_HOST_ID, HostState
 from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
 from gact.campaign.ray_hosts import HostMonitor, RemoteHost
-from gact.campaign.ray_task import pack_archive, pack_inputs, unpack_archive
-from gact.campaign.staging import create_staging_directory, publish_outputs
+from gact.campaign.ray_task import pack_inputs
+from gact.campaign.staging import publish_entries
 
 _SUBMISSION_THREAD_COUNT = 4
 
@@ -40,7 +41,9 @@ class RayBackend:
         self._threads = ThreadPoolExecutor(_SUBMISSION_THREAD_COUNT)  # they read the inputs
         self._keys = count()
         self._copy_lock = threading.Lock()
-        self._store_copy = cache(lambda root: ray.put(pack_archive({root.name: root})))
+        self._store_copy = cache(
+            lambda root: ray.put([*pack_entries(root.parent, [root.name], True)])
+        )
 
     def list_hosts(self) -> dict[str, HostState]:
         return self._local.list_hosts() | self._monitor.list_states()
@@ -83,7 +86,7 @@ class _RayExecution:
         submission: Future[_Submission],
     ) -> None:
         self.end: Future[JobResult] = Future()
-        self.transfer: Future[bytes] = Future()
+        self.transfer: Future[list[Entry]] = Future()
         self._job = job
         self._directory = directory
         self._submission = submission
@@ -104,9 +107,7 @@ class _RayExecution:
         return JobResult(failure=describe_failure(error)) if error else self.end.result()
 
     def store_outputs(self) -> None:
-        with create_staging_directory(self._directory) as staging_name:
-            unpack_archive(self.transfer.result(), Path(staging_name))
-            publish_outputs(self._job, Path(staging_name), self._directory)
+        publish_entries(self._job, self.transfer.result(), self._directory)
 
     def close(self) -> None:
         if not self.end.done() and not self._submission.cancel():
@@ -114,7 +115,7 @@ class _RayExecution:
 
 
 def _await_references(
-    end: Future[JobResult], transfer: Future[bytes], submission: Future[_Submission]
+    end: Future[JobResult], transfer: Future[list[Entry]], submission: Future[_Submission]
 ) -> None:
     if submission.cancelled():
         return

@@ -1,10 +1,8 @@
-"""Executes jobs on a Ray host. Inputs and outputs are tar archives: no disk is shared."""
+"""Executes jobs on a Ray host. Inputs and outputs are sent, because no disk is shared."""
 
 import asyncio
-import io
+import os
 import shutil
-import tarfile
-from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
@@ -12,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from gact.campaign.archives import Entry, pack_entries, unpack_entries
 from gact.campaign.execution import get_job_result, submit_job
 from gact.campaign.jobs import Job, JobContext, JobResult
 from gact.evidence.layout import (
@@ -24,7 +23,6 @@ from gact.evidence.layout import (
 )
 from gact.runtime.workers.pool import Task, WorkerPool
 
-_COPY_BUFFER_BYTES = 4 << 20
 _OUTPUT_FILES = {"replay": REPLAY_RESULT_FILE, "explain": EXPLANATION_FILE}
 
 
@@ -41,9 +39,14 @@ class HostAgent:
         return {key: (task.fraction, task.elapsed_s) for key, task in self._tasks.items()}
 
     async def execute_job(
-        self, key: int, job: Job, context: JobContext, inputs: bytes, advisor_copies: list[Any]
-    ) -> tuple[JobResult, bytes]:
-        """`advisor_copies` is empty, or has the reference of an archive that jobs share."""
+        self,
+        key: int,
+        job: Job,
+        context: JobContext,
+        inputs: list[Entry],
+        advisor_copies: list[Any],
+    ) -> tuple[JobResult, list[Entry]]:
+        """`advisor_copies` is empty, or has the reference of the entries that jobs share."""
         root, task = Path(mkdtemp(dir=self._directory.name)), None
         try:
             context = replace(context, root_directory=root, has_evidence=False)
@@ -54,13 +57,13 @@ class HostAgent:
                     )
                 copy_root = await asyncio.shield(self._advisor_copies[reference])
                 context = replace(context, advisor_copy_root=copy_root)
-            await asyncio.to_thread(unpack_archive, inputs, root)
+            await asyncio.to_thread(unpack_entries, inputs, root)
             task = self._tasks[key] = submit_job(self._pool, job, context)
             with suppress(Exception):  # it becomes the result's failure
                 await asyncio.shield(asyncio.wrap_future(task.future))
             result = get_job_result(task)
             if result.failure or result.is_unfinished:
-                return result, b""
+                return result, []
             return result, await asyncio.to_thread(_pack_outputs, job, root)
         finally:
             self._tasks.pop(key, None)
@@ -76,42 +79,23 @@ class HostAgent:
 
     async def _fetch_copy(self, reference: Any) -> Path:
         directory = Path(mkdtemp(dir=self._directory.name))
-        await asyncio.to_thread(unpack_archive, await reference, directory)
+        await asyncio.to_thread(unpack_entries, await reference, directory)
         return next(directory.iterdir())
 
 
-def pack_inputs(job: Job, campaign_directory: Path) -> bytes:
+def pack_inputs(job: Job, campaign_directory: Path) -> list[Entry]:
     names = [] if job.creates_directory else [job.directory]
     if job.kind == "verdict":
         runs = [f"{job.directory}/{ADVISED_DIRECTORY}", *job.pair_directories.values()]
         files = (MANIFEST_FILE, ARM_SUMMARY_FILE, REPLAY_RESULT_FILE)
         names = [f"{run}/{name}" for run in (*runs, job.control_directory) if run for name in files]
         names.append(f"{job.directory}/{VERDICT_FILE}")
-    paths = {name: campaign_directory / name for name in names}
-    return pack_archive({name: path for name, path in paths.items() if path.exists()})
+    return list(pack_entries(campaign_directory, names, follows_links=True))
 
 
-def _pack_outputs(job: Job, root_directory: Path) -> bytes:
-    paths = [directory := root_directory / job.directory]
-    if job.kind == "verdict":
-        paths = [path for path in directory.iterdir() if path.name != ADVISED_DIRECTORY]
-    elif not job.creates_directory:
-        paths = [directory / _OUTPUT_FILES[job.kind]]
-    return pack_archive({str(path.relative_to(root_directory)): path for path in paths}, False)
-
-
-def pack_archive(paths_by_name: Mapping[str, Path], follows_links: bool = True) -> bytes:
-    buffer = io.BytesIO()
-    with tarfile.TarFile(
-        fileobj=buffer, mode="w", dereference=follows_links, copybufsize=_COPY_BUFFER_BYTES
-    ) as archive:
-        for name, path in paths_by_name.items():
-            archive.add(path, name)
-    return buffer.getvalue()
-
-
-def unpack_archive(content: bytes, directory: Path) -> None:
-    with tarfile.TarFile(fileobj=io.BytesIO(content), copybufsize=_COPY_BUFFER_BYTES) as archive:
-        # Python before 3.11.4 has no filters. Only `pack_archive` on a cluster host writes these.
-        archive.extraction_filter = getattr(tarfile, "data_filter", None)
-        archive.extractall(directory)
+def _pack_outputs(job: Job, root_directory: Path) -> list[Entry]:
+    directory = root_directory / job.directory
+    names = [name for name in os.listdir(directory) if name != ADVISED_DIRECTORY]
+    if job.kind in _OUTPUT_FILES:
+        names = [_OUTPUT_FILES[job.kind]]
+    return list(pack_entries(directory, names, follows_links=False))

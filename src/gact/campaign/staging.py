@@ -1,42 +1,55 @@
 """Publishes the outputs of a job atomically and durably."""
 
+import shutil
+from collections.abc import Sequence
 from pathlib import Path
-from tempfile import TemporaryDirectory, mkdtemp
+from tempfile import mkdtemp
+from uuid import uuid4
 
+from gact.campaign.archives import Entry, unpack_entries
 from gact.campaign.jobs import Job
 from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
-from gact.durable_files import sync_path, sync_tree
-from gact.evidence.layout import VERDICT_FILE
+from gact.durable_files import sync_path
+from gact.evidence.layout import REPLICATES_DIRECTORY, VERDICT_FILE
 
 
-def create_staging_directory(campaign_directory: Path) -> TemporaryDirectory[str]:
+def create_staging_path(campaign_directory: Path) -> Path:
     """Each attempt has its own, so a process of an earlier attempt cannot write into it."""
-    parent = campaign_directory / STAGING_DIRECTORY
-    parent.mkdir(exist_ok=True)
-    return TemporaryDirectory(prefix="", dir=parent, ignore_cleanup_errors=True)
+    return campaign_directory / STAGING_DIRECTORY / uuid4().hex
 
 
-def publish_outputs(job: Job, staging_directory: Path, campaign_directory: Path) -> None:
-    """Move a new run directory as a whole, or else each new file, with the verdict last.
+def publish_directory(job: Job, source: Path, campaign_directory: Path) -> None:
+    """Rename the synced `source`. An existing run is damaged, and is kept under a new name."""
+    destination = campaign_directory / job.directory
+    destination.parent.mkdir(parents=True, exist_ok=True)
+    if destination.is_dir():
+        prefix = destination.name + DAMAGED_INFIX
+        destination.replace(mkdtemp(prefix=prefix, dir=destination.parent))
+    source.replace(destination)
+    # Another thread may have created an ancestor, and not synced it yet.
+    for name in Path(job.directory).parents:
+        sync_path(campaign_directory / name)
 
-    A run directory at the destination is a damaged one, which is renamed and not deleted.
-    """
-    source, destination = staging_directory / job.directory, campaign_directory / job.directory
-    sync_tree(source)
-    paths = [source]
-    if not job.creates_directory:
-        paths = [path for path in source.rglob("*") if path.is_symlink() or path.is_file()]
-    elif destination.is_dir():
-        destination.replace(
-            mkdtemp(prefix=f"{destination.name}{DAMAGED_INFIX}", dir=destination.parent)
-        )
-    for is_verdict in (False, True):
-        directories: set[Path] = set()
-        for path in (path for path in paths if (path.name == VERDICT_FILE) == is_verdict):
-            name = path.relative_to(staging_directory)
-            (campaign_directory / name).parent.mkdir(parents=True, exist_ok=True)
-            path.replace(campaign_directory / name)
-            # Another thread may have created an ancestor of a run, and not synced it yet.
-            directories.update(name.parents if job.creates_directory else [name.parent])
-        for directory in directories:
-            sync_path(campaign_directory / directory)
+
+def publish_entries(job: Job, entries: Sequence[Entry], campaign_directory: Path) -> None:
+    """`entries` are the new contents of the job's directory. A verdict is renamed last."""
+    staging, destination = (
+        create_staging_path(campaign_directory),
+        campaign_directory / job.directory,
+    )
+    try:
+        unpack_entries(entries, staging, is_durable=True)
+        if job.creates_directory:
+            publish_directory(job, staging, campaign_directory)
+            return
+        names = {entry.name for entry in entries if "/" not in entry.name}
+        if job.kind == "verdict":  # it has only links
+            shutil.rmtree(destination / REPLICATES_DIRECTORY, ignore_errors=True)
+        for group in filter(None, (names - {VERDICT_FILE}, names & {VERDICT_FILE})):
+            for name in group:
+                (staging / name).replace(destination / name)
+            sync_path(destination)
+        staging.rmdir()
+    except OSError:
+        shutil.rmtree(staging, ignore_errors=True)
+        raise
