@@ -101,7 +101,8 @@ class _RayExecution:
     def get_result(self) -> JobResult:
         if isinstance(error := self.end.exception(), ray.exceptions.RayActorError):
             self._host.report_death(self._submission.result().agent)
-            return JobResult(failure=JobFailure(f"its host was lost, or its agent: {error}"))
+            cause = str(error).strip().rpartition("\n")[2].strip()
+            return JobResult(failure=JobFailure(f"its host was lost, or its agent: {cause}"))
         if isinstance(error, ray.exceptions.RayError):
             return JobResult(failure=JobFailure(f"{type(error).__name__}: {error}"))
         return JobResult(failure=describe_failure(error)) if error else self.end.result()
