@@ -78,9 +78,9 @@ def test_worst_case_is_the_run_with_the_larger_cost_and_its_largest_harm(outcome
         liveness="harmed",
         harms=(build_harm("max_node_lag_ms", 2100, 5), build_harm("latency_mean_ms", 4000, 500)),
     )
-    (finding,) = summarize_outcomes(brief, lasting).findings
-    assert finding.experiment_ids == ["0001-good-seed2", "0000-good-seed1"]
-    assert finding.description == "latency_mean_ms"
+    (case,) = summarize_outcomes(brief, lasting).worst_cases
+    assert case.experiment_ids == ["0001-good-seed2", "0000-good-seed1"]
+    assert case.description == "latency_mean_ms"
 
 
 def test_largest_costs_cover_the_full_guard_and_count_lost_throughput(outcomes):

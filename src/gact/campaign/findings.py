@@ -5,6 +5,7 @@ journal/pooled-findings.md has the rules that were tried, with their error rates
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from functools import cached_property
 from statistics import fmean
 from typing import Any, NamedTuple
 
@@ -82,12 +83,17 @@ class Decision(NamedTuple):
     is_pooled: bool  # False: `statuses` has the worst of the experiments' verdicts
 
 
-class PooledFinding(Struct, frozen=True, kw_only=True):
+class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
     key: dict[str, Any]  # guard, scenario, advisor, policy and runtime
     outcomes: list[Outcome]
     decision: Decision  # never better than that of a node count
     decisions_by_node_count: dict[int, Decision]
-    group: EffectGroup | None  # None if no experiment tested the advice
+
+    @cached_property
+    def group(self) -> EffectGroup | None:
+        """None if no experiment tested the advice."""
+        tested = [item for item in self.outcomes if not list_untested_reasons(item)]
+        return build_group(self.key, tested) if tested else None
 
     @property
     def name(self) -> str:
@@ -130,14 +136,12 @@ def compute_findings(
                 if item.experiment.spec and item.verdict
             ]
         )
-        tested = [item for item in members if not list_untested_reasons(item)]
         findings.append(
             PooledFinding(
                 key=key,
                 outcomes=members,
                 decision=decision,
                 decisions_by_node_count=decisions_by_node_count,
-                group=build_group(key, tested) if tested else None,
             )
         )
     return findings

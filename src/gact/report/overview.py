@@ -29,9 +29,9 @@ class Overview(Struct, frozen=True, kw_only=True):
 
     headline: Headline
     ablation_headline: Headline | None
-    pooled_findings: list[PooledFinding]  # worst first
+    findings: list[PooledFinding]  # worst first
     primary_statuses: dict[str, Counter[str]]  # of the experiments, by dimension
-    findings: list[WorstCase]
+    worst_cases: list[WorstCase]
     rarely_advised_count: int  # without harm, but advice was seldom in force
     untested_count: int
     untested_reason_counts: Counter[str]
@@ -52,12 +52,12 @@ def build_overview(outcomes: Sequence[Outcome], labels: dict[str, Labels]) -> Ov
     return Overview(
         headline=headline,
         ablation_headline=ablation_headline,
-        pooled_findings=rank_findings(findings),
+        findings=rank_findings(findings),
         primary_statuses={
             dimension: Counter(get_displayed_status(outcome, dimension) for outcome in primary)
             for dimension in DIMENSIONS
         },
-        findings=list_worst_cases(outcomes, labels),
+        worst_cases=list_worst_cases(outcomes, labels),
         rarely_advised_count=sum(
             item.verdict.advised.advised_mode_fraction < RARELY_ADVISED_FRACTION
             and "harmed" not in list_statuses(item.verdict)

@@ -48,6 +48,9 @@ _METRIC_TITLES = {
     "max_session_mean_latency_ms": "worst session's mean latency",
     "max_window_latency_ms": "worst window's latency",
     "max_session_lag_ms": "longest session lag",
+    # An effect takes the longest recovery of a run, but a verdict their mean.
+    "failover_ms": "fail-over",
+    "catch_up_ms": "catch-up after a fault",
     "first_commit_ms": "first commit after a fault",
     "drain_ms": "backlog drain after a fault",
 }

@@ -51,7 +51,8 @@ function buildEventPanel(faults, harmWindowsS) {
     base: events.map((event) => event.start_s),
     x: events.map((event) => event.end_s - event.start_s),
     y: events.map((event) => event.kind),
-    text: events.map((event) => event.text),
+    // The labels of a repeated fault would overlap.
+    text: events.map(({ kind, text }, index) => (kind === events[index - 1]?.kind && text === events[index - 1].text ? "" : text)),
     customdata: events.map((event) => event.node_count ?? null),
     textangle: 0,
     constraintext: "none",
