@@ -1,14 +1,20 @@
+from pathlib import Path
 from statistics import geometric_mean
 
 import polars as pl
 import pytest
 from msgspec.structs import replace
 
+import gact
 from gact.campaign.effects import compute_effect_groups
+from gact.campaign.labels import build_labels
+from gact.report.effect_text import format_effect_change
 from gact.report.formatting import format_ratio
 from gact.spec.advisor import AdvisorSpec, PhaseSpec
 from gact.spec.guard import ForbidSpec, GuardSpec
 from tests.report.support import label_outcomes, replace_spec, replace_verdict, scale_metrics
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
 
 
 def group_outcomes(outcomes, columns=("advisor",)):
@@ -103,3 +109,29 @@ def test_campaign_stores_its_pooled_effects(campaign_directory, outcomes):
     assert row["control"] == pytest.approx(geometric_mean(item.control for item in effects))
     assert row["interval_low"] < row["effect"] < row["interval_high"]
     assert (row["seed_count"], row["guard"], row["node_count"]) == (2, "full", None)
+
+
+def test_stall_time_is_a_ratio_of_sums_and_has_none_to_a_zero_control(outcomes):
+    def set_stalls(outcome, advised_ms, control_ms):
+        advised, control = (
+            replace(outcome.verdict.control, stall_time_ms=value)
+            for value in (advised_ms, control_ms)
+        )
+        return replace_verdict(outcome, advised=advised, control=control)
+
+    runs = [set_stalls(outcomes[0], 2000, 0), set_stalls(outcomes[1], 4000, 4000)]
+    assert group_outcomes(runs)[0].effects["stall_time_ms"].value == 1.5
+    effect = group_outcomes(runs[:1])[0].effects["stall_time_ms"]
+    assert format_effect_change(effect) == "up from 0"
+
+
+def test_worst_case_campaign_covers_each_scenario_of_the_night_with_named_advice():
+    night, worst = (
+        gact.load_campaign(EXAMPLES / f"{name}.toml").experiments
+        for name in ("night", "worst-case")
+    )
+    assert all(item.spec and not item.is_ablation for item in worst)
+    labels = set(build_labels(worst).values())
+    assert {item.scenario for item in labels} == {item.name for item in night}
+    assert ("leader-failures", "long-faulty", "default") in labels
+    assert not any("variant" in item.advisor for item in labels)
