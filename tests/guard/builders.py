@@ -13,8 +13,8 @@ from gact.guard.control import ControlState
 from gact.guard.decision import evaluate_advice, start_guard
 from gact.guard.facts import Facts
 from gact.guard.hints import decode_hint
+from gact.guard.intervals import METER
 from gact.guard.limits import Allowance
-from gact.guard.measurements import _METER
 from gact.guard.policy import build_policy
 from gact.node.node import NodeEnvironment
 from gact.node.step import CorrectLogic
@@ -82,7 +82,7 @@ class Guard:
         return self.state.mode.mode
 
     def get_balances_us(self):
-        return self.environment.call_routine(_METER, read_balances, None, ())[0]
+        return self.environment.call_routine(METER, read_balances, None, ())[0]
 
     def deliver_hint(self, arrival_us, hint):
         self.environment.deliver_hint(arrival_us, hint)

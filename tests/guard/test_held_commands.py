@@ -111,3 +111,11 @@ def test_failed_nominee_is_not_followed_at_each_refill(tmp_path, tables):
     ablated = run_arm(tmp_path / "off", guard=guard, **tables).advice.build_summary()
     assert advice.advised_leader_view_count == ("byzantine" in tables)
     assert ablated.advised_leader_view_count >= 5
+
+
+def test_leaders_with_faster_rounds_are_not_charged(tmp_path):
+    cluster = {"node_count": 31, "min_round_interval_ms": 100}
+    tables = {"duration_s": 200, "cluster": cluster, "network": {"preset": "wan"}}
+    advice = run_arm(tmp_path, advisor={"kind": "good"}, **tables).advice.build_summary()
+    assert "cost-budget" not in advice.limit_counts
+    assert advice.advised_leader_view_count > 150

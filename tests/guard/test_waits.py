@@ -215,3 +215,21 @@ def test_eight_waits_are_carried_under_any_load(wait_count, is_charged):
         for counts in (((1, 0), (1, 0)), (), (), ()):
             driver.commit_block(counts, True)
     assert (driver.get_lost_us() > 0) == is_charged
+
+
+@pytest.mark.parametrize(
+    ("advised_ms", "excess_round_count"), [(400, 0), (640, 0.586), (800, 0.961), (810, 0.961)]
+)
+def test_faster_rounds_may_leave_a_command_out_more_often(advised_ms, excess_round_count):
+    """A baseline round takes 800 ms, so a command that does not wait takes 1,200 ms."""
+    driver, losses_us = ChainDriver(), []
+    for _ in range(100):
+        driver.commit_views(PROMPT, 2, is_advised=False, elapsed_ms=800)
+        driver.commit_block(PROMPT, True, elapsed_ms=800, is_leader_advised=True)
+        for index in range(7):
+            fields = {"elapsed_ms": advised_ms, "is_leader_advised": index < 6}
+            driver.commit_block(ONE_ROUND, True, **fields)
+        losses_us.append(driver.get_lost_us())
+    # Seven blocks of the eight wait, and each is a quarter of a view.
+    expected_us = max(excess_round_count * 8 - 1, 0) / 4 * 800_000
+    assert (losses_us[-1] - losses_us[-11]) / 10 == pytest.approx(expected_us, rel=0.03)

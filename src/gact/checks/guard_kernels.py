@@ -9,11 +9,12 @@ from gact.arrays import ByteArray, IntArray
 EXCLUDED, BASELINE, ADVISED = range(3)  # the leader of a round
 GROUP_COUNT = 16
 WAIT_ROW_COUNT = 4
-# A node's part of the state of `measure_waits`. Each of the last seven has GROUP_COUNT cells.
+# A node's part of the state of `measure_waits`. The sums, totals and excesses are by group.
 _ROUND, _SOURCES, _VIEW_COUNT, _MEAN_LOAD, _VIEW_LOAD, _VIEW_SUMS = 0, 1, 5, 6, 7, 8
 _TOTALS = _VIEW_SUMS + 4 * GROUP_COUNT
 _EXCESSES = _TOTALS + 2 * GROUP_COUNT
-WAIT_STATE_WIDTH = _EXCESSES + GROUP_COUNT
+_ROUND_TIMES = _EXCESSES + GROUP_COUNT  # the time and the count of baseline, then of advised rounds
+WAIT_STATE_WIDTH = _ROUND_TIMES + 4
 
 OMISSION_STATE_WIDTH = 4
 MASK_SESSION_COUNT = 62
@@ -117,37 +118,46 @@ def measure_waits(
     block_rounds: IntArray,
     sources: IntArray,
     wait_counts: IntArray,
+    round_sources: IntArray,
+    rounds_us: IntArray,
     constants: IntArray,
     state: IntArray,
     excesses: IntArray,
 ) -> int:
     """Write the excess wait that each row's view adds, in fixed-point rounds.
 
-    A row's block index, or -1, selects a matrix of `wait_counts`. `constants` are the view's round
-    count, the group count and the fields of `WaitConstants`.
+    A row's block index, or -1, selects a matrix of `wait_counts`. `round_sources` and `rounds_us`
+    describe the round that it ends. `constants` are the view's round count, the group count and the
+    fields of `WaitConstants`.
     """
     for node in range(node_count):
         offset = node * WAIT_STATE_WIDTH
         for row in range(bounds[node], bounds[node + 1]):
             if is_start[row]:
                 _clear_cells(state, offset, WAIT_STATE_WIDTH)
-            if block_indexes[row] < 0:
-                continue
-            previous_round, state[offset + _ROUND] = state[offset + _ROUND], block_rounds[row]
-            for age in range(WAIT_ROW_COUNT - 1, 0, -1):
-                is_adjacent = block_rounds[row] == previous_round + 1
-                source = state[offset + _SOURCES + age - 1] if is_adjacent else EXCLUDED
-                state[offset + _SOURCES + age] = source
-            state[offset + _SOURCES] = sources[row]
-            _add_block(state, offset, wait_counts, block_indexes[row])
-            if block_rounds[row] // constants[0] > previous_round // constants[0]:
-                excesses[row] = _close_view(state, offset, constants)
+            if block_indexes[row] >= 0:
+                previous_round = state[offset + _ROUND]
+                _add_source(state, offset, block_rounds[row], sources[row])
+                _add_block(state, offset, wait_counts, block_indexes[row])
+                if block_rounds[row] // constants[0] > previous_round // constants[0]:
+                    excesses[row] = _close_view(state, offset, constants)
+            if round_sources[row] != EXCLUDED:
+                cell = offset + _ROUND_TIMES + 2 * (round_sources[row] - BASELINE)
+                state[cell] += rounds_us[row]
+                state[cell + 1] += constants[2]
     return 0
 
 
 def _clear_cells(state: IntArray, start: int, count: int) -> None:
     for cell in range(start, start + count):
         state[cell] = 0
+
+
+def _add_source(state: IntArray, offset: int, block_round: int, source: int) -> None:
+    is_adjacent = block_round == state[offset + _ROUND] + 1
+    for cell in range(offset + _SOURCES + WAIT_ROW_COUNT - 1, offset + _SOURCES, -1):
+        state[cell] = state[cell - 1] if is_adjacent else EXCLUDED
+    state[offset + _ROUND], state[offset + _SOURCES] = block_round, source
 
 
 def _add_block(state: IntArray, offset: int, wait_counts: IntArray, block_index: int) -> None:
@@ -175,7 +185,14 @@ def _close_view(state: IntArray, offset: int, constants: IntArray) -> int:
     state[offset + _MEAN_LOAD] += (view_load - state[offset + _MEAN_LOAD]) // view_count
     load = max(state[offset + _MEAN_LOAD], view_load // max_load_factor + 1)
     max_excess = max(load * carried_round_count // group_count, min_carried_count * scale)
-    charged = 0
+    min_latency, min_timed_count = constants[9], constants[10]
+    times, speedup, charged = offset + _ROUND_TIMES, scale, 0
+    for cell in range(times, times + 4):
+        state[cell] -= state[cell] // baseline_view_count
+    if min(state[times + 1], state[times + 3]) >= min_timed_count * scale:
+        baseline_us = state[times] * scale // state[times + 1]
+        advised_us = state[times + 2] * scale // state[times + 3]
+        speedup = max(baseline_us * scale // max(advised_us, 1), scale)
     for group in range(GROUP_COUNT):
         sums, totals = offset + _VIEW_SUMS + group, offset + _TOTALS + group
         if state[sums] or state[sums + GROUP_COUNT]:
@@ -184,7 +201,8 @@ def _close_view(state: IntArray, offset: int, constants: IntArray) -> int:
                 state[totals + index] += state[sums + index] * scale - decay
         command_count, wait_count = state[sums + 2 * GROUP_COUNT], state[sums + 3 * GROUP_COUNT]
         if command_count or wait_count:
-            allowed = state[totals + GROUP_COUNT] * scale // max(state[totals], 1) + margin
+            latency = state[totals + GROUP_COUNT] * scale // max(state[totals], 1) + min_latency
+            allowed = latency * speedup // scale - min_latency + margin
             cell = offset + _EXCESSES + group
             excess = max(state[cell] + wait_count * scale - command_count * allowed, 0)
             state[cell] = min(excess, max_excess)

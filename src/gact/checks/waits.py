@@ -5,7 +5,7 @@ from msgspec.structs import astuple
 
 from gact.arrays import IntArray
 from gact.checks.compiled import guard_kernels
-from gact.checks.decisions import Decisions
+from gact.checks.decisions import Decisions, NodeValues
 from gact.checks.findings import Findings
 from gact.checks.guard_kernels import (
     ADVISED,
@@ -39,7 +39,7 @@ class WaitMeter:
             [self._protocol.view_round_count, group_count, *astuple(constants)], np.int64
         )
         self._state = np.zeros(node_count * WAIT_STATE_WIDTH, np.int64)
-        self._windows_bytes = np.zeros(node_count, np.int64)
+        self._last_values = NodeValues(node_count)
         # The height, round, leader's kind and wait counts of each traced block.
         self._traced_blocks: set[tuple[int, int, bool, _WaitCounts]] = set()
 
@@ -72,6 +72,8 @@ class WaitMeter:
             decisions.map_observations(lambda item: item.block_round),
             self._classify_blocks(decisions),
             matrices,
+            self._classify_rounds(decisions),
+            np.minimum(decisions.elapsed_us, self._protocol.slow_round_us),
             self._constants,
             self._state,
             excesses,
@@ -79,9 +81,19 @@ class WaitMeter:
         interval_us = 1000 * self._spec.cluster.min_round_interval_ms
         return excesses * interval_us // self._wait_constants.scale
 
+    def _classify_rounds(self, decisions: Decisions) -> IntArray:
+        """Return the leader of the round that each evaluation certifies."""
+        previous_rounds = decisions.shift_column(decisions.rounds, self._last_values["round"])
+        is_next = decisions.is_certified & (decisions.rounds == previous_rounds + 1)
+        sources = decisions.map_observations(
+            lambda item: ADVISED if item.is_leader_advised else BASELINE
+        )
+        sources = decisions.shift_column(sources, self._last_values["source"])
+        return np.where(is_next, sources, EXCLUDED)
+
     def _classify_blocks(self, decisions: Decisions) -> IntArray:
         windows_bytes = decisions.map_outcomes(lambda item: item.baseline_window_bytes)
-        windows_bytes = decisions.shift_column(windows_bytes, self._windows_bytes)
+        windows_bytes = decisions.shift_column(windows_bytes, self._last_values["window"])
         windows_bytes *= ~decisions.is_start
         max_count = self._spec.guard.get_baseline_batch_limit()
         max_count -= self._protocol.max_request_command_count

@@ -27,6 +27,8 @@ class WaitConstants(Struct, frozen=True):
     load_view_count: int
     max_load_factor: int
     min_carried_wait_count: int
+    min_latency: int  # in fixed-point rounds
+    min_timed_round_count: int
 
 
 class ProtocolConstants(Struct, frozen=True, kw_only=True):

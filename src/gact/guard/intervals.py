@@ -4,9 +4,12 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from gact.core.environment import Routine
 from gact.core.parameters import NodeObservation, Trigger
 
 ROUND_TIME_EPOCH_ROUND_COUNT = 8
+METER = Routine("meter")
+"""Its registers hold all that the guard measures over time."""
 
 
 class Usage(Struct, frozen=True, gc=False):

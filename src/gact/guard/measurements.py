@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from gact.core.effects import Counters
-from gact.core.environment import Environment, Register, Routine, RoutineResult
+from gact.core.environment import Environment, Register, RoutineResult
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
 from gact.guard import accounting, budgets, hint_ages, waits
@@ -18,12 +18,11 @@ from gact.guard.budgets import Balances
 from gact.guard.facts import ROUND_TIME_STEP_MS, Facts
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockEvents
-from gact.guard.intervals import Interval, Readings, Usage, describe_interval
+from gact.guard.intervals import METER, Interval, Readings, Usage, describe_interval
 from gact.guard.policy import Policy
 from gact.guard.window import measure_round
 
-_METER = Routine("meter")
-# Registers of that routine.
+# Registers of METER.
 _EVALUATION_TIME = Register("evaluation_us")
 _LONGEST_ROUND = Register("longest_round_us")  # among the certified rounds of this epoch
 _PREVIOUS_LONGEST_ROUND = Register("previous_longest_round_us")
@@ -53,7 +52,7 @@ def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environm
     balances_us = budgets.create_balances(policy)
     if debts_ms is not None:
         balances_us = budgets.restore_balances(debts_ms)
-    environment.call_routine(_METER, _open_budgets, policy, balances_us)
+    environment.call_routine(METER, _open_budgets, policy, balances_us)
 
 
 def measure_interval(
@@ -70,7 +69,7 @@ def measure_interval(
         excess_wait = waits.measure_excess_wait(events.wait_sums, policy.group_count, environment)
     interval, readings = describe_interval(usage, observation, excess_wait)
     coarse, (previous_time_us, longest_ms, *balances_us), _ = environment.call_routine(
-        _METER, _close_interval, (policy, interval), readings
+        METER, _close_interval, (policy, interval), readings
     )
     # Outside this range, the backlog does not change the bound on the batch limit.
     backlog_count = get_maximum(observation.backlog_count, 2 * policy.spec.batch_limit_envelope[0])
@@ -117,7 +116,7 @@ def match_age_rules(
         is_late = measurement.previous_time_us < earliest_us
     else:
         arguments = (hint.observed_round, earliest_us)
-        is_late, _, _ = environment.call_routine(_METER, _date_hint, policy, arguments)
+        is_late, _, _ = environment.call_routine(METER, _date_hint, policy, arguments)
     return ("late",) if is_late else ()
 
 
@@ -151,6 +150,9 @@ def _close_interval(
     )
 
     is_certified = interval.trigger == "qc"
+    if is_certified and interval.is_next_round:
+        elapsed_us = get_minimum(now_us - previous_time_us, policy.slow_round_us)
+        waits.record_round(interval.was_leader_advised, elapsed_us, environment)
     if not (is_certified and interval.is_caught_up):
         environment[_CERTIFIED_SINCE] = now_us
     round_us = readings.previous_round_us if is_certified else 0

@@ -11,10 +11,11 @@ from typing import Literal
 
 from msgspec import Struct
 
-from gact.core.environment import Environment, Register, Routine, RoutineResult
+from gact.core.environment import Environment, Register, RoutineResult
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
 from gact.core.waits import MAX_GROUP_COUNT, MAX_WAIT_ROUND_COUNT
+from gact.guard.intervals import METER
 
 SCALE = 256  # of fixed-point values
 MARGIN = 10  # in 1/SCALE rounds per command: 1% of a view
@@ -23,6 +24,8 @@ MIN_CARRIED_WAIT_COUNT = 8  # of each group: under a very light load, chance dom
 BASELINE_VIEW_COUNT = 32  # the time constant of a group's mean wait under baseline leaders
 LOAD_VIEW_COUNT = 256  # the time constant of the mean load, which must span a period of bursts
 MAX_LOAD_FACTOR = 8  # the most that a view weighs, in mean views
+MIN_LATENCY = 3 * SCALE // 2  # the mean rounds until a command that never waits is acknowledged
+MIN_TIMED_ROUND_COUNT = 8  # for a mean round time
 
 Source = Literal["advised", "baseline", "excluded"]
 """A round's leader. A round is excluded if its block is unknown, missing or had no room."""
@@ -31,14 +34,17 @@ _Sums = tuple[int, ...]  # by group
 _ZEROS = (0,) * MAX_GROUP_COUNT
 _NO_SOURCES = tuple[Source, ...](["excluded"] * MAX_WAIT_ROUND_COUNT)
 
-_LEDGER = Routine("waits")
-# Registers of that routine. Commands and waits are in units of 1/SCALE.
+# Registers of METER. Commands and waits are in units of 1/SCALE.
 _MEAN_LOAD = Register("mean_view_command_count")
 _LOAD = Register("weighing_command_count")  # the mean, or more in a view far above it
 _VIEW_COUNT = Register("load_view_count")
 _BASELINE_COMMANDS, _BASELINE_WAITS, _EXCESSES = (
     [Register(f"{name}_{group}") for group in range(MAX_GROUP_COUNT)]
     for name in ("baseline_commands", "baseline_waits", "excess")
+)
+_ROUND_TIMES, _ROUND_COUNTS = (
+    [Register(f"{source}_{name}") for source in ("baseline", "advised")]
+    for name in ("round_time_sum_us", "round_count")
 )
 
 
@@ -84,11 +90,27 @@ def measure_excess_wait(sums: WaitSums, group_count: int, environment: Environme
     The counts are arguments of the routine, so its items recur while the same groups are active.
     """
     groups, counts = _select_groups(sums.baseline_commands, sums.baseline_waits)
-    environment.call_routine(_LEDGER, _update_means, groups, (sums.command_count, *counts))
+    environment.call_routine(METER, _update_means, groups, (sums.command_count, *counts))
     groups, counts = _select_groups(sums.advised_commands, sums.advised_waits)
     if not groups:
         return 0
-    return environment.call_routine(_LEDGER, _add_excess, (group_count, groups), counts)[1][0]
+    return environment.call_routine(METER, _add_excess, (group_count, groups), counts)[1][0]
+
+
+def record_round(is_leader_advised: bool, elapsed_us: int, environment: Environment) -> None:
+    """Call this within METER, for each certified round."""
+    environment[_ROUND_TIMES[is_leader_advised]] += elapsed_us
+    environment[_ROUND_COUNTS[is_leader_advised]] += SCALE
+
+
+def _compute_speedup(environment: Environment) -> int:
+    """Return how many advised rounds fit into a baseline round, and at least one, in 1/SCALE."""
+    counts = [environment[register] for register in _ROUND_COUNTS]
+    if get_minimum(*counts) < MIN_TIMED_ROUND_COUNT * SCALE:
+        return SCALE
+    baseline_us = environment[_ROUND_TIMES[False]] * SCALE // counts[False]
+    advised_us = environment[_ROUND_TIMES[True]] * SCALE // counts[True]
+    return get_maximum(baseline_us * SCALE // get_maximum(advised_us, 1), SCALE)
 
 
 def _select_groups(commands: _Sums, waits: _Sums) -> tuple[tuple[int, ...], list[int]]:
@@ -106,6 +128,8 @@ def _update_means(
     environment[_VIEW_COUNT] = view_count
     environment[_MEAN_LOAD] += (view_load - environment[_MEAN_LOAD]) // view_count
     environment[_LOAD] = get_maximum(environment[_MEAN_LOAD], view_load // MAX_LOAD_FACTOR + 1)
+    for register in (*_ROUND_TIMES, *_ROUND_COUNTS):
+        environment[register] -= environment[register] // BASELINE_VIEW_COUNT
     for group in groups:
         for register in (_BASELINE_COMMANDS[group], _BASELINE_WAITS[group]):
             total = environment[register]
@@ -122,14 +146,16 @@ def _add_excess(
     (group_count, groups), counts = item, iter(arguments)
     max_excess = environment[_LOAD] * CARRIED_ROUND_COUNT // group_count
     max_excess = get_maximum(max_excess, MIN_CARRIED_WAIT_COUNT * SCALE)
-    charged = 0
+    speedup, charged = _compute_speedup(environment), 0
     for group in groups:
         command_count, wait_count = next(counts), next(counts)
         commands, waits = (
             environment[_BASELINE_COMMANDS[group]],
             environment[_BASELINE_WAITS[group]],
         )
-        allowed = waits * SCALE // get_maximum(commands, 1) + MARGIN
+        latency = waits * SCALE // get_maximum(commands, 1) + MIN_LATENCY
+        # Faster rounds leave a command out more often within the same latency.
+        allowed = latency * speedup // SCALE + (MARGIN - MIN_LATENCY)
         excess = environment[_EXCESSES[group]] + wait_count * SCALE - command_count * allowed
         excess = get_maximum(excess, 0)
         environment[_EXCESSES[group]] = get_minimum(excess, max_excess)

@@ -49,6 +49,8 @@ def describe_protocol(spec: ExperimentSpec) -> ProtocolConstants:
             load_view_count=waits.LOAD_VIEW_COUNT,
             max_load_factor=waits.MAX_LOAD_FACTOR,
             min_carried_wait_count=waits.MIN_CARRIED_WAIT_COUNT,
+            min_latency=waits.MIN_LATENCY,
+            min_timed_round_count=waits.MIN_TIMED_ROUND_COUNT,
         ),
         features=(
             "cost-budgets",
