@@ -21,7 +21,7 @@ from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.load import KEY_BYTES
 from gact.state import request_row
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, NO_VALUE, REQUEST_OVERHEAD_BYTES, Commands
-from gact.state.requests import read_request
+from gact.state.requests import read_columns
 
 _KEY_LENGTH = KEY_BYTES.to_bytes(2, "little")
 _MAX_CHUNK_BYTES = 512 << 10
@@ -37,7 +37,7 @@ class CommandChunk(Struct, frozen=True, eq=False):
     columns: tuple[object, ...]  # what the addresses in `rows` point into
 
     def get_commands(self, index: int) -> Commands:
-        return read_request(self.rows[index], self).commands
+        return read_columns(self.rows[index].tolist(), self)
 
 
 class Workload:

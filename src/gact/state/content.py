@@ -27,7 +27,8 @@ class ContentScheme(Protocol):
     ) -> RequestTable:
         """Return the unsigned `requests`, which it may change, as the next of their sessions.
 
-        It advances `tails`, a `head_row` per session. Without `get_signer` it only hashes.
+        It advances `tails`, a `head_row` per session. Without `get_signer`, only the
+        result's DIGEST is meaningful.
         """
 
     def find_forged_request(

@@ -1,5 +1,6 @@
 """The `ContentScheme` of live nodes. Stored blocks and snapshots depend on each of its digests."""
 
+import struct
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -18,7 +19,7 @@ from gact.state.commands import (
     hash_session_head,
 )
 from gact.state.heads import iterate_heads
-from gact.state.requests import RequestTable, describe_requests
+from gact.state.requests import RequestTable, describe_requests, read_columns
 from gact.state.results import ResultTable, iterate_entries
 
 
@@ -37,21 +38,28 @@ class ExactContent:
     def sign_requests(
         self, requests: RequestTable, tails: IntArray, get_signer: Callable[[int], Signer] | None
     ) -> RequestTable:
-        signed = []
-        for request, stamp in zip(
-            requests, requests.rows[:, request_row.STAMP].tolist(), strict=True
-        ):
-            session, tail = request.session, tails[request.session]
-            link = session, tail.item(head_row.SEQUENCE) + 1, tail[head_row.DIGEST :].tobytes()
-            fields = *link, request.owner_nonce, request.commands
-            digest = hash_request(*fields, stamp)
-            statement = build_request_statement(self._cluster_id, digest)
-            signature = get_signer(session).sign(statement) if get_signer else b""
-            signed.append(Request(*fields, signature, stamp))
-            signed[-1].__dict__["digest"] = digest  # fills the cached property
-            tail[head_row.SEQUENCE], tail[head_row.DIGEST :] = link[1], _view_digests([digest])
+        rows, signed, digests = requests.rows, [], []
+        links: dict[int, tuple[int, bytes]] = {}
+        for row, owner in zip(rows.tolist(), requests.owners, strict=True):
+            session, stamp, _, nonce = row[: request_row.OWNER_NONCE + 1]
+            if session not in links:
+                ((_, head),) = iterate_heads(tails[session].tobytes())
+                links[session] = head.sequence, head.request_digest
+            sequence, previous_digest = links[session]
+            fields = session, sequence + 1, previous_digest, nonce, read_columns(row, owner)
+            digests.append(digest := hash_request(*fields, stamp))
+            links[session] = sequence + 1, digest
+            if get_signer is not None:
+                statement = build_request_statement(self._cluster_id, digest)
+                signed.append(Request(*fields, get_signer(session).sign(statement), stamp))
+                signed[-1].__dict__["digest"] = digest  # fills the cached property
+        for session, (sequence, digest) in links.items():
+            tails[session, head_row.SEQUENCE :] = sequence, *struct.unpack("4q", digest)
+        if get_signer is None:
+            rows[:, request_row.DIGEST :] = _view_digests(digests)
+            return requests
         table = self.tabulate_requests(signed)
-        table.rows[:, request_row.SCHEDULED_US] = requests.rows[:, request_row.SCHEDULED_US]
+        table.rows[:, request_row.SCHEDULED_US] = rows[:, request_row.SCHEDULED_US]
         return table
 
     def find_forged_request(

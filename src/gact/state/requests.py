@@ -18,7 +18,7 @@ from gact.state.compiled import request_kernels
 
 TOKEN_BYTES = 8
 
-_ROW = struct.Struct(f"<12q{TOKEN_BYTES}s24x{DIGEST_BYTES}s{DIGEST_BYTES}x")
+# The columns up to OWNER_NONCE, the TOKEN and the PREVIOUS_DIGEST.
 _LINK = struct.Struct(f"<4q64x{TOKEN_BYTES}s24x{DIGEST_BYTES}s")
 
 
@@ -46,11 +46,11 @@ class RequestTable(Sequence[Request]):
 
     def __getitem__(self, index: int | slice) -> Request | tuple[Request, ...]:
         if isinstance(index, slice):
-            return tuple(map(read_request, self.rows[index], self.owners[index]))
-        return read_request(self.rows[index], self.owners[index])
+            return tuple(map(_read_request, self.rows[index], self.owners[index]))
+        return _read_request(self.rows[index], self.owners[index])
 
     def __iter__(self) -> Iterator[Request]:
-        return map(read_request, self.rows, self.owners)
+        return map(_read_request, self.rows, self.owners)
 
     def __eq__(self, other: object) -> bool:
         if isinstance(other, RequestTable):
@@ -106,17 +106,30 @@ def describe_requests(requests: Sequence[Request]) -> RequestTable:
         ):
             token = request.signature if len(request.signature) == TOKEN_BYTES else b""
             link = request.session, request.stamp, request.sequence, request.owner_nonce
-            _LINK.pack_into(buffer, index * _ROW.size, *link, token, request.previous_digest)
+            _LINK.pack_into(
+                buffer, index * 8 * request_row.WIDTH, *link, token, request.previous_digest
+            )
             keys, values = commands.keys, commands.values
             lengths = count, commands.key_lengths, commands.value_lengths
             describe_commands(rows, index, *lengths, keys, len(keys), values, len(values))
     return RequestTable(rows, np.fromiter(requests, object, len(requests)))
 
 
-def read_request(row: IntArray, owner: object) -> Request:
+def read_columns(row: list[int], owner: object) -> Commands:
+    if type(owner) is Request:
+        return owner.commands
+    count = row[request_row.COMMAND_COUNT]
+    return Commands(
+        string_at(row[request_row.KEY_LENGTHS], 2 * count),
+        string_at(row[request_row.VALUE_LENGTHS], 4 * count),
+        string_at(row[request_row.KEYS], row[request_row.KEY_BYTES]),
+        string_at(row[request_row.VALUES], row[request_row.VALUE_BYTES]),
+    )
+
+
+def _read_request(row: IntArray, owner: object) -> Request:
     if type(owner) is Request:
         return owner
-    session, stamp, sequence, nonce, count, _, key_bytes, value_bytes, *rest = _ROW.unpack(row.data)
-    *addresses, token, previous_digest = rest
-    columns = map(string_at, addresses, (2 * count, 4 * count, key_bytes, value_bytes))
-    return Request(session, sequence, previous_digest, nonce, Commands(*columns), token, stamp)
+    session, stamp, sequence, nonce, token, previous_digest = _LINK.unpack_from(row.data)
+    commands = read_columns(row.tolist(), owner)
+    return Request(session, sequence, previous_digest, nonce, commands, token, stamp)
