@@ -20,6 +20,8 @@ from gact.consensus.messages import (
     RestartAnswer,
 )
 from gact.consensus.pacemaker import ROUND_START, ROUND_TIMER
+from gact.consensus.replica import ReplicaState
+from gact.consensus.sync import DOWNLOAD_TIMER
 from gact.core.effects import Effect
 from gact.core.environment import (
     NEVER,
@@ -116,6 +118,16 @@ class _TwinLogic(CorrectLogic):
         return state.replica.parameters, state.mode
 
 
+def _share_blocks(source: ReplicaState, state: NodeState, environment: Environment) -> NodeState:
+    """An instance that lacks a certified block takes it from `source`, instead of the network."""
+    replica = state.replica
+    is_lagging = replica.tree.tip.round < replica.entry.high_qc.round
+    if not is_lagging or source.tree.tip.digest != replica.entry.high_qc.block_digest:
+        return state
+    environment[DOWNLOAD_TIMER] = NEVER
+    return replace(state, replica=replace(replica, tree=source.tree, orphans=source.orphans))
+
+
 class EquivocatingNode(Behavior):
     """Instance k is connected to group k, to instance k of each colluder, and to nodes in no group.
 
@@ -161,6 +173,7 @@ class EquivocatingNode(Behavior):
                 states[index], effects = self._twin_logic.step(
                     states[index], own_event, environment
                 )
+                states[index] = _share_blocks(attack.replica, states[index], environment)
             outputs.append(effects)
         attack.behaviors[self] = tuple(states)
         return [
