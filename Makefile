@@ -9,7 +9,7 @@ DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 .PHONY: demo test lint install lock docs
 
 demo: .venv/runtime.stamp
-	$(BIN)/gact campaign examples/demo.toml --output $(DEMO_OUTPUT)
+	$(BIN)/gact campaign examples/demo.toml --explain 0 --output $(DEMO_OUTPUT)
 
 # Each live test gets eight cores, because a saturated host makes its verdict inconclusive.
 test: lint
