@@ -80,14 +80,10 @@ def execute_spans(
         first_count, first_bytes, read_bytes = result_count, result_bytes, 0
         for request in range(spans[2 * span], spans[2 * span] + spans[2 * span + 1]):
             row = request * request_row.WIDTH
-            keys, lengths = (
-                requests[row + request_row.KEYS],
-                requests[row + request_row.VALUE_LENGTHS],
-            )
-            count, values = (
-                requests[row + request_row.COMMAND_COUNT],
-                requests[row + request_row.VALUES],
-            )
+            keys = requests[row + request_row.KEYS]
+            lengths = requests[row + request_row.VALUE_LENGTHS]
+            count = requests[row + request_row.COMMAND_COUNT]
+            values = requests[row + request_row.VALUES]
             for command in range(count):
                 prefetch_memory(
                     get_address(buckets) + 16 * (load_int64(keys, command) & bucket_mask)
@@ -111,10 +107,8 @@ def execute_spans(
                     copy_memory(get_address(results) + result_bytes, source, length)
                     result_lengths[result_count] = length if offset else _NO_VALUE
                     result_count, result_bytes = result_count + 1, result_bytes + length
-        sizes[2 * span], sizes[2 * span + 1] = (
-            result_count - first_count,
-            result_bytes - first_bytes,
-        )
+        sizes[2 * span] = result_count - first_count
+        sizes[2 * span + 1] = result_bytes - first_bytes
         span += 1
     counters[2], counters[3] = result_count, result_bytes
     return span

@@ -17,6 +17,7 @@ from gact.client.session_row import (
     NOT_OWNED,
     OPEN_BYTES,
     OPEN_COUNT,
+    OUTCOME_WIDTH,
     REFUSED_SEQUENCE,
     RESULT_QUERY_COUNT,
     RESULT_RETRY_US,
@@ -31,8 +32,6 @@ from gact.core.environment import NEVER
 from gact.native.memory import Int64Column
 from gact.state import head_row, request_row, result_row
 from gact.state.kernel_support import are_equal_digests, copy_words, get_head_sequence
-
-_OUTCOME_WIDTH = 5
 
 
 def _get_size_bytes(requests: IntArray, index: int) -> int:
@@ -253,7 +252,7 @@ def acknowledge_requests(
                 sessions[row + HAS_UNSENT] |= sessions[row + SENT_COUNT] < end - start
                 if sessions[row + RESULT_RETRY_US] == NEVER:
                     _restart_result_timer(sessions, row, retry_us)
-                outcome, outcome_count = outcome_count * _OUTCOME_WIDTH, outcome_count + 1
+                outcome, outcome_count = outcome_count * OUTCOME_WIDTH, outcome_count + 1
                 outcomes[outcome], outcomes[outcome + 1] = session, new[head + head_row.SEQUENCE]
                 outcomes[outcome + 2], outcomes[outcome + 3] = count, command_count
                 outcomes[outcome + 4] = wait_us

@@ -146,10 +146,8 @@ class Router:
         requests, counts = sessions.requests.rows, np.empty(4, np.int64)
         open_indexes = np.empty(len(requests), np.int64)
         awaited = np.empty(len(requests) + len(sessions.awaited), np.int64)
-        outcomes, foreign_indexes = (
-            np.empty((new_count, 5), np.int64),
-            np.empty(new_count, np.int64),
-        )
+        outcomes = np.empty((new_count, session_row.OUTCOME_WIDTH), np.int64)
+        foreign_indexes = np.empty(new_count, np.int64)
         inputs = *tables, requests, sessions.awaited, reply.heads, new_count
         settings = (
             now_us,
@@ -240,10 +238,8 @@ class Router:
                 MAX_COPY_BYTES // self._get_size_bytes(first_index) or 1, MAX_COPY_COUNT
             )
             copy_count = min(4 * row.item(session_row.COPY_COUNT), max_count)
-        row[session_row.COPY_COUNT], row[session_row.RETRY_ROUND] = (
-            copy_count,
-            tracker.progress_round,
-        )
+        row[session_row.COPY_COUNT] = copy_count
+        row[session_row.RETRY_ROUND] = tracker.progress_round
         # A leader that lacks an earlier request answers "gap", so the last one is enough.
         sent_count = row.item(session_row.SENT_COUNT)
         copies = [(tracker.leader, first_index + sent_count - 1)] if sent_count else []

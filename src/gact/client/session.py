@@ -59,10 +59,8 @@ class Sessions:
                 f"another process committed request {head[head_row.SEQUENCE]} while this "
                 "one owned the session; give each host the keys of different sessions"
             )
-        indexes, own = (
-            np.arange(len(self.requests)),
-            self.get_range(session, session_row.OPEN_COUNT),
-        )
+        indexes = np.arange(len(self.requests))
+        own = self.get_range(session, session_row.OPEN_COUNT)
         obsolete_requests = self.requests.select_rows(indexes[own])
         self.requests = self.requests.select_rows(np.delete(indexes, own))
         self.rows[session, [session_row.OPEN_COUNT, session_row.OPEN_BYTES]] = 0

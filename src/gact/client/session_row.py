@@ -25,3 +25,4 @@
 ) = range(20)
 
 NOT_OWNED = -1
+OUTCOME_WIDTH = 5  # see `OutcomeListener.handle_acknowledgements`

@@ -246,7 +246,6 @@ class ReadResults(WireStruct, frozen=True, tag=18):
 class Redirect(WireStruct, frozen=True, tag=19):
     """The certificates name the current round and its leader."""
 
-    session: int
     certificates: Certificates
 
 

@@ -141,10 +141,8 @@ class Offers:
         return waits
 
     def _skip_requests(self, session: int, sequence: int, expiry_us: int, now_us: int) -> None:
-        schedules, position = (
-            self._schedules[session],
-            self._cursors.item(session, offer_row.POSITION),
-        )
+        schedules = self._schedules[session]
+        position = self._cursors.item(session, offer_row.POSITION)
         waits, index, end = schedules.measure_waits(position, expiry_us, now_us)
         schedule = schedules.items[index][0]
         self._on_expiry(now_us, session, sequence, schedule.first_request_index + end, waits)

@@ -13,6 +13,7 @@ from gact.consensus.replica import Replica
 from gact.core.environment import NEVER, Register, Slot
 from gact.core.local import read_exact
 from gact.native.loader import KernelModule
+from gact.node import subscription_row
 from gact.node.inputs import Submissions
 from gact.state.content import list_paths
 from gact.state.heads import view_heads
@@ -24,8 +25,6 @@ else:
 
 SUBSCRIPTION_VIEW_COUNT = 3
 """A session hears from a node for this many views after the view of its last `Submit`."""
-
-_SUBSCRIPTION_WIDTH, _REPLY_WIDTH = 6, 5  # of the kernels' rows
 
 _SUBSCRIPTIONS: Slot[IntArray | None] = Slot("subscriptions", None)
 PUBLISHING_VIEW = Register("publishing_view", NEVER)
@@ -39,7 +38,7 @@ class ClientService:
         self._replica = replica
         self._tree = tree = replica.tree
         stored = replica.environment.load_slot(_SUBSCRIPTIONS)
-        shape = replica.config.session_count, _SUBSCRIPTION_WIDTH
+        shape = replica.config.session_count, subscription_row.WIDTH
         self._subscriptions = np.zeros(shape, np.int64) if stored is None else stored.copy()
         # The block whose execution digests the tip certifies.
         self._executed = executed = tree.get_committed_block(tree.tip.header.execution.height)
@@ -59,16 +58,14 @@ class ClientService:
                 sequence = submit.requests[0].sequence if submit.requests else 0
                 self._send_reply(session, Refusal(session, sequence, "catching-up"))
             return
-        replies = np.empty((len(submits), _REPLY_WIDTH), np.int64)
+        replies = np.empty((len(submits), subscription_row.REPLY_WIDTH), np.int64)
         inputs = self._subscriptions, submits, len(submits), requests.rows, *self._heads
         if count := kernels.renew_subscriptions(
             *inputs, view, view + SUBSCRIPTION_VIEW_COUNT, replies
         ):
             self._send_replies(replies[:count])
-        heads, now_us = (
-            (tree.committed.head_rows, tree.tip.head_rows),
-            read_exact(environment.now_us),
-        )
+        heads = tree.committed.head_rows, tree.tip.head_rows
+        now_us = read_exact(environment.now_us)
         mempool, refusals = load_mempool(environment).add_requests(
             replica.shared, submits, requests, *heads, now_us
         )
@@ -85,10 +82,8 @@ class ClientService:
         is_leading = node_id in (tip.header.proposer, entry.leader)
         # The next leader answers from here on; the old one would only repeat it.
         has_handed_over = is_leading and entry.leader != node_id and entry.round == tip.round + 1
-        replies, flags = (
-            np.empty((len(subscriptions), _REPLY_WIDTH), np.int64),
-            np.empty(2, np.int64),
-        )
+        replies = np.empty((len(subscriptions), subscription_row.REPLY_WIDTH), np.int64)
+        flags = np.empty(2, np.int64)
         inputs = subscriptions, len(subscriptions), *self._heads, entry.view
         if count := kernels.publish_progress(*inputs, is_leading, has_handed_over, replies, flags):
             self._send_replies(replies[:count])
@@ -116,8 +111,7 @@ class ClientService:
             if result_sequences:
                 self._send_results(result_sequences)
             if redirected:
-                certificates = self._replica.entry.certificates
-                self._send_reply(redirected[0], Redirect(redirected[0], certificates))
+                self._send_reply(redirected[0], Redirect(self._replica.entry.certificates))
 
     def _send_acknowledgement(self, sessions: list[int]) -> None:
         block, proof, indexes = self._tree.committed, self._tree.commit_proof, np.array(sessions)

@@ -1,26 +1,20 @@
-"""The compiled passes of the client service. Only `gact.native.compiler` imports this module.
-
-Each writes the replies that are due as rows: the session's group, the session, whether its head is
-due, the first sequence whose results are due or else 0, and whether the view is due.
-"""
+"""The compiled passes of the client service. Only `gact.native.compiler` imports this module."""
 
 from gact.arrays import IntArray
 from gact.consensus import submit_row
 from gact.native.memory import Int64Column
+from gact.node.subscription_row import (
+    ACKNOWLEDGED_SEQUENCE,
+    GROUP,
+    KNOWN_VIEW,
+    LAST_VIEW,
+    REPLY_WIDTH,
+    REPORTED_SEQUENCE,
+    SUBMITTED_SEQUENCE,
+    WIDTH,
+)
 from gact.state import request_row
 from gact.state.kernel_support import get_head_sequence
-
-# The columns of a session's subscription.
-(
-    _LAST_VIEW,  # 0: it has none
-    _KNOWN_VIEW,
-    _SUBMITTED_SEQUENCE,
-    _ACKNOWLEDGED_SEQUENCE,
-    _REPORTED_SEQUENCE,  # results up to here were sent, or certified before the subscription
-    _GROUP,
-    _WIDTH,
-) = range(7)
-_REPLY_WIDTH = 5
 
 
 def _add_reply(
@@ -33,14 +27,14 @@ def _add_reply(
     count: int,
 ) -> int:
     """Note what of the committed `sequence` and `view` is new. Return the count of `replies`."""
-    row, reply = session * _WIDTH, count * _REPLY_WIDTH
-    has_head = sequence > subscriptions[row + _ACKNOWLEDGED_SEQUENCE]
-    has_view = view > subscriptions[row + _KNOWN_VIEW]
+    row, reply = session * WIDTH, count * REPLY_WIDTH
+    has_head = sequence > subscriptions[row + ACKNOWLEDGED_SEQUENCE]
+    has_view = view > subscriptions[row + KNOWN_VIEW]
     if has_head:
-        subscriptions[row + _ACKNOWLEDGED_SEQUENCE] = sequence
+        subscriptions[row + ACKNOWLEDGED_SEQUENCE] = sequence
     if has_view:
-        subscriptions[row + _KNOWN_VIEW] = view
-    replies[reply], replies[reply + 1] = subscriptions[row + _GROUP] or ~session, session
+        subscriptions[row + KNOWN_VIEW] = view
+    replies[reply], replies[reply + 1] = subscriptions[row + GROUP] or ~session, session
     replies[reply + 2], replies[reply + 3], replies[reply + 4] = has_head, result_sequence, has_view
     return count + bool(has_head or has_view or result_sequence > 0)
 
@@ -60,22 +54,22 @@ def renew_subscriptions(
     count = 0
     for submit in range(0, submit_count * submit_row.WIDTH, submit_row.WIDTH):
         session = submits[submit + submit_row.SESSION]
-        row = session * _WIDTH
-        if not subscriptions[row + _LAST_VIEW]:
-            subscriptions[row + _SUBMITTED_SEQUENCE] = 0
-            subscriptions[row + _REPORTED_SEQUENCE] = get_head_sequence(executed_heads, session)
+        row = session * WIDTH
+        if not subscriptions[row + LAST_VIEW]:
+            subscriptions[row + SUBMITTED_SEQUENCE] = 0
+            subscriptions[row + REPORTED_SEQUENCE] = get_head_sequence(executed_heads, session)
         request_count = submits[submit + submit_row.REQUEST_COUNT]
         if request_count:
             last = (
                 submits[submit + submit_row.FIRST_REQUEST] + request_count - 1
             ) * request_row.WIDTH
-            subscriptions[row + _SUBMITTED_SEQUENCE] = requests[last + request_row.SEQUENCE]
-        subscriptions[row + _LAST_VIEW] = last_view
-        subscriptions[row + _KNOWN_VIEW] = submits[submit + submit_row.VIEW]
-        subscriptions[row + _ACKNOWLEDGED_SEQUENCE] = submits[
+            subscriptions[row + SUBMITTED_SEQUENCE] = requests[last + request_row.SEQUENCE]
+        subscriptions[row + LAST_VIEW] = last_view
+        subscriptions[row + KNOWN_VIEW] = submits[submit + submit_row.VIEW]
+        subscriptions[row + ACKNOWLEDGED_SEQUENCE] = submits[
             submit + submit_row.ACKNOWLEDGED_SEQUENCE
         ]
-        subscriptions[row + _GROUP] = submits[submit + submit_row.GROUP]
+        subscriptions[row + GROUP] = submits[submit + submit_row.GROUP]
         sequence = get_head_sequence(proven_heads, session)
         result_sequence = submits[submit + submit_row.OVERDUE_RESULT_SEQUENCE]
         count = _add_reply(subscriptions, session, sequence, result_sequence, view, replies, count)
@@ -96,23 +90,23 @@ def publish_progress(
     """Return the number of `replies`. `flags`: a subscription remains; one awaits an answer."""
     count = flags[0] = flags[1] = 0
     for session in range(session_count):
-        row = session * _WIDTH
-        if not subscriptions[row + _LAST_VIEW]:
+        row = session * WIDTH
+        if not subscriptions[row + LAST_VIEW]:
             continue
-        submitted_sequence, sequence = subscriptions[row + _SUBMITTED_SEQUENCE], 0
-        if is_leading or subscriptions[row + _ACKNOWLEDGED_SEQUENCE] < submitted_sequence:
+        submitted_sequence, sequence = subscriptions[row + SUBMITTED_SEQUENCE], 0
+        if is_leading or subscriptions[row + ACKNOWLEDGED_SEQUENCE] < submitted_sequence:
             sequence = get_head_sequence(proven_heads, session)
-        reported_sequence, result_sequence = subscriptions[row + _REPORTED_SEQUENCE], 0
+        reported_sequence, result_sequence = subscriptions[row + REPORTED_SEQUENCE], 0
         if get_head_sequence(executed_heads, session) > reported_sequence:
-            subscriptions[row + _REPORTED_SEQUENCE] = get_head_sequence(executed_heads, session)
+            subscriptions[row + REPORTED_SEQUENCE] = get_head_sequence(executed_heads, session)
             if is_leading or reported_sequence < submitted_sequence:
                 result_sequence = reported_sequence + 1
         count = _add_reply(subscriptions, session, sequence, result_sequence, view, replies, count)
-        if view > subscriptions[row + _LAST_VIEW] or has_handed_over:
-            subscriptions[row + _LAST_VIEW] = 0
+        if view > subscriptions[row + LAST_VIEW] or has_handed_over:
+            subscriptions[row + LAST_VIEW] = 0
             continue
         answered_sequence = min(
-            subscriptions[row + _ACKNOWLEDGED_SEQUENCE], subscriptions[row + _REPORTED_SEQUENCE]
+            subscriptions[row + ACKNOWLEDGED_SEQUENCE], subscriptions[row + REPORTED_SEQUENCE]
         )
         flags[0] = 1
         flags[1] |= answered_sequence < submitted_sequence

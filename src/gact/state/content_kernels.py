@@ -160,11 +160,9 @@ def hash_results(
     rows: IntArray, count: int, read_counts: bytes, value_lengths: bytes, values: bytes
 ) -> int:
     address, width = get_address(rows), result_row.WIDTH
-    counts, lengths, data = (
-        get_address(read_counts),
-        get_address(value_lengths),
-        get_address(values),
-    )
+    counts = get_address(read_counts)
+    lengths = get_address(value_lengths)
+    data = get_address(values)
     for index in range(count):
         row = index * width
         count_bytes = 4 * rows[row + result_row.REQUEST_COUNT]

@@ -55,7 +55,10 @@ def summarize_payload(requests: RequestTable, heads: bytes, round_number: int) -
     count, session_count = len(requests.rows), len(heads) // HEAD_BYTES
     next_heads, session_counts = view_heads(bytearray(heads)), np.zeros(session_count, np.uint8)
     waits = np.zeros((MAX_WAIT_ROUND_COUNT + 1, MAX_GROUP_COUNT), np.int64)
-    spans, last_indexes = np.empty((count, _SPAN.size >> 3), np.int64), np.empty(count, np.int64)
+    spans, last_indexes = (
+        np.empty((count, head_row.SPAN_WIDTH), np.int64),
+        np.empty(count, np.int64),
+    )
     totals = np.empty(4, np.int64)
     outputs = next_heads, session_counts, waits, spans, last_indexes, totals
     is_chained = request_kernels.summarize_requests(requests.rows, count, round_number, *outputs)

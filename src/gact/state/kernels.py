@@ -153,10 +153,8 @@ def apply_commands(
         session = row + request_row.SESSION
         if request == 0 or requests[session] != requests[session - request_row.WIDTH]:
             free_bytes = max_result_bytes
-        lengths, address = (
-            requests[row + request_row.VALUE_LENGTHS],
-            requests[row + request_row.VALUES],
-        )
+        lengths = requests[row + request_row.VALUE_LENGTHS]
+        address = requests[row + request_row.VALUES]
         first_count, get_count, result_bytes = result_count, 0, 0
         for index in range(requests[row + request_row.COMMAND_COUNT]):
             entry, length = 2 * ids[position], load_uint32(lengths, index)

@@ -8,8 +8,6 @@ from gact.state import head_row, request_row
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, NO_VALUE, REQUEST_OVERHEAD_BYTES
 from gact.state.kernel_support import are_equal_digests, copy_words, is_legal_request
 
-_SPAN_WIDTH = 8
-
 
 def describe_commands(
     rows: IntArray,
@@ -119,10 +117,10 @@ def summarize_requests(
         )
         is_chained &= is_next and session >= previous_session
         if session != previous_session or not is_next:
-            span = span_count * _SPAN_WIDTH
+            span = span_count * head_row.SPAN_WIDTH
             spans[span], spans[span + 1], spans[span + 3] = session, sequence, 0
             span_count += 1
-        span = (span_count - 1) * _SPAN_WIDTH
+        span = (span_count - 1) * head_row.SPAN_WIDTH
         spans[span + 2] = heads[head + head_row.SEQUENCE] = sequence
         spans[span + 3] += own_count
         copy_words(spans, span + 4, rows, row + request_row.DIGEST, 4)
