@@ -58,7 +58,7 @@ class Kernel:
             arrays.processes[name] = NEVER
         arrays.processes["arrival_row"][node_count:] = range(address_count - node_count)
         self.columns: dict[int, dict[Register | Table | Routine, int]] = {NONE: {}}  # by scope
-        self._column_count = 1  # so that a column is never false
+        self.run["column_count"] = 1  # so that a column is never false
         self._item_count = self._disk_operation_count = 0
         self._call_count = self._call_effect_count = 0
         self.reserve_space(16, 4)
@@ -116,8 +116,8 @@ class Kernel:
 
     def add_column(self, scope: int, item: Register | Table | Routine) -> int:
         """Give `item` its column in every node. `scope` is a routine's column, or NONE."""
-        column = self.columns[scope][item] = self._column_count
-        self._column_count += 1
+        column = self.columns[scope][item] = int(self.run["column_count"])
+        self.run["column_count"] += 1
         columns = self.grow_array("columns", column + 1)
         registers = self.grow_array("registers", len(columns), axis=1)
         if isinstance(item, Routine):

@@ -2,7 +2,11 @@
 
 from typing import Any
 
-from gact.runtime.sim.kernel.layout import MESSAGE, Arrays
+from gact.runtime.sim.kernel.layout import MESSAGE, REPORT_ARRIVAL, Arrays
+
+_MAX_COLUMN_COUNT = (
+    128  # columns are in the order of their first use, so later ones are rarely used
+)
 
 
 def prefetch_bytes(array: Any, flat_index: int, size_bytes: int) -> None:
@@ -10,9 +14,11 @@ def prefetch_bytes(array: Any, flat_index: int, size_bytes: int) -> None:
 
 
 def prefetch_event(arrays: Arrays, index: int) -> None:
-    node, run = arrays.events[index].destination, arrays.run[0]
-    if node != run.node:
-        prefetch_bytes(arrays.processes, node, 256)
-        if arrays.events[index].kind == MESSAGE:
-            prefetch_bytes(arrays.registers, node * arrays.registers.shape[1], 768)
-            prefetch_bytes(arrays.mailboxes, node * 2 * arrays.mailboxes.shape[1], 16)
+    node, kind, run = arrays.events[index].destination, arrays.events[index].kind, arrays.run[0]
+    if kind == REPORT_ARRIVAL or node == run.node:
+        return
+    prefetch_bytes(arrays.processes, node, 320)
+    if kind == MESSAGE:
+        size_bytes = 8 * min(run.column_count, _MAX_COLUMN_COUNT)
+        prefetch_bytes(arrays.registers, node * arrays.registers.shape[1], size_bytes + 56)
+        prefetch_bytes(arrays.mailboxes, node * 2 * arrays.mailboxes.shape[1], 16)
