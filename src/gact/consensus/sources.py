@@ -6,6 +6,7 @@ in four of the rest go to the node's own host.
 """
 
 from bisect import bisect
+from functools import reduce
 
 from gact.consensus.effects import OptionalMilestone
 from gact.consensus.replica import Replica
@@ -13,7 +14,7 @@ from gact.core.config import NO_NODE
 from gact.core.environment import Register, Table
 from gact.core.local import get_maximum, get_minimum, look_up, read_exact
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
-from gact.core.selection import flag_different, select_value
+from gact.core.selection import flag_different, flag_less, select_value
 from gact.crypto.bitmaps import has_node
 
 _UNFILTERED_PERIOD = 4
@@ -79,9 +80,11 @@ def _rotate_peers(replica: Replica, count: int) -> int:
 
 
 def record_timeout(replica: Replica, peer: int, flag: int = 1) -> None:
-    """With `flag` 0, nothing changes."""
-    environment = replica.environment
-    if peer in replica.parameters.peers:
+    """If `flag` is 1 and `peer` is an advised one, it loses that preference."""
+    environment, members = replica.environment, list_advised_members(replica)
+    if members:
+        distance = reduce(get_minimum, [abs(peer - member) for member in members])
+        flag *= 1 - get_minimum(distance, 1)
         flag = get_maximum(flag, environment.load_value(_IS_UNRESPONSIVE, peer))
         environment.store_value(_IS_UNRESPONSIVE, peer, flag)
 
@@ -98,3 +101,11 @@ def list_peer_delays(replica: Replica) -> tuple[int, ...]:
     """Return the encoded response times of the last few fetches, oldest first."""
     environment = replica.environment
     return tuple([environment[register] for register in _PEER_DELAYS])
+
+
+def estimate_delay_us(replica: Replica) -> int:
+    """Return the shortest of the last few response times, or 0 if there is none."""
+    *earlier, shortest = list_peer_delays(replica)
+    for delay in earlier:
+        shortest = get_minimum(shortest, select_value(flag_less(delay, 0), shortest, delay))
+    return get_maximum(shortest, 0) // encode_peer_delay(0, 1)

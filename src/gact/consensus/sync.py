@@ -4,12 +4,11 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from gact.consensus import sync_short
 from gact.consensus.replica import Replica
 from gact.consensus.sync_download import Download, create_download_state
 from gact.consensus.sync_state import DownloadState
 from gact.core.environment import NEVER, Register, Slot, Timer
-
-_MAX_RELAYED_LAG_ROUND_COUNT = 8
 
 DOWNLOAD_TIMER = Timer("download")
 _DOWNLOAD: Slot[DownloadState | None] = Slot("download", None)
@@ -45,7 +44,7 @@ def record_relayed_progress(replica: Replica) -> None:
 
     The lag is bounded, because any member can send old proposals slowly.
     """
-    is_near = replica.entry.round - replica.tree.tip.round <= _MAX_RELAYED_LAG_ROUND_COUNT
+    is_near = replica.entry.round - replica.tree.tip.round <= sync_short.MAX_SHORT_GAP_ROUND_COUNT
     if is_near and replica.shared.relay_tree.has_shared_links:
         _stop_download(replica)
         update_timer(replica)
@@ -57,7 +56,7 @@ def _stop_download(replica: Replica) -> None:
         environment.store_slot(_DOWNLOAD, None)
         environment[_HAS_DOWNLOAD] = 0
         replica.orphans = replace(replica.orphans, extra_capacity_bytes=0)
-    environment[DOWNLOAD_TIMER] = NEVER
+    environment[DOWNLOAD_TIMER], environment[sync_short.ATTEMPT_COUNT] = NEVER, 0
 
 
 def open_download(replica: Replica) -> Download:
@@ -70,9 +69,18 @@ def open_download(replica: Replica) -> Download:
 
 
 def handle_timer(replica: Replica) -> None:
+    if not has_download(replica) and (deadline_us := sync_short.send_queries(replica)) is not None:
+        replica.environment[DOWNLOAD_TIMER] = deadline_us
+        return
     download = open_download(replica)
     download.pool.expire_sources()
     continue_download(replica, download)
+
+
+def continue_without_download(replica: Replica) -> None:
+    """A response has advanced the tip. If blocks are still missing, ask again at once."""
+    sync_short.record_progress(replica)
+    replica.environment[DOWNLOAD_TIMER] = replica.environment.now_us
 
 
 def continue_download(replica: Replica, download: Download) -> None:

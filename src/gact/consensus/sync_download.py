@@ -4,6 +4,7 @@ from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
+from gact.consensus import sync_short
 from gact.consensus.effects import Send
 from gact.consensus.messages import (
     ChunkQuery,
@@ -67,6 +68,7 @@ def create_download_state(replica: Replica) -> DownloadState:
         # A late response to an earlier download, which ended at a lower tip, matches no query.
         query_id=tip.round << 20,
         block_bytes=HEADER_BYTES + tip.header.payload_bytes,
+        backoff=1 + read_exact(replica.environment[sync_short.ATTEMPT_COUNT]),
         switch_delay_us=_INITIAL_SWITCH_TIMEOUT_COUNT * config.base_timeout_us,
         probe_us=read_exact(replica.environment.now_us) + config.base_timeout_us,
         window=DownloadWindow(bytes_per_s, config.base_timeout_us),

@@ -25,20 +25,22 @@ def _handle_sync_query(replica: Replica, query: messages.SyncQuery) -> None:
 def _handle_sync_response(replica: Replica, response: messages.SyncResponse) -> None:
     if not sync.is_lagging(replica) or not 0 < len(response.proposals) <= MAX_RESPONSE_BLOCK_COUNT:
         return
-    previous_tip, sender = replica.tree.tip, read_exact(replica.environment.sender)
+    previous_tip, sender = replica.tree.tip, replica.environment.sender
     download = sync.open_download(replica) if sync.has_download(replica) else None
     is_valid = _add_blocks(replica, response)
     chain.link_orphans(replica)
     if download is not None:
-        download.record_blocks(sender, response, is_valid)
+        download.record_blocks(read_exact(sender), response, is_valid)
         sync.continue_download(replica, download)
     tree = replica.tree
     if tree.tip is not previous_tip:
+        if download is None:
+            sync.continue_without_download(replica)
         rounds.react_to_progress(replica)
     elif (
         is_valid
         and download is not None
-        and download.is_unanswered(sender, response.query_id)
+        and download.is_unanswered(read_exact(sender), response.query_id)
         and (last := tree.find_block(response.last_qc.block_digest))
         and last is not tree.tip
     ):

@@ -9,7 +9,6 @@ from gact.consensus.sync_state import DownloadState
 from gact.consensus.sync_window import MEMBER_RATE_DIVISOR
 from gact.core.config import ClusterConfig
 from gact.core.local import read_exact
-from gact.core.parameters import decode_peer_delays
 
 _MAX_ACTIVE_COUNT = 8
 _MAX_KNOWN_COUNT = 32
@@ -172,6 +171,5 @@ class SourcePool:
         return min(timeout_us, self.retry_us * _MAX_TIMEOUT_RETRY_COUNT)
 
     def _estimate_latency_us(self) -> int:
-        samples = decode_peer_delays(map(read_exact, sources.list_peer_delays(self._replica)))
-        delays_us = [delay_us for _, delay_us in samples]
-        return min(delays_us, default=self._state.window.round_trip_us)
+        delay_us = read_exact(sources.estimate_delay_us(self._replica))
+        return delay_us or self._state.window.round_trip_us
