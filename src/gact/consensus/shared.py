@@ -17,6 +17,7 @@ from gact.consensus.relay_tree import RelayTree
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.crypto.bitmaps import list_nodes
+from gact.crypto.hashing import hash_bytes
 from gact.crypto.scheme import SignatureScheme
 
 _CACHE_SIZE = 256
@@ -107,6 +108,13 @@ class SharedWork:
         genesis_digest = self.validator.genesis.block.digest
         self.genesis_qc = QuorumCertificate(0, genesis_digest, NO_NODE, b"", b"", b"")
         self.verifier = CachingVerifier(config, scheme, self.schedule, self.genesis_qc)
-        # By digest, while any download holds it: nodes that assemble a chunk keep one copy.
-        self.chunks: WeakValueDictionary[bytes, SharedChunk] = WeakValueDictionary()
+        self._chunks: WeakValueDictionary[bytes, SharedChunk] = WeakValueDictionary()
         self.list_signers = lru_cache(maxsize=4)(lambda bitmap: tuple(list_nodes(bitmap)))
+
+    def verify_chunk(self, digest: bytes, data: bytes) -> SharedChunk | None:
+        """Return None unless `data` has `digest`. Concurrent downloads get one copy of it."""
+        if (chunk := self._chunks.get(digest)) is not None:
+            return chunk if chunk.data == data else None
+        if hash_bytes(data) != digest:
+            return None
+        return self._chunks.setdefault(digest, SharedChunk(data))

@@ -7,7 +7,6 @@ from gact.consensus.messages import SnapshotOffer
 from gact.consensus.records import Checkpoint
 from gact.consensus.shared import SharedChunk, SharedWork
 from gact.consensus.sync_source import PendingQuery, SyncSource
-from gact.crypto.hashing import hash_bytes
 from gact.state.digests import Snapshot, hash_snapshot
 from gact.state.snapshots import CHUNK_BYTES
 
@@ -90,9 +89,9 @@ class SnapshotTransfer:
             return True
         del source.partial_chunks[index]
         digest, chunk = self.offer.chunk_digests[index], b"".join(parts)
-        if hash_bytes(chunk) != digest:
+        if (verified := shared.verify_chunk(digest, chunk)) is None:
             return False
-        self._chunks[digest] = shared.chunks.setdefault(digest, SharedChunk(chunk))
+        self._chunks[digest] = verified
         del self._missing[index]
         return True
 

@@ -4,6 +4,7 @@ All nodes of an experiment run it. A behavior asks whether the node is one of it
 that changes the step, so in the simulator Byzantine and correct nodes share all other steps.
 """
 
+from bisect import bisect
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from typing import Any, ClassVar, TypeVar
@@ -17,7 +18,7 @@ from gact.consensus.shared import SharedWork
 from gact.core.effects import Effect
 from gact.core.environment import Environment, Timer
 from gact.core.local import look_up
-from gact.node.inputs import Input, TimerExpiry
+from gact.node.inputs import Input, Start, TimerExpiry
 from gact.node.interface import NodeStatus
 from gact.node.step import CorrectLogic, NodeState
 from gact.spec.faults import ByzantineSpec
@@ -46,6 +47,7 @@ class Attack(Struct):
         return self.node.replica
 
 
+_Outgoing = Transmission | Resend
 InnerStep = Callable[[Input], list[Effect]]
 _EffectT = TypeVar("_EffectT", bound=Transmission | Resend)
 
@@ -106,7 +108,7 @@ class Behavior:
         effects: list[Effect] = []
         for effect in step_inner(received):
             if (
-                isinstance(effect, Transmission | Resend)
+                isinstance(effect, _Outgoing)
                 and self.may_rewrite(effect)
                 and self.is_active(attack, _count_relayed_copies(effect))
             ):
@@ -135,6 +137,12 @@ class ByzantineLogic:
         self.policy = logic.policy
         self._logic = logic
         self._behaviors = behaviors
+        self._bounds_us = sorted({time_us for x in behaviors for time_us in (x.start_us, x.end_us)})
+        # The behaviors whose windows are open before the first bound, and from each bound on.
+        self._open_behaviors = [
+            [item for item in behaviors if item.start_us <= time_us < item.end_us]
+            for time_us in (-1, *self._bounds_us)
+        ]
 
     def create_state(self) -> NodeState:
         return self._logic.create_state()
@@ -142,10 +150,15 @@ class ByzantineLogic:
     def step(
         self, state: NodeState | ByzantineState, event: Input, environment: Environment
     ) -> tuple[NodeState | ByzantineState, list[Effect]]:
+        behaviors = self._behaviors
         if isinstance(state, ByzantineState):
-            node, states = state.node, dict(zip(self._behaviors, state.behaviors, strict=True))
+            node, states = state.node, dict(zip(behaviors, state.behaviors, strict=True))
         else:
-            node, states = state, dict.fromkeys(self._behaviors)
+            node, states = state, dict.fromkeys(behaviors)
+            if not isinstance(event, (Start, TimerExpiry)):  # these arm and end behaviors' timers
+                behaviors = self._open_behaviors[bisect(self._bounds_us, environment.now_us)]
+                if not behaviors:
+                    return self._logic.step(state, event, environment)
         attack = Attack(environment, node, states)
 
         def step_node(event: Input) -> list[Effect]:
@@ -153,7 +166,7 @@ class ByzantineLogic:
             return effects
 
         step: InnerStep = step_node
-        for behavior in self._behaviors:
+        for behavior in behaviors:
             step = partial(behavior.wrap_step, attack, step)
         effects = step(event)
         if all(item is None for item in states.values()):
