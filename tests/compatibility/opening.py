@@ -45,10 +45,10 @@ def open_result(case, expected):
     run_gact("check", directory, "--set=verdict.window_s=5", allowed_statuses=(0, 1))
     run_gact("report", directory)
     run_gact("compare", directory, directory)
+    run_gact("export", directory, "--output", case / "calls.parquet")
     # These execute the stored run again, so they may name the version that they need.
     run_gact("replay", directory, allowed_statuses=[4])
-    run_gact("export", directory, "--output", case / "calls.parquet", allowed_statuses=(0, 2, 4))
-    run_gact("explain", directory, allowed_statuses=(0, 2, 4))
+    run_gact("explain", directory, allowed_statuses=(0, 4))
 
 
 def open_campaign(case, expected):
