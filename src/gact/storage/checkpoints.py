@@ -6,7 +6,6 @@ from msgspec import Meta, Struct, msgpack
 
 from gact.consensus.messages import SnapshotOffer
 from gact.consensus.records import Checkpoint, RecoveredState, SafetyRecord
-from gact.crypto.hashing import hash_bytes
 from gact.state.digests import Snapshot
 from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame
@@ -56,8 +55,7 @@ def read_checkpoint(directory: Directory) -> StoredCheckpoint | None:
         return None
     chunks = []
     for digest, size_bytes in manifest.chunks:
-        chunk = reader.read_bytes(size_bytes)
-        if chunk is None or hash_bytes(chunk) != digest:
+        if (chunk := reader.read_chunk(size_bytes, digest)) is None:
             return None
         chunks.append(chunk)
     digests = tuple([digest for digest, _ in manifest.chunks])

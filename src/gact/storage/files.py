@@ -19,6 +19,7 @@ class Extent(Struct, gc=False):
 
     data: bytes | bytearray
     decoded: object = None  # set only if `data` is exactly one valid frame
+    digest: bytes = b""  # of `data`, once it has been read as a chunk
 
 
 class File(Protocol):

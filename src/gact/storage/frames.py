@@ -8,6 +8,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import msgpack
 
+from gact.crypto.hashing import hash_bytes
 from gact.deferred import encode_deferred
 from gact.storage.files import Extent, join_extents
 
@@ -64,13 +65,16 @@ class FrameReader:
         self._skip_bytes(size_bytes)
         return value
 
-    def read_bytes(self, size_bytes: int) -> bytes | None:
+    def read_chunk(self, size_bytes: int, digest: bytes) -> bytes | None:
+        """Return the next bytes if they have `digest`. A whole extent is hashed only once."""
         extent = self._peek_extent(size_bytes)
         if extent is None:
             return None
         data = bytes(extent.data[self._start : self._start + size_bytes])
+        chunk = extent if size_bytes == len(extent.data) else Extent(data)
+        chunk.digest = chunk.digest or hash_bytes(data)
         self._skip_bytes(size_bytes)
-        return data
+        return data if chunk.digest == digest else None
 
     def peek_remainder(self) -> bytes:
         return join_extents(self._pending[::-1])[self._start :]
