@@ -3,7 +3,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from gact.consensus.effects import Commit, Multicast
-from gact.consensus.messages import PayloadQuery, PayloadResponse, Proposal
+from gact.consensus.messages import PayloadQuery, PayloadResponse, Proposal, SyncResponse
 from gact.consensus.relay_tree import RelayTree
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
@@ -105,3 +105,52 @@ def test_advised_relays_are_recent_voters_in_at_most_a_quarter_of_the_groups():
     header = replace(genesis, round=1, proposer=0, parent_qc=parent_qc)
     peers = range(7, 64, 8)
     assert set(RelayTree(network.config).select_relays(header, peers)) & set(peers) == {15, 23}
+
+
+def test_waiters_get_their_payload_when_it_arrives_and_no_other():
+    network = build_loaded_network(7)
+    source, *requesters = [node for node in range(7) if node != network.get_leader(1)]
+    held = {}
+
+    def hold_proposals(sender, destination, message):
+        if destination == source and isinstance(message, Proposal | PayloadResponse):
+            proposal = getattr(message, "proposal", message)
+            held[proposal.header.round] = proposal
+            return []
+        return [message]
+
+    network.run_to_round(2)
+    network.run_for(0.05)
+    network.intercept = hold_proposals
+    network.run_until(lambda: 3 in held)
+    network.run_for(0.01)
+    network.transcript.clear()
+    queries = [PayloadQuery(3, held[3].header.digest)] * 3
+    queries += [PayloadQuery(3, bytes(32)), PayloadQuery(4, bytes(32))]
+    for _ in range(7):  # more than the ring buffer holds
+        for requester, query in zip(requesters, queries, strict=True):
+            network.deliver(requester, source, query)
+    assert not network.list_sent(PayloadResponse, source)
+    for _ in range(2):
+        network.deliver(network.get_leader(1), source, held[3])
+        network.run_for(0.001)
+    answers = [
+        effect.destinations
+        for effect in network.list_effects(Multicast, source)
+        if effect.message == PayloadResponse(held[3])
+    ]
+    assert answers == [(requester,) for requester in requesters[:3]]
+
+
+def test_node_that_lacks_several_ancestors_fetches_no_payload():
+    network = build_loaded_network(7)
+    lagging = network.get_leader(5)
+    network.drop_messages(
+        lambda _, destination, message: (
+            destination == lagging
+            and isinstance(message, Proposal | PayloadResponse | SyncResponse)
+        )
+    )
+    network.run_to_round(10)
+    rounds = {query.round for query in network.list_sent(PayloadQuery, lagging)}
+    assert rounds == {network.get_replica(lagging).tree.tip.round + gap for gap in (1, 2)}

@@ -10,7 +10,7 @@ from gact.consensus.effects import Milestone
 from gact.crypto.hashing import hash_bytes
 from gact.evidence.compare import find_first_difference
 from gact.node.step import CorrectLogic
-from gact.runtime.sim.experiment import run_sim
+from gact.runtime.sim.experiment import SimRun, run_sim
 from gact.spec.loading import build_experiment
 from gact.state.modelled_content import ModelledContent
 
@@ -146,6 +146,17 @@ def test_behavior_is_active_only_in_its_window(tmp_path):
     }
     traffic = Traffic(table, tmp_path)
     assert len(traffic.list_byzantine(messages.Timeout)) == 20
+
+
+def test_byzantine_nodes_cost_no_steps_outside_their_windows(tmp_path):
+    counts = []
+    for behaviors in ([], list(SIGNS)):
+        byzantine = [{"behavior": name, "nodes": "f", "window_s": [30, 40]} for name in behaviors]
+        table = {"cluster": {"node_count": 40}, "load": {"rate_per_s": 10}, "byzantine": byzantine}
+        with SimRun(build_experiment(table), tmp_path / str(len(behaviors))) as run:
+            run.simulation.run_until(20_000_000)
+            counts.append(run.simulation.steps.executed_count)
+    assert counts[0] == counts[1]
 
 
 @pytest.mark.parametrize(

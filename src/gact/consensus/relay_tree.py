@@ -95,6 +95,9 @@ class RelayTree:
                 relays.setdefault(self._group_indexes[peer], peer)
         for index, group in enumerate(self._groups):
             start = view % len(group)
+            if group[start] != header.proposer and has_node(voters, group[start]):
+                relays.setdefault(index, group[start])
+                continue
             candidates = group[start:] + group[:start]
             if self._group_indexes[header.proposer] == index:
                 candidates.remove(header.proposer)
