@@ -1,6 +1,7 @@
 # False alarms of the verdict
 
-The first two sections describe the verdict that paired 10 s windows by time. The rest describe its replacement.
+The first two sections describe the verdict that paired 10 s windows by time. The rest describe its successor, which compared one pair with an
+assumed noise bound. [replicate-pairs.md](replicate-pairs.md) describes the design that replaced both.
 
 ## Short runs with neutral advice
 

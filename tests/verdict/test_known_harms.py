@@ -1,4 +1,4 @@
-"""Real harms that a verdict once missed, at a lower load and with fewer nodes than their files."""
+"""Inputs whose verdicts need replicate pairs, mostly at a smaller size than in their files."""
 
 import shutil
 from pathlib import Path
@@ -71,6 +71,14 @@ def test_stall_that_the_pairs_do_not_repeat_is_still_harm(tmp_path):
     verdict = run_case("rare-stall", tmp_path, {"duration_s": 240, "load.rate_per_s": 50})
     assert (verdict.liveness, verdict.replicate_count) == ("harmed", 8)
     assert "rare" in list_results(verdict, "max_commit_gap_ms")
+
+
+@pytest.mark.parametrize("seed", [30, 31, 32, 33])
+def test_slightly_longer_timeouts_on_a_flapping_network_are_no_harm(tmp_path, seed):
+    phases = [{"timeout_ms": {"value": "baseline", "multiplier": 1.004}}]
+    verdict = run_case("flapping-network", tmp_path, {"seed": seed, "advisor.phases": phases})
+    assert verdict.advice.effect_counts["timeout_ms"] > 0
+    assert "harmed" not in (verdict.liveness, verdict.recovery)
 
 
 def test_interruption_in_the_middle_of_the_pairs_changes_no_result(tmp_path):
