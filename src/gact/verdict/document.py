@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec import json
 
 from gact.checks.results import RunMetrics
 from gact.verdict.assessment import Assessment
@@ -57,7 +57,7 @@ def build_verdict(assessment: Assessment) -> Verdict:
         committed_only_in_control_count=_count_exclusive(control, advised) if control else None,
         recoveries={name: arm.recoveries for name, arm in arms.items()},
         advice=advised.advice,
-        advisor=asdict(advised.advisor) if advised.advisor else None,
+        advisor=json.decode(json.encode(advised.advisor)),  # as it is read back
         progress_deadline_ms=advised.progress_deadline_us / 1000,
         warnings=tuple(list_warnings(runs)),
         sensitivity=_compute_sensitivity(assessment.statistics.values()),
