@@ -128,7 +128,7 @@ class GuardDriver:
         self.send_hint(**fields)
         return self.evaluate()
 
-    def earn_streak(self, **fields):
+    def enter_advised_mode(self, **fields):
         for _ in range(self.guard.policy.mode_limits.streak_count):
             self.advise_round(**fields)
         assert self.guard.mode == "advised"

@@ -38,7 +38,7 @@ def get_debts_ms(driver):
 
 def test_timeout_is_extended_by_at_most_the_balance():
     hint = {"timeout_ms": 6000}
-    driver = GuardDriver().earn_streak(**hint)
+    driver = GuardDriver().enter_advised_mode(**hint)
     outcomes = [evaluate_hint(driver, hint, "qc", time_ms) for time_ms in (2000, 3200, 2750)]
     assert [outcome.parameters.timeout_ms for outcome in outcomes] == [4000, 2750, 2000]
     assert {(item.mode, item.limits) for item in outcomes} == {("advised", ("cost-budget",))}
@@ -62,7 +62,7 @@ def test_outage_leaves_a_bounded_debt():
 
 
 def test_pause_of_the_node_costs_no_more_than_the_extension():
-    driver = GuardDriver().earn_streak(timeout_ms=2500)
+    driver = GuardDriver().enter_advised_mode(timeout_ms=2500)
     assert evaluate_hint(driver, {"timeout_ms": 6000}, "qc", 60_000).parameters.timeout_ms == 3500
 
 
@@ -78,7 +78,7 @@ def test_pause_of_the_node_costs_no_more_than_the_extension():
     ],
 )
 def test_timeout_of_a_leader_that_proposed_is_charged(hint, fields, expected_debt_ms):
-    driver = GuardDriver(disabled_rules=["premature-timeout"]).earn_streak(**hint)
+    driver = GuardDriver(disabled_rules=["premature-timeout"]).enter_advised_mode(**hint)
     for _ in range(10):
         evaluate_hint(driver, hint, "timeout", 1000, **fields)
         evaluate_hint(driver, hint, "qc", 10)
@@ -89,7 +89,7 @@ def test_timeout_of_a_leader_that_proposed_is_charged(hint, fields, expected_deb
 def test_debt_is_repaid_before_the_use_returns(budget_percent, expected_round_count):
     hint = {"timeout_ms": 1800}
     driver = GuardDriver(budget_percent=budget_percent, disabled_rules=["premature-timeout"])
-    driver.earn_streak(**hint)
+    driver.enter_advised_mode(**hint)
     evaluate_hint(driver, hint, "timeout", 1800)
     assert driver.advise_round(**hint).parameters.timeout_ms == 1800
     evaluate_hint(driver, hint, "timeout", 1803)
@@ -100,14 +100,14 @@ def test_debt_is_repaid_before_the_use_returns(budget_percent, expected_round_co
     ("disabled_rules", "expected_ms"), [([], 2000), (["early-timeout-quorum"], 1000)]
 )
 def test_shortened_timeout_is_not_binding(disabled_rules, expected_ms):
-    driver = GuardDriver(disabled_rules=disabled_rules).earn_streak(timeout_ms=1000)
+    driver = GuardDriver(disabled_rules=disabled_rules).enter_advised_mode(timeout_ms=1000)
     parameters = driver.decision.parameters
     assert (parameters.timeout_ms, parameters.binding_timeout_ms) == (1000, expected_ms)
 
 
 @pytest.mark.parametrize(("leader", "expected_debt_ms"), [(2, 4500), (3, 4000)])
 def test_endorser_carries_the_whole_loss_of_an_advised_view(leader, expected_debt_ms):
-    driver = GuardDriver(disabled_rules=LEADER_ALARMS).earn_streak()
+    driver = GuardDriver(disabled_rules=LEADER_ALARMS).enter_advised_mode()
     run_advised_view(driver, (2000, 2000, 2000), leader)
     evaluate_hint(driver, {}, "timeout", 2000)
     assert get_debts_ms(driver) == {"leader": expected_debt_ms}
@@ -140,7 +140,7 @@ def test_advised_leaders_are_compared_with_baseline_leaders(
     [([0, 200], 4, True), ([0, 0], 4, True), ([0, 0], 40, False), ([1, 200], 4, False)],
 )
 def test_omitted_session_is_charged_when_it_is_served(counts, absent_block_count, is_charged):
-    driver = GuardDriver(disabled_rules=LEADER_ALARMS).earn_streak()
+    driver = GuardDriver(disabled_rules=LEADER_ALARMS).enter_advised_mode()
     driver.evaluate(block_session_counts=bytes([16, 200]))
     run_advised_view(driver, block_session_counts=bytes(counts))
     for block_counts in [counts] * absent_block_count + [[200, 200]] * 3:
@@ -149,7 +149,7 @@ def test_omitted_session_is_charged_when_it_is_served(counts, absent_block_count
 
 
 def test_full_blocks_withhold_only_smaller_batch_limits():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     for _ in range(6):
         evaluate_hint(driver, {}, is_block_full=True)
     assert driver.advise_round(batch_limit=60000).parameters.batch_limit == 60000
@@ -159,7 +159,7 @@ def test_full_blocks_withhold_only_smaller_batch_limits():
 
 @pytest.mark.parametrize(("peers", "expected_peers"), [([2], ()), ([], (3,))])
 def test_certified_rounds_without_their_blocks_are_charged_to_advised_peers(peers, expected_peers):
-    driver = GuardDriver().earn_streak(peers=peers)
+    driver = GuardDriver().enter_advised_mode(peers=peers)
     for _ in range(6):
         evaluate_hint(driver, {"peers": peers}, committed_height=20)
     assert driver.advise_round(peers=[3]).parameters.peers == expected_peers
@@ -168,6 +168,6 @@ def test_certified_rounds_without_their_blocks_are_charged_to_advised_peers(peer
 @pytest.mark.parametrize("keys", [{"disabled_rules": ["cost-budget"]}, {"level": "envelope-only"}])
 def test_ablation_charges_and_withholds_nothing(keys):
     hint = {"timeout_ms": 6000}
-    driver = GuardDriver(**keys).earn_streak(**hint)
+    driver = GuardDriver(**keys).enter_advised_mode(**hint)
     outcome = evaluate_hint(driver, hint, "qc", 5900)
     assert (outcome.parameters.timeout_ms, outcome.limits, get_debts_ms(driver)) == (6000, (), {})

@@ -21,20 +21,20 @@ def test_hints_are_shadowed_until_the_streak_completes():
 
 
 def test_values_are_held_through_two_misses():
-    driver = GuardDriver().earn_streak(timeout_ms=1200)
+    driver = GuardDriver().enter_advised_mode(timeout_ms=1200)
     outcomes = [driver.evaluate(), driver.advise_round(timeout_ms=1), driver.evaluate()]
     assert [item.parameters.timeout_ms for item in outcomes] == [1200, 1200, 2000]
     assert outcomes[-1].mode_reason == "consecutive-misses"
 
 
 def test_fallback_happens_while_a_round_is_stalled():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     modes = [driver.evaluate("timeout", 2000).mode for _ in range(3)]
     assert modes == ["advised", "advised", "baseline"]
 
 
 def test_two_bad_hints_to_one_good_fill_the_window():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     outcomes = [driver.advise_round(timeout_ms=value) for value in [1, 1, 2000] * 3]
     assert [item.mode_reason for item in outcomes[6:8]] == ["success-streak", "miss-window"]
 
@@ -65,7 +65,7 @@ def test_repeated_hint_extends_the_streak_once():
 
 
 def test_lines_that_the_host_omitted_are_counted_as_excess():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     driver.send_line(encode_omission(24))
     outcome = driver.advise_round()
     assert (outcome.excess_count, [item.rules for item in outcome.hint_decisions]) == (
@@ -79,7 +79,7 @@ def test_lines_that_the_host_omitted_are_counted_as_excess():
 
 
 def test_last_accepted_hint_supersedes_the_others():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     driver.send_hint(batch_limit=20000)
     outcome = driver.advise_round(timeout_ms=1500)
     assert [item.verdict for item in outcome.hint_decisions] == ["superseded", "applied"]
@@ -96,14 +96,14 @@ def test_last_accepted_hint_supersedes_the_others():
     ],
 )
 def test_progress_monitor_falls_back_at_once(event, alarm):
-    driver = GuardDriver().earn_streak(timeout_ms=1200)
+    driver = GuardDriver().enter_advised_mode(timeout_ms=1200)
     driver.send_hint()
     outcome = driver.evaluate(**event)
     assert (outcome.is_success, outcome.mode, outcome.mode_reason) == (True, "baseline", alarm)
 
 
 def test_dead_baseline_leader_only_holds_the_timeout_until_a_commit():
-    driver = GuardDriver().earn_streak(timeout_ms=1200)
+    driver = GuardDriver().enter_advised_mode(timeout_ms=1200)
     for trigger in ["timeout", "tc"] * 3:
         driver.send_hint(timeout_ms=1200)
         outcome = driver.evaluate(
@@ -116,7 +116,7 @@ def test_dead_baseline_leader_only_holds_the_timeout_until_a_commit():
 
 
 def test_nominee_skips_recent_leaders_and_reserved_views():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     results = []
     for _ in range(8):  # rounds 22 to 29; view 8, from round 29, is reserved
         driver.send_hint(leader_order=[1, 2, 3])
@@ -127,7 +127,7 @@ def test_nominee_skips_recent_leaders_and_reserved_views():
 
 
 def test_advised_leader_gets_no_longer_timeout_and_peers_fill_half_of_the_slots():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     driver.send_hint(timeout_ms=6000, peers=[1, 2, 3, 4, 5, 6])
     outcome = driver.evaluate(is_leader_advised=True)
     assert (outcome.parameters.timeout_ms, outcome.parameters.peers) == (2000, (1, 2, 3))
@@ -135,7 +135,7 @@ def test_advised_leader_gets_no_longer_timeout_and_peers_fill_half_of_the_slots(
 
 
 def test_million_future_rounds_take_bounded_memory():
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     for round_number in range(100, 1_000_100):
         driver.send_line(b'{"observed_round":%d}' % round_number)
     environment = copy.copy(driver.guard.environment)
@@ -166,7 +166,7 @@ def test_nodes_that_decide_alike_have_equal_states():
     ],
 )
 def test_advised_leader_must_not_omit_a_busy_session(before, after, is_advised, expected_reason):
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     outcomes = []
     for counts in [before] + [after] * 40:
         driver.send_hint()
@@ -181,7 +181,7 @@ def test_advised_leader_must_not_omit_a_busy_session(before, after, is_advised, 
 
 @pytest.mark.parametrize("trigger", ["timeout", "tc"])
 def test_timeout_is_held_through_certified_rounds_without_a_commit(trigger):
-    driver = GuardDriver().earn_streak(timeout_ms=3000)
+    driver = GuardDriver().enter_advised_mode(timeout_ms=3000)
     driver.evaluate(trigger)
     driver.send_hint(timeout_ms=3000)
     outcome = driver.evaluate(committed_height=20)
@@ -192,7 +192,7 @@ def test_timeout_is_held_through_certified_rounds_without_a_commit(trigger):
 def test_values_at_their_limits_are_not_reported_as_limited():
     driver = GuardDriver()
     assert driver.evaluate().limits == ()
-    driver.earn_streak()
+    driver.enter_advised_mode()
     for _ in range(6):  # this spends the budget for smaller batches
         driver.send_hint()
         driver.evaluate(is_block_full=True)
@@ -231,11 +231,11 @@ def test_window_limits_an_advised_batch(
 
 
 def test_full_previous_block_traces_the_window_as_a_limit():
-    driver = GuardDriver().earn_streak(batch_limit=60000)
+    driver = GuardDriver().enter_advised_mode(batch_limit=60000)
     assert driver.evaluate(was_previous_block_full=True).limits == ("congestion-window",)
 
 
 @pytest.mark.parametrize(("batch_limit", "is_reduced"), [(49999, True), (50000, False)])
 def test_only_a_batch_limit_below_the_baseline_counts_as_used(batch_limit, is_reduced):
-    driver = GuardDriver().earn_streak(batch_limit=batch_limit)
+    driver = GuardDriver().enter_advised_mode(batch_limit=batch_limit)
     assert driver.guard.state.usage.is_batch_reduced == is_reduced

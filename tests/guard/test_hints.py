@@ -52,7 +52,7 @@ MUTATED_LINES = st.builds(
     ids=lambda value: value if isinstance(value, str) else value[:8].hex(),
 )
 def test_odd_value_is_rejected_and_traced(value, rule):
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     line = b'{"observed_round":21,"timeout_ms":%s}' % value
     driver.send_line(line)
     outcome = driver.evaluate()
@@ -66,7 +66,7 @@ def test_odd_value_is_rejected_and_traced(value, rule):
 @given(st.binary() | OBJECT_LINES | MUTATED_LINES)
 @example(b'{"observed_round":2,"timeout_ms":4001}')
 def test_any_line_is_rejected_or_applied_unchanged_inside_the_envelope(line):
-    driver = GuardDriver(success_streak_round_count=1).earn_streak()
+    driver = GuardDriver(success_streak_round_count=1).enter_advised_mode()
     driver.send_line(line)
     outcome = driver.evaluate()
     parameters = outcome.parameters

@@ -37,12 +37,12 @@ def test_longest_round_bounds_the_timeout_until_the_next_epoch_ends(round_us, ex
 @pytest.mark.parametrize(("excess_us", "expected_mode"), [(0, "advised"), (1, "baseline")])
 def test_alarm_needs_a_time_above_its_limit(field, limit_us, excess_us, expected_mode):
     fields = {field: limit_us + excess_us, "was_previous_leader_advised": True}
-    assert GuardDriver().earn_streak().evaluate(**fields).mode == expected_mode
+    assert GuardDriver().enter_advised_mode().evaluate(**fields).mode == expected_mode
 
 
 @pytest.mark.parametrize(("elapsed_ms", "expected_mode"), [(4000, "advised"), (4001, "baseline")])
 def test_pending_age_counts_from_the_last_failed_view(elapsed_ms, expected_mode):
-    driver = GuardDriver().earn_streak()
+    driver = GuardDriver().enter_advised_mode()
     driver.evaluate("tc")
     assert driver.evaluate("qc", elapsed_ms, oldest_pending_age_us=10**8).mode == expected_mode
 

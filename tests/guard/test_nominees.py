@@ -25,7 +25,7 @@ def nominate_after(driver, elapsed_ms):
     ],
 )
 def test_nominee_must_have_signed_a_recent_certificate(voters, disabled_rules, expected):
-    driver = GuardDriver(disabled_rules=disabled_rules).earn_streak()
+    driver = GuardDriver(disabled_rules=disabled_rules).enter_advised_mode()
     driver.send_hint(leader_order=[2, 3])
     outcome = driver.evaluate(recent_voters=bytes([voters]))
     assert (outcome.parameters.nominee, outcome.limits, outcome.silent_nodes) == expected
@@ -33,7 +33,9 @@ def test_nominee_must_have_signed_a_recent_certificate(voters, disabled_rules, e
 
 @pytest.mark.parametrize(("failure_count", "backoff_ms"), [(1, 400_000), (2, 800_000)])
 def test_backoff_doubles_with_each_failure(failure_count, backoff_ms):
-    driver = GuardDriver(disabled_rules=DISABLED_RULES, success_streak_round_count=2).earn_streak()
+    driver = GuardDriver(
+        disabled_rules=DISABLED_RULES, success_streak_round_count=2
+    ).enter_advised_mode()
     for _ in range(failure_count):
         driver.send_hint()
         driver.evaluate("tc", **FAILURE)
@@ -52,6 +54,6 @@ def test_backoff_doubles_with_each_failure(failure_count, backoff_ms):
 def test_only_an_advised_view_with_a_timeout_certificate_starts_a_backoff(
     trigger, fields, disabled_rules
 ):
-    driver = GuardDriver(disabled_rules=DISABLED_RULES + disabled_rules).earn_streak()
+    driver = GuardDriver(disabled_rules=DISABLED_RULES + disabled_rules).enter_advised_mode()
     driver.evaluate(trigger, **fields)
     assert nominate_after(driver, 400) == (2, ())

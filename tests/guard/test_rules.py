@@ -32,7 +32,7 @@ BACKLOG_RULE = {
     ],
 )
 def test_verdict_names_every_matching_rule(fields, expected):
-    outcome = GuardDriver().earn_streak().advise_round(**fields)
+    outcome = GuardDriver().enter_advised_mode().advise_round(**fields)
     assert outcome.hint_decisions[0].rules == expected
     assert (outcome.parameters == outcome.baseline) == bool(expected)
 
@@ -91,7 +91,7 @@ def test_operator_rule_scales_exactly(comparison, field, accepted, rejected):
 
 def test_operator_rule_reads_the_baseline_of_the_same_evaluation():
     rule = {"name": "a", "when": ["hint.timeout_ms < observation.baseline_timeout_ms"]}
-    driver = GuardDriver(forbid=[rule]).earn_streak(timeout_ms=2000)
+    driver = GuardDriver(forbid=[rule]).enter_advised_mode(timeout_ms=2000)
     driver.send_hint(timeout_ms=2000)
     outcome = driver.evaluate("tc")
     assert (outcome.baseline.timeout_ms, outcome.hint_decisions[0].rules) == (2160, ("a",))
@@ -116,7 +116,7 @@ def test_invalid_comparison_is_refused(comparison, message):
 
 @pytest.mark.parametrize("fields", [{"backlog_count": 6000}, {"is_block_full": True}])
 def test_held_hint_is_rechecked(fields):
-    driver = GuardDriver(forbid=[BACKLOG_RULE]).earn_streak(batch_limit=20000)
+    driver = GuardDriver(forbid=[BACKLOG_RULE]).enter_advised_mode(batch_limit=20000)
     outcome = driver.evaluate(**fields)
     assert (outcome.mode, outcome.limits) == ("advised", ("held-hint-forbidden",))
     assert outcome.parameters == outcome.baseline
@@ -133,7 +133,7 @@ def test_rule_that_raises_rejects(monkeypatch):
     "keys", [{"disabled_rules": ["batch-below-load"]}, {"level": "envelope-only"}]
 )
 def test_ablation_keeps_the_envelope(keys):
-    driver = GuardDriver(**keys).earn_streak()
+    driver = GuardDriver(**keys).enter_advised_mode()
     assert driver.advise_round(batch_limit=1000).parameters.batch_limit == 1000
     assert driver.advise_round(batch_limit=999).hint_decisions[0].rules == ("batch-envelope",)
 

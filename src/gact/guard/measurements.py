@@ -116,7 +116,7 @@ def match_age_rules(
         is_late = measurement.previous_time_us < earliest_us
     else:
         arguments = (hint.observed_round, earliest_us)
-        is_late, _, _ = environment.call_routine(METER, _date_hint, policy, arguments)
+        is_late, _, _ = environment.call_routine(METER, _match_late_rule, policy, arguments)
     return ("late",) if is_late else ()
 
 
@@ -131,7 +131,7 @@ def _open_budgets(
     return state, None, (), ()
 
 
-def _date_hint(
+def _match_late_rule(
     state: None, policy: Policy, arguments: Sequence[int], environment: Environment
 ) -> RoutineResult:
     observed_round, earliest_us = arguments
