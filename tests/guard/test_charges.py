@@ -33,6 +33,11 @@ TIMEOUT = {"trigger": "timeout", "previous_round_us": 2_500_000}
         ),
         ({"timeout_ms": 900}, TIMEOUT, [("shorter-timeout", 2_000_000, True)]),
         ({"trigger": "timeout"}, {}, [("longer-timeout", 400_000, False)]),
+        (
+            {"trigger": "timeout", "timeout_ms": 3000},
+            {"previous_round_us": 2_000_000},
+            [("longer-timeout", 2_000_000, False)],
+        ),
         (ENDORSED, {"previous_round_us": 1_200_000}, [("leader", 200_000, True)]),
         ({"has_peers": True}, {"committed_height": 0}, [("peers", 400_000, True)]),
         ({"is_batch_reduced": True}, {"is_block_full": True}, [("batch-limit", 400_000, True)]),
@@ -99,3 +104,8 @@ def test_session_that_is_absent_for_over_32_blocks_has_stopped(absent_count, exp
             activity, is_omitted = take_omission(activity)
     assert is_omitted
     assert count_omitted_blocks(add_block(activity, bytes([1, 1]))) == expected_count
+
+
+def test_block_sets_one_bit_per_session():
+    activity = add_block(SessionActivity(), bytes([1, 0, 16, 15]))
+    assert (activity.present[0], activity.busy) == (0b1101, 0b0100)

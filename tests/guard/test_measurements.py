@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from gact.crypto.bitmaps import build_bitmap
 from gact.guard.budgets import USES
+from gact.guard.hints import decode_hint
 from gact.guard.history import BlockEvents
 from gact.guard.measurements import measure_interval
-from tests.guard.builders import OBSERVATION, GuardDriver, assert_identical
+from tests.guard.builders import OBSERVATION, Guard, GuardDriver, assert_identical, create_policy
 
 
 def test_restart_keeps_each_debt_and_gains_nothing_from_the_downtime():
@@ -124,3 +125,11 @@ def test_deadline_of_an_earlier_round_counts_from_its_observation(delay_ms, expe
     driver.evaluate(elapsed_ms=300)
     driver.send_hint(delay_ms, observed_round=1)
     assert driver.evaluate(elapsed_ms=600).hint_decisions[0].rules == expected
+
+
+@pytest.mark.parametrize("observed_round", [0, 1])
+def test_hint_that_precedes_the_first_evaluation_is_late(observed_round):
+    guard = Guard(create_policy(), 0)
+    guard.deliver_hint(0, decode_hint(b'{"observed_round":%d}' % observed_round))
+    decision = guard.evaluate(replace(OBSERVATION, trigger="start"))
+    assert decision.outcome.hint_decisions[0].rules == ("late",)

@@ -57,3 +57,8 @@ def test_only_an_advised_view_with_a_timeout_certificate_starts_a_backoff(
     driver = GuardDriver(disabled_rules=DISABLED_RULES + disabled_rules).enter_advised_mode()
     driver.evaluate(trigger, **fields)
     assert nominate_after(driver, 400) == (2, ())
+
+
+def test_order_with_only_the_current_leader_meets_no_limit():
+    driver = GuardDriver().enter_advised_mode()
+    assert {driver.advise_round(leader_order=[1]).limits for _ in range(16)} == {()}

@@ -233,3 +233,18 @@ def test_faster_rounds_may_leave_a_command_out_more_often(advised_ms, excess_rou
     # Seven blocks of the eight wait, and each is a quarter of a view.
     expected_us = max(excess_round_count * 8 - 1, 0) / 4 * 800_000
     assert (losses_us[-1] - losses_us[-11]) / 10 == pytest.approx(expected_us, rel=0.03)
+
+
+def test_single_commands_and_single_waits_count():
+    def measure_loss_us(counts):
+        driver = ChainDriver(((1, 0), (1, 0)))
+        for _ in range(200):
+            driver.commit_views((), is_advised=False)
+            for block_counts in ((), (), counts, ()):
+                driver.commit_block(block_counts, True)
+            driver.commit_block(((1, 0),) * 3, False, is_block_full=True)
+            for _ in range(3):
+                driver.commit_block((), False)
+        return driver.get_lost_us()
+
+    assert measure_loss_us(((1, 0),)) < measure_loss_us(()) / 2
