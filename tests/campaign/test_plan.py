@@ -100,7 +100,8 @@ def test_night_has_the_documented_mix():
     assert {(spec.duration_s, spec.load.rate_per_s) for spec in specs} == {(1800, 20_000)}
     assert sum(experiment.is_replayed for experiment in experiments) == 20
     assert {fault.kind for spec in specs for fault in spec.faults} == set(get_args(FaultKind))
-    assert {item.behavior for spec in specs for item in spec.byzantine} == set(get_args(Behavior))
+    behaviors = {item.behavior for spec in specs for item in spec.byzantine}
+    assert behaviors == set(get_args(Behavior)) - {"stretch-timeout"}  # the benchmark is fixed
 
 
 def test_infinite_sweep_values_have_distinct_labels(tmp_path):
