@@ -194,6 +194,21 @@ def test_job_on_a_slow_host_gets_a_second_attempt_on_an_idle_core(slowdown, is_l
     assert not is_late
 
 
+@pytest.mark.parametrize(("remaining_s", "expected_id"), [(100, "slow"), (10_000, "waiting")])
+def test_second_attempt_precedes_other_jobs_if_the_campaign_would_wait(remaining_s, expected_id):
+    jobs = [create_job("slow", 60), create_job("fast", 10), create_job("waiting", 5)]
+    scheduler = create_scheduler(jobs, hosts=create_cluster("ab"))
+    slow, fast = start_attempts(scheduler)
+    for time_s in range(1, 11):
+        slow.host.record_progress(slow, time_s / 600, time_s)
+        fast.host.record_progress(fast, time_s / 10, time_s)
+        scheduler.remaining_s = remaining_s
+        scheduler.update_hosts(create_cluster("ab"), 1)
+    assert Forecast(scheduler).estimate_remaining_s() == pytest.approx(60)
+    finish_job(scheduler, "fast")
+    assert start_jobs(scheduler) == [expected_id]
+
+
 def test_retry_waits_for_a_host_that_has_not_failed():
     jobs = [create_job(name) for name in "xyz"]
     scheduler = create_scheduler(jobs, 1, hosts=create_cluster("abc"))

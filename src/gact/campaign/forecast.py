@@ -53,8 +53,9 @@ class Forecast:
         """
         scheduler, graph = self._scheduler, self._scheduler.graph
         leading = {
-            job_id: max(attempts, key=lambda item: item.fraction)
+            job_id: max(reliable, key=lambda item: item.fraction)
             for job_id, attempts in scheduler.attempts.items()
+            if (reliable := list(filter(self._is_reliable, attempts)))
         }
         if not graph.finished_ids and not any(item.fraction for item in leading.values()):
             return None
@@ -79,3 +80,8 @@ class Forecast:
             work_s += own_s * (1 if job.is_live_run and hosts.is_distributed else share)
             chain_s = max(chain_s, own_s + following_s)
         return max(work_s, chain_s)
+
+    def _is_reliable(self, attempt: Attempt) -> bool:
+        """Otherwise a second attempt probably replaces it."""
+        is_stalled = attempt.host.state.is_silent or self._scheduler.hosts.is_slow(attempt.host)
+        return not (is_stalled and attempt.job.is_repeatable)

@@ -30,6 +30,10 @@ class Attempt:
         self.fraction = 0.0
         self.elapsed_s = 0.0  # as its host reports it, without loading or compiling code
 
+    @property
+    def remaining_s(self) -> float:
+        return (1 - self.fraction) * self.job.estimate.wall_s * self.host.slowdown
+
 
 class Host:
     def __init__(self, host_id: str, state: HostState) -> None:

@@ -47,6 +47,7 @@ class Scheduler:
         self.worker_count = worker_count
         self.attempts: dict[str, list[Attempt]] = {}  # by job id, until their outputs are stored
         self.cancelled: list[Attempt] = []  # the caller stops these, and clears the list
+        self.remaining_s = inf  # of the campaign; the caller updates it
         self._retry_count = retry_count
         self._failed_host_ids: dict[str, list[str]] = defaultdict(list)  # by job id
         self._accepted: dict[str, Attempt] = {}  # by job id; their outputs are being stored
@@ -203,23 +204,23 @@ class Scheduler:
             heapq.heappush(self._heap, entry)
 
     def _queue_second_attempt(self, job_id: str, attempts: list[Attempt]) -> None:
-        """A silent host is probably lost, so its jobs do not wait for idle cores."""
+        """It does not wait for an idle core if the campaign would end before the first attempt."""
         job = self.graph.unfinished.get(job_id)
         if job is None or not (job.is_repeatable and self._has_retry(job_id)):
             return
         responsive = [attempt for attempt in attempts if not attempt.host.state.is_silent]
         if not responsive:
             self._queue_job(job)
-        elif len(responsive) == 1 and self._is_late(responsive[0]):
-            self._queue_job(job, _Rank.SECOND_ATTEMPT)
+        elif len(responsive) == 1 and self._is_late(first := responsive[0]):
+            is_urgent = self.hosts.is_slow(first.host) and first.remaining_s > self.remaining_s
+            self._queue_job(job, None if is_urgent else _Rank.SECOND_ATTEMPT)
         else:
             self._entries.pop(job_id, None)
 
     def _is_late(self, attempt: Attempt) -> bool:
         wall_s, host = attempt.job.estimate.wall_s, attempt.host
         limit_s = _LATENESS_FACTOR * wall_s * self.hosts.typical_slowdown + _LATENESS_MARGIN_S
-        remaining_s = (1 - attempt.fraction) * wall_s * host.slowdown
-        return host.id != LOCAL_HOST_ID and remaining_s > limit_s
+        return host.id != LOCAL_HOST_ID and attempt.remaining_s > limit_s
 
     def _make_room(self, job: Job, rank: _Rank, free_disk_bytes: float) -> Host | None:
         used_hosts = {attempt.host for attempt in self.attempts.get(job.id, ())}
@@ -239,7 +240,10 @@ class Scheduler:
             while host is None and victims:
                 self._preempt_attempt(victims.pop())
                 host = find_host(False)
-        return host or (find_host(True) if rank < _Rank.SECOND_ATTEMPT else None)
+        is_only_attempt = all(item.state.is_silent for item in used_hosts)
+        if host is None and is_only_attempt and rank != _Rank.SPECULATIVE_PAIR:
+            return find_host(True)
+        return host
 
     def _list_preemptible_attempts(self, hosts: set[Host] | None) -> list[Attempt]:
         """The last one is the least likely to be needed."""

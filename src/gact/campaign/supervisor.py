@@ -249,6 +249,7 @@ class Supervisor:
         elapsed_s = time.monotonic() - self._start_s
         remaining_s = self._forecast.estimate_remaining_s()
         if remaining_s is not None:
+            self._scheduler.remaining_s = remaining_s
             self._fraction = max(self._fraction, elapsed_s / (elapsed_s + remaining_s))
         return CampaignProgress(
             elapsed_s=elapsed_s,
