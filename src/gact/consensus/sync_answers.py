@@ -26,13 +26,15 @@ def answer_sync_query(replica: Replica, query: SyncQuery) -> SyncResponse | Snap
     if query.tip_digest == tree.tip.digest:
         return None
     chain = tree.build_generation().blocks
-    last_qc, height = tree.tip_qc, _get_first_height(chain, query)
+    last_qc, height = tree.tip_qc, _find_first_height(chain, query) or query.committed_height + 1
     if not chain or not 0 < height <= tree.tip.height:
         return None
     if height < chain[0].height:
         for index, generation in reversed(list(enumerate(tree.retained_generations))):
             chain, last_qc = generation.blocks, generation.last_qc
-            height = _get_first_height(chain, query)
+            # Blocks that do not extend the sender's tip may all be known to it, and would be sent
+            # again at each query, which also renews their lease.
+            height = _find_first_height(chain, query)
             if chain[0].height <= height <= chain[-1].height:
                 renew_lease(replica, index)
                 break
@@ -83,13 +85,14 @@ def _lease_snapshot(replica: Replica, height: int) -> Snapshot | None:
     return None
 
 
-def _get_first_height(chain: Sequence[Block], query: SyncQuery) -> int:
+def _find_first_height(chain: Sequence[Block], query: SyncQuery) -> int:
+    """Return 0 if the query names no height, and no block of `chain` extends the sender's tip."""
     if query.first_height:
         return query.first_height
     for block in reversed(chain):
         if block.parent_digest == query.tip_digest:
             return block.height
-    return query.committed_height + 1
+    return 0
 
 
 def _offer_snapshot(replica: Replica) -> SnapshotOffer | None:
