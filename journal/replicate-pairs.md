@@ -138,6 +138,8 @@ recovery. Two further scenarios crash nodes for a few seconds under a long timeo
 In the second, the 20 reference pairs made 8 experiments a real harm and 3 a rare one. Those 8 are the only misses of the 588: six showed nothing
 at screening, and two were cleared by pairs that met no crashed leader.
 
+- **The night**, at c42c205: 18 of 400 experiments were screened, and all were cleared. They used 41 pairs, which with shared controls are 74 runs beside the
+  night's 500. None is `inconclusive`.
 - **Workers and interruptions.** A campaign of 12 experiments with 50 pairs, three of them with a Python advisor that draws random numbers, gave equal
   verdicts with 1 and with 32 workers, and after its runner was killed twice among the pairs.
 - **Live.** A Python advisor's timeout of 6 s, with a leader crash among 4 nodes, was confirmed by 4 live pairs: fail-over 7.7 against 2.9 s.
