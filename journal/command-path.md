@@ -100,3 +100,5 @@ took 9.9 ms.
 The path is half of a round. Hashing is its largest single line, at 3.9% of an arm. Arms with one
 seed could share their runs' digests, for an estimated 0.4 ms. That was not built, because a digest
 would no longer come from the bytes that the client sent.
+
+`request-tables.md` describes the redesign that replaced this path, and with it the clients' digests.

@@ -47,3 +47,5 @@ Single runs of `gact run --runtime sim --no-control`, with start-up and all chec
 
 `DeferredBytes` pickles as `bytes`, and `copy.copy` used that too. A fork after a restart therefore
 raised `AttributeError`. The test that compares digests with and without deferral found it.
+
+The overlay and the deferred values of commands were later removed; see `request-tables.md`.

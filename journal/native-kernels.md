@@ -60,6 +60,16 @@ remain separate implementations, and share only the memory intrinsics.
 The two table columns were not measured at the same time. A dict took 18 µs for 8 commands. The
 remaining 14 µs do not justify a second table, so the dict was deleted.
 
+## The cost of a call
+
+With the command path in kernels, a round makes about 110 calls in a LAN and 330 in a WAN. ctypes took
+0.7 µs per array, because `from_buffer` builds two objects, and 0.2 µs per integer.
+
+Reading the data pointer from NumPy's object would be fastest, but depends on its layout and checks
+nothing. The compiler instead emits a `METH_FASTCALL` function on CPython's stable ABI, which asks each
+array for a writable, contiguous buffer. A call with two arrays and three integers fell from 1.1 to
+0.2 µs, and a round by 0.6 ms in a LAN and 1.4 ms in a WAN (`request-tables.md`).
+
 ## No gain
 
 Probing by a key's low bits first, and compiling the choice of command sizes, each gained nothing

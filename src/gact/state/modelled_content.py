@@ -2,7 +2,7 @@
 
 A digest is a 64-bit hash, padded with zeros, and a signature is a hash of the digest under the
 session's key. Both expose any alteration, but neither resists a search for collisions, which no
-simulated node makes. See journal/command-path.md.
+simulated node makes. See journal/request-tables.md.
 """
 
 from collections.abc import Callable, Sequence
