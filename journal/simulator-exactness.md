@@ -42,6 +42,9 @@ After a pause, a live node reads one socket after another, so it enters several 
 finished. Three such evaluations end its success streak. The simulator replayed the backlog in order of arrival and delivered each hint 2 µs after its
 report. It now groups a paused node's input by connection, and sends early copies of reports only after a sync.
 
+A second run, after that change, shared 32 cores with 40 to 70 busy processes, so the live nodes were slower than the modelled ones. All 42 verdicts
+were equal, but only 28 cases were within every tolerance. `pause-f` had 0.39, 0.45 and 0.40 against 0.54.
+
 ## One node could keep the advisor busy
 
 A timeout's call was due at its first report. One false report per round and an advisor that takes 250 ms delayed every round's call past the
