@@ -23,6 +23,8 @@ were shortened to a sixth. Where a change alters the trace, the two runs also di
 | Closed behaviors are skipped with one look-up, and a shared chunk is hashed once | 3 to 7%, not measured apart | Equal |
 
 The protocol changes did not move mean latency under withholding: nine seeds at 200 nodes stayed within 1% of the commit before them.
+Over ten seeds, the controls of `withheld-data` and `forged-messages` moved by at most 1% in mean and p99. With advised withholders as peers
+(`eclipsed-node.toml`), mean latency rose by 7%, most of it in one seed of ten.
 
 ## What failed
 

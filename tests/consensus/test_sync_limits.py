@@ -20,6 +20,7 @@ from gact.consensus.messages import (
 from gact.consensus.orphans import MAX_UNCERTIFIED_COUNT, OrphanPool
 from gact.consensus.sync_source import MAX_QUERY_COUNT
 from gact.core.views import get_view
+from gact.transport.packets import decode_packet, encode_packet
 from tests.support.scripted_network import ScriptedNetwork
 
 MEBIBYTE = 1 << 20
@@ -47,6 +48,15 @@ def test_repeated_chunks_are_fetched_once():
     run_until_installed(network, timeout_s=0.1)  # below one query timeout
     digests = network.list_sent(SnapshotOffer)[0].chunk_digests
     assert len(network.list_sent(ChunkQuery)) == len(set(digests)) == len(digests) - 6
+
+
+def test_byte_range_of_a_chunk_survives_the_wire_encoding():
+    network = build_network_with_snapshot(random.Random(1).randbytes(1000))
+    snapshot = network.get_replica(1).tree.checkpoint.snapshot
+    network.deliver(2, 1, ChunkQuery(snapshot.height, len(snapshot.chunks) - 1, 100, 200))
+    packet = encode_packet(network.list_sent(ChunkResponse, 1)[-1])
+    decoded = decode_packet(packet.body, packet.digest, is_recorded=False).message
+    assert decoded.chunk == snapshot.chunks[-1][100:300]
 
 
 def test_transfer_outlasts_several_snapshots_and_keeps_the_blocks_that_follow():
