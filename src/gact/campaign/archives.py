@@ -10,13 +10,19 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+from numpy.typing import NDArray
+
 from gact.durable_files import sync_path
+
+_MIN_BULK_BYTES = 256 << 10
 
 
 class Entry(NamedTuple):
     name: str  # a relative path
     mode: int  # with the type of the file
-    content: bytes  # of a symbolic link, its target
+    # Of a symbolic link, its target. Ray maps an array from its object store, but copies bytes.
+    content: bytes | NDArray[np.uint8]
 
 
 def pack_entries(directory: Path, names: Iterable[str], follows_links: bool) -> Iterator[Entry]:
@@ -34,7 +40,12 @@ def pack_entries(directory: Path, names: Iterable[str], follows_links: bool) -> 
         elif stat.S_ISLNK(mode):
             yield Entry(name, mode, os.readlink(bytes(path)))
         elif stat.S_ISREG(mode):
-            yield Entry(name, mode, path.read_bytes())
+            yield Entry(name, mode, _read_content(path))
+
+
+def _read_content(path: Path) -> bytes | NDArray[np.uint8]:
+    content = path.read_bytes()
+    return np.frombuffer(content, np.uint8) if len(content) >= _MIN_BULK_BYTES else content
 
 
 def unpack_entries(entries: Iterable[Entry], directory: Path, is_durable: bool = False) -> None:
@@ -47,11 +58,11 @@ def unpack_entries(entries: Iterable[Entry], directory: Path, is_durable: bool =
             parent.mkdir(parents=True, exist_ok=True)
             directories.add(parent)
         if stat.S_ISLNK(mode):
-            os.symlink(content, path)
+            os.symlink(bytes(content), path)
         elif stat.S_ISREG(mode):
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, stat.S_IMODE(mode))
             try:
-                remaining = memoryview(content)
+                remaining = memoryview(content)  # type: ignore[arg-type]
                 while remaining:
                     remaining = remaining[os.write(descriptor, remaining) :]
             finally:
