@@ -50,7 +50,7 @@ def _read_content(path: Path) -> bytes | NDArray[np.uint8]:
 
 def unpack_entries(entries: Iterable[Entry], directory: Path, is_durable: bool = False) -> None:
     """All files are written before the first is synced, so that one commit covers several."""
-    directories, files = {directory}, []
+    directories, sizes_bytes = {directory}, {}
     directory.mkdir(parents=True, exist_ok=True)
     for name, mode, content in entries:
         path = directory / name
@@ -67,6 +67,14 @@ def unpack_entries(entries: Iterable[Entry], directory: Path, is_durable: bool =
                     remaining = remaining[os.write(descriptor, remaining) :]
             finally:
                 os.close(descriptor)
-            files.append(path)
-    for path in (*files, *directories) if is_durable else ():
+            sizes_bytes[path] = len(content)
+    for path in (*sizes_bytes, *directories) if is_durable else ():
         sync_path(path)
+        if sizes_bytes.get(path, 0) >= _MIN_BULK_BYTES:
+            _evict_pages(path)
+
+
+def _evict_pages(path: Path) -> None:
+    """Evidence is rarely read again, and reused pages are cheaper than fresh ones in a VM."""
+    with path.open("rb", buffering=0) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
