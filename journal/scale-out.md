@@ -1,0 +1,79 @@
+# Scaling a campaign out
+
+## Problem
+
+The night took 9.1 minutes on 96 cores and 5.6 on 384, where its CPU time needed 1.6. A saturated 4-core runner finished 2.3 experiments a second.
+A lost host was noticed after a minute, and a slow one never.
+
+Figures from VMs are from shared AMD EPYC machines whose traffic passes through tunnels that use their own cores. Their speeds differ by up to twice.
+Each figure is one run unless it says otherwise.
+
+## The unit that Ray schedules
+
+| Option | Decision |
+|---|---|
+| A task per job, as before | Each job starts an interpreter and loads the kernels. A task reports no progress, so a slow host is invisible. |
+| A streaming task per job | Not built. It has progress, at one message per core and second, and a fork server per core. |
+| An actor per host | Chosen. It forks jobs as one machine does, and one poll a second gives all their progress and shows that the host answers. |
+
+Ray provides the membership, the actors, cancellation, and the transfers. The scheduler already had to choose hosts, and now accounts for their cores too,
+so it preempts without a round trip. The cost is that Ray no longer arbitrates between two commands on one cluster.
+
+## Bottlenecks, in the order in which they appeared
+
+"Short runs" is `benchmarks/runner_cost.py`. "Large results" is 800 two-second runs whose advisor writes an 8 MB log, on 64 one-core VMs with a 4-core runner.
+
+| # | Bottleneck | How it showed | Change | Its own gain |
+|---|---|---|---|---|
+| 1 | Verdicts on the runner, and storing in its loop | Short runs on one busy machine: 256 CPU-ms per experiment | Verdicts run on the hosts from the runs' summaries, and threads store | 28 CPU-ms. The two were not measured apart. |
+| 2 | The report's charts | Short runs: 57 CPU-ms per experiment, twice the rest | The verdict's job stores them | 7 to 9 CPU-ms, on a VM; the report's own speed-ups are in that figure |
+| 3 | Every archive stayed in memory | After 875 MB of the night's results, the runner had 950 MB of heap and 825 MB of object store | A callback was a bound method, which formed a cycle | 176 and 59 MB, 100 s into the night |
+| 4 | The GIL among the storage threads | Short runs on VMs: 73 CPU-ms and 20 experiments a second, half of it system time | A list of files replaces `tarfile`, whose extraction filter resolves every path | 26 CPU-ms, and 56 a second. Four threads or sixteen made no difference. |
+| 5 | Copying each result out of the object store | Large results: 61 s, with 83 CPU-ms per experiment | Large files are NumPy arrays, which Ray maps | 47 s and 71 CPU-ms. The first run also warmed the hosts. |
+| 6 | Fresh pages for the page cache | Large results: 34 s of system time | Evict evidence once it is synced | 18 s. The runner's whole host fell from 152 to 133 CPU-ms per experiment, and the wall time stayed. |
+
+What remains on the runner's host is mostly the network and the disk.
+
+Wrong guess for 4: `top -H` showed the main thread at 100%, so the scheduler's loop was searched for quadratic work. That row was the sum of all threads.
+
+## Grouping syncs
+
+Storing one run of ten files on a 2-core VM, in runs per second:
+
+| Method | Uncapped disk | 500 operations a second |
+|---|---|---|
+| One thread, `fsync` for each file | 58 | 11 |
+| 4; 16; 48 threads, whose syncs share the journal's commits | 100; 91; 83 | 14; 25; 29 |
+| 16 threads, starting the write-back of all files first | 99 | 24 |
+| 16 threads, `syncfs` before and after the rename | 138 | 50 |
+
+Sixteen threads were chosen. `syncfs` is faster, but it waits for every other writer on the file system. When more results wait for the disk than jobs run, no new job starts.
+
+## The chain
+
+A screened experiment was a chain of run, verdict, pair, verdict, and so on, and its first verdict also waited for the replay.
+The first screening now runs beside the replay, and idle cores start all pairs at once. Such a pair is preempted by any other job, the highest index first.
+All runs of pairs lie outside the experiment's directory, and the verdict links only those that it used, so the directory does not depend on the schedule.
+Twelve experiments with 50 pairs gave equal verdicts with 1 and 32 workers, and after two kills of the runner.
+
+## Slow and silent hosts
+
+A host's slowdown is the time that its jobs took in the last seconds, over the estimate of the progress that they made.
+A job's own average rate was rejected on paper: if its host slows tenfold halfway, that average needs one and a half runs to show it. A job's recent rate was rejected too,
+because its checks report no progress.
+
+- **Second attempts only on idle cores were too late.** In the first night with faults, a host was slowed 300 s in. Its jobs were among the longest, and waited
+  until the queue was empty, so the night ended 207 s after that. They are now replaced at once if they would outlast the campaign. The same attempts made the time left read 10 minutes instead of 4.
+- **A retry returned to the defective host**, because the only other one was still starting its actor. A retry now waits for a host on which the job has not failed, and otherwise for 3 s.
+- **A host that Ray declared dead looked alive for a moment**, because its failed poll counted as an answer. It now counts only if Ray still lists the host afterwards.
+
+The loser of two deterministic attempts is not cancelled, only preemptible, so that digests are really compared.
+
+## Estimates
+
+Spill files were estimated as nothing. A linear fit cannot describe their thresholds, so `campaign/spill.py` follows the mechanism: the read results since the last snapshot,
+one snapshot per group of stopped nodes, and files that are deleted only as a whole. Of 15 runs that spilled 76 to 1,237 MB, 12 were within 20%. The others were 30% low, 34% high,
+and 59% high for a rolling restart. Eleven of the 15 informed the model.
+
+A week of per-second rates in 200 experiments now takes two plan files of 4 MB instead of 513 MB, and 294 MB in the runner instead of 2 GB.
+Each run still embeds the data, so that it replays alone. The estimate was 1.8 GB for 1.77 GB.
