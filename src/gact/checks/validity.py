@@ -21,7 +21,7 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.load import LoadSpec
 from gact.state import request_row
 from gact.state.commands import Request, SessionHead
-from gact.state.content_schemes import CONTENT_SCHEMES
+from gact.state.content_schemes import create_content_scheme
 from gact.state.heads import pack_heads, view_heads
 from gact.state.preload import iterate_preload_puts
 from gact.state.requests import NO_REQUESTS, RequestTable, describe_requests
@@ -118,7 +118,7 @@ class _Replica:
         self.result_counts, self.result_digests = np.zeros((2, len(log.spans)), np.int64)
         workload, self._log = Workload(spec, evidence.has_value_pool), log
         self._sent = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
-        self._content = CONTENT_SCHEMES[evidence.content_hash](b"")
+        self._content = create_content_scheme(evidence.content_hash)
         self._tails = view_heads(pack_heads([SessionHead()] * len(self._sent))).copy()
         self._model = _create_model(spec.load)
         self._pooled_workload = workload if evidence.has_value_pool else None  # owns the values

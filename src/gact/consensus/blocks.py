@@ -17,7 +17,7 @@ from gact.crypto.scheme import SignatureScheme
 from gact.state.commands import MAX_SEQUENCE, Request, SessionHead, build_request_statement
 from gact.state.compiled import request_kernels
 from gact.state.content import get_root
-from gact.state.content_schemes import CONTENT_SCHEMES
+from gact.state.content_schemes import create_content_scheme
 from gact.state.digests import ExecutionDigests
 from gact.state.heads import PayloadSummary, iterate_heads, pack_heads, summarize_payload
 from gact.state.machine import State, create_genesis_state, restore_state
@@ -78,7 +78,7 @@ class BlockValidator:
     def __init__(self, config: ClusterConfig, scheme: SignatureScheme) -> None:
         self._config = config
         self._scheme = scheme
-        self.content = CONTENT_SCHEMES[scheme.content_hash](config.cluster_id)
+        self.content = create_content_scheme(scheme.content_hash, config.cluster_id)
         self.genesis = self._build_genesis()
 
     def execute_block(self, block: Block, parent: ExecutedBlock) -> ExecutedBlock:

@@ -1,18 +1,18 @@
 """The compiled passes of the mempool. Only `gact.native.compiler` imports this module.
 
-Held requests are sorted by session and sequence. Each kernel writes the indexes of a new table.
+Unless a kernel takes their `order`, held requests are sorted by session and sequence.
 """
 
 from gact.arrays import IntArray
 from gact.consensus import submit_row
 from gact.core.environment import NEVER
-from gact.native.memory import Int64Column, get_address
+from gact.native.memory import Int64Column
 from gact.state import head_row, request_row
 from gact.state.kernel_support import (
     are_equal_digests,
+    copy_words,
     get_head_sequence,
     is_legal_request,
-    load_int64,
 )
 from gact.state.request_row import COMMAND_COUNT, SEQUENCE, SESSION, SIZE_BYTES, WIDTH
 
@@ -25,8 +25,10 @@ def _extends_head(rows: IntArray, row: int, heads: Int64Column) -> bool:
 
 
 def admit_requests(
-    held: IntArray,
+    rows: IntArray,
+    order: IntArray,
     held_count: int,
+    capacity: int,
     new: IntArray,
     submits: IntArray,
     submit_count: int,
@@ -39,33 +41,32 @@ def admit_requests(
     now_us: int,
     advanced_us: IntArray,
     indexes: IntArray,
-    unverified: IntArray,
+    sources: IntArray,
     refusals: IntArray,
     counts: IntArray,
 ) -> int:
-    """Return the number of `indexes`, which count the rows of `held` and then those of `new`.
+    """Append rows of `new` to the held `rows`. Return the size of their next order, `indexes`.
 
-    The result stands if the signatures of the `unverified` rows of `new` are valid. A refusal is a
-    session, a sequence and a reason. `counts` are those of `unverified` and `refusals`.
+    The result stands if the signatures of the appended `sources` are valid, and is -1 if `capacity`
+    is too small. A refusal is a session, a sequence and a reason. `counts` are those of `sources`
+    and `refusals`.
     """
 
     def get_field(index: int, column: int) -> int:
-        if index < held_count:
-            return load_int64(get_address(held), index * WIDTH + column)
-        return load_int64(get_address(new), (index - held_count) * WIDTH + column)
+        return int(rows[index * WIDTH + column])
 
-    count = held_index = start = queue_bytes = unverified_count = refusal_count = 0
+    count = held_index = start = queue_bytes = source_count = refusal_count = 0
     previous_session = -1
     for submit in range(0, submit_count * submit_row.WIDTH, submit_row.WIDTH):
         session = submits[submit + submit_row.SESSION]
         if session != previous_session:
             # The session's queue becomes the end of `indexes`, from `start`, where it can grow.
-            while held_index < held_count and held[held_index * WIDTH + SESSION] < session:
-                indexes[count], count, held_index = held_index, count + 1, held_index + 1
+            while held_index < held_count and get_field(order[held_index], SESSION) < session:
+                indexes[count], count, held_index = order[held_index], count + 1, held_index + 1
             start, queue_bytes, previous_session = count, 0, session
-            while held_index < held_count and held[held_index * WIDTH + SESSION] == session:
-                queue_bytes += held[held_index * WIDTH + SIZE_BYTES]
-                indexes[count], count, held_index = held_index, count + 1, held_index + 1
+            while held_index < held_count and get_field(order[held_index], SESSION) == session:
+                queue_bytes += get_field(order[held_index], SIZE_BYTES)
+                indexes[count], count, held_index = order[held_index], count + 1, held_index + 1
             if count == start:
                 advanced_us[session] = now_us
         next_sequence = get_head_sequence(heads, session) + 1
@@ -95,12 +96,10 @@ def admit_requests(
                 else:
                     end = middle
             is_held = position < count and get_field(indexes[position], SEQUENCE) == sequence
-            if is_held:
-                difference = 0
-                for column in range(request_row.DIGEST, WIDTH):
-                    difference |= get_field(indexes[position], column) ^ new[row + column]
-                if not difference:
-                    continue
+            if is_held and are_equal_digests(
+                rows, indexes[position] * WIDTH + request_row.DIGEST, new, row + request_row.DIGEST
+            ):
+                continue
             is_next = sequence == next_sequence
             if (is_next and not _extends_head(new, row, heads)) or (
                 sequence > known_sequence + 1
@@ -109,7 +108,11 @@ def admit_requests(
                 reason = _GAP
                 break
             # A batch may end at any request, so each signature has to be valid.
-            unverified[unverified_count], unverified_count = index, unverified_count + 1
+            target = held_count + source_count
+            if target == capacity:
+                return -1
+            copy_words(rows, target * WIDTH, new, row, WIDTH)
+            sources[source_count], source_count = index, source_count + 1
             while is_held and count > position:  # a new owner replaces the old one's requests
                 count -= 1
                 queue_bytes -= get_field(indexes[count], SIZE_BYTES)
@@ -119,14 +122,14 @@ def admit_requests(
                 break
             for later in range(count, position, -1):
                 indexes[later] = indexes[later - 1]
-            indexes[position], count = held_count + index, count + 1
+            indexes[position], count = target, count + 1
             queue_bytes += new[row + SIZE_BYTES]
         if reason:
             refusals[3 * refusal_count], refusals[3 * refusal_count + 1] = session, sequence
             refusals[3 * refusal_count + 2], refusal_count = reason, refusal_count + 1
     for index in range(held_index, held_count):
-        indexes[count], count = index, count + 1
-    counts[0], counts[1] = unverified_count, refusal_count
+        indexes[count], count = order[index], count + 1
+    counts[0], counts[1] = source_count, refusal_count
     return count
 
 
@@ -173,11 +176,14 @@ def list_open_requests(
     return count
 
 
-def find_pending_since(rows: IntArray, row_count: int, advanced_us: IntArray) -> int:
-    since_us = NEVER
-    for index in range(row_count):
-        since_us = min(since_us, advanced_us[rows[index * WIDTH + SESSION]])
-    return since_us if row_count else 0
+def measure_backlog(rows: IntArray, row_count: int, advanced_us: IntArray, totals: IntArray) -> int:
+    """Set `totals` to the command count and the earliest of the sessions' `advanced_us`."""
+    command_count, since_us = 0, NEVER if row_count else 0
+    for row in range(0, row_count * WIDTH, WIDTH):
+        command_count += rows[row + COMMAND_COUNT]
+        since_us = min(since_us, advanced_us[rows[row + SESSION]])
+    totals[0], totals[1] = command_count, since_us
+    return 0
 
 
 def list_queues(rows: IntArray, row_count: int, heads: Int64Column, queues: IntArray) -> int:

@@ -12,7 +12,7 @@ from gact.crypto.scheme import ContentHash
 from gact.errors import VersionError
 from gact.evidence.frames import CompressedFrameWriter, DamagedTraceError, FrameReader
 from gact.state import result_row
-from gact.state.content_schemes import CONTENT_SCHEMES
+from gact.state.content_schemes import create_content_scheme
 from gact.state.requests import RequestTable
 from gact.state.results import ResultTable
 
@@ -79,7 +79,7 @@ class EvidenceWriter:
         self.acknowledged_height = 0
         self._file = CompressedFrameWriter(get_evidence_path(run_directory))
         self._content_hash = content_hash
-        self._content = CONTENT_SCHEMES[content_hash](b"")
+        self._content = create_content_scheme(content_hash)
         self._acknowledgements, self._results = _Rows(2), _Rows(3)
         self._expiries, self._stamps = _Rows(3), _Rows(2)
         self._result_digests: list[IntArray] = []

@@ -1,14 +1,15 @@
 """The content schemes by name."""
 
-from collections.abc import Callable
-
 from gact.crypto.scheme import ContentHash
 from gact.state.content import ContentScheme
 from gact.state.exact_content import ExactContent
-from gact.state.modelled_content import ModelledContent
 
-CONTENT_SCHEMES: dict[ContentHash, Callable[[bytes], ContentScheme]] = {
-    "blake3": ExactContent,
-    "modelled": ModelledContent,
-}
-"""Each takes the cluster's id."""
+
+def create_content_scheme(name: ContentHash, cluster_id: bytes = b"") -> ContentScheme:
+    """Only signatures depend on `cluster_id`."""
+    if name == "blake3":
+        return ExactContent(cluster_id)
+    # The import declares kernels, which a live process would compile and load for nothing.
+    from gact.state.modelled_content import ModelledContent
+
+    return ModelledContent(cluster_id)

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+import gact.state.modelled_content  # noqa: F401 (declares its kernels for a preloading process)
 from gact.consensus.messages import Message, Reply
 from gact.load.generator import LoadGenerator
 from gact.native.loader import KernelModule
