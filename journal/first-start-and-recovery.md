@@ -61,5 +61,11 @@ so only a Byzantine node can replay those messages, and the model now does that.
 | Check | Result |
 |---|---|
 | `operator` model, depth 2, all four positions | 6,096 schedules and no violation; 5,467 recover the cluster, and 258 lose a block, always announced |
+| The same at depth 3 | One violation, below. The 14 roots before it passed (101,360 schedules), and the last two passed with its fix (14,480). |
 | Live, 34 nodes, 200,000 preloaded keys, 1,000 concurrent puts of 1 kB; all killed under load and 22 disks deleted | `up` failed after 6 s and named the halt. After `recover`, all 24,000 acknowledged values were read back. |
 | A second recovery of those 34 disks | 2.2 s of user CPU time, and 11 s on a saturated machine |
+
+The violation at depth 3 needed no operator step, and 66a7e1c has it too. A node was isolated for two view changes, and then caught up to
+the end of a chain that its peers had retained for another node. Its next query fell back to the height after its committed block, which that
+chain still held. Every peer resent that one block, renewed the chain's lease and never offered a snapshot, so the cluster halted once the
+twins stopped. A retained chain now serves only blocks that extend the asker's tip.

@@ -30,3 +30,5 @@ as created, because stored blocks are validated against it.
 
 All 2,000 generated specifications, 1,000 of each release with all 180 and 243 keys drawn, keep every value.
 `benchmarks/stored_compatibility.py` also runs such specifications with each release, and opens the results with every command.
+Of 294 cases on two seeds, the releases could store 259: results in sim and live, campaigns and standing clusters. All 259 open, also
+after the change of the request, trace and verdict formats. The sweep found no further cause than the three above.

@@ -5,9 +5,9 @@ from functools import partial
 import pytest
 
 from gact.consensus.epochs import SurvivingBlocks
-from tests.verification.cluster import ViolationError
+from tests.verification.cluster import Phase, Setup, ViolationError
 from tests.verification.models import MODELS, Model, list_operator_phases
-from tests.verification.search import search_model
+from tests.verification.search import check_schedule, search_model
 
 
 def test_every_two_operator_steps_keep_agreement_and_acknowledged_blocks():
@@ -29,3 +29,9 @@ def test_search_finds_the_loss_of_a_recovery_without_the_uncommitted_block(monke
     monkeypatch.setattr(SurvivingBlocks, "_select_chain", lambda *args: original(*args)[:-1])
     with pytest.raises(ViolationError, match="durability"):
         search_model("operator", 2, [1])
+
+
+def test_node_at_the_end_of_a_retained_chain_gets_a_snapshot():
+    """Found at depth 3. Each peer sent it the last retained block again, and the cluster halted."""
+    phases = [Phase(800), *(Phase(3600, (node,)) for node in (2, 1, 1))]
+    assert check_schedule(Setup(byzantine_view=3), phases).coverage["snapshot_installed"]
