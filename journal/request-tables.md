@@ -28,7 +28,7 @@ with 4 kB.
 |---|---|---|
 | Where are a request's bytes? | A row holds their addresses, and a parallel array holds their owners. | Tables with their own byte columns copy a block's payload at the client, the mempool and the proposer. A buffer that requests share would let one small admitted request retain a whole large message. |
 | What do nodes store and send? | The same `Request` objects as before. A live node derives the table, and a simulated message holds the table itself. | A columnar format needs a migration of every log, and stored blocks have to keep their digests anyway. |
-| Are tables mutable? | The mempool and the open requests are immutable, and each change gathers a new table. Only per-session rows change in place. | Rings would save the copy, about 0.2 ms in the WAN, but every fork, message in flight and block would need its own. |
+| Are tables mutable? | Requests are immutable. A client gathers a new table at each change, and a mempool appends to rows that its versions share. | With rings, every fork, message in flight and block would need its own copy. |
 | How are they hashed? | A `ContentScheme` works on a table at a time. The exact one loops over BLAKE3 calls; the modelled one is a kernel. | A kernel cannot call the BLAKE3 or xxh3 packages, so the modelled hash is a 64-bit sum of mixed words. Snapshot chunks keep BLAKE3, which is 0.05 ms a round. |
 | Which messages are shared? | Replies, among the sessions that name one group. Each `Submit` stays a message on its session's own link. | A shared `Submit` would let one session alter another's subscription. |
 | Results | One table per block. A session's window is computed when a proof or a snapshot needs it. | A table of all windows would be copied for every block. |
@@ -51,6 +51,7 @@ checker together, so all three changed in one commit, and the gains below come f
 | Values stay in their requests; no join before a snapshot; batches of submits as slices | LAN; WAN | 5.70; 9.02 | 5.62; 8.54 | 0.1; 0.5 |
 | | Large | 12.45 | 9.39 | 3.1, and 97 MB |
 | Prefetching generated commands and index entries | LAN; WAN | 6.90; 9.90 | 6.77; 9.78 | 0.1; 0.1 |
+| The mempool appends, and sorts only when it is read | LAN; WAN | 5.63; 9.55 | 5.83; 9.15 | By timers around the mempool: none; 0.17 |
 
 The three parts add up to more than the whole. Tables with BLAKE3 are slower than the old path: each
 generated row becomes a `Request` and then a row again, and the checker now hashes every request, where
@@ -71,7 +72,7 @@ Against `66a7e1c`, with the other changes of `f68db5c`, on three fresh seeds eac
   before, and 1.58 to 1.71 s after. A node had 53 MB instead of 49, before the overlay was removed.
 - **Checking a live run or an earlier release's result** takes about 1.7 ms a round for `validity`,
   instead of 0.8.
-- **The first compilation** takes about 30 more CPU-seconds, in parallel.
+- **The first compilation** takes about 35 more CPU-seconds, in parallel, and 25 for a live run.
 - **The source grew** by 2,300 lines. A kernel takes about twice the lines of the Python that it replaces.
 - **Latency is unchanged.** In the night's ten scenarios for 400 s with ten seeds each, the controls' mean
   and p99 were within 0.2% of the previous commit's. The exception is `forged-messages`, at 0.7% and 1.3%
@@ -88,6 +89,8 @@ A run's directory is 0.62 to 0.71 times as large, because a modelled digest has 
 - The overlay of written values was carried over without question. A node keeps every block since its
   snapshot, so the overlay was a second copy, and its allocator could go. The same idea in the checker
   first returned wrong results: with exact digests, the hashed table holds temporary copies of the values.
+- A mempool and subscriptions that kernels change in place saved 0.26 ms in the WAN by the same timers.
+  But a step must give the same result when it is repeated, and the test of that failed.
 - Numba failed to infer types in two kernels that used `:=` in a condition, without naming a line.
 
 ## Where the time goes
