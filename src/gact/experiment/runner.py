@@ -27,6 +27,7 @@ from gact.experiment.identity import compute_input_digest
 from gact.experiment.output import lock_output_directory, write_spec_file
 from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
+from gact.spec.schema import validate_table
 from gact.verdict.experiment import request_pairs, write_verdict
 from gact.verdict.results import Verdict
 from gact.verdict.summary import load_summary
@@ -56,6 +57,10 @@ def run_experiment(
     `overlap_runs` executes a sim control in a second process, which saves a third of the time
     (journal/first-use.md). It doubles the memory: set it only if a core and that memory are free.
     """
+    try:
+        validate_table(spec)  # a caller may have changed it since it was loaded
+    except ValueError as error:
+        raise InputError(f"spec: {error}") from None
     if runtime not in get_args(Runtime):
         raise InputError(f'runtime = {runtime!r}: expected "live" or "sim"')
     if ray_address is not None and runtime != "live":
