@@ -72,8 +72,11 @@ The loser of two deterministic attempts is not cancelled, only preemptible, so t
 ## Estimates
 
 Spill files were estimated as nothing. A linear fit cannot describe their thresholds, so `campaign/spill.py` follows the mechanism: the read results since the last snapshot,
-one snapshot per group of stopped nodes, and files that are deleted only as a whole. Of 15 runs that spilled 76 to 1,237 MB, 12 were within 20%. The others were 30% low, 34% high,
-and 59% high for a rolling restart. Eleven of the 15 informed the model.
+one snapshot per group of stopped nodes, and files that are deleted only as a whole. Of 15 runs that spilled 76 to 1,237 MB, 12 were within 30%. A state of 4 MB with 90% reads was 30% low,
+and two runs with 12 and 15 staggered crashes were 50 to 60% high. Eleven of the 15 informed the model.
+
+The linear models were refitted to 96 jobs after the simulator's speed work, at a load average of 60. Within 30% of the fit are 73 simulation times,
+81 check times, 91 memory peaks and all 96 sizes. The previous coefficients had 25, 36, 72 and 69. These counts are of the fitted jobs, not of new ones.
 
 A week of per-second rates in 200 experiments now takes two plan files of 4 MB instead of 513 MB, and 294 MB in the runner instead of 2 GB.
 Each run still embeds the data, so that it replays alone. The estimate was 1.8 GB for 1.77 GB.

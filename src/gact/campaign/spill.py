@@ -10,7 +10,6 @@ from gact.spec.faults import SIGNAL_KINDS
 
 _FILE_BYTES = 256 << 20  # a file is deleted only with its last value
 _MAX_RESIDENT_BYTES = 128 << 20
-_MAX_STORED_LOG_BYTES = 64 << 20  # the values of a longer log are regenerated instead
 _RESIDENT_RESULT_BLOCK_COUNT = 32
 _MIN_SPILLED_RESULT_BYTES = 64 << 10
 _READ_COMMAND_BYTES = 20
@@ -46,13 +45,10 @@ def estimate_spill(spec: ExperimentSpec, quantities: CostTerms) -> SpillEstimate
     )
     if concurrent_count <= resident_count:
         total_count = resident_count = concurrent_count
-    snapshot_bytes = state_bytes + log_bytes / 2 * (log_bytes <= _MAX_STORED_LOG_BYTES)
-    written_bytes = read_bytes + snapshot_bytes * (total_count - resident_count)
+    written_bytes = read_bytes + state_bytes * (total_count - resident_count)
     live_bytes = read_bytes * interval_s / duration_s
-    live_bytes += snapshot_bytes * (concurrent_count - resident_count)
-    return SpillEstimate(
-        min(written_bytes, live_bytes + _FILE_BYTES), snapshot_bytes * resident_count
-    )
+    live_bytes += state_bytes * (concurrent_count - resident_count)
+    return SpillEstimate(min(written_bytes, live_bytes + _FILE_BYTES), state_bytes * resident_count)
 
 
 def _count_old_snapshots(spec: ExperimentSpec, interval_s: float) -> tuple[int, int]:
