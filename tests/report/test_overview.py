@@ -37,6 +37,13 @@ def test_headline_counts_only_conclusive_experiments_as_harmless(outcomes, chang
     assert overview.headline.text == expected.format("2 experiments with the full guard")
 
 
+def test_headline_does_not_claim_both_harms_for_each_experiment(outcomes):
+    both = replace_verdict(outcomes[0], liveness="harmed", recovery="harmed")
+    overview = summarize_outcomes(both, replace_verdict(outcomes[1], liveness="harmed"))
+    assert overview.headline.text.startswith("Advice harmed liveness or recovery in 2 of 2")
+    assert "liveness and recovery in 1 of 1" in summarize_outcomes(both).headline.text
+
+
 def test_headline_names_a_failed_promise_and_advice_that_was_never_in_force(outcomes):
     assert (
         "promise trace failed in 1" in summarize_outcomes(fail_promise(outcomes[0])).headline.text

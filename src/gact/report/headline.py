@@ -74,10 +74,7 @@ def _build_headline(findings: Sequence[PooledFinding], guard: str) -> Headline:
     failed_count = sum(item.verdict.has_failed_promise for item in outcomes if item.verdict)
     failure = f"promise{'s' * (len(names) > 1)} {_join_words(names)} failed in "
     if harmed:
-        dimensions = (
-            name for name in DIMENSIONS if any(unit.statuses[name] == "harmed" for unit in harmed)
-        )
-        start = f"Advice harmed {_join_words(dimensions)} in {len(harmed)} of {scope}"
+        start = f"Advice harmed {_name_harmed_dimensions(harmed)} in {len(harmed)} of {scope}"
         start += f", and the {failure}{count_experiments(failed_count)}" if names else ""
     elif names:
         start = f"The {failure}{failed_count} of {format_count(len(outcomes), 'experiment')}"
@@ -119,5 +116,12 @@ def _is_undecided(unit: _Unit) -> bool:
     return not UNDECIDED_STATUSES.isdisjoint(unit.statuses.values())
 
 
-def _join_words(words: Iterable[str]) -> str:
-    return " and ".join(", ".join(words).rsplit(", ", 1))
+def _name_harmed_dimensions(units: Sequence[_Unit]) -> str:
+    counts = Counter(
+        name for name in DIMENSIONS for unit in units if unit.statuses[name] == "harmed"
+    )
+    return _join_words(counts, " and " if min(counts.values()) == len(units) else " or ")
+
+
+def _join_words(words: Iterable[str], conjunction: str = " and ") -> str:
+    return conjunction.join(", ".join(words).rsplit(", ", 1))
