@@ -2,7 +2,7 @@
 
 At `66a7e1c`, the steps that Python executes for consensus and the guard cost 5.3 ms of a 13 ms round, with their recording. Each class of nodes
 with an equal state repeated a round entry of 300 to 540 µs, and the classes multiplied: a node's guard, its Byzantine wrapper and its position in the
-relay tree each split them again. On a WAN, 15 steps a round evaluated the guard.
+relay tree each split them again. On a WAN without any attack, about 8 steps a round evaluated the guard.
 
 Times are CPU ms per 400 ms round, with the versions in turns on one core. The host ran 40 to 70 processes on 32 cores, so the values are inflated,
 and comparable only within a row. Each row is one paired run, and differences below 0.1 ms are noise. Trace digests were equal unless noted.
@@ -12,7 +12,7 @@ and comparable only within a row. Each row is one paired run, and differences be
 | Part | Limit | Basis |
 |---|---|---|
 | Steps in Python | 0 | If every program outlived its round |
-| The same, with states as Python objects | about 1.2 | One execution each of the leader's proposal, its QC, a header, a payload and the guard, on plain integers |
+| The same, with states as Python objects | about 1.2 ms, estimated | One execution each of the leader's proposal, its QC, a header, a payload and the guard, on plain integers |
 | The kernel, per node | about 0.5 µs | 260 instructions at 4 cycles, and 6 events and 45 effects at 20, with everything in the cache |
 
 The kernel takes 2.3 µs per node and round. Sampled by source line, a third is the interpreter, a third is waiting for memory (each node has 1.2 kB
@@ -51,14 +51,15 @@ The guard's accounting is a nested routine without a state, whose inputs recur, 
 | Trace segments of 16, 32 or 128 thousand decisions instead of 64 | with checks, steady, 700 nodes | 9.20 | 9.39, 9.10, 9.57 | no |
 | Runs of loads, stores and arguments without a dispatch | kernel only, steady; bursts | 2.02; 2.59 | 2.12; 2.55 | no |
 | No event for the report of a round whose call is already due | kernel only, 1,000 nodes | 2.66; 2.72 | 2.56; 2.69 | no: an observation could hold a later report |
+| The kernel's arrays on huge pages from the start | kernel only, 1,000 nodes | 2.73; 2.50 | 2.73; 2.58 | no |
 | No prefetch of registers; none for payloads | kernel only, steady | 2.38; 2.66 | 3.11; 2.93 | no |
 
 Publishing in its own step had gained 0.6 to 0.9 ms in a prototype. That gain came from not repeating the guard for the few nodes with subscribers,
 and the routine had already taken it. What remained only traded a repeated round entry for an extra step.
 
 Two guesses were wrong. Moving the prefetch from the start of a bucket to one event ahead was to hide a fifth of the kernel's time, and gained 3%:
-the stalls only moved to the prefetch instructions. And the fixed cost of a step looked like 1 ms in a sampled profile, but most of that is the first
-touch of cold memory, which the next function pays if this one is inlined.
+the stalls only moved to the prefetch instructions. And the fixed cost of a step looked like 1 ms in a sampled profile, but most of that is probably the
+first touch of cold memory, which the next function pays if this one is inlined.
 
 A live node pays for the separate scopes and the range checks. A round on plain integers took 200 µs against 155 at `66a7e1c`, with the guard's new
 accounting, of about 9 ms that the process spends on a round at 150 nodes.
