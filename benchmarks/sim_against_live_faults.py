@@ -11,8 +11,7 @@ import statistics
 import sys
 import tempfile
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 from typing import get_args
 
@@ -81,9 +80,10 @@ def measure_call_delay_ms(run_directory):
     return statistics.quantiles(delays_ms, n=20, method="inclusive")[-1]
 
 
-def run_case(tables, runtime, output_directory):
+def run_case(tables, runtime, output_directory, has_control=True):
     """Return the verdict and the figures. A time that never ended is infinite."""
-    verdict = run_experiment(build_experiment(COMMON_TABLES | tables), output_directory, runtime)
+    spec = build_experiment(COMMON_TABLES | tables)
+    verdict = run_experiment(spec, output_directory, runtime, control=has_control)
     recovery_times_ms = [
         recovery.catch_up_ms if recovery.has_caught_up else math.inf
         for recovery in verdict.recoveries["advised"]
@@ -106,11 +106,13 @@ def compare_runtimes(output_directory, case):
     """Return one table row, and whether the runtimes agree."""
     name, tables = case
     verdict, figures = run_case(tables, "sim", output_directory / name / "sim")
-    live_runs, do_agree = [], False
-    while not do_agree and len(live_runs) < MAX_LIVE_RUN_COUNT:
-        directory = output_directory / name / f"live-{len(live_runs)}"
-        live_runs.append(run_case(tables, "live", directory))
-        live_verdicts, live_figures = zip(*live_runs, strict=True)
+    live_verdicts, live_figures, do_agree = [], [], False
+    while not do_agree and len(live_figures) < MAX_LIVE_RUN_COUNT:
+        directory = output_directory / name / f"live-{len(live_figures)}"
+        has_control = verdict not in live_verdicts  # a verdict can take ten runs, and figures one
+        live_verdict, values = run_case(tables, "live", directory, has_control)
+        live_verdicts += [live_verdict] * has_control
+        live_figures.append(values)
         columns = list(zip(figures, zip(*live_figures, strict=True), strict=True))
         do_agree = verdict in live_verdicts and all(
             is_within_tolerance(*column, *tolerance)
@@ -135,8 +137,10 @@ def main():
     print("|", " | ".join(titles), "|\n" + "|---" * len(titles) + "|", flush=True)
     agreeing_count = 0
     with tempfile.TemporaryDirectory() as directory, ProcessPoolExecutor(options.workers) as pool:
-        compare = partial(compare_runtimes, options.output or Path(directory))
-        for row, do_agree in pool.map(compare, cases):
+        output_directory = options.output or Path(directory)
+        futures = [pool.submit(compare_runtimes, output_directory, case) for case in cases]
+        for future in as_completed(futures):
+            row, do_agree = future.result()
             print(row, flush=True)
             agreeing_count += do_agree
     print(f"{agreeing_count} of {len(cases)} cases agree")
