@@ -78,6 +78,10 @@ Against `66a7e1c`, with the other changes of `f68db5c`, on three fresh seeds eac
   and p99 were within 0.2% of the previous commit's. The exception is `forged-messages`, at 0.7% and 1.3%
   lower. With 256 sessions the mean is 1% lower, because a leader sends 2 replies a round and not 512.
 
+The same comparison of `9f26bcb` with `6577a44`, the last commit before any speed work, scaled each
+scenario to 600 s, so that all of its faults occur. The means are 0.994 to 1.001 times the earlier ones,
+and p99 0.997 to 1.007 times, but 0.973 in `region-outages`. No promise failed in those 200 runs.
+
 A run's directory is 0.62 to 0.71 times as large, because a modelled digest has 8 bytes that are not zero.
 
 ## Wrong guesses and failures
