@@ -46,6 +46,10 @@ against 0.993 and 0.972 with the inference.
   chance decided. Each group now carries at least eight.
 - The first version ran five times slower at 1,000 nodes. With no advised round, it divided the constant 0 by a local integer,
   which made the step specific to each node.
+- With 100 ms rounds on `wan`, `good` had 646 ms instead of 601 ms, and 260 advised views instead of 444. Central leaders have faster rounds, so
+  a command waits for more of them although its latency falls. The allowance now grows with the ratio of the mean round times: 601 ms
+  and 446 views. The times are the intervals between evaluations, not the paced rounds, in which a late header would lengthen one
+  round and shorten none.
 
 ## The checker
 
@@ -72,6 +76,10 @@ advisor nominated them always, or only in the high or the low half of the period
 
 `good` was never withheld a nominee under these loads. But its batch limit followed each trough, so bursts filled its blocks, and the
 batch budget withheld that limit in up to 27% of one node's evaluations. That charge was right, so the advisor now remembers the peak.
+
+After that change and the allowance for faster rounds, 15 further seeds gave means of 1.030 to 1.034 and a highest ratio of 1.054,
+and no budget withheld anything from `good`. Before the allowance, `good` had 0.665 (0.625 to 0.745) in `fifth-crashed` and 0.697
+(0.653 to 0.753) in `silent-nodes`, over 20 fresh seeds at full size.
 
 Other ways to delay commands, at 60 nodes, 600 s and two seeds. The earlier figures are from `cost-budgets.md`.
 

@@ -58,3 +58,18 @@ None can change a decision.
 | 1 | No floor of 0 in `decrease_window` | `implied_step` is not negative. |
 | 1 | A loss of 1 µs for a baseline leader | Only an advised leader's loss is charged. |
 | 1 | -2 for "no accepted hint" | Callers test for a non-negative index. |
+
+## After the measured waits and the guard's own step
+
+`benchmarks/mutation_tests.py guard` had stopped at a test that reads the docs, and lacked the window's single steps. It left 94 of
+2,865 mutants. They showed untested traced balances, the decay of a group's mean wait, the carried minimum, the byte order of the
+signers and the order of the session bits; none was a fault. A second complete run left 73 of 2,984. After more tests, those
+survivors and all mutants of the two modules that had changed ran again: 69 of 3,034 survive, 2 of them among the 249 of `baseline.py`.
+
+| Count | Mutation | Effect |
+|---|---|---|
+| 19 | `zip` without `strict` | None |
+| 7 | Other names for the events `success` and `miss` | None |
+| 33 | Of the kinds in the table above: a floor, an excluded equality, `/` before a truncation, a shortcut | None |
+| 6 | One unit of the fixed-point arithmetic of the waits, or one command in an empty block | Far below a round's margin |
+| 4 | When a mean round time counts; a group with exactly one wait and no command | Not equivalent. The `budget` check has its own model of these. |
