@@ -8,6 +8,7 @@ from gact.checks.hints import describe_illegal_hint, describe_wrong_rejection, p
 from gact.checks.rules import HintRules
 from gact.evidence.entries import HintRecord
 from gact.evidence.manifest import Manifest
+from gact.spec.plugins.table import get_plugin_name
 
 _OTHER_CHECKERS_RULES = frozenset(("late", "timeout-near-round-time"))
 _DECODER_RULES = frozenset(("malformed", "unknown-field", "size"))
@@ -18,6 +19,9 @@ class EnvelopeChecker:
         self._protocol = manifest.get_protocol()
         self._rules = HintRules(manifest.spec)
         self._findings = findings
+        # A replay repeats the verdicts of a plug-in's rule.
+        names = list(map(get_plugin_name, manifest.spec.plugins.rules))
+        self._unchecked_rules = _OTHER_CHECKERS_RULES.union(names, ["rule-error"] * bool(names))
 
     def check_decisions(self, decisions: Decisions) -> None:
         for case in decisions.cases:
@@ -46,7 +50,7 @@ class EnvelopeChecker:
                 self._findings.add_violation(message, case.time_us)
 
     def _check_rejected_hint(self, decisions: Decisions, case: Case, record: HintRecord) -> None:
-        rules, hint = set(record.rules) - _OTHER_CHECKERS_RULES, parse_hint(record.raw)
+        rules, hint = set(record.rules) - self._unchecked_rules, parse_hint(record.raw)
         may_be_prefix = len(record.raw) >= self._protocol.traced_prefix_bytes
         if not hint or (may_be_prefix and rules & _DECODER_RULES):
             return

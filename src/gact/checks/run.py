@@ -9,6 +9,7 @@ from gact.checks.checked_run import CheckedRun
 from gact.checks.durability import find_commit_heights
 from gact.checks.findings import Findings
 from gact.checks.latency import Latencies
+from gact.checks.plugins import RunEvidence, run_plugins
 from gact.checks.results import PROMISE_NAMES, PromiseResult
 from gact.checks.scan import TraceScan
 from gact.checks.validity import check_validity
@@ -72,9 +73,12 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
         promises |= {name: unchecked for name, item in promises.items() if item.status == "pass"}
 
     latencies = Latencies(outcomes, manifest.end_us, 1000 * spec.load.timeout_ms)
+    evidence = RunEvidence(run_directory, manifest, latencies, log)
+    plugin_promises, plugin_metrics = run_plugins(evidence, damage is not None)
     return CheckedRun(
         manifest=manifest,
-        promises=promises,
+        promises=promises | plugin_promises,
+        plugin_metrics=plugin_metrics,
         advice=scan.advice,
         latencies=latencies,
         is_committed=commit_heights > 0,

@@ -1,6 +1,6 @@
 """`trace`: each parameter in force is a baseline value or comes from a traced, applied hint."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from gact.checks.decisions import Case, Decisions, list_advised_fields
 from gact.checks.findings import Findings
@@ -11,7 +11,16 @@ from gact.evidence.manifest import Manifest
 class TraceChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
-        self._protocol = manifest.get_protocol()
+        self._protocol = protocol = manifest.get_protocol()
+        self._timeouts_ms: Container[int] = protocol.baseline_timeouts_ms
+        self._batch_limits: Container[int] = protocol.baseline_batch_limits
+        if manifest.spec.plugins.baseline is not None:
+            guard = manifest.spec.guard
+            self._timeouts_ms = range(
+                guard.timeout_envelope_ms[0], guard.timeout_envelope_ms[1] + 1
+            )
+            max_limit = max(protocol.baseline_batch_limits)
+            self._batch_limits = range(guard.batch_limit_envelope[0], max_limit + 1)
 
     def check_decisions(self, decisions: Decisions) -> None:
         self._findings.checked_count += len(decisions.rows)
@@ -21,9 +30,9 @@ class TraceChecker:
 
     def _find_baseline_problems(self, case: Case) -> Iterator[str]:
         observation, outcome, protocol = case.observation, case.outcome, self._protocol
-        if outcome.baseline_timeout_ms not in protocol.baseline_timeouts_ms:
+        if outcome.baseline_timeout_ms not in self._timeouts_ms:
             yield f"traced {outcome.baseline_timeout_ms} ms, which is not a baseline timeout"
-        if outcome.baseline_batch_limit not in protocol.baseline_batch_limits:
+        if outcome.baseline_batch_limit not in self._batch_limits:
             yield f"traced {outcome.baseline_batch_limit}, which is not a baseline batch limit"
         if not observation.is_leader_advised and observation.leader != (
             protocol.get_baseline_leader(protocol.get_view(observation.round))

@@ -13,6 +13,7 @@ from gact.guard.history import BlockHistory
 from gact.guard.intervals import Usage
 from gact.guard.mode import ModeState, advance_mode
 from gact.guard.monitor import detect_alarm
+from gact.guard.plugins import PluginStates
 from gact.guard.policy import Policy
 from gact.guard.records import HintDecision, HintStatus, Mode
 
@@ -30,6 +31,7 @@ class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
     usage: Usage = Usage()
     history: BlockHistory = BlockHistory()
     is_timeout_held: bool = False  # a view timed out, and no block has committed since
+    plugins: PluginStates = ()
 
 
 class Review(Struct, frozen=True, gc=False):

@@ -37,10 +37,14 @@ def evaluate_advice(
 
     baseline_state = advance_baseline(policy, state.baseline, facts, events.has_committed)
     baseline = get_baseline_parameters(policy, baseline_state)
+    plugins, plugin_states, match_plugins = policy.plugins, state.plugins, None
+    if plugins is not None:
+        plugin_states, baseline = plugins.advance_baseline(plugin_states, facts, baseline)
+        match_plugins = partial(plugins.match_rules, plugin_states, facts, baseline)
     bounds = rules.compute_bounds(
         policy, facts, baseline, max(history.command_counts), measurement.longest_round_ms
     )
-    match_rules = partial(rules.match_rules, policy, observation, baseline, bounds)
+    match_rules = partial(rules.match_rules, policy, observation, baseline, bounds, match_plugins)
     match_age = partial(measurements.match_age_rules, policy, state.usage, measurement, environment)
     age_rules = list(map(match_age, hints, arrivals_us))
     review = control.review_hints(policy, hints, age_rules, excess_count, match_rules)
@@ -67,6 +71,7 @@ def evaluate_advice(
         control.build_usage(state.usage, facts, parameters, baseline, events.omitted_block_count),
         history,
         is_timeout_held,
+        () if plugins is None else plugins.advance_rules(plugin_states, facts, parameters),
     )
     outcome = Outcome(
         hint_decisions=control.list_hint_decisions(review, mode.mode),

@@ -7,6 +7,7 @@ from msgspec import Struct
 from gact.core.config import ClusterConfig
 from gact.core.waits import MAX_GROUP_COUNT
 from gact.errors import InputError
+from gact.guard.plugins import GuardPlugins
 from gact.guard.window import WindowLimits, build_window_limits
 from gact.spec.comparisons import Comparison, parse_comparison
 from gact.spec.guard import GuardSpec, OptionalRule
@@ -46,6 +47,7 @@ class Policy(Struct, frozen=True, kw_only=True, cache_hash=True):
     mode_limits: ModeLimits
     enabled_rules: tuple[OptionalRule, ...]
     forbid_rules: tuple[ForbidRule, ...]
+    plugins: GuardPlugins | None = None
 
 
 def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:

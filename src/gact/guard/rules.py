@@ -1,5 +1,7 @@
 """Envelopes and forbid rules. Every rule is evaluated, and a rule that raises rejects."""
 
+from collections.abc import Callable
+
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation, Parameters
 from gact.guard.facts import Facts
@@ -46,12 +48,15 @@ def match_rules(
     observation: NodeObservation,
     baseline: Parameters,
     bounds: Bounds,
+    match_plugins: Callable[[Hint], list[str]] | None,
     received: ReceivedHint,
 ) -> tuple[str, ...]:
     """Return the names of all envelopes and forbid rules that reject the hint."""
     names = match_builtin_rules(policy, received, baseline, bounds)
     if policy.forbid_rules and received.hint is not None:
         names += match_operator_rules(policy, received.hint, observation, baseline)
+    if match_plugins is not None and received.hint is not None:
+        names += match_plugins(received.hint)
     return tuple(names)
 
 

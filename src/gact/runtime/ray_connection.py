@@ -6,6 +6,7 @@ import signal
 from importlib.util import find_spec
 
 from gact.errors import InputError, RunError
+from gact.spec.plugins.consent import CONSENT_VARIABLE
 
 
 def connect_to_ray(address: str) -> None:
@@ -23,9 +24,11 @@ def connect_to_ray(address: str) -> None:
 
     if ray.is_initialized():
         return
+    consent = os.environ.get(CONSENT_VARIABLE)
+    runtime_env = {"env_vars": {CONSENT_VARIABLE: consent}} if consent else None
     handler = signal.getsignal(signal.SIGTERM)
     try:
-        ray.init(address, log_to_driver=False, logging_level=logging.ERROR)
+        ray.init(address, log_to_driver=False, logging_level=logging.ERROR, runtime_env=runtime_env)
     except (ray.exceptions.RayError, OSError, ValueError, RuntimeError) as error:
         raise RunError(
             f"--ray {address}: {error}\nExpected a cluster that was started with "

@@ -1,0 +1,49 @@
+"""Plug-ins are trusted code, so only those that the user has chosen may run.
+
+Consent is by the digest of their code. It is stored for later commands, and is in the environment
+for child processes and Ray's workers.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from gact.errors import InputError
+from gact.spec.plugins.table import PluginsSpec
+
+CONSENT_VARIABLE = "GACT_TRUST_PLUGINS"
+
+
+def grant_consent(plugins: PluginsSpec) -> None:
+    digest = plugins.compute_digest()
+    if digest not in (digests := _list_granted_digests()):
+        os.environ[CONSENT_VARIABLE] = ",".join([*digests, digest])
+    with suppress(OSError):
+        _get_directory().mkdir(0o700, parents=True, exist_ok=True)
+        (_get_directory() / digest).touch()
+
+
+def describe_missing_consent(plugins: PluginsSpec) -> str:
+    """Return an empty string if the plug-ins may run."""
+    digest = plugins.compute_digest()
+    if digest in _list_granted_digests() or os.path.exists(_get_directory() / digest):
+        return ""
+    return (
+        f"the plug-ins {', '.join(plugins.list_targets())} were not loaded from your own files, "
+        "and would run without a sandbox. Read plugins.sources in the specification, and set "
+        f"{CONSENT_VARIABLE}={digest} to run them"
+    )
+
+
+def require_consent(plugins: PluginsSpec) -> None:
+    if plugins.list_targets() and (message := describe_missing_consent(plugins)):
+        raise InputError(message)
+
+
+def _list_granted_digests() -> list[str]:
+    return [item for item in os.environ.get(CONSENT_VARIABLE, "").split(",") if item]
+
+
+def _get_directory() -> Path:
+    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return Path(state_directory, "gact", "trusted-plugins")

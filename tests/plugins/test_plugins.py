@@ -1,0 +1,231 @@
+import re
+import shutil
+from pathlib import Path
+from textwrap import dedent
+
+import pytest
+
+import gact
+from gact.checks.run import check_run
+from gact.errors import InputError, RunError
+from gact.evidence.manifest import read_manifest
+from gact.experiment.identity import compute_input_digest
+from gact.runtime.sim.experiment import run_sim
+from gact.spec.experiment import build_control_spec
+from gact.spec.loading import build_experiment, format_experiment
+from gact.spec.plugins.consent import CONSENT_VARIABLE
+from gact.trace.queries import iterate_decision_rows
+from tests.campaign.support import run_gact
+from tests.runtime.sim.runs import LIGHT_LOAD, compute_digest
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "plugins"
+RULE = """
+class Rule:
+    initial_state = 0
+    def advance_state(self, state, facts, parameters):
+        return {state}
+    def is_forbidden(self, state, hint, facts, baseline):
+        return {result}
+"""
+
+
+def build_spec(directory, code, plugins, **tables):
+    (directory / "lab.py").write_text(dedent(code))
+    table = {"duration_s": 15, "load": LIGHT_LOAD, "advisor": {"kind": "good"}, "plugins": plugins}
+    return build_experiment(table | tables, base_directory=directory)
+
+
+def list_rows(spec, run_directory):
+    run_sim(spec, run_directory)
+    assert [item.violations for item in check_run(run_directory).promises.values()] == [()] * 9
+    return list(iterate_decision_rows(run_directory, read_manifest(run_directory), node=0))
+
+
+def run_rule(directory, result, state="state", header=""):
+    code = header + RULE.format(result=result, state=state)
+    return list_rows(build_spec(directory, code, {"rules": ["lab.py:Rule"]}), directory / "run")
+
+
+@pytest.mark.parametrize("runtime", ["sim", pytest.param("live", marks=pytest.mark.live)])
+def test_example_passes_every_promise_and_replays_without_its_files(tmp_path, runtime):
+    directory = shutil.copytree(EXAMPLE_DIRECTORY, tmp_path / "my lab")
+    settings = ["duration_s=12", "cluster.node_count=4", "faults[0].window_s=[9.5, 11]"]
+    options = [part for item in settings for part in ("--set", item)]
+    output = tmp_path / "output"
+    run_gact("run", directory / "experiment.toml", "--runtime", runtime, "-o", output, *options)
+    shutil.rmtree(directory)
+    assert run_gact("replay", output).stdout.count("identical") == 2
+    assert {"NoLongWait", "SlowestTenthMs"} <= set(run_gact("check", output).stdout.split())
+    rows = iterate_decision_rows(output / "control", read_manifest(output / "control"))
+    assert 1500 in {row.baseline_timeout_ms for row in rows}
+
+
+def test_memoization_does_not_change_the_example(tmp_path):
+    digests = {
+        compute_digest(
+            gact.load_experiment(
+                EXAMPLE_DIRECTORY / "experiment.toml",
+                {"simulator.memoize": memoize, "network.preset": "wan"},
+            ),
+            tmp_path / str(memoize),
+        )
+        for memoize in (True, False)
+    }
+    assert len(digests) == 1
+
+
+def test_rule_keeps_its_state_and_rejects_under_its_class_name(tmp_path):
+    rows = run_rule(tmp_path, "state >= 30", state="state + 1")
+    assert {row.rules for row in rows if row.evaluation_index < 30} == {()}
+    assert {row.rules for row in rows if row.evaluation_index >= 30 and row.hint} == {("Rule",)}
+    assert (rows[-1].mode, "advised" in {row.mode for row in rows}) == ("baseline", True)
+
+
+def test_rule_that_raises_rejects(tmp_path):
+    rows = run_rule(tmp_path, "1 // 0")
+    assert {row.rules for row in rows if row.hint} == {("Rule", "rule-error")}
+
+
+@pytest.mark.parametrize(
+    ("header", "result", "state", "message"),
+    [
+        ("import random", "random.random() < 0.5", "state", "is impure: is_forbidden returned"),
+        ("SEEN = []", "SEEN.append(hint)", "state", "is impure: it has changed"),
+        ("", "setattr(self, 'last', hint)", "state", "is impure: it has changed"),
+        ("", "False", "[state]", "is impure: advance_state returned the mutable"),
+        ("", "False", "1 // 0", "raised ZeroDivisionError"),
+    ],
+)
+def test_faulty_rule_is_named(tmp_path, header, result, state, message):
+    with pytest.raises(RunError, match=f"'lab.py:Rule' {message}"):
+        run_rule(tmp_path, result, state, header)
+
+
+@pytest.mark.parametrize(
+    ("chosen", "expected"), [("1, 1", (500, 1000)), ("9**9, 9**9", (6000, 50000))]
+)
+def test_baseline_stays_inside_the_envelope(tmp_path, chosen, expected):
+    code = f"""
+    class Baseline:
+        initial_state = None
+        def advance_state(self, state, facts): pass
+        def get_parameters(self, state, default): return {chosen}
+    """
+    rows = list_rows(build_spec(tmp_path, code, {"baseline": "lab.py:Baseline"}), tmp_path / "run")
+    assert {(row.baseline_timeout_ms, row.baseline_batch_limit) for row in rows} == {expected}
+
+
+COUNTING_PLUGINS = """
+def count_advised(evidence):
+    return sum(item.outcome.mode == "advised" for item in evidence.iterate_decisions())
+class NeverAdvised:
+    def check_run(self, evidence):
+        yield "advice was in force" if count_advised(evidence) else None
+class ChecksNothing:
+    def check_run(self, evidence):
+        return ()
+class AdvisedCount:
+    def measure_run(self, evidence):
+        return count_advised(evidence)
+"""
+COUNTING_TABLE = {
+    "checkers": ["lab.py:NeverAdvised", "lab.py:ChecksNothing"],
+    "metrics": ["lab.py:AdvisedCount"],
+}
+
+
+def test_checker_adds_a_promise_and_metric_can_show_a_harm(tmp_path):
+    spec = build_spec(tmp_path, COUNTING_PLUGINS, COUNTING_TABLE)
+    verdict = gact.run_experiment(spec, tmp_path / "output", runtime="sim")
+    assert verdict.promises["NeverAdvised"].violations == ("advice was in force",)
+    assert verdict.control_promises["NeverAdvised"].status == "pass"
+    assert verdict.promises["ChecksNothing"].status == "not_checked"
+    assert verdict.has_failed_promise
+    assert (verdict.liveness, [harm.metric for harm in verdict.harms]) == (
+        "harmed",
+        ["AdvisedCount"],
+    )
+
+
+def test_campaign_reports_a_harm_in_a_metric(tmp_path):
+    spec = build_spec(tmp_path, COUNTING_PLUGINS, {"metrics": COUNTING_TABLE["metrics"]})
+    (tmp_path / "base.toml").write_text(format_experiment(spec))
+    path = tmp_path / "campaign.toml"
+    path.write_text('runtime = "sim"\n[[experiments]]\nfile = "base.toml"\nsweep.seed = [1, 2]\n')
+    run_gact("campaign", path, "-o", tmp_path / "output", "--workers", "2")
+    assert gact.load_results(tmp_path / "output")["liveness"].to_list() == ["harmed"] * 2
+    assert "AdvisedCount" in (tmp_path / "output/report.html").read_text()
+
+
+def test_results_of_others_run_no_code_without_consent(tmp_path, monkeypatch):
+    marker, output = tmp_path / "has-run", tmp_path / "output"
+    code = f"open({str(marker)!r}, 'w').close()\n{RULE.format(result=False, state=0)}"
+    plugins = {"rules": ["lab.py:Rule"], "checkers": ["lab.py:ChecksNothing"]}
+    spec = build_spec(tmp_path, code + COUNTING_PLUGINS, plugins)
+    gact.run_experiment(spec, output, runtime="sim")
+    marker.unlink()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another-user"))
+    monkeypatch.setenv(CONSENT_VARIABLE, "")
+    for command in ("check", "trace", "report"):
+        run_gact(command, output)
+    assert CONSENT_VARIABLE in check_run(output / "advised").promises["ChecksNothing"].note
+    (tmp_path / "stored.toml").write_text(format_experiment(spec))
+    rerun = "run", tmp_path / "stored.toml", "--runtime", "sim", "-o", tmp_path / "again"
+    for arguments in (("replay", output), rerun):
+        assert CONSENT_VARIABLE in run_gact(*arguments, exit_status=2).stderr
+    assert not marker.exists()
+    monkeypatch.setenv(CONSENT_VARIABLE, spec.plugins.compute_digest())
+    assert run_gact("replay", output).stdout.count("identical") == 2
+    assert marker.exists()
+
+
+def test_imported_modules_are_pinned_and_identify_the_control(tmp_path):
+    (tmp_path / "study").mkdir()
+    (tmp_path / "study/__init__.py").touch()
+    header = "import numpy\nfrom . import limits\n"
+    rule = RULE.format(result="facts.round > limits.ROUND", state=0)
+    (tmp_path / "study/rules.py").write_text(header + rule)
+    (tmp_path / "study/limits.py").write_text("from shared import ROUND")
+    specs = []
+    for round_number in (5, 10):
+        (tmp_path / "shared.py").write_text(f"ROUND = {round_number}")
+        specs.append(build_spec(tmp_path, "", {"rules": ["study.rules:Rule"]}))
+    shutil.rmtree(tmp_path / "study")
+    modules = [item.module for item in specs[0].plugins.sources]
+    assert modules == ["shared", "study", "study.limits", "study.rules"]
+    assert len({compute_input_digest(build_control_spec(spec), "sim") for spec in specs}) == 2
+    for index, spec in enumerate(specs):
+        rows = list_rows(spec, tmp_path / str(index))
+        assert min(row.round for row in rows if row.rules) == (6, 11)[index]
+
+
+@pytest.mark.parametrize(
+    ("code", "plugins", "message"),
+    [
+        ("", {"rules": ["lab.py"]}, "expected FILE.py:Class"),
+        ("", {"rules": ["absent.py:Rule"]}, "cannot be read"),
+        ("", {"rules": ["absent.rules:Rule"]}, "no Python source"),
+        ("class", {"rules": ["lab.py:Rule"]}, "cannot be read"),
+        ("", {"rules": ["lab.py:Rule"]}, "cannot be created"),
+        ("class Rule: initial_state = 0", {"rules": ["lab.py:Rule"]}, "lacks advance_state, is_"),
+        ("", {"rules": ["lab.py:Rule"], "metrics": ["lab.py:Rule"]}, "distinct names"),
+    ],
+)
+def test_invalid_plugin_is_refused_at_load(tmp_path, code, plugins, message):
+    with pytest.raises(InputError, match=message):
+        build_spec(tmp_path, code, plugins)
+
+
+def test_classes_in_the_manual_run(tmp_path):
+    page = (EXAMPLE_DIRECTORY.parents[1] / "docs/extending.md").read_text()
+    code = "\n".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL))
+    plugins = {
+        "rules": ["lab.py:SlewRule"],
+        "baseline": "lab.py:DoublingBaseline",
+        "checkers": ["lab.py:NoLongWait"],
+        "metrics": ["lab.py:LongestWaitMs"],
+    }
+    run_sim(build_spec(tmp_path, code, plugins), tmp_path / "run")
+    run = check_run(tmp_path / "run")
+    assert {item.status for name, item in run.promises.items() if name != "replay"} == {"pass"}
+    assert 400 < run.plugin_metrics["LongestWaitMs"] < 2000
