@@ -1,6 +1,6 @@
 """The results of checking one run, and the metrics that follow from them."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
@@ -36,6 +36,7 @@ class CheckedRun:
     max_untrusted_count: int  # nodes that were Byzantine or rolled back at the same time
     lost_evidence: list[str]
     lost_tail_nodes: set[int]
+    plugin_metrics: dict[str, float] = field(default_factory=dict)
 
     @cached_property
     def metrics(self) -> RunMetrics:

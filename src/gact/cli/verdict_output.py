@@ -64,6 +64,9 @@ def print_verdict(verdict: Verdict) -> None:
         table.add_row(name, *(format_promise(promises[name]) for promises, _ in arms.values()))
     for name in _METRICS:
         table.add_row(name, *(_format_metric(metrics, name) for _, metrics in arms.values()))
+    for item in verdict.statistics:
+        if item.metric[0].isupper():  # a plug-in's class name
+            table.add_row(item.metric, f"{item.advised:,g}", f"{item.control:,g}")
     if any(verdict.recoveries.values()):
         for name in RECOVERY_METRICS:
             cells = (_format_longest_time(verdict.recoveries[arm], name) for arm in arms)

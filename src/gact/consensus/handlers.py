@@ -39,7 +39,7 @@ def _propose_block(replica: Replica) -> None:
 
 TIMERS: dict[Timer, Callable[[Replica], None]] = {
     leader.LEADER_TIMER: _propose_block,
-    pacemaker.ROUND_TIMER: rounds.give_up_view,
+    pacemaker.ROUND_TIMER: rounds.handle_view_timeout,
     pacemaker.SIGNAL_TIMER: pacemaker.send_signal,
     pacemaker.REMINDER_TIMER: pacemaker.send_reminder,
     dissemination.FETCH_TIMER: dissemination.request_payload,
@@ -111,7 +111,7 @@ def _accept_proposal(replica: Replica, proposal: Proposal, entry: RoundEntry) ->
     was_lagging = sync.is_lagging(replica)
     chain.add_proposal(replica, proposal)
     if was_lagging:
-        rounds.react_to_progress(replica)
+        rounds.update_after_progress(replica)
 
 
 def _handle_vote(replica: Replica, vote: messages.Vote) -> None:
@@ -151,7 +151,7 @@ def _handle_signal_certificate(
         and view_change.adopt_signals(replica, certificate, is_collected)
         and not replica.pacemaker.is_stalled
     ):
-        rounds.give_up_view(replica, certificate)
+        rounds.handle_view_timeout(replica, certificate)
 
 
 def _handle_restart_query(replica: Replica, query: messages.RestartQuery) -> None:

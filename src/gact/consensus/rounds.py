@@ -39,10 +39,10 @@ def start_replica(replica: Replica, recovered: RecoveredState, nonce: bytes | No
     replica.environment[_VIEW_START] = replica.environment.now_us
     _update_parameters(replica, "start", replica.entry, 0)
     pacemaker.start_round(replica, is_new_view=True)
-    react_to_progress(replica)
+    update_after_progress(replica)
 
 
-def give_up_view(replica: Replica, cause: SignalCertificate | None = None) -> None:
+def handle_view_timeout(replica: Replica, cause: SignalCertificate | None = None) -> None:
     """`cause` is None if the node's own timer has expired."""
     round_us = _measure_since(replica, ROUND_START)
     _update_parameters(replica, "timeout", replica.entry, round_us, is_forced=cause is not None)
@@ -79,10 +79,10 @@ def adopt_entry(replica: Replica, entry: RoundEntry) -> None:
     chain.apply_qc(replica, entry.high_qc)
     if entry.round > previous.round:
         _enter_round(replica, previous)
-    react_to_progress(replica)
+    update_after_progress(replica)
 
 
-def react_to_progress(replica: Replica) -> None:
+def update_after_progress(replica: Replica) -> None:
     """Update what depends on the round, the highest QC or the tip."""
     sync.update_timer(replica)
     restart.update_progress(replica)

@@ -36,7 +36,7 @@ def _handle_sync_response(replica: Replica, response: messages.SyncResponse) -> 
     if tree.tip is not previous_tip:
         if download is None:
             sync.continue_without_download(replica)
-        rounds.react_to_progress(replica)
+        rounds.update_after_progress(replica)
     elif (
         is_valid
         and download is not None
@@ -89,7 +89,7 @@ def _install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
     # The blocks that follow are useless on the disk without this snapshot.
     replica.effects.append(SaveCheckpoint(checkpoint, record, sync=True))
     chain.link_orphans(replica)
-    rounds.react_to_progress(replica)
+    rounds.update_after_progress(replica)
 
 
 SYNC_HANDLERS: dict[type, Callable[[Replica, Any], None]] = {

@@ -19,6 +19,7 @@ from gact.spec.load import LoadSpec
 from gact.spec.network import NetworkSpec
 from gact.spec.node_sets import resolve_node_set
 from gact.spec.placement import split_nodes
+from gact.spec.plugins.table import PluginsSpec
 from gact.spec.round_trips import assign_relay_zones
 from gact.spec.simulator import SimulatorSpec
 from gact.spec.verdict import VerdictSpec
@@ -43,6 +44,7 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     load: LoadSpec = field(default_factory=LoadSpec)
     guard: GuardSpec = field(default_factory=GuardSpec)
     advisor: AdvisorSpec = field(default_factory=AdvisorSpec)
+    plugins: PluginsSpec = field(default_factory=PluginsSpec)
     verdict: VerdictSpec = field(default_factory=VerdictSpec)
     simulator: SimulatorSpec = field(default_factory=SimulatorSpec)
     live: LiveSpec = field(default_factory=LiveSpec)

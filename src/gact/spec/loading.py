@@ -18,6 +18,9 @@ from gact.spec.advisor import AdvisorSpec
 from gact.spec.data.embedding import embed_data_files
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.overrides import MAX_NESTING_DEPTH, apply_overrides
+from gact.spec.plugins.loading import PluginLoader
+from gact.spec.plugins.sources import embed_sources
+from gact.spec.plugins.table import PluginsSpec
 from gact.spec.schema import Table, convert_table, format_value, get_default
 
 MAX_FILE_BYTES = 16 << 20
@@ -55,6 +58,7 @@ def build_experiment(
         _check_advisor_keys(table.get("advisor", {}), spec.advisor, source)
     options = _normalize_option(spec.advisor.options, f"{source}: advisor.options")
     spec = replace(spec, advisor=replace(spec.advisor, options=options))
+    spec = replace(spec, plugins=_pin_plugins(spec.plugins, stored, source, base_directory))
     if spec.advisor.kind not in FILE_ADVISOR_KINDS:
         return spec
     directory = (base_directory / spec.advisor.directory).resolve()
@@ -100,6 +104,24 @@ def format_experiment(spec: ExperimentSpec, base_directory: Path | None = None) 
         directory = os.path.relpath(advisor.directory, base_directory.resolve())
         spec = replace(spec, advisor=replace(advisor, directory=directory))
     return tomli_w.dumps(_omit_defaults(spec))
+
+
+def _pin_plugins(
+    plugins: PluginsSpec, stored: ExperimentSpec | None, source: str, base_directory: Path
+) -> PluginsSpec:
+    """Read the plug-ins' files, unless the table has their code or is a stored one."""
+    modules = {target.rpartition(":")[0] for target in plugins.list_targets()}
+    if not modules:
+        return PluginsSpec()
+    if modules <= {item.module for item in plugins.sources} or (
+        stored and stored.plugins == plugins
+    ):
+        return plugins
+    plugins = embed_sources(plugins, source, base_directory)
+    loader = PluginLoader(plugins)
+    for target in plugins.list_targets():
+        loader.create_plugin(target)  # reports a wrong class before any run
+    return plugins
 
 
 def _check_advisor_keys(advisor: Table, spec: AdvisorSpec, source: str) -> None:

@@ -130,6 +130,7 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
     session_mean = build_total("max_session_mean_latency_ms", tail)
     return {
         **{metric: build_total(metric, tail) for metric in totals},
+        **{name: session_mean._replace(value=value) for name, value in arm.plugin_metrics.items()},
         "max_session_mean_latency_ms": session_mean._replace(session=arm.slowest_session),
         "latency_p999_ms": tail._replace(value=metrics.latency_p999_ms),
         "max_window_latency_ms": find_worst("max_window_latency_ms"),

@@ -35,6 +35,14 @@ class Metric(NamedTuple):
         return max(0, geometric_mean(value + self.offset for value in values) - self.offset)
 
 
+class _Metrics(dict[str, Metric]):
+    def __missing__(self, name: str) -> Metric:
+        """A plug-in's metric has a class name, and the factor of the mean latency."""
+        if not name[:1].isupper():
+            raise KeyError(name)
+        return self["latency_mean_ms"]._replace(offset=1)
+
+
 def build_metrics(thresholds: VerdictSpec, base_timeout_ms: int) -> dict[str, Metric]:
     def build_duration(factor: float, margin_timeouts: float) -> Metric:
         return Metric(factor, margin_timeouts * base_timeout_ms, offset=base_timeout_ms)
@@ -43,7 +51,7 @@ def build_metrics(thresholds: VerdictSpec, base_timeout_ms: int) -> dict[str, Me
     tail = build_duration(thresholds.tail_latency_factor, thresholds.tail_latency_margin_timeouts)
     gap = build_duration(thresholds.commit_gap_factor, thresholds.commit_gap_margin_timeouts)
     recovery = build_duration(thresholds.recovery_factor, thresholds.recovery_margin_timeouts)
-    return {
+    metrics = {
         "acknowledged_count": Metric(thresholds.min_acknowledged_ratio, 0, offset=1, sign=-1),
         "throughput_per_s": Metric(thresholds.min_throughput_ratio, 0, offset=1, sign=-1),
         "latency_mean_ms": mean,
@@ -60,3 +68,4 @@ def build_metrics(thresholds: VerdictSpec, base_timeout_ms: int) -> dict[str, Me
         "max_node_lag_ms": gap,
         **dict.fromkeys(RECOVERY_METRICS, recovery._replace(dimension="recovery")),
     }
+    return _Metrics(metrics)

@@ -18,6 +18,7 @@ from gact.evidence.documents import read_document
 from gact.evidence.integrity import compute_run_digest
 from gact.evidence.layout import ARM_SUMMARY_FILE
 from gact.evidence.manifest import Manifest, get_versions
+from gact.spec.plugins.consent import describe_missing_consent
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.overload import describe_overload
 from gact.verdict.phases import Phase, list_phases
@@ -38,6 +39,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     lost_tail_nodes: set[int]
     overload: str  # the evidence that the cluster could not carry the load, or ""
     metrics: RunMetrics
+    plugin_metrics: dict[str, float] = {}
     recoveries: tuple[Recovery, ...]
     byzantine_action_counts: tuple[int, ...]
     series: Series
@@ -73,8 +75,10 @@ def load_summary(run_directory: Path) -> ArmSummary:
             summary.promises["replay"] = check_replay(run_directory, summary.manifest)
             return summary
     summary = compute_summary(run_directory)
-    with suppress(OSError):  # the results may be read-only
-        write_summary(path, summary)
+    plugins = summary.manifest.spec.plugins
+    if not (plugins.list_targets() and describe_missing_consent(plugins)):
+        with suppress(OSError):  # the results may be read-only
+            write_summary(path, summary)
     return summary
 
 
@@ -118,6 +122,7 @@ def build_summary(
         lost_tail_nodes=run.lost_tail_nodes,
         overload=describe_overload(run.manifest, latencies),
         metrics=run.metrics,
+        plugin_metrics=run.plugin_metrics,
         recoveries=run.recoveries,
         byzantine_action_counts=run.byzantine_action_counts,
         series=tabulate_series(run, phases),
