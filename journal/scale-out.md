@@ -69,6 +69,29 @@ because its checks report no progress.
 
 The loser of two deterministic attempts is not cancelled, only preemptible, so that digests are really compared.
 
+## Results on VMs
+
+Workers had 8 cores each, and the runner 4 that ran no jobs. Times are those of the whole command, with the kernels compiled beforehand.
+The limit is 1.15 times the larger of the jobs' time per core and twice the longest run, plus 20 s. *Busy* is the workers' CPU share from the command's start until the last screening run began.
+
+| Code | Campaign | Cores | Time, s | Limit, s | Busy | Runner's process; its host, CPU-ms per experiment |
+|---|---|---|---|---|---|---|
+| `c42c205`, before 3 to 6 and the faster simulator | The night | 96 | 557 | 571 | 99% | 221; 628 |
+| `9f26bcb` | The night | 96 | 339 | 350 | 98% | 167; 531 |
+| `9f26bcb` | The night | 384 | 193 | 314 | 87% | 156; 507 |
+| `9f26bcb` | The night; after 25 s one host is destroyed, one frozen and one ten times slower | 384 | 235 | | 89% | 171; 582 |
+| `9f26bcb` | The night with four times the seeds | 512 | 295 | | 94% | 117; 363 |
+
+At `9f26bcb`, all 400 verdicts and all 588 trace digests of the night are equal in those four campaigns. On 384 cores the chain decides:
+the queue was empty after 47 s, and the longest run took about 128 s. The three faults cost 43 s.
+
+With `c42c205` and change 3, on 96 cores, the runner lost power after 130 s and resumed. Then a host was destroyed, one joined, one was frozen and one was slowed tenfold.
+The 35 verdicts that had been reported were all still there. Each of the 400 experiments was reported once, and its verdict and all 574 digests equal the undisturbed night's.
+
+**The runner does not reach 1,000 cores on these VMs.** In the largest campaign an experiment cost 65 core-seconds, and each further one about 320 CPU-ms of the runner's host.
+Its four cores would saturate near 12 experiments a second, or 750 cores. In one sample, the runner's process had 77% of a core, Ray's daemons 70%, and the VM's tunnel and agent 80%.
+The large-results test, on another VM, reached about 24 a second. Most of that cost follows the 8 MB per experiment, so the next step would be to let hosts write to shared storage.
+
 ## Estimates
 
 Spill files were estimated as nothing. A linear fit cannot describe their thresholds, so `campaign/spill.py` follows the mechanism: the read results since the last snapshot,
