@@ -11,13 +11,15 @@ import venv
 from contextlib import ExitStack
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
 import gact
 from gact.advisors.answers import read_answers
-from gact.advisors.hosting import facilities
+from gact.advisors.hosting import facilities, supervisor
 from gact.advisors.hosting.live.launch import start_advisor_host
 from gact.advisors.status import AdvisorStartError
 from gact.errors import InputError
@@ -294,3 +296,10 @@ with multiprocessing.get_context("forkserver").Pool(2) as pool:
     print(*pool.map(numpy.linalg.norm, [[3, 4]]), end="\\n\\n")
 """
     assert run_one_call(tmp_path, **create_command(f"print()\n{source}")) == ["5.0"]
+
+
+def test_scratch_directory_that_cannot_be_listed_counts_as_full(tmp_path, monkeypatch):
+    policy = SimpleNamespace(scratch_directory=str(tmp_path), max_scratch_bytes=1 << 20)
+    assert not supervisor._is_scratch_full(policy)
+    monkeypatch.setattr(os, "scandir", Mock(side_effect=PermissionError))
+    assert supervisor._is_scratch_full(policy)

@@ -135,15 +135,22 @@ def _find_exceeded_limit(policy: SandboxPolicy) -> str:
 
 
 def _is_scratch_full(policy: SandboxPolicy) -> bool:
+    """A directory that cannot be listed could hide any size."""
     file_count = size_bytes = 0
-    for directory, directory_names, names in os.walk(policy.scratch_directory):
+    errors: list[OSError] = []
+    for directory, directory_names, names in os.walk(
+        policy.scratch_directory, onerror=errors.append
+    ):
         file_count += len(directory_names) + len(names)
         if file_count > MAX_SCRATCH_FILE_COUNT:
             return True
         for name in names:
-            with suppress(OSError):
+            try:
                 size_bytes += 512 * os.lstat(os.path.join(directory, name)).st_blocks
-    return size_bytes > policy.max_scratch_bytes
+            except OSError as error:
+                errors.append(error)
+    is_hidden = any(isinstance(error, PermissionError) for error in errors)
+    return is_hidden or size_bytes > policy.max_scratch_bytes
 
 
 def _list_descendants() -> list[psutil.Process]:

@@ -40,6 +40,7 @@ from gact.runtime.launcher.standing_health import (
 )
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
+from gact.spec.plugins.consent import require_consent
 from gact.transport.membership import ClusterDirectory, Endpoint
 
 OPERATOR_PROCESS = "cluster up"  # the lock of each command that changes the directory
@@ -61,6 +62,7 @@ def start_cluster(
     `is_new` says that the caller has just created the directory, which implies `is_first_start`.
     A node that fails, or does not rejoin, raises RunError after the others have been started.
     """
+    require_consent(spec.plugins)
     check_compatibility(cluster, spec)
     if not is_new:
         check_public_keys(cluster)
