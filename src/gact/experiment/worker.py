@@ -17,11 +17,12 @@ from gact.runtime.workers.child import send_progress
 from gact.spec.experiment import ExperimentSpec, Runtime
 
 RUN_MODULES = ("gact.advisors.hosting.copies", "gact.verdict.summary")
+_LIVE_KERNEL_USERS = ("gact.advisors.calls.scheduler", "gact.load.generator", "gact.node.step")
 SIMULATION_FRACTION = 0.87  # of the time of a checked run, on average
 
 
 def preload_code(module_names: tuple[str, ...], runtime: Runtime | None) -> None:
-    """Import the modules, and for the "sim" runtime the simulator with its kernels."""
+    """Import the modules, and load the kernels that `runtime` needs."""
     get_versions()
     for name in module_names:
         import_module(name)
@@ -33,6 +34,11 @@ def preload_code(module_names: tuple[str, ...], runtime: Runtime | None) -> None
         with ThreadPoolExecutor() as executor:
             executor.submit(load_entry_point)
             load_declared_kernels()
+    elif runtime == "live":
+        # Otherwise the run's processes would compile their kernels one after another.
+        for name in _LIVE_KERNEL_USERS:
+            import_module(name)
+        load_declared_kernels()
 
 
 def execute_checked_run(
