@@ -81,3 +81,12 @@ These figures include the overhead of the tool that attributes them, about a qua
 **Round-relative programs for followers' steps were not built.** They could save at most the third row. The step would still have to build the next
 state, the vote and the trace entries as Python objects once per round, which is most of that row, so the block tree and the certificates would have to
 become tables first. The leader's guard differs from its followers' in its backlog and its round time, and is a class of its own for that reason.
+
+## All changes together
+
+At `9f26bcb`, with the new command path and the other changes of that time, one arm with its checks took 0.52 times the CPU of `66a7e1c` at 150 nodes
+(0.48 to 0.58 by scenario), and 0.61 times at 1,000 (0.45 to 0.68). The night's scenarios ran at a third of their length on a fresh seed, one pair
+each. The goal was 0.5, with none above 0.65. The miss at 1,000 nodes is the work per node, which hardly changed: the kernel, the trace and its checks.
+
+With `simulator.memoize` on and off, that commit gave equal traces and client records for 10,000 explored schedules on seed 4217, and for each night
+scenario at 150 nodes and 90 s.
