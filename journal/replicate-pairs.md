@@ -139,7 +139,7 @@ In the second, the 20 reference pairs made 8 experiments a real harm and 3 a rar
 at screening, and two were cleared by pairs that met no crashed leader.
 
 - **The night**, at c42c205: 18 of 400 experiments were screened, and all were cleared. They used 41 pairs, which with shared controls are 74 runs beside the
-  night's 500. None is `inconclusive`.
+  night's 500. None is `inconclusive`. After the speed work, at b38a09e: 21 screened and cleared, 48 pairs, 88 runs, none `inconclusive`.
 - **Workers and interruptions.** A campaign of 12 experiments with 50 pairs, three of them with a Python advisor that draws random numbers, gave equal
   verdicts with 1 and with 32 workers, and after its runner was killed twice among the pairs.
 - **Live.** A Python advisor's timeout of 6 s, with a leader crash among 4 nodes, was confirmed by 4 live pairs: fail-over 7.7 against 2.9 s.
