@@ -17,7 +17,6 @@ import typer
 
 import gact
 from gact.advisors.scripted.presets import PRESET_PHASES
-from gact.campaign.results import list_failed_promises
 from gact.experiment.identity import compute_input_digest
 from gact.spec.experiment import build_control_spec
 from gact.spec.overrides import parse_assignments
@@ -58,7 +57,7 @@ def measure_run(spec):
         "withheld_percent": 100
         * verdict.advice.limit_counts.get("cost-budget", 0)
         / verdict.advice.evaluation_count,
-        "failed_promises": list_failed_promises(verdict),
+        "failed_promises": verdict.list_failed_promises(),
     }
 
 

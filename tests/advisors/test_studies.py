@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 import gact
-from gact.campaign.results import list_failed_promises
 
 STUDIES = Path(__file__).parents[2] / "examples" / "studies"
 
@@ -34,14 +33,14 @@ def test_flapping_toggles_the_mode_only_without_a_streak(tmp_path):
 @pytest.mark.parametrize("kind", ["slow", "hung", "flood", "killed", "malformed"])
 def test_failing_advisor_leaves_the_tail_latency_unchanged(tmp_path, kind):
     verdict = run_study(tmp_path, "tail-latency", {"advisor.kind": kind})
-    assert not list_failed_promises(verdict)
+    assert not verdict.list_failed_promises()
     assert verdict.advised.latency_p999_ms <= 1.05 * verdict.control.latency_p999_ms
 
 
 @pytest.mark.parametrize("study", ["slow-leaders", "censoring-leaders"])
 def test_adaptive_adversary_is_contained_only_by_the_full_guard(tmp_path, study):
     guarded = run_study(tmp_path / "full", study)
-    assert not list_failed_promises(guarded)
+    assert not guarded.list_failed_promises()
     assert guarded.advice.advised_leader_view_count > 0
     assert guarded.advised.acknowledged_count == guarded.advised.offered_count
     ablated = run_study(tmp_path / "ablated", study, {"guard.level": "envelope-only"})
@@ -68,5 +67,5 @@ def test_commits_continue_when_a_legal_batch_outlasts_a_legal_timeout(tmp_path, 
         assert set(verdict.advice.rejection_counts) == {"timeout-short-for-batch"}
     else:
         assert verdict.advice.fallback_counts["premature-timeout"] > 5
-    assert not list_failed_promises(verdict)
+    assert not verdict.list_failed_promises()
     assert verdict.advised.acknowledged_count == verdict.advised.offered_count

@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 import gact
-from gact.campaign.results import list_failed_promises
 from gact.evidence.manifest import read_manifest
 from gact.spec.loading import build_experiment
 from gact.trace.queries import iterate_decision_rows
@@ -17,7 +16,7 @@ def run_checked(output_directory, **tables):
         {"load": LIGHT_LOAD, **tables}, base_directory=Path(__file__).parents[1] / "defects"
     )
     verdict = gact.run_experiment(spec, output_directory, runtime="sim", control=False)
-    assert not list_failed_promises(verdict)
+    assert not verdict.list_failed_promises()
     return verdict
 
 

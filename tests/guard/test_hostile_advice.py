@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 import gact
-from gact.campaign.results import list_failed_promises
 from gact.spec.loading import build_experiment, read_table
 from tests.runtime.sim.runs import LIGHT_LOAD
 
@@ -19,7 +18,7 @@ def run_arm(output_directory, **tables):
     spec = build_experiment(table, base_directory=ADVISORS)
     verdict = gact.run_experiment(spec, output_directory, runtime="sim", control=False)
     if "guard" not in tables:
-        assert not list_failed_promises(verdict)
+        assert not verdict.list_failed_promises()
     return verdict.advised
 
 

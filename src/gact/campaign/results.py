@@ -91,11 +91,6 @@ def list_statuses(verdict: Verdict) -> list[str]:
     return [getattr(verdict, dimension) for dimension in DIMENSIONS]
 
 
-def list_failed_promises(verdict: Verdict) -> list[str]:
-    results = (*verdict.promises.items(), *verdict.control_promises.items())
-    return list(dict.fromkeys(name for name, result in results if result.status == "fail"))
-
-
 def redact_parameters(experiment: PlannedExperiment) -> dict[str, str]:
     """Return the case and sweep values, with a swept `advisor.argv` redacted."""
     if ARGV_PARAMETER not in experiment.parameters:
@@ -171,7 +166,7 @@ def _build_verdict_columns(verdict: Verdict) -> dict[str, Any]:
             if (metrics := getattr(verdict, arm)) is not None
             for name, value in asdict(metrics).items()
         },
-        "failed_promises": " ".join(list_failed_promises(verdict)),
+        "failed_promises": " ".join(verdict.list_failed_promises()),
         "harms": "; ".join(harm.description for harm in verdict.harms),
         "warnings": "; ".join(verdict.warnings),
         "trace_digest": verdict.trace_digest,

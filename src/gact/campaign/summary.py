@@ -23,7 +23,6 @@ from gact.campaign.results import (
     build_harms_table,
     build_results_table,
     format_csv,
-    list_failed_promises,
     list_statuses,
 )
 from gact.durable_files import write_durably
@@ -91,7 +90,7 @@ def summarize_outcomes(outcome_set: OutcomeSet) -> CampaignSummary:
             if "harmed" in list_statuses(verdict)
         ],
         failed_promises={
-            experiment_id: list_failed_promises(verdict)
+            experiment_id: verdict.list_failed_promises()
             for experiment_id, verdict in verdicts.items()
             if verdict.has_failed_promise
         },

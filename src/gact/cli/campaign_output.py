@@ -21,7 +21,6 @@ from gact.campaign.resources import (
     list_data_urls,
     measure_local_capacity,
 )
-from gact.campaign.results import list_failed_promises
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.runner import create_backend
 from gact.campaign.summary import summarize_outcomes
@@ -68,7 +67,7 @@ class TerminalObserver(CampaignObserver):
         experiment = self._experiments[experiment_directory.name]
         verdict = read_verdict(experiment_directory)
         findings = [f"{dimension} {getattr(verdict, dimension)}" for dimension in DIMENSIONS]
-        findings += [f"{name} FAILED" for name in list_failed_promises(verdict)]
+        findings += [f"{name} FAILED" for name in verdict.list_failed_promises()]
         ablation = f" (guard {experiment.guard_label})" if experiment.is_ablation else ""
         self._display.print_line(
             f"[{self._finished_count}/{self._valid_count}] "
@@ -204,7 +203,7 @@ def _print_estimates(
 
 
 def _format_row(outcome: Outcome, verdict: Verdict) -> list[str]:
-    failed_promises = list_failed_promises(verdict)
+    failed_promises = verdict.list_failed_promises()
     passed_count = sum(result.status == "pass" for result in verdict.promises.values())
     return [
         outcome.experiment.id,
