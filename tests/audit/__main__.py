@@ -11,6 +11,7 @@ from typing import Annotated
 import typer
 
 from tests.audit.cli import read_specification
+from tests.audit.deployment import Deployment
 from tests.audit.evaluation import evaluate_clients, evaluate_nodes
 from tests.audit.history import DEFAULT_VALUE_BYTES, load_history
 from tests.audit.recording import record_clients
@@ -28,15 +29,24 @@ def run_audit(
     names: Annotated[list[str] | None, typer.Option("--scenario", help="Default: all.")] = None,
     worker_count: Annotated[int, typer.Option("--workers", help="Each needs two cores.")] = 6,
     seed: int = 1,
+    previous_python: Annotated[
+        Path | None, typer.Option(help="An earlier release's interpreter; adds the upgrades.")
+    ] = None,
 ):
     """Run the scenarios on this machine. The files of failed scenarios are kept."""
-    scenarios = {scenario.name: scenario for scenario in FULL_SCENARIOS}
+    scenarios = {
+        scenario.name: scenario
+        for scenario in FULL_SCENARIOS
+        if previous_python or not scenario.is_upgrade
+    }
     names, failed_names = names or list(scenarios), []
     if unknown_names := set(names) - scenarios.keys():
         raise typer.BadParameter(f"--scenario {unknown_names}: expected one of {list(scenarios)}")
     with ProcessPoolExecutor(worker_count, get_context("spawn")) as executor:
         futures = {
-            executor.submit(run_scenario, scenarios[name], output_directory / name, seed): name
+            executor.submit(
+                run_scenario, scenarios[name], output_directory / name, seed, previous_python
+            ): name
             for name in names
         }
         for future in as_completed(futures):
@@ -62,7 +72,7 @@ def record_history(
 ):
     """Record clients while you cause faults, and then read every key. This machine must stay up."""
     load = rate_per_s, read_fraction, DEFAULT_VALUE_BYTES, client_kill_interval_s
-    with record_clients(directory, output_directory, *load):
+    with record_clients(Deployment(directory), output_directory, *load):
         time.sleep(duration_s)
     print(f"Recorded {output_directory}")
 

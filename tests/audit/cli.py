@@ -4,11 +4,10 @@ import json
 import subprocess
 import sys
 
-GACT = [sys.executable, "-m", "gact"]
 
-
-def run_gact(*arguments, allowed_statuses=(0,)):
-    result = subprocess.run([*GACT, *map(str, arguments)], capture_output=True, text=True)
+def run_gact(*arguments, allowed_statuses=(0,), python=sys.executable):
+    command = [python, "-m", "gact", *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode not in allowed_statuses:
         raise RuntimeError(f"gact {arguments} exited with {result.returncode}: {result.stderr}")
     return result
@@ -20,8 +19,9 @@ def read_rows(command, directory):
     return [json.loads(line) for line in output.split("\n") if line]
 
 
-def read_status(directory):
-    return json.loads(run_gact("cluster", "status", "--directory", directory, "--json").stdout)
+def read_status(directory, address, python):
+    arguments = "cluster", "status", "--directory", directory, "--host", address, "--json"
+    return json.loads(run_gact(*arguments, python=python).stdout)
 
 
 def read_specification(directory):

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import psutil
 
-from tests.audit.cli import GACT, read_status, run_gact
 from tests.audit.history import UNIQUE_MARKER
 from tests.audit.results import CheckResult
 
@@ -30,11 +29,13 @@ def check_recoveries(recoveries):
 class FaultInjector:
     """Byzantine nodes and lost disks together exceed f only in the `*_beyond_f*` faults."""
 
-    def __init__(self, directory, byzantine_nodes, seed):
+    def __init__(self, deployment, clients, byzantine_nodes, seed):
         self.recoveries, self.disk_scans, self.foreground_processes = [], [], []
-        self._directory = directory
+        self.clients = clients
+        self._deployment = deployment
+        self._directory = deployment.directory
         self._random = random.Random(seed)
-        self._disks = {row["node"]: Path(row["data_directory"]) for row in read_status(directory)}
+        self._locate_nodes()
         self._nodes = sorted(self._disks)
         self._correct_nodes = sorted(self._disks.keys() - byzantine_nodes)
         self._f = (len(self._nodes) - 1) // 3
@@ -144,9 +145,14 @@ class FaultInjector:
     def roll_back_disks_beyond_f_and_kill_all(self):
         self.roll_back_disks(self._nodes, excess_count=1)
 
+    def _locate_nodes(self):
+        rows = self._deployment.read_status()
+        self._disks = {row["node"]: Path(row["data_directory"]) for row in rows}
+        self._hosts = {row["node"]: row["host"] for row in rows}
+
     def _select_nodes(self, node_count):
         """Return random correct nodes, with the leader first if it is correct."""
-        leader = max(read_status(self._directory), key=lambda row: row["round"])["leader"]
+        leader = max(self._deployment.read_status(), key=lambda row: row["round"])["leader"]
         nodes = self._random.sample(self._correct_nodes, len(self._correct_nodes))
         return sorted(nodes, key=lambda node: node != leader)[:node_count]
 
@@ -155,7 +161,7 @@ class FaultInjector:
         return self._select_nodes(self._lost_disk_count + excess_count)
 
     def _find_processes(self, nodes):
-        pids = {row["node"]: row["pid"] for row in read_status(self._directory)}
+        pids = {row["node"]: row["pid"] for row in self._deployment.read_status()}
         if exited_nodes := {node for node in pids if pids[node] is None} - self._killed_nodes:
             raise RuntimeError(f"nodes {exited_nodes} exited; see {self._directory}/logs")
         return [psutil.Process(pids[node]) for node in nodes]
@@ -164,7 +170,7 @@ class FaultInjector:
         for process in self._find_processes(nodes):
             process.kill()
         self._killed_nodes.update(nodes)
-        while any(row["pid"] for row in read_status(self._directory) if row["node"] in nodes):
+        while any(row["pid"] for row in self._deployment.read_status() if row["node"] in nodes):
             time.sleep(0.05)
 
     def _suspend_nodes(self, nodes):
@@ -188,18 +194,20 @@ class FaultInjector:
 
     def _start_nodes(self):
         self._killed_nodes.clear()
-        run_gact("cluster", "up", "--directory", self._directory, "--no-wait")
+        self._deployment.run_on_all_hosts("up", "--no-wait")
 
     def _start_foreground_node(self, node):
         self._killed_nodes.remove(node)
-        command = [*GACT, "node", "--directory", str(self._directory), "--id", str(node)]
-        with (self._directory / "logs" / f"foreground-{node}.log").open("a") as log_file:
+        directory = self._deployment.host_directories[self._hosts[node]]
+        command = [self._deployment.python, "-m", "gact", "node", "--directory", directory]
+        command += ["--id", str(node)]
+        with (directory / "logs" / f"foreground-{node}.log").open("a") as log_file:
             self.foreground_processes.append(subprocess.Popen(command, stderr=log_file))
 
     def _wait_for_recovery(self, nodes):
         start_s, first_s, all_s, start_height = time.monotonic(), float("inf"), float("inf"), None
         while time.monotonic() - start_s < 2 * COMMIT_DEADLINE_S:
-            rows = [row for row in read_status(self._directory) if row["node"] in nodes]
+            rows = [row for row in self._deployment.read_status() if row["node"] in nodes]
             elapsed_s = time.monotonic() - start_s
             heights = [row["committed_height"] for row in rows]
             is_caught_up = [row["pid"] is not None and row["is_caught_up"] for row in rows]

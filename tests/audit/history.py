@@ -15,7 +15,8 @@ ABSENT, CORRUPT = -1, -2  # results of a get that are not the id of a put
 FIRST_UNIQUE_KEY = 1 << 32  # a key from here on is the id of its only put
 UNIQUE_MARKER = b"\xa7unique\xa7"
 SESSION_COUNT = 4  # client N + 4 replaces client N
-DEFAULT_VALUE_BYTES = 54  # with its key, a command has 64 bytes
+# Of the shared keys and of the unique keys. With its key, a command has 64 bytes.
+DEFAULT_VALUE_BYTES = (54, 54)
 
 CALL = struct.Struct("<4q")
 CALL_FIELDS = ("id", "key", "is_put", "start_ns")
@@ -31,17 +32,18 @@ def encode_key(prefix, key):
     return prefix + key.to_bytes(6, "little")
 
 
-def encode_value(key, put_id, size_bytes):
-    """Return a value that names its put. `size_bytes` is at least 24."""
+def encode_value(key, put_id, value_bytes):
+    """Return a value that names its put. Both sizes of `value_bytes` are at least 24."""
+    size_bytes = value_bytes[key >= FIRST_UNIQUE_KEY]
     head = (UNIQUE_MARKER if key >= FIRST_UNIQUE_KEY else bytes(8)) + put_id.to_bytes(8, "little")
     return head + shake_128(head + key.to_bytes(8, "little")).digest(size_bytes - len(head))
 
 
-def decode_value(key, value, size_bytes):
+def decode_value(key, value, value_bytes):
     if value is None:
         return ABSENT
     put_id = int.from_bytes(value[8:16], "little")
-    return put_id if value == encode_value(key, put_id, size_bytes) else CORRUPT
+    return put_id if value == encode_value(key, put_id, value_bytes) else CORRUPT
 
 
 def load_history(record_directory):

@@ -3,13 +3,12 @@
 import json
 import secrets
 import subprocess
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from itertools import count, cycle
+from itertools import count
 from pathlib import Path
-from threading import Event
+from threading import Event, Lock
 
 from tests.audit.history import SESSION_COUNT
 
@@ -19,9 +18,46 @@ CLIENT_TIMEOUTS_S = [3] + [120] * (SESSION_COUNT - 1)
 FINAL_READ_TIMEOUT_S = 180
 
 
+class ClientProcesses:
+    """One process per session. Each runs the deployment's installation at its start."""
+
+    def __init__(self, deployment, record_directory, value_bytes, load):
+        self._deployment, self._load = deployment, load
+        self._indexes, self._lock = count(), Lock()
+        self._arguments = {
+            "directory": str(deployment.directory.resolve()),
+            "record_directory": str(record_directory.resolve()),
+            "key_prefix": secrets.token_hex(4),
+            "value_bytes": value_bytes,
+        }
+        self._next_session = 0
+        self.processes = [self.start_client(timeout_s, load) for timeout_s in CLIENT_TIMEOUTS_S]
+
+    def start_client(self, timeout_s, load):
+        own = {"index": next(self._indexes), "timeout_s": timeout_s, "load": load}
+        module = "tests.audit.client_process"
+        command = [self._deployment.python, "-m", module, json.dumps(self._arguments | own)]
+        return subprocess.Popen(command, stdin=subprocess.PIPE, cwd=REPOSITORY)
+
+    def restart_next(self):
+        """Kill the oldest process, and let a new one take over its session."""
+        with self._lock:
+            session = self._next_session
+            if (status := self.processes[session].poll()) is not None:
+                raise RuntimeError(f"{self.processes[session].args[-1]} exited with {status}")
+            self.processes[session].kill()
+            self.processes[session].communicate()
+            self.processes[session] = self.start_client(CLIENT_TIMEOUTS_S[session], self._load)
+            self._next_session = (session + 1) % SESSION_COUNT
+
+    def restart_all(self):
+        for _ in range(SESSION_COUNT):
+            self.restart_next()
+
+
 @contextmanager
 def record_clients(
-    directory, record_directory, rate_per_s, read_fraction, value_bytes, kill_interval_s
+    deployment, record_directory, rate_per_s, read_fraction, value_bytes, kill_interval_s
 ):
     """Offer the load during the `with` block; then drain it, and read every key.
 
@@ -29,46 +65,28 @@ def record_clients(
     over its session.
     """
     record_directory.mkdir(parents=True)
-    key_prefix, indexes, stop_event = secrets.token_hex(4), count(), Event()
-    load = {"rate_per_s": rate_per_s / len(CLIENT_TIMEOUTS_S), "read_fraction": read_fraction}
-
-    def start_client(timeout_s, load):
-        arguments = {
-            "directory": str(directory.resolve()),
-            "record_directory": str(record_directory.resolve()),
-            "index": next(indexes),
-            "key_prefix": key_prefix,
-            "value_bytes": value_bytes,
-            "timeout_s": timeout_s,
-            "load": load,
-        }
-        command = [sys.executable, "-m", "tests.audit.client_process", json.dumps(arguments)]
-        return subprocess.Popen(command, stdin=subprocess.PIPE, cwd=REPOSITORY)
+    load = {"rate_per_s": rate_per_s / SESSION_COUNT, "read_fraction": read_fraction}
+    clients, stop_event = ClientProcesses(deployment, record_directory, value_bytes, load), Event()
 
     def restart_clients():
-        for index in cycle(range(len(clients))):
-            if stop_event.wait(kill_interval_s) or clients[index].poll() is not None:
-                return
-            clients[index].kill()
-            clients[index].communicate()
-            clients[index] = start_client(CLIENT_TIMEOUTS_S[index], load)
+        while not stop_event.wait(kill_interval_s):
+            clients.restart_next()
 
-    clients = [start_client(timeout_s, load) for timeout_s in CLIENT_TIMEOUTS_S]
     try:
         with ThreadPoolExecutor(1) as executor:
             future = executor.submit(restart_clients)
             try:
-                yield
+                yield clients
             finally:
                 stop_event.set()
             future.result()
-        _stop_clients(clients)
-        clients.append(start_client(FINAL_READ_TIMEOUT_S, None))
-        _stop_clients(clients[-1:])
+        _stop_clients(clients.processes)
+        clients.processes.append(clients.start_client(FINAL_READ_TIMEOUT_S, None))
+        _stop_clients(clients.processes[-1:])
     finally:
-        for client in clients:
-            client.kill()
-            client.wait()
+        for process in clients.processes:
+            process.kill()
+            process.wait()
 
 
 def _stop_clients(clients):

@@ -9,23 +9,30 @@ import tomli_w
 
 from tests.audit import advisor
 from tests.audit.cli import read_specification, run_gact
+from tests.audit.deployment import Deployment, list_addresses
 from tests.audit.evaluation import evaluate_clients, evaluate_nodes, get_f, list_byzantine_nodes
-from tests.audit.faults import FaultInjector, check_recoveries
+from tests.audit.faults import check_recoveries
 from tests.audit.history import load_history
 from tests.audit.history_checks import check_disk_copies
+from tests.audit.procedures import Operator
 from tests.audit.recording import record_clients
 from tests.audit.results import CheckResult
 
 STREAK_ROUND_COUNT = 6  # short enough for many mode switches between faults
 
 
-def run_scenario(scenario, output_directory, seed):
-    """Return the results by check name, and figures that describe the run."""
+def run_scenario(scenario, output_directory, seed, previous_python=None):
+    """Return the results by check name, and figures that describe the run.
+
+    An upgrade scenario starts with the installation of the interpreter `previous_python`.
+    """
     output_directory.mkdir(parents=True)
     spec_path = output_directory / "experiment.toml"
     spec_path.write_text(tomli_w.dumps(_build_tables(scenario, output_directory, seed)))
     if scenario.faults:
-        results, figures = _audit_standing_cluster(scenario, spec_path, output_directory, seed)
+        python = previous_python if scenario.is_upgrade else sys.executable
+        deployment = Deployment(output_directory / "cluster", scenario.host_count, python)
+        results, figures = _audit_standing_cluster(scenario, spec_path, deployment, seed)
     else:
         results, figures = _audit_experiment(spec_path, output_directory)
     if scenario.advisor == "audit":
@@ -47,6 +54,11 @@ def _build_tables(scenario, output_directory, seed):
         argv = [sys.executable, str(Path(advisor.__file__).resolve()), json.dumps(options)]
         tables["advisor"] = {"kind": "command", "argv": argv, "max_log_bytes": 1 << 30}
         tables["guard"]["forbid"] = advisor.FORBID_RULES
+    if scenario.host_count > 1:
+        tables["live"] = {
+            "hosts": list_addresses(scenario.host_count),
+            "base_port": scenario.base_port,
+        }
     for key, value in scenario.tables.items():
         tables[key] = tables[key] | value if key in tables else value
     return tables
@@ -69,23 +81,27 @@ def check_sandbox(probes):
     return CheckResult(len(accesses), violations)
 
 
-def _audit_standing_cluster(scenario, spec_path, output_directory, seed):
-    directory, record_directory = output_directory / "cluster", output_directory / "record"
+def _audit_standing_cluster(scenario, spec_path, deployment, seed):
+    directory, record_directory = deployment.directory, spec_path.with_name("record")
     load = scenario.rate_per_s, scenario.read_fraction, scenario.value_bytes
-    run_gact("cluster", "up", "--directory", directory, "--spec", spec_path)
     try:
+        deployment.create_cluster(spec_path)
         spec = read_specification(directory)
-        injector = FaultInjector(directory, list_byzantine_nodes(spec), f"{seed} {scenario.name}")
-        with record_clients(directory, record_directory, *load, scenario.client_kill_interval_s):
+        with record_clients(
+            deployment, record_directory, *load, scenario.client_kill_interval_s
+        ) as clients:
+            byzantine_nodes = list_byzantine_nodes(spec)
+            injector = Operator(deployment, clients, byzantine_nodes, f"{seed} {scenario.name}")
             for fault in scenario.faults:
                 if not injector.inject_fault(fault, scenario.fault_delay_s):
                     break
     finally:
-        run_gact("cluster", "down", "--directory", directory)
+        deployment.run_on_all_hosts("down")
     for process in injector.foreground_processes:
         process.wait()
     history = load_history(record_directory)
-    results, figures = evaluate_nodes([directory], spec, _read_sent_hints(directory, spec))
+    directories = deployment.host_directories.values()
+    results, figures = evaluate_nodes(directories, spec, _read_sent_hints(directory, spec))
     client_results, client_figures = evaluate_clients(history, spec, figures["committed_count"])
     results["recovery"] = check_recoveries(injector.recoveries)
     copy_count = 2 * get_f(spec) + 1 - len(list_byzantine_nodes(spec))  # on correct nodes

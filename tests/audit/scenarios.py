@@ -12,14 +12,20 @@ class Scenario:
     name: str
     node_count: int
     advisor: str  # a preset, or "audit" for advisor.py
-    faults: tuple[str, ...] = ()  # methods of FaultInjector
+    faults: tuple[str, ...] = ()  # methods of Operator
     tables: dict = field(default_factory=dict)  # of the experiment file
     rate_per_s: int = 20_000
     read_fraction: float = 0.4
-    value_bytes: int = DEFAULT_VALUE_BYTES
+    value_bytes: tuple[int, int] = DEFAULT_VALUE_BYTES
     client_kill_interval_s: float | None = 7.0
     fault_delay_s: float = 2.5  # from a recovery to the next fault
     has_padded_hints: bool = False  # requires the advisor "audit"
+    host_count: int = 1
+    base_port: int | None = None  # required with several hosts
+
+    @property
+    def is_upgrade(self):
+        return any(fault.startswith("upgrade") for fault in self.faults)
 
 
 PROCESS_FAULTS = (
@@ -128,7 +134,7 @@ FULL_SCENARIOS = (
         ("swap_stopped_nodes", "kill_all", "swap_stopped_nodes", "wipe_disks", "kill_all"),
         rate_per_s=1200,
         read_fraction=0.2,
-        value_bytes=6000,
+        value_bytes=(6000, 6000),
     ),
     Scenario(
         "corrupt-sync-and-disks",
@@ -182,6 +188,82 @@ FULL_SCENARIOS = (
         "audit",
         ("kill_leader", "pause_leader", "kill_all"),
         has_padded_hints=True,
+    ),
+    Scenario(
+        "rolling-wipe",
+        4,
+        "good",
+        ("wipe_every_disk_in_turn", "kill_all", "wipe_every_disk_in_turn", "kill_all"),
+        {"cluster": FAST_CLUSTER},
+    ),
+    Scenario(
+        "replaced-hosts",
+        4,
+        "good",
+        (
+            "replace_every_host_in_turn",
+            "kill_all",
+            "recover_halted_cluster",
+            "replace_every_host_in_turn",
+            "kill_all",
+        ),
+        host_count=4,
+        base_port=19_100,
+    ),
+    Scenario(
+        "recover",
+        7,
+        "adaptive-adversary",
+        (
+            "recover_with_quorum_of_disks",
+            "wipe_disks",
+            "recover_halted_cluster",
+            "recover_halted_cluster",
+            "kill_all",
+        ),
+    ),
+    Scenario(
+        "upgrade",
+        4,
+        "good",
+        ("kill_leader", "upgrade_after_kill", "wipe_disks", "recover_halted_cluster", "kill_all"),
+    ),
+    Scenario(
+        "upgrade-with-lost-disks",
+        7,
+        "flapping",
+        ("upgrade_with_lost_disks", "swap_stopped_nodes", "kill_all"),
+        {"network": {"preset": "wan", "bandwidth_mbit_per_s": 200}},
+    ),
+    # The unique keys' values have 96% of the largest size that the client accepts here.
+    Scenario(
+        "large-values-on-thin-links",
+        16,
+        "good",
+        ("kill_leader", "pause_leader", "kill_all", "kill_leader", "kill_all"),
+        {"network": {"bandwidth_mbit_per_s": 10}},
+        rate_per_s=10,
+        value_bytes=(54, 600_000),
+        fault_delay_s=10,
+    ),
+    # The puts alone are as large as one link's rate, and each crosses a leader's link three times.
+    Scenario(
+        "overloaded-links",
+        4,
+        "good",
+        ("kill_leader", "swap_stopped_nodes", "wipe_disks", "kill_all"),
+        {"network": {"bandwidth_mbit_per_s": 10}},
+        rate_per_s=2000,
+        value_bytes=(1000, 1000),
+    ),
+    # A session changes its owner every 4 s, and a node sends the earlier owners' messages again.
+    Scenario(
+        "session-takeover",
+        4,
+        "flapping",
+        ("kill_leader", "pause_leader", "kill_quorum", "pause_all", "kill_all"),
+        {"cluster": FAST_CLUSTER, **build_byzantine_table("replay-messages")},
+        client_kill_interval_s=1,
     ),
     *(
         Scenario(behavior, 7, advisor, ("kill_leader", "kill_all"), build_byzantine_table(behavior))

@@ -146,11 +146,11 @@ def test_client_restart_does_not_end_a_starvation():
 
 
 def test_each_changed_byte_of_a_value_is_detected():
-    value = encode_value(3, 7, 54)
-    assert (decode_value(3, value, 54), decode_value(4, value, 54)) == (7, CORRUPT)
+    value = encode_value(3, 7, (54, 54))
+    assert (decode_value(3, value, (54, 54)), decode_value(4, value, (54, 54))) == (7, CORRUPT)
     for index in range(len(value)):
         changed = value[:index] + bytes([value[index] ^ 1]) + value[index + 1 :]
-        assert decode_value(3, changed, 54) == CORRUPT
+        assert decode_value(3, changed, (54, 54)) == CORRUPT
 
 
 def test_call_of_a_killed_client_is_open(tmp_path):

@@ -1,0 +1,61 @@
+"""A standing cluster on one or more loopback hosts, each with its own copy of the directory."""
+
+import shutil
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+from tests.audit.cli import read_status, run_gact
+
+
+class Deployment:
+    """`python` is the interpreter whose installation of gact runs the nodes and the clients."""
+
+    def __init__(self, directory, host_count=1, python=sys.executable):
+        self.python = python
+        self.directory = directory  # the clients', and also the host's if there is only one
+        self.host_directories = {
+            address: directory.with_name(address) if host_count > 1 else directory
+            for address in list_addresses(host_count)
+        }
+
+    def create_cluster(self, spec_path):
+        options = "--directory", self.directory, "--spec", spec_path
+        if len(self.host_directories) == 1:
+            run_gact("cluster", "up", *options, python=self.python)
+            return
+        run_gact("cluster", "create", *options, python=self.python)
+        for address in self.host_directories:
+            self.install_host(address)
+        self.run_on_all_hosts("up", "--first-start")
+
+    def install_host(self, address):
+        """Give the stopped host a fresh copy of the directory that `create` wrote."""
+        directory = self.host_directories[address]
+        if directory.exists():
+            shutil.rmtree(directory)
+        shutil.copytree(self.directory, directory)
+
+    def run_on_host(self, address, command, *arguments, allowed_statuses=(0,)):
+        options = "--directory", self.host_directories[address], "--host", address
+        arguments = "cluster", command, *options, *arguments
+        return run_gact(*arguments, allowed_statuses=allowed_statuses, python=self.python)
+
+    def run_on_all_hosts(self, *arguments, **options):
+        with ThreadPoolExecutor(len(self.host_directories)) as executor:
+            futures = [
+                executor.submit(self.run_on_host, address, *arguments, **options)
+                for address in self.host_directories
+            ]
+        return [future.result() for future in futures]
+
+    def read_status(self):
+        """Return the rows of `gact cluster status`, each with its host's address."""
+        return [
+            row | {"host": address}
+            for address, directory in self.host_directories.items()
+            for row in read_status(directory, address, self.python)
+        ]
+
+
+def list_addresses(host_count):
+    return [f"127.0.0.{index + 1}" for index in range(host_count)]

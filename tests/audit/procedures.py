@@ -1,0 +1,88 @@
+"""The operator's procedures of docs/cluster.md, performed under load exactly as documented."""
+
+import shutil
+import sys
+
+from tests.audit.cli import run_gact
+from tests.audit.faults import FaultInjector
+
+
+class Operator(FaultInjector):
+    """No procedure may lose an acknowledged command. They require that no node is Byzantine."""
+
+    def wipe_every_disk_in_turn(self):
+        """Only the exit status of `up` separates two wipes. Odd nodes lose their record too."""
+        for node in self._random.sample(self._nodes, len(self._nodes)):
+            self._kill_nodes([node])
+            self._remove_disks([node])
+            if node % 2:
+                self._get_signing_path(node).unlink()
+            self._killed_nodes.clear()
+            self._deployment.run_on_host(self._hosts[node], "up")
+
+    def replace_every_host_in_turn(self):
+        """Each host has at most f nodes."""
+        for address in self._deployment.host_directories:
+            self._kill_nodes([node for node in self._nodes if self._hosts[node] == address])
+            self._deployment.run_on_host(address, "down")
+            self._deployment.install_host(address)
+            self._killed_nodes.clear()
+            self._deployment.run_on_host(address, "up")
+
+    def recover_with_quorum_of_disks(self):
+        self._lose_disks(len(self._nodes) - self._quorum)
+        self._recover_cluster()
+
+    def recover_halted_cluster(self):
+        """The fewest disks survive of which one must hold each acknowledged command."""
+        self._lose_disks(self._quorum - 1)
+        self._deployment.run_on_all_hosts("up", allowed_statuses=(3,))
+        self._deployment.run_on_all_hosts("down")
+        self._run_recover(allowed_statuses=(2,))
+        self._recover_cluster("--accept-data-loss")
+
+    def upgrade_after_kill(self):
+        """The previous release's nodes and clients die under load, and this one's replace them."""
+        self._kill_nodes(self._nodes)
+        self._deployment.run_on_all_hosts("down")
+        self._deployment.python = sys.executable
+        self._start_nodes()
+        self.clients.restart_all()
+
+    def upgrade_with_lost_disks(self):
+        """f nodes receive the previous release's blocks and snapshots from upgraded peers."""
+        self._lose_disks(self._f)
+        self._deployment.python = sys.executable
+        self._start_nodes()
+        self.clients.restart_all()
+
+    @property
+    def _quorum(self):
+        return (len(self._nodes) + self._f) // 2 + 1
+
+    def _get_signing_path(self, node):
+        return self._disks[node].parents[1] / "keys" / f"{node}.signed"
+
+    def _lose_disks(self, disk_count):
+        nodes = self._select_nodes(disk_count)
+        self._kill_nodes(self._nodes)
+        self._deployment.run_on_all_hosts("down")
+        self._remove_disks(nodes)
+
+    def _run_recover(self, *arguments, allowed_statuses=(0,)):
+        first, *others = self._deployment.host_directories.values()
+        copies = [option for directory in others for option in ("--from", directory)]
+        arguments = "cluster", "recover", "--directory", first, *copies, *arguments
+        run_gact(*arguments, allowed_statuses=allowed_statuses)
+
+    def _recover_cluster(self, *arguments):
+        self._run_recover(*arguments)
+        first, *others = self._deployment.host_directories.values()
+        epoch = max(int(path.name) for path in (first / "epochs").iterdir())
+        for directory in [*others, self._deployment.directory] if others else []:
+            shutil.copytree(first / "epochs" / str(epoch), directory / "epochs" / str(epoch))
+            shutil.copy(first / "cluster.json", directory)
+        self._killed_nodes.clear()
+        self._deployment.run_on_all_hosts("up", *(["--first-start"] if others else []))
+        self._locate_nodes()
+        self.clients.restart_all()
