@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+import time
 
 from tests.audit.cli import run_gact
 from tests.audit.faults import FaultInjector
@@ -9,6 +10,8 @@ from tests.audit.faults import FaultInjector
 
 class Operator(FaultInjector):
     """No procedure may lose an acknowledged command. They require that no node is Byzantine."""
+
+    max_outage_s = 0  # from the operator's stop of all nodes to the start of the new epoch
 
     def wipe_every_disk_in_turn(self):
         """Only the exit status of `up` separates two wipes. Odd nodes lose their record too."""
@@ -65,6 +68,7 @@ class Operator(FaultInjector):
 
     def _lose_disks(self, disk_count):
         nodes = self._select_nodes(disk_count)
+        self._stop_s = time.monotonic()
         self._kill_nodes(self._nodes)
         self._deployment.run_on_all_hosts("down")
         self._remove_disks(nodes)
@@ -83,6 +87,7 @@ class Operator(FaultInjector):
             shutil.copytree(first / "epochs" / str(epoch), directory / "epochs" / str(epoch))
             shutil.copy(first / "cluster.json", directory)
         self._killed_nodes.clear()
+        self.max_outage_s = max(self.max_outage_s, time.monotonic() - self._stop_s)
         self._deployment.run_on_all_hosts("up", *(["--first-start"] if others else []))
         self._locate_nodes()
         self.clients.restart_all()

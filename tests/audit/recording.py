@@ -13,16 +13,17 @@ from threading import Event, Lock
 from tests.audit.history import SESSION_COUNT
 
 REPOSITORY = Path(__file__).parents[2]
-# The first one expires in outages, which tests `may_commit`.
-CLIENT_TIMEOUTS_S = [3] + [120] * (SESSION_COUNT - 1)
+SHORT_TIMEOUT_S = 3  # of the first session; it expires in outages, which tests `may_commit`
+CLIENT_TIMEOUT_S = 120
 FINAL_READ_TIMEOUT_S = 180
 
 
 class ClientProcesses:
     """One process per session. Each runs the deployment's installation at its start."""
 
-    def __init__(self, deployment, record_directory, value_bytes, load):
+    def __init__(self, deployment, record_directory, value_bytes, load, short_timeout_s):
         self._deployment, self._load = deployment, load
+        self._timeouts_s = [short_timeout_s] + [CLIENT_TIMEOUT_S] * (SESSION_COUNT - 1)
         self._indexes, self._lock = count(), Lock()
         self._arguments = {
             "directory": str(deployment.directory.resolve()),
@@ -31,7 +32,7 @@ class ClientProcesses:
             "value_bytes": value_bytes,
         }
         self._next_session = 0
-        self.processes = [self.start_client(timeout_s, load) for timeout_s in CLIENT_TIMEOUTS_S]
+        self.processes = [self.start_client(timeout_s, load) for timeout_s in self._timeouts_s]
 
     def start_client(self, timeout_s, load):
         own = {"index": next(self._indexes), "timeout_s": timeout_s, "load": load}
@@ -47,7 +48,7 @@ class ClientProcesses:
                 raise RuntimeError(f"{self.processes[session].args[-1]} exited with {status}")
             self.processes[session].kill()
             self.processes[session].communicate()
-            self.processes[session] = self.start_client(CLIENT_TIMEOUTS_S[session], self._load)
+            self.processes[session] = self.start_client(self._timeouts_s[session], self._load)
             self._next_session = (session + 1) % SESSION_COUNT
 
     def restart_all(self):
@@ -57,7 +58,13 @@ class ClientProcesses:
 
 @contextmanager
 def record_clients(
-    deployment, record_directory, rate_per_s, read_fraction, value_bytes, kill_interval_s
+    deployment,
+    record_directory,
+    rate_per_s,
+    read_fraction,
+    value_bytes,
+    kill_interval_s,
+    short_timeout_s=SHORT_TIMEOUT_S,
 ):
     """Offer the load during the `with` block; then drain it, and read every key.
 
@@ -66,7 +73,8 @@ def record_clients(
     """
     record_directory.mkdir(parents=True)
     load = {"rate_per_s": rate_per_s / SESSION_COUNT, "read_fraction": read_fraction}
-    clients, stop_event = ClientProcesses(deployment, record_directory, value_bytes, load), Event()
+    clients = ClientProcesses(deployment, record_directory, value_bytes, load, short_timeout_s)
+    stop_event = Event()
 
     def restart_clients():
         while not stop_event.wait(kill_interval_s):

@@ -88,7 +88,11 @@ def _audit_standing_cluster(scenario, spec_path, deployment, seed):
         deployment.create_cluster(spec_path)
         spec = read_specification(directory)
         with record_clients(
-            deployment, record_directory, *load, scenario.client_kill_interval_s
+            deployment,
+            record_directory,
+            *load,
+            scenario.client_kill_interval_s,
+            scenario.short_timeout_s,
         ) as clients:
             byzantine_nodes = list_byzantine_nodes(spec)
             injector = Operator(deployment, clients, byzantine_nodes, f"{seed} {scenario.name}")
@@ -102,7 +106,9 @@ def _audit_standing_cluster(scenario, spec_path, deployment, seed):
     history = load_history(record_directory)
     directories = deployment.host_directories.values()
     results, figures = evaluate_nodes(directories, spec, _read_sent_hints(directory, spec))
-    client_results, client_figures = evaluate_clients(history, spec, figures["committed_count"])
+    client_results, client_figures = evaluate_clients(
+        history, spec, figures["committed_count"], injector.max_outage_s
+    )
     results["recovery"] = check_recoveries(injector.recoveries)
     copy_count = 2 * get_f(spec) + 1 - len(list_byzantine_nodes(spec))  # on correct nodes
     results["disk copies"] = check_disk_copies(history, injector.disk_scans, copy_count)
