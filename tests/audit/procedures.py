@@ -59,6 +59,12 @@ class Operator(FaultInjector):
         self._start_nodes()
         self.clients.restart_all()
 
+    def upgrade_halted_cluster(self):
+        """`recover` reads disks that only the previous release has written."""
+        self._lose_disks(self._quorum - 1)
+        self._deployment.python = sys.executable
+        self._recover_cluster("--accept-data-loss")
+
     @property
     def _quorum(self):
         return (len(self._nodes) + self._f) // 2 + 1

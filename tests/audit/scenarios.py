@@ -238,6 +238,13 @@ FULL_SCENARIOS = (
         ("upgrade_with_lost_disks", "swap_stopped_nodes", "kill_all"),
         {"network": {"preset": "wan", "bandwidth_mbit_per_s": 200}},
     ),
+    Scenario(
+        "upgrade-halted",
+        4,
+        "audit",
+        ("kill_leader", "upgrade_halted_cluster", "kill_all"),
+        {"cluster": FAST_CLUSTER},
+    ),
     # The unique keys' values have 96% of the largest size that the client accepts here.
     Scenario(
         "large-values-on-thin-links",
