@@ -70,7 +70,8 @@ def answer_observations(has_padding):
             hint = {
                 "observed_round": observation["round"],
                 "timeout_ms": 2001 + index % 1000,
-                "batch_limit": 50_001 + index % 15_000,
+                # The round distinguishes the hints of two starts of this advisor.
+                "batch_limit": 50_001 + (index + observation["round"]) % 15_000,
                 "leader_order": list(range(node_count)),
                 "peers": generator.sample(range(node_count), 3),
                 **change,

@@ -28,7 +28,7 @@ def run_scenario(scenario, output_directory, seed, previous_python=None):
     """
     output_directory.mkdir(parents=True)
     spec_path = output_directory / "experiment.toml"
-    spec_path.write_text(tomli_w.dumps(_build_tables(scenario, output_directory, seed)))
+    spec_path.write_text(tomli_w.dumps(build_tables(scenario, output_directory, seed)))
     if scenario.faults:
         python = previous_python if scenario.is_upgrade else sys.executable
         deployment = Deployment(output_directory / "cluster", scenario.host_count, python)
@@ -40,7 +40,7 @@ def run_scenario(scenario, output_directory, seed, previous_python=None):
     return results, figures
 
 
-def _build_tables(scenario, output_directory, seed):
+def build_tables(scenario, output_directory, seed):
     tables = {
         "seed": seed,
         "cluster": {"node_count": scenario.node_count},

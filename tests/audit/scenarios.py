@@ -62,7 +62,6 @@ ADVISOR_BY_BEHAVIOR = {
     "withhold-payload": "eclipse",
     "equivocate": "audit",
     "slow-leader": "adaptive-adversary",
-    "stretch-timeout": "longest-timeout",
     "censor": "starve-batches",
     "selective-send": "split",
     "timeout-flood": "halve-timeouts",
@@ -275,6 +274,14 @@ FULL_SCENARIOS = (
         ("kill_leader", "pause_leader", "kill_quorum", "pause_all", "kill_all"),
         {"cluster": FAST_CLUSTER, **build_byzantine_table("replay-messages")},
         client_kill_interval_s=1,
+    ),
+    Scenario(
+        "stretch-timeout",
+        7,
+        "scripted",
+        ("kill_leader", "kill_all"),
+        {"advisor": {"phases": [{"timeout_ms": "maximum"}]}}
+        | build_byzantine_table("stretch-timeout"),
     ),
     *(
         Scenario(behavior, 7, advisor, ("kill_leader", "kill_all"), build_byzantine_table(behavior))
