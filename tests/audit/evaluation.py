@@ -71,11 +71,12 @@ def evaluate_clients(history, spec, committed_count, outage_s=0):
     }
     load = history.filter(col("client") < col("client").max())  # without the final read
     load_s = (load["start_ns"].max() - load["start_ns"].min()) / 1e9
+    gaps_s = history_checks.measure_answer_gaps(history).sort("session")["gap_s"]
     figures = {
         "call_count": len(history),
         "answered_count": (history["status"] == OK).sum(),
         "answered_per_s": round((load["status"] == OK).sum() / load_s),
         "client_count": load["client"].n_unique(),
-        "max_answer_gap_s": round(history_checks.measure_answer_gaps(history)["gap_s"].max(), 1),
+        "answer_gaps_s": gaps_s.round(1).to_list(),  # the first session has the short timeout
     }
     return results, figures
