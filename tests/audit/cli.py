@@ -19,10 +19,5 @@ def read_rows(command, directory):
     return [json.loads(line) for line in output.split("\n") if line]
 
 
-def read_status(directory, address, python):
-    arguments = "cluster", "status", "--directory", directory, "--host", address, "--json"
-    return json.loads(run_gact(*arguments, python=python).stdout)
-
-
 def read_specification(directory):
     return json.loads((directory / "standing.json").read_text())["spec"]

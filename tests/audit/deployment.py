@@ -1,10 +1,11 @@
 """A standing cluster on one or more loopback hosts, each with its own copy of the directory."""
 
+import json
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.audit.cli import read_status, run_gact
+from tests.audit.cli import run_gact
 
 
 class Deployment:
@@ -42,18 +43,18 @@ class Deployment:
 
     def run_on_all_hosts(self, *arguments, **options):
         with ThreadPoolExecutor(len(self.host_directories)) as executor:
-            futures = [
-                executor.submit(self.run_on_host, address, *arguments, **options)
+            futures = {
+                address: executor.submit(self.run_on_host, address, *arguments, **options)
                 for address in self.host_directories
-            ]
-        return [future.result() for future in futures]
+            }
+        return {address: future.result() for address, future in futures.items()}
 
     def read_status(self):
         """Return the rows of `gact cluster status`, each with its host's address."""
         return [
             row | {"host": address}
-            for address, directory in self.host_directories.items()
-            for row in read_status(directory, address, self.python)
+            for address, result in self.run_on_all_hosts("status", "--json").items()
+            for row in json.loads(result.stdout)
         ]
 
 
