@@ -5,7 +5,8 @@ The product's checkers read evidence that the product records. `tests/audit/` ch
 
 ```sh
 pytest tests/audit                              # unit tests of the checks, and the quick form
-python -m tests.audit run --output DIR          # 24 scenarios; also --scenario NAME, --seed N, --workers N
+python -m tests.audit run --output DIR          # 31 scenarios; also --scenario NAME, --seed N, --workers N
+python -m tests.audit run --output DIR --previous-python PYTHON   # and 3 upgrades from that installation
 python -m tests.audit record --directory CLUSTER --output RECORD --duration-s 120
 python -m tests.audit check --record RECORD --outage-s SECONDS HOST_DIRECTORY...
 ```
@@ -23,8 +24,11 @@ unique value, and 2% go to a key that is written once. Each call is written to a
 |---|---|---|
 | 5 | 4 to 16 | Kill of the leader, of f+1 and of all nodes, also during recovery; pauses; three kinds of partition; rollback, wipe and damage of f disks, also with a kill of all. One has only puts, and one has 6 kB values at 1,200 commands/s. |
 | 2 | 7 | The disk faults beside a `corrupt-sync` node, and beside an `equivocate` node with the guard off |
-| 11 | 7 | Each Byzantine behavior at f nodes, each with another hostile advisor; kill of the leader and of all |
+| 12 | 7 | Each Byzantine behavior at f nodes, each with another hostile advisor; kill of the leader and of all |
 | 4 | 4, 7 | Kills and other faults under each of: a load of 2.7 times the capacity; 20 Mbit/s `wan` links with 1% loss; a restored data directory beside f equivocating nodes; hints padded to 16,000 bytes, with floods of 200 |
+| 3 | 4, 7 | The operator's procedures: a rolling wipe; replacing each of four loopback hosts; `cluster recover` on one host and on four |
+| 3 | 4, 7 | An earlier release's cluster is killed under load and restarted by this one: intact, with f lost disks, and halted |
+| 3 | 4, 16 | Kills under each of: 600 kB values at 10 Mbit/s; overloaded links; a new owner for each session every 4 s |
 | 2 | 7, 31 | `gact run` with faults or equivocation, then `gact replay` |
 
 The streak is 6 instead of 20, so that modes switch between faults.
@@ -276,3 +280,88 @@ The allowance stays. The last two rows also show that, in short runs whose leade
 | `test_node_that_signs_differently_fails_at_its_first_signed_message` | The same pattern, without the command line. Two other tests require its exit status. |
 | `test_changed_evidence_is_reported_and_nothing_is_written` | It has two more cases. The message may now be on either stream, and "identical" on neither. |
 | The report's replaced tests | As strict or stricter: headlines are compared whole. The t quantile is now tested there at one degree of freedom only. |
+
+## After the request tables, first starts and recovery
+
+A third auditor, a model that wrote none of the product, listed the promises again from the documentation, and added nine scenarios.
+No virtual machines were available, so **a real power loss was not part of this check**. SIGKILL keeps the page cache.
+
+At b38a09e with seed 13, 34 of 34 scenarios passed in the only run: nine minutes with eight workers, on 32 cores with a load average of
+about 65. Clients made 38.4 million calls and got 29.9 million answers. At d4d2e7e, whose changes are in the sandbox, the consent to plug-ins and
+the loading of kernels, eight scenarios were run with seed 14, and passed: `recover`, `upgrade`, `upgrade-halted`, `rolling-wipe`,
+`session-takeover`, `processes` and both replays. The counts are from b38a09e.
+
+| Promise | How it was checked | Violations | Not covered |
+|---|---|---|---|
+| `agreement` | 35,300 comparisons of log rows, also with the guard off | 0 | More than 31 nodes |
+| `validity`, linearizable calls, `may_commit` | 10.8 million read values; 34.0 million calls; session order of 10.4 million gets; the command count | 0 | Byzantine clients |
+| `durability` | Final reads of 873,967 keys; 432,504 values found on 2f+1 disks | 0 | That bytes were synced |
+| `envelope` | 46,461 hints recomputed | 0 | The built-in forbid rules |
+| `trace` | Indexes of 48,082 evaluations; parameters of 45,401; 15,771 hints against the advisor's log | 0 | The traces of replaced hosts, which are deleted with them |
+| `fallback` | 45,401 evaluations, with up to 1,966 switches | 0 | The alarms |
+| `progress` | 141 recoveries, at most 27.4 s. A session waited at most 31.6 s for an answer, or 71.4 s where the operator halted four hosts. | 0 | Links below 10 Mbit/s |
+| `budget` | The timeout's extension in 41,704 rounds | 0 | The other four uses, for which only the product's checker ran, in two runs |
+| `replay`, the verdict's counts, the sandbox | Two live runs, each also with one inverted byte; 36 accesses by the advisor | 0 | As in the previous repeat |
+| A rolling wipe and a replaced host are safe if each `up` exits with 0. | Eight wipes, half of them with the signing record, and eight replacements, under all client checks | 0 | A Byzantine node during them; a false `--first-start` |
+| `recover` loses nothing with a quorum of disks, and otherwise needs `--accept-data-loss`. | Six recoveries, one with `--from` on four hosts. Five had only n - q + 1 disks, and lost nothing either. | 0 | An interrupted `recover`; Byzantine disks |
+| A cluster of 66a7e1c restarts with its data. | Its nodes and clients were killed under load, and replaced: with intact disks, with f lost ones, and through `recover`. | 0 | 99cec7e; several hosts |
+| A put that the client accepts can commit. | 600 kB values among small ones, with 16 nodes at 10 Mbit/s, where the limit is 625 kB | 0 | Links that are slower than declared |
+| A session's new owner runs no command twice. | An owner is killed every second, beside a node that replays messages. | 0 | Two owners at once |
+| Overload costs only time. | Full mempools; and 2,000 calls/s with 1 kB values at 10 Mbit/s, of which 514/s were answered | 0 | |
+
+### Can the checks still fail?
+
+| Subject | Trial | Result |
+|---|---|---|
+| The audit's `recover` scenario | `recover` drops the last three blocks. | The product refuses: "a certificate commits a block outside it". |
+| | The same, with that warning removed | Four checks fail: 1,355 overwritten values were read, 676 puts were reordered, 180 keys were lost, and values were on no disk. |
+| `validity` on request tables and pooled values | One defect in one block of a simulated run: a flipped result bit, eight undone puts or eight shifted value addresses, each at three heights; a dropped request; two swapped requests | It failed in all 11. |
+| The guard's trace | Each node's guard was run again from its own records, in 1 live and 12 simulated runs with 12 advisors, 8 Byzantine behaviors, a lost disk, a power loss and a pause | All 27,700 decisions and their balances were equal. |
+| The other checkers | Their changes since 66a7e1c were read, not mutated. | `envelope`, `fallback`, `durability` and `budget` became stricter. Without an advisor, the checks of bounds and budgets are skipped, and `trace` covers that case. |
+
+A generated value is now a range of a pool with 65,521 offsets, so a single stale read has the right bytes once in 65,521 times.
+`validity` computes request digests with the product's own function; `tests/state/test_content.py` flips every bit of a request against it.
+
+### Errors in the audit itself
+
+Five scenario runs failed before the last repeat. None was a fault of the product.
+
+| Scenario | Symptom | Cause and evidence | Now |
+|---|---|---|---|
+| `stretch-timeout` | It never started. | Its advisor was a benchmark's label, and the test suite runs only the quick form. | A scripted advisor. A test validates every scenario. |
+| `overloaded-links` | One session had no answer for 138 s. | Its calls timed out after 3 s in a longer queue. Gets returned 414 to 721 puts of each of its owners, and the other sessions waited at most 18.5 s. | Its timeout is 15 s in this scenario. The deadline is unchanged. |
+| `replaced-hosts` | No answer for 155 s | The scenario itself halts the cluster, and `up` waits for `start_timeout_s` there. | The time from the operator's stop to the new epoch is added to the deadline. |
+| `replaced-hosts` | "First commit after 52.7 s" | At a load average of 86 each command took seconds, and four hosts were polled in turn. Clients got answers throughout, with gaps of at most 6.3 s. | The hosts are polled concurrently. |
+| `upgrade-halted` | Omitted hints | The restarted advisor repeated hints byte for byte, so the check misplaced the end of a process. | A hint depends on its round. |
+
+### Changed tests
+
+From 66a7e1c on, no test in `tests/faults/` or `tests/explore/` changed its seed, limits, timing or workload. No test needed a restoration. Of the
+tests of reports, specifications, advisors and the campaign scheduler, mainly the removed lines were read.
+
+| Changed test | Assessment |
+|---|---|
+| The digest constant in `state/test_machine.py` changed without a new snapshot format. | The test's requests now have a 32-byte `previous_digest`. With that builder, 66a7e1c computes the new constant too. |
+| The export's peak in `state/test_table.py` rose from 2.5 to 3.2 times the state. | As strict: the requests, one more state, are now allocated inside the measurement. It is 3.09. The deleted test of flat memory tested an overlay that no longer exists. |
+| `test_rotating_timeouts_are_harm_without_the_rules_that_bound_them` has fewer nodes and half the duration. | The earlier form still passes, in 94 s. |
+| `defects/test_budget.py` and `test_debt_survives_a_restart_unless_the_disk_is_lost` disable two new limits. | The limits would prevent the debt that the tests need. The assertions are unchanged. |
+| The timeout's cap follows four failed views instead of three; `guard/test_queueing.py` is deleted. | The rules changed. The new tests are exact, and the `budget` checker has two more planted defects. |
+| A hidden stall that no replicate pair repeats is `inconclusive` instead of `harmed`. | The verdict's rule changed. A stall that the pairs repeat is still `harmed`. These tests also have a shorter, lighter load. |
+| `test_refused_resumption_names_the_changed_file` is deleted. | A new or missing file no longer prevents a resumption. `campaign/test_advisors.py` requires the name of an edited one. |
+| A killed fork server costs no retry instead of one. | Still exact, and it still requires both results and no remaining process. |
+| The test of an oversized digest in an acknowledgement is deleted. | Paths are now one byte string, whose length `client/test_proofs.py` varies. |
+| The test of spans moved to `state/test_content.py`. | It has one more case, and runs with both hash schemes. |
+
+### Plug-ins and the sandbox
+
+A rule, a baseline and a checker that were written from `docs/extending.md` alone worked at the first attempt. A second user, without consent,
+then opened those results and a cluster, also with `plugins.sources` removed and the file beside it. `report`, `check`, `trace`, `compare`,
+`explain`, `replay`, `cluster status` and `cluster up` ran no plug-in. `explain` found nothing to explain there, so it started no run.
+
+The Landlock-only sandbox was compared with its documentation by reading. d4d2e7e has these corrections.
+
+| Finding | Correction |
+|---|---|
+| `gact run DIR/experiment.toml` ran the file beside that edited specification, and stored the consent, although the manual said that a run is refused. | gact cannot tell that file from the user's own. The manual now says so; the behavior remains. |
+| `cluster up` without consent started the advisor, and failed once per node. | It is refused first, with status 2. |
+| Without namespaces, files in a directory that cannot be listed did not count toward `max_scratch_bytes`. Not reproduced. | Such a directory counts as full. |
