@@ -48,6 +48,9 @@ joined once per chunk: 402 MB.
 
 ## What remains
 
+At 9f26bcb, as a ratio to 66a7e1c's CPU time, for seeds 1, 21 and 22: equivocation 0.51, 0.38 and 0.46; withholding 0.44, 0.56 and 0.67.
+The target was 0.5. In the slowest run no single cause has more than 8% of the steps' time.
+
 Under equivocation, clients' submissions and redirects take a third of the steps' time, because failed views subscribe the clients to
 many nodes, each of which is then specific. Under withholding, the guard's calls, the kernel and the submissions lead. A long download
 still runs in Python, at 150 to 400 µs a step.
