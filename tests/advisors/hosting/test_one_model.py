@@ -15,7 +15,7 @@ import gact
 from gact.advisors.answers import read_answers
 from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
 from gact.advisors.hosting.live.launch import start_advisor_host
-from gact.campaign.ray_task import pack_archive, unpack_archive
+from gact.campaign.archives import pack_entries, unpack_entries
 from gact.errors import InputError
 from gact.pinning.copies import read_index
 from gact.spec.experiment import build_cluster_config
@@ -107,11 +107,11 @@ def test_modules_on_the_search_path_are_copied(tmp_path, monkeypatch, method, sa
 
     # A Ray worker has only the archive of the copy.
     root = get_copy_root(spec.advisor)
-    archive = pack_archive({root.name: root})
+    archive = pack_entries({root.name: root})
     for path in (root, tmp_path / "project"):
         shutil.rmtree(path)
     monkeypatch.delenv("PYTHONPATH", raising=False)
-    unpack_archive(archive, root.parent)
+    unpack_entries(archive, root.parent)
     assert read_timeout_ms(tmp_path, spec) == 1000
 
 
