@@ -107,7 +107,7 @@ def test_modules_on_the_search_path_are_copied(tmp_path, monkeypatch, method, sa
 
     # A Ray worker has only the archive of the copy.
     root = get_copy_root(spec.advisor)
-    archive = pack_entries({root.name: root})
+    archive = list(pack_entries(root.parent, [root.name], follows_links=False))
     for path in (root, tmp_path / "project"):
         shutil.rmtree(path)
     monkeypatch.delenv("PYTHONPATH", raising=False)
