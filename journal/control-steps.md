@@ -90,3 +90,6 @@ each. The goal was 0.5, with none above 0.65. The miss at 1,000 nodes is the wor
 
 With `simulator.memoize` on and off, that commit gave equal traces and client records for 10,000 explored schedules on seed 4217, and for each night
 scenario at 150 nodes and 90 s.
+
+Consensus, the guard and their recording together fell from 6.8 to 4.3 ms a round, and the kernel from 1.7 to 1.4 (sampled stacks; the ten scenarios
+at a sixth of their length, 450 nodes). That is 0.63 times, where the plan was 0.51.

@@ -45,6 +45,18 @@ report. It now groups a paused node's input by connection, and sends early copie
 A second run, after that change, shared 32 cores with 40 to 70 busy processes, so the live nodes were slower than the modelled ones. All 42 verdicts
 were equal, but only 28 cases were within every tolerance. `pause-f` had 0.39, 0.45 and 0.40 against 0.54.
 
+A third run, on the faster simulator, ran all cases at once at a load of 25 to 50. All 42 verdicts were equal, and 32 cases were within every tolerance.
+
+| Cases | Figure | Live | Sim | Cause |
+|---|---|---|---|---|
+| `crash-f`, `power_loss-f`, `full_disk-f` | Recovery, s; advised share | about 2.0; 0.44 | 1.1; 0.57 | Probably slow restarts on the busy host: they agreed in the first run |
+| `bandwidth-f`, `bandwidth-all`, `censor-f`, `packet_loss-all` | Recovery, ms | 125 to 624 | 75 to 614 | The phase of the round |
+| `pause-f`, `partition-all`, `selective-send-f` | Advised share | 0.41, 0.32, 0.71 | 0.53, 0.57, 0.82 | Not found |
+
+The last row is an open difference, and `pause-f` has had it in all three runs. One candidate is the leader: it gets a round's hint only about 4 ms
+before its QC ends that round. Live, the path through the advisor's host takes as long, and a miss restarts the success streak. The simulator gives
+that path no delay. This was seen in one trace, and has not been tested as the cause.
+
 ## One node could keep the advisor busy
 
 A timeout's call was due at its first report. One false report per round and an advisor that takes 250 ms delayed every round's call past the
