@@ -43,7 +43,10 @@ A sampled profile of `steady`, `bursts` and `withheld-data` at 500 nodes, shortl
 | Checks | 0.7 |
 
 The profile is flat below those rows. Each round still records a header, a proposal, certificates and three votes anew, at 170 to 600 µs each, because their
-programs contain the round's objects. Programs that outlive a round for followers' steps are the one large change left, and were not tried. On a WAN the leader
+programs contain the round's objects. Programs that outlive a round for followers' steps were not tried; `control-steps.md` estimates their gain at 0.7 ms at most. On a WAN the leader
 also admits 21 inputs a round. At 1,000 nodes the ratio is worse because the kernel and the trace, which grow with the nodes, gained little.
+
+`make demo` from a fresh clone on two cores took 185 s with 20 other cores busy: 31 s to install, about 40 s to compile, and the rest for its live runs.
+Compiling a live run's kernels together before its first job, instead of in each process that needs them, removed most of the serial compilation.
 
 Raising glibc's `mmap` and trim thresholds gained nothing (14.7 against 14.2 ms a round), and the trace's encoding had no part above 0.1 ms.
