@@ -3,7 +3,7 @@ BIN := .venv/bin
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-compile --no-deps
 LOCK := $(BIN)/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 \
 	--no-annotate --custom-compile-command "make lock"
-LIVE_WORKER_COUNT := $(shell echo $$(( $$(nproc) / 8 )))
+LIVE_WORKER_COUNT := $(shell echo $$(( $$(nproc) / 4 )))
 DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 
 .PHONY: demo test lint install lock docs
@@ -11,12 +11,12 @@ DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 demo: .venv/runtime.stamp
 	$(BIN)/gact campaign examples/demo.toml --explain 0 --output $(DEMO_OUTPUT)
 
-# Each live test gets eight cores, because a saturated host makes its verdict inconclusive.
+# Each live test gets four cores, because a saturated host makes its verdict inconclusive.
 test: lint
 	$(BIN)/pytest --quiet --numprocesses auto --maxprocesses 24 --dist loadfile -m "not live" \
 		--ignore tests/verification
 	$(BIN)/pytest --quiet --numprocesses auto --maxprocesses 24 tests/verification
-	$(BIN)/pytest --quiet --numprocesses $(LIVE_WORKER_COUNT) --maxprocesses 4 --dist loadfile -m live
+	$(BIN)/pytest --quiet --numprocesses $(LIVE_WORKER_COUNT) --maxprocesses 8 --dist loadfile -m live
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check
