@@ -1,5 +1,5 @@
 from gact.checks.deadline import Deadlines
-from gact.checks.faults import get_affected_nodes
+from gact.checks.scanning.faults import get_affected_nodes
 from gact.consensus.schedule import LeaderSchedule
 from gact.evidence.manifest import FaultRecord
 from gact.runtime.protocol import describe_protocol

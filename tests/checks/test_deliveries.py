@@ -3,9 +3,9 @@
 from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
-from gact.checks.decisions import Decisions, DecisionState
-from gact.checks.deliveries import DeliveryChecker
 from gact.checks.findings import Findings
+from gact.checks.guard.deliveries import DeliveryChecker
+from gact.checks.scanning.decisions import Decisions, DecisionState
 from gact.evidence.reader import iterate_segments
 from gact.guard.hints import decode_hint, encode_omission
 from gact.guard.policy import build_policy

@@ -4,10 +4,10 @@ import msgspec
 from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
-from gact.checks.decisions import Decisions, DecisionState
 from gact.checks.findings import Findings
-from gact.checks.hint_ages import HintAgeChecker
-from gact.checks.hints import parse_hint
+from gact.checks.guard.hint_ages import HintAgeChecker
+from gact.checks.guard.hints import parse_hint
+from gact.checks.scanning.decisions import Decisions, DecisionState
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.guard.hints import Hint, decode_hint

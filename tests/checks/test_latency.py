@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from gact.checks.latency import Latencies
+from gact.checks.metrics.latency import Latencies
 from gact.load.outcomes import RequestOutcomes
 
 

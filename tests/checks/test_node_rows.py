@@ -3,7 +3,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gact.checks.node_rows import NodeRows, group_rows
+from gact.checks.scanning.node_rows import NodeRows, group_rows
 from gact.evidence.entries import Arrival
 from gact.evidence.segment import Segment
 

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 import pytest
 
 import gact
-from gact.runtime.launcher import standing_recovery
+from gact.runtime.launcher.standing import recovery as standing_recovery
 from gact.transport.membership import ClusterDirectory
 from tests.campaign.support import read_files
 from tests.support.standing import (

@@ -4,7 +4,7 @@ from copy import deepcopy
 
 import msgspec
 
-from gact.checks.rules import HintRules
+from gact.checks.guard.rules import HintRules
 from gact.evidence.upgrades import upgrade_spec_table
 from gact.guard.policy import build_policy
 from gact.spec.experiment import ExperimentSpec, build_cluster_config

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from gact.consensus import statements
-from gact.consensus.certificates import Verifier
 from gact.consensus.messages import Certificates, Proposal, QuorumCertificate, TimeoutCertificate
+from gact.consensus.quorum import statements
+from gact.consensus.quorum.certificates import Verifier
 from gact.core.config import NO_NODE
 from tests.support.scripted_network import ScriptedNetwork
 

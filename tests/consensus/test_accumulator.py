@@ -4,9 +4,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.accumulator import Accumulator
 from gact.consensus.messages import Vote
-from gact.consensus.statements import build_group_statement, sign_statement
+from gact.consensus.quorum.accumulator import Accumulator
+from gact.consensus.quorum.statements import build_group_statement, sign_statement
 from gact.core.config import NO_NODE
 from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 from gact.node.node import NodeEnvironment

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from gact.consensus.effects import Commit, Multicast
 from gact.consensus.messages import PayloadQuery, PayloadResponse, Proposal, SyncResponse
-from gact.consensus.relay_tree import RelayTree
+from gact.consensus.payloads.relay_tree import RelayTree
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
 from tests.support.scripted_network import ScriptedNetwork

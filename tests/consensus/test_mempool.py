@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.mempool import EMPTY_MEMPOOL
+from gact.consensus.mempool.requests import EMPTY_MEMPOOL
 from gact.consensus.messages import Refusal, Submit
 from gact.node.inputs import tabulate_submit
 from gact.state.commands import SessionHead

@@ -10,10 +10,10 @@ from gact.consensus.messages import (
     RestartQuery,
     Vote,
 )
-from gact.consensus.query_limit import BURST_QUERY_COUNT
-from gact.consensus.restart import MAX_DIRECT_NODE_COUNT
-from gact.consensus.restart_poll import list_collectors
-from gact.consensus.statements import build_poll_statement
+from gact.consensus.quorum.statements import build_poll_statement
+from gact.consensus.restart.abstention import MAX_DIRECT_NODE_COUNT
+from gact.consensus.restart.poll import list_collectors
+from gact.consensus.restart.query_limit import BURST_QUERY_COUNT
 from gact.crypto.bitmaps import build_bitmap, list_nodes
 from tests.support.scripted_network import Disk, ScriptedNetwork
 

@@ -8,7 +8,7 @@ from gact.consensus.messages import (
     SyncResponse,
     Vote,
 )
-from gact.consensus.snapshot_transfer import is_valid_offer
+from gact.consensus.sync.snapshot_transfer import is_valid_offer
 from tests.consensus.test_certificates import list_mutations
 from tests.support.scripted_network import ScriptedNetwork
 

@@ -18,7 +18,7 @@ from gact.consensus.messages import (
     Vote,
 )
 from gact.consensus.orphans import MAX_UNCERTIFIED_COUNT, OrphanPool
-from gact.consensus.sync_source import MAX_QUERY_COUNT
+from gact.consensus.sync.source import MAX_QUERY_COUNT
 from gact.core.views import get_view
 from gact.transport.packets import decode_packet, encode_packet
 from tests.support.scripted_network import ScriptedNetwork

@@ -2,8 +2,8 @@
 
 import pytest
 
-from gact.consensus.sync_source import PendingQuery
-from gact.consensus.sync_window import DownloadWindow
+from gact.consensus.sync.source import PendingQuery
+from gact.consensus.sync.window import DownloadWindow
 
 MEBIBYTE = 1 << 20
 WINDOW = DownloadWindow(16 * MEBIBYTE, 2_000_000, round_trip_us=1000, fastest_bytes_per_s=10**9)

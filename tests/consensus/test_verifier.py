@@ -5,8 +5,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.certificates import Verifier
 from gact.consensus.messages import SIGNAL_GROUP, Certificates, SignalCertificate
+from gact.consensus.quorum.certificates import Verifier
 from gact.core.config import NO_NODE
 from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 from tests.consensus.builders import (

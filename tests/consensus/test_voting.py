@@ -10,8 +10,8 @@ from gact.consensus.messages import (
     Timeout,
     Vote,
 )
+from gact.consensus.quorum.statements import build_attribution, build_vote_statement
 from gact.consensus.records import SafetyRecord
-from gact.consensus.statements import build_attribution, build_vote_statement
 from tests.support.scripted_network import ScriptedNetwork
 
 

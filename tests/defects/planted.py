@@ -6,9 +6,10 @@ from itertools import count
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus import block_tree, blocks, chain, restart, safety_rules
+from gact.consensus import block_tree, blocks, chain, safety_rules
 from gact.consensus.effects import Persist
-from gact.consensus.mempool import Mempool
+from gact.consensus.mempool.requests import Mempool
+from gact.consensus.restart import abstention as restart
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
 from gact.guard import budgets, control, decision, waits

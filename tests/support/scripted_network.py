@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from gact.consensus import effects
 from gact.consensus.effects import Transmission
 from gact.consensus.messages import Submit
+from gact.consensus.quorum.statements import build_header_statement
 from gact.consensus.records import RecoveredState
 from gact.consensus.shared import SharedWork
-from gact.consensus.statements import build_header_statement
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Effect
 from gact.core.parameters import Parameters

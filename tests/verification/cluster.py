@@ -11,14 +11,14 @@ from msgspec.structs import replace
 
 from gact.consensus import effects, rounds
 from gact.consensus.effects import Transmission
-from gact.consensus.epochs import (
+from gact.consensus.messages import Certificates, Proposal, Submit
+from gact.consensus.records import RecoveredState
+from gact.consensus.restart.epochs import (
     SurvivingBlocks,
     build_epoch_checkpoint,
     build_initial_state,
     count_guaranteed_copies,
 )
-from gact.consensus.messages import Certificates, Proposal, Submit
-from gact.consensus.records import RecoveredState
 from gact.consensus.rounds import adopt_entry
 from gact.consensus.shared import SharedWork
 from gact.crypto.hashing import hash_fields

@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from gact.consensus.epochs import SurvivingBlocks
+from gact.consensus.restart.epochs import SurvivingBlocks
 from tests.verification.cluster import Phase, Setup, ViolationError
 from tests.verification.models import MODELS, Model, list_operator_phases
 from tests.verification.search import check_schedule, search_model

@@ -4,8 +4,8 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.findings import Findings
-from gact.checks.heights import HeightRows
-from gact.checks.node_rows import NEVER
+from gact.checks.scanning.heights import HeightRows
+from gact.checks.scanning.node_rows import NEVER
 from gact.evidence.entries import CommittedBlock
 
 

@@ -7,12 +7,12 @@ and `waits.py`). A bucket's *deficit* is its capacity minus its balance.
 import numpy as np
 
 from gact.arrays import BoolArray, IntArray
-from gact.checks.decisions import Decisions
-from gact.checks.faults import RollbackTracker
 from gact.checks.findings import Findings
-from gact.checks.losses import USES, LossMeter, Usage, Use
-from gact.checks.rules import is_rule_enabled
-from gact.checks.waits import WaitMeter
+from gact.checks.guard.losses import USES, LossMeter, Usage, Use
+from gact.checks.guard.rules import is_rule_enabled
+from gact.checks.guard.waits import WaitMeter
+from gact.checks.scanning.decisions import Decisions
+from gact.checks.scanning.faults import RollbackTracker
 from gact.evidence.entries import LogSync, LostTail, Start
 from gact.evidence.manifest import Manifest
 

@@ -6,9 +6,9 @@ from functools import cached_property
 import numpy as np
 
 from gact.arrays import BoolArray, FloatArray, IntArray
-from gact.checks.advice import AdviceStatistics
-from gact.checks.latency import Latencies
-from gact.checks.node_lag import NodeLags
+from gact.checks.metrics.advice import AdviceStatistics
+from gact.checks.metrics.latency import Latencies
+from gact.checks.metrics.node_lag import NodeLags
 from gact.checks.results import PromiseResult, Recovery, RunMetrics
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us

@@ -7,9 +7,9 @@ from operator import attrgetter
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.checks.faults import RollbackTracker, is_undetectable
 from gact.checks.findings import Findings
-from gact.checks.node_rows import NodeRows
+from gact.checks.scanning.faults import RollbackTracker, is_undetectable
+from gact.checks.scanning.node_rows import NodeRows
 from gact.evidence.entries import TAGS, BlockHeader, CommittedBlock, LogSync, SentVote, Start
 from gact.evidence.manifest import Manifest
 from gact.evidence.segment import Segment

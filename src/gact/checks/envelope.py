@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from gact.checks.decisions import Case, Decisions, list_advised_fields
 from gact.checks.findings import Findings
-from gact.checks.hints import describe_illegal_hint, describe_wrong_rejection, parse_hint
-from gact.checks.rules import HintRules
+from gact.checks.guard.hints import describe_illegal_hint, describe_wrong_rejection, parse_hint
+from gact.checks.guard.rules import HintRules
+from gact.checks.scanning.decisions import Case, Decisions, list_advised_fields
 from gact.evidence.entries import HintRecord
 from gact.evidence.manifest import Manifest
 from gact.spec.plugins.table import get_plugin_name

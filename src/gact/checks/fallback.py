@@ -6,12 +6,12 @@ Successes and misses are recomputed from the hints' verdicts and arrival times.
 import numpy as np
 
 from gact.arrays import BoolArray, IntArray
-from gact.checks.alarms import AlarmModel
-from gact.checks.compiled import guard_kernels
-from gact.checks.decisions import NO_ARRIVAL, Decisions
 from gact.checks.findings import Findings
-from gact.checks.hints import get_observed_round
-from gact.checks.rules import is_rule_enabled
+from gact.checks.guard.alarms import AlarmModel
+from gact.checks.guard.hints import get_observed_round
+from gact.checks.guard.rules import is_rule_enabled
+from gact.checks.scanning.compiled import guard_kernels
+from gact.checks.scanning.decisions import NO_ARRIVAL, Decisions
 from gact.evidence.entries import Outcome
 from gact.evidence.manifest import Manifest
 

@@ -6,9 +6,9 @@ from math import isfinite
 from pathlib import Path
 
 from gact.arrays import BoolArray, IntArray
-from gact.checks.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
 from gact.checks.findings import Findings
-from gact.checks.latency import Latencies
+from gact.checks.guard.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
+from gact.checks.metrics.latency import Latencies
 from gact.checks.results import PromiseResult
 from gact.errors import RunError
 from gact.evidence.entries import CommittedBlock

@@ -10,15 +10,15 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.deadline import Deadlines
-from gact.checks.faults import (
+from gact.checks.findings import Findings
+from gact.checks.scanning.faults import (
     Interval,
     NodeIntervals,
     build_interval,
     list_untrusted_intervals,
     split_intervals,
 )
-from gact.checks.findings import Findings
-from gact.checks.node_rows import NEVER, NodeRows
+from gact.checks.scanning.node_rows import NEVER, NodeRows
 from gact.evidence.entries import CommittedBlock, Observation
 from gact.evidence.manifest import Manifest
 from gact.evidence.segment import Segment

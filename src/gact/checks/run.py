@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from gact.checks.checked_run import CheckedRun
 from gact.checks.durability import find_commit_heights
 from gact.checks.findings import Findings
-from gact.checks.latency import Latencies
+from gact.checks.metrics.latency import Latencies
 from gact.checks.plugins import RunEvidence, run_plugins
 from gact.checks.results import PROMISE_NAMES, PromiseResult
-from gact.checks.scan import TraceScan
+from gact.checks.scanning.scan import TraceScan
 from gact.checks.validity import check_validity
 from gact.evidence.clients import read_client_evidence
 from gact.evidence.entries import ReachedMilestone

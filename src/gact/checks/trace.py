@@ -2,9 +2,9 @@
 
 from collections.abc import Container, Iterator
 
-from gact.checks.decisions import Case, Decisions, list_advised_fields
 from gact.checks.findings import Findings
-from gact.checks.hints import parse_hint
+from gact.checks.guard.hints import parse_hint
+from gact.checks.scanning.decisions import Case, Decisions, list_advised_fields
 from gact.evidence.manifest import Manifest
 
 

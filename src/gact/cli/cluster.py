@@ -47,7 +47,9 @@ def start_standing_cluster(
     is_first_start: _FirstStart = False,
 ) -> None:
     """Create a cluster and start it, or start an existing cluster's stopped nodes."""
-    from gact.runtime.launcher import inspection, standing, standing_directory
+    from gact.runtime.launcher import inspection
+    from gact.runtime.launcher.standing import cluster as standing
+    from gact.runtime.launcher.standing import directory as standing_directory
     from gact.transport.membership import ClusterDirectory, is_cluster_directory
 
     is_new = not is_cluster_directory(directory)
@@ -75,7 +77,7 @@ def create_directory(
     assignments: SetOption = None,
 ) -> None:
     """Create a cluster directory without starting it, to copy it to several hosts."""
-    from gact.runtime.launcher.standing_directory import create_standing_cluster
+    from gact.runtime.launcher.standing.directory import create_standing_cluster
 
     spec = _build_spec(None, node_count, advisor, spec_path, assignments)
     create_standing_cluster(directory, spec)
@@ -91,8 +93,8 @@ def show_cluster_status(
     import msgspec
 
     from gact.runtime.launcher.inspection import inspect_nodes, list_local_nodes
-    from gact.runtime.launcher.standing_directory import list_advisor_warnings
-    from gact.runtime.launcher.standing_health import describe_halt, list_node_warnings
+    from gact.runtime.launcher.standing.directory import list_advisor_warnings
+    from gact.runtime.launcher.standing.health import describe_halt, list_node_warnings
     from gact.transport.membership import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
@@ -122,7 +124,7 @@ def show_cluster_status(
 def stop_standing_cluster(directory: _Directory, host: _Host = None) -> None:
     """Stop this host's processes. The data stays, and `up` restarts the cluster."""
     from gact.runtime.launcher.inspection import list_local_nodes
-    from gact.runtime.launcher.standing import stop_cluster
+    from gact.runtime.launcher.standing.cluster import stop_cluster
     from gact.transport.membership import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
@@ -148,7 +150,7 @@ def recover_standing_cluster(
     ] = False,
 ) -> None:
     """Start a new epoch of a halted, stopped cluster from its surviving disks."""
-    from gact.runtime.launcher.standing_recovery import recover_cluster
+    from gact.runtime.launcher.standing.recovery import recover_cluster
     from gact.transport.membership import MEMBERSHIP_FILE_NAME, ClusterDirectory
 
     result = recover_cluster(ClusterDirectory(directory), copy_paths or (), accepts_loss)
@@ -169,7 +171,7 @@ def run_node(
     is_first_start: _FirstStart = False,
 ) -> None:
     """Run one node of a standing cluster in the foreground."""
-    from gact.runtime.launcher.standing import run_foreground_node
+    from gact.runtime.launcher.standing.cluster import run_foreground_node
     from gact.transport.membership import ClusterDirectory
 
     run_foreground_node(ClusterDirectory(directory), node, is_first_start)

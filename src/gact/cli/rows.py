@@ -41,7 +41,7 @@ def open_trace(
     The segments hold at least the records that the last three arguments select.
     """
     if is_cluster_directory(directory) and not is_control:
-        from gact.runtime.launcher.standing_directory import read_settings
+        from gact.runtime.launcher.standing.directory import read_settings
 
         spec = read_settings(ClusterDirectory(directory)).spec
         nodes = range(spec.cluster.node_count) if node is None else [node]

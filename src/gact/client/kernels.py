@@ -27,7 +27,7 @@ from gact.client.session_row import (
     SENT_COUNT,
     WIDTH,
 )
-from gact.consensus import submit_row
+from gact.consensus.mempool import submit_row
 from gact.core.environment import NEVER
 from gact.native.memory import Int64Column
 from gact.state import head_row, request_row, result_row

@@ -14,7 +14,7 @@ from gact.client.leader_tracker import LeaderTracker
 from gact.client.pacing import MAX_COPY_BYTES, RETRY_BYTES_PER_S, compute_send_limits
 from gact.client.proofs import verify_acknowledgement, verify_read_results
 from gact.client.session import Sessions
-from gact.consensus import submit_row
+from gact.consensus.mempool import submit_row
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Reply
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER

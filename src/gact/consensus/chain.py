@@ -4,13 +4,14 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from gact.consensus import block_tree, mempool, safety_rules
+from gact.consensus import block_tree, safety_rules
 from gact.consensus.blocks import Block, may_carry_payload
 from gact.consensus.effects import Persist, SaveCheckpoint, Send
+from gact.consensus.mempool import requests as mempool
 from gact.consensus.messages import Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint, RecoveredState
 from gact.consensus.replica import Replica
-from gact.consensus.sync_retention import retire_generation
+from gact.consensus.sync.retention import retire_generation
 
 _PRUNING_BLOCK_COUNT = 16
 _MAX_BLOCKS_PER_ROUND = 2

@@ -3,27 +3,20 @@
 from collections.abc import Callable
 from typing import Any
 
-from gact.consensus import (
-    chain,
-    dissemination,
-    leader,
-    messages,
-    pacemaker,
-    payload_server,
-    restart,
-    restart_poll,
-    rounds,
-    shares,
-    sync,
-    sync_server,
-    view_change,
-)
-from gact.consensus.certificates import RoundEntry
+from gact.consensus import chain, leader, messages, pacemaker, rounds, view_change
 from gact.consensus.effects import Send
 from gact.consensus.messages import Certificates, Header, Proposal, SignalCertificate
-from gact.consensus.query_limit import admit_query
+from gact.consensus.payloads import dissemination
+from gact.consensus.payloads import server as payload_server
+from gact.consensus.quorum import shares
+from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.replica import Replica
-from gact.consensus.sync_handlers import SYNC_HANDLERS
+from gact.consensus.restart import abstention as restart
+from gact.consensus.restart import poll as restart_poll
+from gact.consensus.restart.query_limit import admit_query
+from gact.consensus.sync import catch_up as sync
+from gact.consensus.sync import server as sync_server
+from gact.consensus.sync.handlers import SYNC_HANDLERS
 from gact.core.environment import Timer
 from gact.core.views import get_view
 

@@ -1,9 +1,9 @@
 """Construction of a leader's block."""
 
 from gact.consensus.blocks import Block, extend_recent_leaders, may_carry_payload
-from gact.consensus.certificates import get_continuing_nominee
-from gact.consensus.mempool import load_mempool
+from gact.consensus.mempool.requests import load_mempool
 from gact.consensus.messages import Header, Proposal
+from gact.consensus.quorum.certificates import get_continuing_nominee
 from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
 from gact.core.views import get_last_round

@@ -5,10 +5,10 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from gact.consensus.block_tree import BlockTree, create_tree
-from gact.consensus.certificates import RoundEntry
-from gact.consensus.mempool import FullBlocks
+from gact.consensus.mempool.requests import FullBlocks
 from gact.consensus.messages import Certificates, Header, SignedShare
 from gact.consensus.orphans import OrphanPool
+from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.safety_rules import SafetyState
 from gact.consensus.shared import SharedWork
 from gact.consensus.state import LeaderState, PacemakerState, RestartState

@@ -2,15 +2,18 @@
 
 from msgspec.structs import replace
 
-from gact.consensus import chain, leader, pacemaker, restart, safety_rules, shares, sources, sync
-from gact.consensus.certificates import RoundEntry
+from gact.consensus import chain, leader, pacemaker, safety_rules, sources
 from gact.consensus.effects import Milestone, Persist
-from gact.consensus.mempool import measure_backlog
+from gact.consensus.mempool.requests import measure_backlog
 from gact.consensus.messages import Certificates, SignalCertificate
 from gact.consensus.pacemaker import ROUND_START
+from gact.consensus.quorum import shares
+from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.replica import Replica
+from gact.consensus.restart import abstention as restart
 from gact.consensus.schedule import get_entered_round
+from gact.consensus.sync import catch_up as sync
 from gact.core.config import NO_NODE
 from gact.core.environment import Register
 from gact.core.local import get_maximum

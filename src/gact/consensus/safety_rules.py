@@ -8,16 +8,16 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.consensus.blocks import Block
-from gact.consensus.certificates import RoundEntry
 from gact.consensus.messages import Certificates, Header, Timeout, TimeoutSignal, Vote
-from gact.consensus.records import SafetyRecord
-from gact.consensus.statements import (
+from gact.consensus.quorum.certificates import RoundEntry
+from gact.consensus.quorum.statements import (
     build_header_statement,
     build_signal_statement,
     build_timeout_statement,
     build_vote_statement,
     sign_statement,
 )
+from gact.consensus.records import SafetyRecord
 from gact.core.config import NO_NODE
 from gact.core.environment import Signer
 from gact.core.views import get_last_round

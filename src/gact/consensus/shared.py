@@ -10,10 +10,10 @@ from functools import lru_cache
 from weakref import WeakValueDictionary
 
 from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
-from gact.consensus.certificates import RoundEntry, Verifier
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
+from gact.consensus.payloads.relay_tree import RelayTree
+from gact.consensus.quorum.certificates import RoundEntry, Verifier
 from gact.consensus.records import Checkpoint
-from gact.consensus.relay_tree import RelayTree
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.crypto.bitmaps import list_nodes

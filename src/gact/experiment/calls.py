@@ -14,8 +14,8 @@ from msgspec.structs import asdict, replace
 from gact.advisors.answers import Answer, read_answers
 from gact.advisors.observation_log import get_log_path, read_observations
 from gact.arrays import FloatArray, IntArray
-from gact.checks.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
-from gact.checks.latency import Latencies
+from gact.checks.guard.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
+from gact.checks.metrics.latency import Latencies
 from gact.evidence.manifest import Manifest
 from gact.experiment.reward import compute_default_reward
 from gact.guard.hint_compaction import compact_hint

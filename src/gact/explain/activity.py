@@ -5,8 +5,8 @@ from pathlib import Path
 
 import numpy as np
 
-from gact.checks.decisions import list_advised_fields
-from gact.checks.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
+from gact.checks.guard.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
+from gact.checks.scanning.decisions import list_advised_fields
 from gact.evidence.manifest import read_manifest
 from gact.explain.masks import HintSet
 from gact.explain.results import View

@@ -7,11 +7,11 @@ from msgspec.structs import astuple
 
 from gact.arrays import FloatArray, IntArray
 from gact.checks.checked_run import sum_stalls_ms
-from gact.checks.disturbances import QuorumClock
-from gact.checks.faults import list_outages
-from gact.checks.latency import Latencies
+from gact.checks.metrics.disturbances import QuorumClock
+from gact.checks.metrics.latency import Latencies
 from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS
 from gact.checks.run import check_run
+from gact.checks.scanning.faults import list_outages
 from gact.errors import InputError
 from gact.evidence.entries import CommittedBlock
 from gact.evidence.manifest import Manifest

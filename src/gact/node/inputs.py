@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import Struct
 
 from gact.arrays import BoolArray, IntArray
-from gact.consensus import submit_row
+from gact.consensus.mempool import submit_row
 from gact.consensus.messages import Message, Submit
 from gact.consensus.records import RecoveredState
 from gact.core.config import NO_NODE

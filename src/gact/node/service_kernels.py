@@ -1,7 +1,7 @@
 """The compiled passes of the client service. Only `gact.native.compiler` imports this module."""
 
 from gact.arrays import IntArray
-from gact.consensus import submit_row
+from gact.consensus.mempool import submit_row
 from gact.native.memory import Int64Column
 from gact.node.subscription_row import (
     ACKNOWLEDGED_SEQUENCE,

@@ -4,8 +4,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from gact.checks.faults import list_outages
-from gact.checks.latency import Latencies
+from gact.checks.metrics.latency import Latencies
+from gact.checks.scanning.faults import list_outages
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
 

@@ -4,8 +4,8 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.checked_run import CheckedRun
-from gact.checks.disturbances import QuorumClock
-from gact.checks.faults import list_outages
+from gact.checks.metrics.disturbances import QuorumClock
+from gact.checks.scanning.faults import list_outages
 from gact.verdict.phases import Phase
 
 Series = dict[str, list[int]]

@@ -8,8 +8,8 @@ import numpy as np
 import zstandard
 from msgspec import Struct
 
-from gact.checks.advice import AdviceStatistics
 from gact.checks.checked_run import CheckedRun
+from gact.checks.metrics.advice import AdviceStatistics
 from gact.checks.results import AdviceInForce, AdviceSummary, PromiseResult, Recovery, RunMetrics
 from gact.checks.run import check_replay, check_run
 from gact.durable_files import write_durably

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import polars as pl
 
-from gact.checks.advice import PARAMETER_NAMES
+from gact.checks.metrics.advice import PARAMETER_NAMES
 from gact.crypto.hashing import hash_bytes
 from gact.durable_files import write_durably
 from gact.errors import GactError

@@ -5,7 +5,7 @@ from typing import get_args
 
 from gact.consensus.effects import Multicast, Resend, Transmission
 from gact.consensus.messages import PeerMessage, ShareMessage, Timeout
-from gact.consensus.statements import build_timeout_statement, sign_statement
+from gact.consensus.quorum.statements import build_timeout_statement, sign_statement
 from gact.core.effects import Effect
 from gact.core.environment import NEVER, MessageTable, Register, Timer
 from gact.core.local import get_maximum, look_up

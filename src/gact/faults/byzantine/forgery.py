@@ -10,7 +10,7 @@ from gact.consensus.block_tree import BlockTree
 from gact.consensus.blocks import BlockValidator, extend_recent_leaders
 from gact.consensus.effects import Resend, Transmission
 from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
-from gact.consensus.statements import (
+from gact.consensus.quorum.statements import (
     build_attribution,
     build_header_statement,
     build_signal_statement,

@@ -21,7 +21,7 @@ from gact.consensus.messages import (
 )
 from gact.consensus.pacemaker import ROUND_START, ROUND_TIMER
 from gact.consensus.replica import ReplicaState
-from gact.consensus.sync import DOWNLOAD_TIMER
+from gact.consensus.sync.catch_up import DOWNLOAD_TIMER
 from gact.core.effects import Effect
 from gact.core.environment import (
     NEVER,

@@ -1,0 +1,1 @@
+"""The checkers' own model of the guard, which shares no code with it."""

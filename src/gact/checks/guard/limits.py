@@ -1,0 +1,78 @@
+"""Checks that each limit withholds its part of an accepted hint."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from gact.checks.findings import Findings
+from gact.checks.guard.rules import is_rule_enabled
+from gact.checks.scanning.decisions import Case, Decisions
+from gact.evidence.manifest import Manifest
+
+
+class LimitChecker:
+    def __init__(self, manifest: Manifest, findings: Findings) -> None:
+        guard = manifest.spec.guard
+        self._findings = findings
+        self._protocol = protocol = manifest.get_protocol()
+        self._guard = guard
+        node_count = manifest.spec.cluster.node_count
+        self._peer_slot_count = (min(guard.max_peer_count, node_count - 1) + 1) // 2
+        self._is_timeout_held = np.zeros(node_count, np.int64)
+        self._has_window = is_rule_enabled(guard, "congestion-window")
+        self._has_signals = "timeout-signals" in protocol.features and is_rule_enabled(
+            guard, "early-timeout-quorum"
+        )
+
+    def check_decisions(self, decisions: Decisions) -> None:
+        for case in decisions.cases:
+            for problem in self._find_problems(case):
+                self._findings.add_violation(f"node {case.node} {problem}", case.time_us)
+            for limit, value in self._find_ignored_limits(case):
+                if is_rule_enabled(self._guard, limit):
+                    self._report_value(case.node, value, limit, case.time_us)
+        if is_rule_enabled(self._guard, "timeout-hold"):
+            self._check_timeout_holds(decisions)
+
+    def _report_value(self, node: int, value: str, limit: str, time_us: int) -> None:
+        message = f"node {node} has {value} in force, which the limit {limit!r} must withhold"
+        self._findings.add_violation(message, time_us)
+
+    def _find_ignored_limits(self, case: Case) -> Iterator[tuple[str, str]]:
+        observation, outcome = case.observation, case.outcome
+        if observation.is_leader_advised and outcome.timeout_ms > outcome.baseline_timeout_ms:
+            yield "advised-leader-timeout", f"timeout_ms = {outcome.timeout_ms}"
+        if outcome.nominee in observation.recent_leaders:
+            yield "recent-leader", f"the nominee {outcome.nominee}"
+        if len(outcome.peers) > self._peer_slot_count:
+            yield "peer-slots", f"{len(outcome.peers)} peers"
+
+    def _check_timeout_holds(self, decisions: Decisions) -> None:
+        has_failed = ~decisions.is_certified & ~decisions.is_start
+        is_known = has_failed | decisions.has_committed | decisions.is_start
+        is_held = decisions.fill_forward(has_failed, is_known, self._is_timeout_held) > 0
+        is_advised = decisions.match_outcomes(
+            lambda item: item.timeout_ms != item.baseline_timeout_ms
+        )
+        for row in (is_held & is_advised).nonzero()[0]:
+            value = f"timeout_ms = {decisions.timeouts_ms[row]}"
+            self._report_value(decisions.nodes[row], value, "timeout-hold", decisions.times_us[row])
+
+    def _find_problems(self, case: Case) -> Iterator[str]:
+        observation, outcome = case.observation, case.outcome
+        if observation.is_leader_advised:
+            view = self._protocol.get_view(observation.round)
+            if view % self._protocol.reserved_view_period == 0:
+                yield f"follows the advised leader {observation.leader} in the reserved view {view}"
+            if observation.trigger == "tc":
+                yield f"follows the advised leader {observation.leader} after a timeout certificate"
+        if self._has_window and outcome.window_bytes > outcome.baseline_window_bytes:
+            yield (
+                f"has window_bytes = {outcome.window_bytes} in force, but the congestion window "
+                f"is {outcome.baseline_window_bytes} bytes"
+            )
+        if self._has_signals and outcome.get_expiry_ms() < outcome.baseline_timeout_ms:
+            yield (
+                f"gives up the view after {outcome.get_expiry_ms()} ms without a quorum's signals, "
+                f"but the baseline timeout is {outcome.baseline_timeout_ms} ms"
+            )

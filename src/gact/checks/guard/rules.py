@@ -1,0 +1,131 @@
+"""The checkers' own evaluation of the envelopes and the forbid rules."""
+
+import operator
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from gact.checks.scanning.decisions import Case, Decisions
+from gact.spec.comparisons import Comparison, parse_comparison
+from gact.spec.experiment import ExperimentSpec
+from gact.spec.guard import GuardSpec
+
+_OPERATORS: dict[str, Callable[[Any, Any], Any]] = {
+    "<": operator.lt,
+    "<=": operator.le,
+    ">": operator.gt,
+    ">=": operator.ge,
+    "==": operator.eq,
+    "!=": operator.ne,
+    "in": lambda item, items: np.isin(item, items),
+    "not in": lambda item, items: np.isin(item, items, invert=True),
+}
+
+
+def is_rule_enabled(guard: GuardSpec, rule: str) -> bool:
+    return guard.level == "full" and rule not in guard.disabled_rules
+
+
+class HintRules:
+    def __init__(self, spec: ExperimentSpec) -> None:
+        self._guard = guard = spec.guard
+        self._cluster = spec.cluster
+        self._operator_rules = {
+            rule.name: [parse_comparison(text) for text in rule.when]
+            for rule in guard.forbid
+            if is_rule_enabled(guard, rule.name)
+        }
+
+    def match_hint(
+        self,
+        decisions: Decisions,
+        case: Case,
+        hint: dict[str, Any],
+        quantifier: Callable[[Any], Any],
+    ) -> Iterator[tuple[str, str]]:
+        """Yield the name and a description of each rule but "late" that rejects `hint`.
+
+        `quantifier` tells whether a rule must match in any or in all of the case's evaluations.
+        """
+        if hint["observed_round"] > case.observation.round:
+            yield "future-round", f"the node is only in round {case.observation.round}"
+        if case.outcome.excess_count:
+            yield "rate", "the advisor sent more than max_hint_count hints"
+        yield from self._match_envelopes(hint)
+        for name in self._match_builtin_rules(case, hint):
+            if is_rule_enabled(self._guard, name):
+                yield name, f"the forbid rule {name!r} matches"
+        for name, comparisons in self._operator_rules.items():
+            is_match = _match_comparisons(comparisons, decisions, case, hint)
+            if is_match is not False and quantifier(is_match):
+                yield name, f"the forbid rule {name!r} matches"
+
+    def _match_envelopes(self, hint: dict[str, Any]) -> Iterator[tuple[str, str]]:
+        guard = self._guard
+        for rule, name, (minimum, maximum) in (
+            ("timeout-envelope", "timeout_ms", guard.timeout_envelope_ms),
+            ("batch-envelope", "batch_limit", guard.batch_limit_envelope),
+        ):
+            if not minimum <= hint.get(name, minimum) <= maximum:
+                yield rule, f"{name} is outside the envelope [{minimum}, {maximum}]"
+        for rule, name, max_length in (
+            ("leader-order-envelope", "leader_order", guard.max_leader_order_length),
+            ("peers-envelope", "peers", guard.max_peer_count),
+        ):
+            if (nodes := hint.get(name)) and not (
+                len(set(nodes)) == len(nodes) <= max_length
+                and 0 <= min(nodes) <= max(nodes) < self._cluster.node_count
+            ):
+                yield rule, f"{name} is not a list of at most {max_length} distinct members"
+
+    def _match_builtin_rules(self, case: Case, hint: dict[str, Any]) -> Iterator[str]:
+        """Apply the traced bound on the batch limit, and the one that the observation implies."""
+        observation, outcome = case.observation, case.outcome
+        timeout_ms = hint.get("timeout_ms", outcome.baseline_timeout_ms)
+        batch_limit = hint.get("batch_limit", outcome.baseline_batch_limit)
+        demand = observation.block_command_count * (100 + self._guard.batch_margin_percent) // 100
+        if batch_limit < min(max(outcome.min_batch_limit, demand), outcome.baseline_batch_limit):
+            yield "batch-below-load"
+        batch_time_ms = batch_limit * self._guard.command_cost_us // 1000
+        if timeout_ms < self._cluster.min_round_interval_ms + batch_time_ms and (
+            timeout_ms < outcome.baseline_timeout_ms or batch_limit > outcome.baseline_batch_limit
+        ):
+            yield "timeout-short-for-batch"
+
+
+def _match_comparisons(
+    comparisons: list[Comparison], decisions: Decisions, case: Case, hint: dict[str, Any]
+) -> Any:
+    """Return whether all comparisons hold: one value, or one per evaluation of the case."""
+
+    def read_operand(operand: int | str) -> Any:
+        if isinstance(operand, int):
+            return operand
+        owner, _, name = operand.partition(".")
+        if owner == "hint":
+            return hint.get(name)
+        if name.startswith("baseline_"):
+            return getattr(case.outcome, name)
+        if hasattr(case.observation, name):
+            return getattr(case.observation, name)
+        return decisions.get_case_column(case, name)
+
+    is_match: Any = True
+    for comparison in comparisons:
+        left, right = read_operand(comparison.left), read_operand(comparison.right)
+        if left is None or right is None:
+            return False
+        is_match = is_match & _OPERATORS[comparison.operator](
+            _scale_value(left, comparison.left_factor), _scale_value(right, comparison.right_factor)
+        )
+        if is_match is False:
+            return False
+    return is_match
+
+
+def _scale_value(value: Any, factor: int) -> Any:
+    if factor == 1:
+        return value
+    # A product can exceed 64 bits.
+    return (value.astype(object) if isinstance(value, np.ndarray) else value) * factor

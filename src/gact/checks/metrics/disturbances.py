@@ -1,0 +1,69 @@
+"""The scheduled events that disturb a run: faults, Byzantine windows and bursts of load."""
+
+from collections import Counter
+from collections.abc import Iterator
+from math import ceil
+from typing import NamedTuple
+
+import numpy as np
+
+from gact.arrays import IntArray
+from gact.checks.results import ScheduleTable
+from gact.checks.scanning.faults import Interval, build_interval
+from gact.evidence.manifest import Manifest
+from gact.units import convert_to_us
+
+
+class Disturbance(NamedTuple):
+    table: ScheduleTable
+    entry_index: int  # in `table`
+    occurrence_index: int
+    kind: str
+    interval: Interval  # with the nodes that have to recover from it
+
+
+def iterate_disturbances(manifest: Manifest) -> Iterator[Disturbance]:
+    spec = manifest.spec
+    all_nodes = frozenset(range(spec.cluster.node_count))
+    counts: Counter[int] = Counter()
+    for fault in manifest.faults:
+        if not fault.is_unscheduled:
+            interval = build_interval(manifest, fault)
+            yield Disturbance("faults", fault.index, counts[fault.index], fault.kind, interval)
+            counts[fault.index] += 1
+    for index, entry in enumerate(spec.byzantine):
+        start_us, end_us = map(convert_to_us, entry.window_s)
+        interval = Interval(start_us, end_us, all_nodes)
+        yield Disturbance("byzantine", index, 0, entry.behavior, interval)
+    for index, burst in enumerate(spec.load.bursts):
+        period_s = burst.period_s or spec.duration_s
+        for repeat in range(ceil((spec.duration_s - burst.window_s[0]) / period_s)):
+            start_us, end_us = (
+                convert_to_us(min(time_s + repeat * period_s, spec.duration_s))
+                for time_s in burst.window_s
+            )
+            interval = Interval(start_us, end_us, all_nodes)
+            yield Disturbance("load.bursts", index, repeat, "burst", interval)
+
+
+class QuorumClock:
+    """A clock that stops while there is no quorum. `outages` are disjoint and in order."""
+
+    def __init__(self, outages: list[Interval]) -> None:
+        self._starts_us, self._ends_us = np.array(
+            [(0, 0), *(item[:2] for item in outages)]
+        ).T.copy()
+        self._totals_us = (self._ends_us - self._starts_us).cumsum()
+        self._readings_us = self._ends_us - self._totals_us
+
+    def convert_times(self, times_us: IntArray) -> IntArray:
+        indexes = self._starts_us[1:].searchsorted(times_us, "right")
+        elapsed_us = np.maximum(times_us - self._ends_us[indexes], 0)
+        readings_us: IntArray = self._readings_us[indexes] + elapsed_us
+        return readings_us
+
+    def skip_outage(self, time_us: int) -> int:
+        """Return the first time from `time_us` on at which there is a quorum."""
+        reading_us = self.convert_times(np.array([time_us]))[0]
+        index = self._readings_us[1:].searchsorted(reading_us, "right")
+        return max(time_us, int(self._ends_us[index]))

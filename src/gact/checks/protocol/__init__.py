@@ -1,0 +1,1 @@
+"""Checks of the protocol's rules, and of the nodes' use of their parameters."""

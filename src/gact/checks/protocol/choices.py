@@ -1,0 +1,76 @@
+"""Compares the leaders that nodes endorse, and the peers that they use, with their parameters."""
+
+import numpy as np
+
+from gact.arrays import IntArray
+from gact.checks.findings import Findings
+from gact.checks.scanning.decisions import NO_NODE, Decisions
+from gact.checks.scanning.node_rows import NodeRows
+from gact.evidence.entries import SentVote
+from gact.evidence.manifest import Manifest
+
+
+class ChoiceChecker:
+    def __init__(self, manifest: Manifest, findings: Findings) -> None:
+        self._findings = findings
+        self._node_count = node_count = manifest.spec.cluster.node_count
+        self._view_round_count = manifest.get_protocol().view_round_count
+        self._round_limit = 2**62 // node_count**2
+        self._last_peers: list[tuple[int, ...]] = [()] * node_count
+        self._last_vote_rounds = np.zeros(node_count, np.int64)
+        self._nominations = np.zeros(0, np.int64)  # keys that a later vote may still use
+
+    def check_decisions(self, decisions: Decisions) -> None:
+        self._check_endorsements(decisions)
+        self._check_peers(decisions)
+
+    def _check_endorsements(self, decisions: Decisions) -> None:
+        """Before a view's last round, a nominee only carries the current leader forward."""
+        segment, count, period = decisions.segment, self._node_count, self._view_round_count
+        nominees = decisions.map_outcomes(lambda outcome: outcome.nominee)
+        is_last_round = decisions.match_observations(lambda item: item.round % period == 0)
+        rows = (is_last_round & (nominees >= 0) & (nominees < count)).nonzero()[0]
+        keys = self._build_keys(decisions.nodes[rows], decisions.rounds[rows], nominees[rows])
+        keys = np.sort(np.concatenate((self._nominations, keys)), kind="stable")
+
+        votes = NodeRows(segment, segment.find_rows(SentVote))
+        rounds = segment.map_entries(SentVote, lambda vote: vote.round).take(votes.indexes)
+        endorsed = segment.map_entries(
+            SentVote, lambda vote: NO_NODE if vote.round % period else vote.nominee
+        ).take(votes.indexes)
+        rows = (endorsed != NO_NODE).nonzero()[0]
+        vote_keys = self._build_keys(votes.nodes[rows], rounds[rows], endorsed[rows])
+        for row in rows[np.append(keys, -1)[keys.searchsorted(vote_keys)] != vote_keys]:
+            self._findings.add_violation(
+                f"node {votes.nodes[row]} endorsed node {endorsed[row]} in round {rounds[row]}, "
+                "but its trace has no such nominee"
+            )
+        highest_rounds = np.maximum.reduceat(rounds, votes.first_rows)
+        np.maximum.at(self._last_vote_rounds, votes.present_nodes, highest_rounds)
+        nodes, key_rounds = np.divmod(keys // count, self._round_limit)
+        self._nominations = keys[key_rounds >= self._last_vote_rounds[nodes]]
+
+    def _build_keys(self, nodes: IntArray, rounds: IntArray, nominees: IntArray) -> IntArray:
+        """Rows are sorted by node and round, so these keys nearly are."""
+        rounds = rounds.clip(0, self._round_limit - 1)
+        return (nodes * self._round_limit + rounds) * self._node_count + nominees
+
+    def _check_peers(self, decisions: Decisions) -> None:
+        segment = decisions.segment
+        rows = segment.find_milestone_rows("advised_peer")
+        positions = (decisions.rows.searchsorted(rows) - 1).tolist()
+        for (node, milestone, time_us), position in zip(
+            segment.iterate_records(rows), positions, strict=True
+        ):
+            peers = self._last_peers[node]
+            if position >= 0 and decisions.nodes.item(position) == node:
+                peers = decisions.get_outcome(position).peers
+            if milestone.value not in peers:
+                self._findings.add_violation(
+                    f"node {node} used node {milestone.value} as an advised peer, but its traced "
+                    f"peers are {list(peers)}",
+                    time_us,
+                )
+        last_indexes = decisions.indexes[decisions.last_rows].tolist()
+        for node, index in zip(decisions.present_nodes.tolist(), last_indexes, strict=True):
+            self._last_peers[node] = segment.entries[index].peers

@@ -1,0 +1,39 @@
+"""Checks that a proposal or a timeout leaves a node only after its safety record is synced."""
+
+from operator import attrgetter
+
+import numpy as np
+
+from gact.checks.findings import Findings
+from gact.checks.scanning.node_rows import NodeRows
+from gact.evidence.entries import TAGS, LogSync, SentProposal, SentTimeout, Start
+from gact.evidence.segment import Segment
+
+_FIELDS = {SentProposal: ("proposal", "proposed_round"), SentTimeout: ("timeout", "voted_round")}
+
+
+class SyncChecker:
+    def __init__(
+        self, sent_type: type[SentProposal | SentTimeout], node_count: int, findings: Findings
+    ) -> None:
+        self._sent_type = sent_type
+        self._findings = findings
+        self._synced_rounds = np.zeros(node_count, np.int64)
+
+    def check_segment(self, segment: Segment) -> None:
+        name, field = _FIELDS[self._sent_type]
+        stored_rounds = segment.map_entries(LogSync, attrgetter(field))
+        stored_rounds += segment.map_entries(Start, attrgetter(field))
+        sent_rounds = segment.map_entries(self._sent_type, attrgetter("round"))
+        is_start = segment.entry_tags == TAGS[Start]
+        is_event = is_start | (stored_rounds > 0) | (sent_rounds > 0)
+        events = NodeRows(segment, segment.select_rows(is_event))
+        synced_rounds = events.accumulate_above(
+            stored_rounds.take(events.indexes), is_start.take(events.indexes), self._synced_rounds
+        )
+        sent_rounds = sent_rounds.take(events.indexes)
+        for index in (sent_rounds > synced_rounds).nonzero()[0]:
+            self._findings.add_violation(
+                f"node {events.nodes[index]} sent its {name} of round {sent_rounds[index]} before "
+                "it synced the safety record"
+            )

@@ -1,0 +1,116 @@
+"""Compares the times at which nodes signal and give up views with their traced timeouts."""
+
+import numpy as np
+
+from gact.arrays import BoolArray, IntArray
+from gact.checks.findings import Findings
+from gact.checks.scanning.decisions import Decisions
+from gact.checks.scanning.node_rows import NEVER
+from gact.evidence.entries import Outcome, ReachedMilestone
+from gact.evidence.manifest import Manifest
+
+_UNREPORTED_LATENESS_US = 16_000  # a node records "timer_late" from this delay on
+_SIGNAL_OFFSET_US = 1 << 50  # makes each recorded time positive
+
+
+class TimerChecker:
+    """A busy or paused node runs late, so a timer may exceed its timeout by the recorded delay."""
+
+    def __init__(self, manifest: Manifest, findings: Findings) -> None:
+        node_count = manifest.spec.cluster.node_count
+        self._findings = findings
+        self._protocol = manifest.get_protocol()
+        self._interval_us = manifest.spec.cluster.min_round_interval_ms * 1000
+        self._drift_ppm = manifest.spec.compute_max_drift_ppm()
+        # By node.
+        self._expiries_ms = np.zeros(node_count, np.int64)
+        self._signal_timeouts_ms = np.zeros(node_count, np.int64)
+        self._is_timeout = np.zeros(node_count, np.bool_)
+        self._must_signal = np.zeros(node_count, np.bool_)
+        self._timeout_views = np.zeros(node_count, np.int64)
+        self._lateness_ms = np.zeros(node_count, np.int64)
+        self._signal_times_us = np.zeros(node_count, np.int64)
+
+    def check_decisions(self, decisions: Decisions) -> None:
+        expiries_us = 1000 * decisions.shift_column(
+            decisions.map_outcomes(Outcome.get_expiry_ms), self._expiries_ms
+        )
+        # A timer counts from its own previous expiry, or else from the round's start, which is
+        # at most one round interval after the previous evaluation.
+        is_rearmed = decisions.shift_column(decisions.is_timeout, self._is_timeout)
+        waits_us = np.where(
+            is_rearmed,
+            decisions.elapsed_us,
+            np.maximum(
+                np.minimum(decisions.previous_rounds_us, decisions.elapsed_us),
+                decisions.elapsed_us - self._interval_us,
+            ),
+        )
+        lateness_us = self._bound_lateness_us(decisions)
+        has_fired = decisions.match_observations(
+            lambda item: item.trigger == "timeout" and not item.is_timeout_forced
+        )
+        is_late = waits_us - lateness_us > np.maximum(expiries_us, self._interval_us * is_rearmed)
+        for row in (is_late | (has_fired & (waits_us < expiries_us))).nonzero()[0]:
+            event = "fired" if has_fired[row] else "had not fired"
+            self._findings.add_violation(
+                f"the timer of node {decisions.nodes[row]} {event} after {waits_us[row] // 1000} "
+                f"ms, but the traced timeout is {expiries_us[row] // 1000} ms",
+                decisions.times_us[row],
+            )
+        self._check_signals(decisions, waits_us, lateness_us)
+
+    def _bound_lateness_us(self, decisions: Decisions) -> IntArray:
+        if "late-timer-records" not in self._protocol.features:
+            return np.full(len(decisions.rows), NEVER // 2)
+        segment = decisions.segment
+        rows = segment.find_milestone_rows("timer_late")
+        delays_ms = segment.map_entries(ReachedMilestone, lambda item: item.value)
+        delays_ms = decisions.reduce_between(
+            rows, delays_ms[segment.indexes[rows]], self._lateness_ms
+        )
+        return np.maximum(1000 * delays_ms, _UNREPORTED_LATENESS_US)
+
+    def _check_signals(
+        self, decisions: Decisions, waits_us: IntArray, lateness_us: IntArray
+    ) -> None:
+        segment = decisions.segment
+        timeouts_ms = decisions.map_outcomes(
+            lambda item: item.timeout_ms * (item.timeout_ms < item.binding_timeout_ms)
+        )
+        timeouts_us = 1000 * decisions.shift_column(timeouts_ms, self._signal_timeouts_ms)
+        must_signal = decisions.shift_column(
+            (timeouts_ms > 0) & self._match_voting_nodes(decisions), self._must_signal
+        )
+        rows = segment.find_milestone_rows("signalled")
+        times_us = decisions.reduce_between(
+            rows, segment.values[rows] + _SIGNAL_OFFSET_US, self._signal_times_us
+        )
+
+        def report_signal(row: int, event: str, wait_us: int) -> None:
+            timeout = f"{timeouts_us[row] // 1000} ms" if timeouts_us[row] else "not shortened"
+            self._findings.add_violation(
+                f"node {decisions.nodes[row]} {event} after {wait_us // 1000} ms, but the traced "
+                f"timeout is {timeout}",
+                decisions.times_us[row],
+            )
+
+        is_missing = must_signal & (times_us == 0) & (waits_us - lateness_us > timeouts_us)
+        for row in is_missing.nonzero()[0].tolist():
+            report_signal(row, "had not signalled", waits_us[row])
+        rows = ((times_us > 0) & (decisions.previous_rounds_us > 0)).nonzero()[0]
+        starts_us = decisions.times_us[rows] - decisions.previous_rounds_us[rows]
+        delays_us = times_us[rows] - _SIGNAL_OFFSET_US - starts_us - timeouts_us[rows]
+        # A signal has the experiment's time, and an evaluation the node's.
+        drifts_us = abs(times_us[rows] - _SIGNAL_OFFSET_US) * self._drift_ppm // 1_000_000 + 1
+        is_wrong = (delays_us < -drifts_us) | (delays_us > drifts_us + lateness_us[rows])
+        for index in (is_wrong | (timeouts_us[rows] == 0)).nonzero()[0]:
+            report_signal(rows[index], "signalled", delays_us[index] + timeouts_us[rows[index]])
+
+    def _match_voting_nodes(self, decisions: Decisions) -> BoolArray:
+        """Return the evaluations at which the node has its disk and has not given up the view."""
+        views = decisions.map_observations(lambda item: self._protocol.get_view(item.round))
+        timeout_views = decisions.fill_forward(views, decisions.is_timeout, self._timeout_views)
+        return (views > timeout_views) & decisions.match_observations(
+            lambda item: item.is_caught_up
+        )

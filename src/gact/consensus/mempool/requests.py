@@ -1,0 +1,193 @@
+"""The requests that clients sent to this node and that are not yet committed."""
+
+from typing import TYPE_CHECKING
+
+import numpy as np
+from msgspec import Struct
+
+from gact.arrays import IntArray
+from gact.consensus.blocks import Block
+from gact.consensus.messages import Refusal
+from gact.consensus.shared import SharedWork
+from gact.core.environment import Environment, Register, Slot
+from gact.core.local import read_exact
+from gact.native.loader import KernelModule
+from gact.state import request_row
+from gact.state.heads import HEAD_BYTES
+from gact.state.requests import NO_REQUESTS, RequestTable
+
+if TYPE_CHECKING:
+    from gact.consensus.mempool import kernels
+else:
+    kernels = KernelModule("gact.consensus.mempool.kernels")
+
+REFUSAL_REASONS = ("", "invalid", "gap", "overloaded")
+
+_MAX_FULL_BLOCK_COUNT = 1024
+_FULL_BLOCK_LIFETIME_FACTOR = 8
+
+FullBlocks = tuple[tuple[int, bytes], ...]
+"""The height and the session counts of recent certified blocks that left commands out."""
+
+
+class _Storage:
+    """Rows that the versions of a mempool share. Only the one that has all of them may append."""
+
+    __slots__ = ("count", "owners", "rows")
+
+    def __init__(self, requests: RequestTable, capacity: int) -> None:
+        self.count = count = len(requests.rows)
+        self.rows = np.empty((capacity, request_row.WIDTH), np.int64)
+        self.owners = np.empty(capacity, object)
+        self.rows[:count], self.owners[:count] = requests.rows, requests.owners
+
+
+class Mempool(Struct, frozen=True):
+    """Each session has its own quota, so that no session can crowd out another.
+
+    Requests arrive much more often than blocks, so they are appended, and sorted only when read.
+    """
+
+    storage: _Storage
+    order: IntArray  # of the first rows of `storage`, by session and sequence
+    advanced_us: IntArray  # per session: when its queue began, or a request of it last committed
+
+    def list_requests(self) -> RequestTable:
+        return RequestTable(self.storage.rows, self.storage.owners).select_rows(self.order)
+
+    def add_requests(
+        self,
+        shared: SharedWork,
+        submits: IntArray,
+        requests: RequestTable,
+        heads: bytes,
+        tip_heads: bytes,
+        now_us: int,
+    ) -> tuple["Mempool", list[Refusal]]:
+        """Admit the `requests` that `submits` name. Their sessions exist, and ascend.
+
+        `heads` are committed, and make none of the held requests obsolete.
+        """
+        config, storage, order, start = shared.config, self.storage, self.order, len(self.order)
+        advanced_us = self.advanced_us.copy() if start else np.zeros(config.session_count, np.int64)
+        refusals, counts = np.empty((len(submits), 3), np.int64), np.empty(2, np.int64)
+        while True:
+            capacity, count = len(storage.rows), -1
+            indexes, sources = np.empty(capacity, np.int64), np.empty(capacity, np.int64)
+            if storage.count == start:
+                count = kernels.admit_requests(
+                    storage.rows,
+                    order,
+                    start,
+                    capacity,
+                    requests.rows,
+                    submits,
+                    len(submits),
+                    heads,
+                    tip_heads,
+                    config.session_count,
+                    config.max_run_command_count,
+                    config.max_run_bytes,
+                    config.session_quota_bytes,
+                    now_us,
+                    advanced_us,
+                    indexes,
+                    sources,
+                    refusals,
+                    counts,
+                )
+            if count < 0:
+                capacity = 2 * (capacity if storage.count == start else start) + len(submits)
+                storage, order = _Storage(self.list_requests(), capacity), np.arange(start)
+                continue
+            source_count, refusal_count = counts.tolist()
+            sources = sources[:source_count]
+            if (forged := shared.validator.find_forged_request(requests, sources)) < 0:
+                break
+            requests = RequestTable(requests.rows.copy(), requests.owners)
+            requests.rows[forged, request_row.COMMAND_COUNT] = 0  # which is illegal
+        storage.count += source_count
+        storage.owners[start : storage.count] = requests.owners.take(sources)
+        mempool = Mempool(storage, indexes[:count], advanced_us)
+        if count < storage.count:  # some rows were replaced or refused
+            mempool = _create_mempool(mempool.list_requests(), capacity, advanced_us)
+        rows = refusals[:refusal_count].tolist() if refusal_count else []
+        return mempool, [Refusal(row[0], row[1], REFUSAL_REASONS[row[2]]) for row in rows]
+
+    def remove_committed(self, heads: bytes, now_us: int) -> "Mempool":
+        """Remove the requests that `heads` have or conflict with."""
+        requests, advanced_us = self.list_requests(), self.advanced_us.copy()
+        rows, indexes = requests.rows, np.empty(len(self.order), np.int64)
+        count = kernels.list_open_requests(rows, len(rows), heads, now_us, advanced_us, indexes)
+        if count == len(rows):
+            return self
+        return _create_mempool(requests.select_rows(indexes[:count]), 2 * len(rows), advanced_us)
+
+    def select_batch(
+        self, full_blocks: FullBlocks, heads: bytes, batch_limit: int, max_bytes: int, rotation: int
+    ) -> tuple[RequestTable, bool]:
+        """Return requests that extend `heads`, and whether a limit left any out.
+
+        Sessions take turns, one request each. The least recently served one goes first, and
+        `rotation` breaks ties. The first request is taken even if it exceeds `max_bytes`.
+        """
+        requests = self.list_requests()
+        rows = requests.rows
+        queues, indexes = np.empty((len(rows), 3), np.int64), np.empty(len(rows), np.int64)
+        if not (count := kernels.list_queues(rows, len(rows), heads, queues)):
+            return NO_REQUESTS, False
+        turns, scratch = np.arange(rotation, rotation + count) % count, np.empty(count, np.int64)
+        if full_blocks:
+            session_counts = b"".join([counts for _, counts in full_blocks])
+            history = session_counts, len(full_blocks), len(heads) // HEAD_BYTES
+            kernels.count_missed_blocks(queues, turns, count, *history, scratch)
+            turns = turns[(-scratch).argsort(kind="stable")]
+        limits = batch_limit, max_bytes
+        result = kernels.select_requests(rows, queues, turns, count, *limits, scratch, indexes)
+        return requests.select_rows(indexes[: max(result, ~result)]), result < 0
+
+
+def _create_mempool(requests: RequestTable, capacity: int, advanced_us: IntArray) -> Mempool:
+    return Mempool(_Storage(requests, capacity), np.arange(len(requests.rows)), advanced_us)
+
+
+EMPTY_MEMPOOL = _create_mempool(NO_REQUESTS, 0, np.empty(0, np.int64))
+
+_MEMPOOL: Slot[Mempool] = Slot("mempool", EMPTY_MEMPOOL)
+# Every guard evaluation reads these. In a long series of failed views, most nodes have a backlog.
+_BACKLOG_COUNT = Register("backlog_count")
+_PENDING_SINCE = Register("pending_since_us")
+
+
+def load_mempool(environment: Environment) -> Mempool:
+    return environment.load_slot(_MEMPOOL) if environment[_BACKLOG_COUNT] > 0 else EMPTY_MEMPOOL
+
+
+def store_mempool(environment: Environment, mempool: Mempool) -> None:
+    count, totals = len(mempool.order), np.empty(2, np.int64)
+    kernels.measure_backlog(mempool.storage.rows, count, mempool.advanced_us, totals)
+    environment[_BACKLOG_COUNT], environment[_PENDING_SINCE] = totals.tolist()
+    environment.store_slot(_MEMPOOL, mempool if count else EMPTY_MEMPOOL)
+
+
+def measure_backlog(environment: Environment) -> tuple[int, int]:
+    """Return the count of commands, and the longest that a session's have not advanced."""
+    if environment[_BACKLOG_COUNT] == 0:
+        return 0, 0
+    return environment[_BACKLOG_COUNT], environment.now_us - environment[_PENDING_SINCE]
+
+
+def remove_committed(environment: Environment, heads: bytes) -> None:
+    if (mempool := load_mempool(environment)) is not EMPTY_MEMPOOL:
+        store_mempool(environment, mempool.remove_committed(heads, read_exact(environment.now_us)))
+
+
+def record_block(full_blocks: FullBlocks, block: Block) -> FullBlocks:
+    """Note which sessions a certified block has served while others had to wait."""
+    count = min(len(block.session_counts), _MAX_FULL_BLOCK_COUNT)
+    if block.header.is_full and block.header.command_count:
+        full_blocks = (*full_blocks, (block.height, block.session_counts))[-count:]
+    # Old entries expire, so that a node which skipped blocks ends up with the same list.
+    while full_blocks and full_blocks[0][0] < block.height - _FULL_BLOCK_LIFETIME_FACTOR * count:
+        full_blocks = full_blocks[1:]
+    return full_blocks

@@ -1,0 +1,1 @@
+"""How a block's requests reach its voters."""

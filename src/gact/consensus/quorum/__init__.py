@@ -1,0 +1,1 @@
+"""Signature shares, and the certificates that a quorum of them forms."""

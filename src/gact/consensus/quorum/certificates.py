@@ -1,0 +1,185 @@
+"""Verification of certificates and headers."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from gact.consensus.messages import (
+    SIGNAL_GROUP,
+    Certificates,
+    Header,
+    QuorumCertificate,
+    SignalCertificate,
+    TimeoutCertificate,
+)
+from gact.consensus.quorum.statements import (
+    build_group_statement,
+    build_header_statement,
+    build_vote_statement,
+)
+from gact.consensus.schedule import LeaderSchedule, get_entered_round
+from gact.core.config import NO_NODE, ClusterConfig
+from gact.core.views import get_last_round, get_view
+from gact.crypto.hashing import DIGEST_BYTES
+from gact.crypto.scheme import MAX_SIGNATURE_BYTES, SignatureScheme
+
+MAX_TC_GROUP_COUNT = 8
+"""Each group costs every node one pairing. Correct nodes converge on one QC, and so one group."""
+
+
+class RoundEntry(Struct, frozen=True, cache_hash=True, gc=False):
+    """Verified certificates, and what follows from them."""
+
+    certificates: Certificates
+    round: int
+    view: int
+    leader: int
+    is_advised: bool
+    high_qc: QuorumCertificate
+    failed_view_count: int
+
+
+class Verifier:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        scheme: SignatureScheme,
+        schedule: LeaderSchedule,
+        genesis_qc: QuorumCertificate,
+    ) -> None:
+        self._config = config
+        self._scheme = scheme
+        self._schedule = schedule
+        self._genesis_qc = genesis_qc
+        self._bitmap_bytes = (config.node_count + 7) // 8
+
+    def is_valid_qc(self, qc: QuorumCertificate) -> bool:
+        if qc.round <= 0:
+            return qc == self._genesis_qc
+        return (
+            len(qc.voters) == len(qc.endorsers) == self._bitmap_bytes
+            and len(qc.block_digest) == DIGEST_BYTES
+            and len(qc.signature) <= MAX_SIGNATURE_BYTES
+            and self._verify_qc(qc)
+        )
+
+    def is_valid_tc(self, tc: TimeoutCertificate) -> bool:
+        return self._has_bounded_size(tc) and self._verify_tc(tc)
+
+    def is_valid_signal_certificate(self, certificate: SignalCertificate) -> bool:
+        return self._has_bounded_size(certificate) and self._verify_groups(
+            certificate, SIGNAL_GROUP
+        )
+
+    def _has_bounded_size(self, certificate: TimeoutCertificate | SignalCertificate) -> bool:
+        return (
+            len(certificate.groups) <= MAX_TC_GROUP_COUNT
+            and all(len(bitmap) == self._bitmap_bytes for _, bitmap in certificate.groups)
+            and len(certificate.signature) <= MAX_SIGNATURE_BYTES
+        )
+
+    def check_certificates(self, certificates: Certificates) -> RoundEntry | None:
+        qc, tc = certificates.high_qc, certificates.entry_tc
+        if tc is not None and (tc.round < qc.round or not self.is_valid_tc(tc)):
+            return None
+        return self.get_entry(certificates) if self.is_valid_qc(qc) else None
+
+    def merge_certificates(self, candidates: Sequence[Certificates]) -> RoundEntry:
+        """Combine the highest QC with the highest TC. On a tie the earlier candidate wins.
+
+        A TC counts only with a QC as high as those that it reports: without one, the next
+        leader could not propose.
+        """
+        qc = max([candidate.high_qc for candidate in candidates], key=lambda qc: qc.round)
+        entry_tc = None
+        for candidate in candidates:
+            tc = candidate.entry_tc
+            is_usable = tc is not None and tc.groups[-1][0] <= qc.round <= tc.round
+            if tc is not None and is_usable and (entry_tc is None or tc.round > entry_tc.round):
+                entry_tc = tc
+        return self.get_entry(Certificates(qc, entry_tc))
+
+    def check_header(self, header: Header) -> RoundEntry | None:
+        """Return the header's entry if the leader that its certificates name signed it."""
+        entry = self.check_certificates(Certificates(header.parent_qc, header.entry_tc))
+        if entry is None or (header.round, header.proposer) != (entry.round, entry.leader):
+            return None
+        if header.round != get_last_round(entry.view):
+            is_nominee_legal = header.nominee == get_continuing_nominee(entry)
+        else:
+            is_nominee_legal = header.nominee == NO_NODE or self._schedule.may_nominate(
+                header.round, header.proposer, header.nominee
+            )
+        statement = build_header_statement(self._config.cluster_id, header)
+        is_valid = (
+            is_nominee_legal
+            and 0 <= header.payload_bytes <= self._config.max_block_bytes
+            and self._scheme.verify(header.proposer, statement, header.signature)
+        )
+        return entry if is_valid else None
+
+    def get_entry(self, certificates: Certificates) -> RoundEntry:
+        """Derive the entry of certificates that are verified, or come from the node's own disk."""
+        qc = certificates.high_qc
+        round_number = get_entered_round(certificates)
+        view = get_view(round_number)
+        return RoundEntry(
+            certificates=certificates,
+            round=round_number,
+            view=view,
+            leader=self._schedule.get_leader(certificates),
+            is_advised=self._schedule.get_advised_leader(certificates) != NO_NODE,
+            high_qc=qc,
+            failed_view_count=max(0, view - 1 - get_view(qc.round)),
+        )
+
+    def _is_quorum(self, signers: int) -> bool:
+        return signers.bit_count() >= self._config.quorum and not signers >> self._config.node_count
+
+    def _verify_qc(self, qc: QuorumCertificate) -> bool:
+        voters = int.from_bytes(qc.voters, "little")
+        endorsers = int.from_bytes(qc.endorsers, "little")
+        if not self._is_quorum(voters) or endorsers & ~voters:
+            return False
+        if not (0 <= qc.nominee < self._config.node_count if endorsers else qc.nominee == NO_NODE):
+            return False
+        groups = [
+            (
+                build_vote_statement(self._config.cluster_id, qc.round, qc.block_digest, nominee),
+                signers.to_bytes(self._bitmap_bytes, "little"),
+            )
+            for nominee, signers in ((NO_NODE, voters & ~endorsers), (qc.nominee, endorsers))
+            if signers
+        ]
+        return self._scheme.verify_aggregate(groups, qc.signature)
+
+    def _verify_tc(self, tc: TimeoutCertificate) -> bool:
+        """The lowest group is 0: a signal must never count toward a TC."""
+        return tc.round == get_last_round(get_view(tc.round)) and self._verify_groups(tc, 0)
+
+    def _verify_groups(
+        self, certificate: TimeoutCertificate | SignalCertificate, min_group: int
+    ) -> bool:
+        all_signers, last_round = 0, get_last_round(get_view(certificate.round))
+        for group, bitmap in certificate.groups:
+            signers = int.from_bytes(bitmap, "little")
+            if not signers or signers & all_signers or not min_group <= group < last_round:
+                return False
+            all_signers |= signers
+            min_group = group + 1
+        if not self._is_quorum(all_signers):
+            return False
+        groups = [
+            (build_group_statement(self._config.cluster_id, certificate.round, group), bitmap)
+            for group, bitmap in certificate.groups
+        ]
+        return self._scheme.verify_aggregate(groups, certificate.signature)
+
+
+def get_continuing_nominee(entry: RoundEntry) -> int:
+    """Return the nominee of a block before the view's last round.
+
+    An advised leader names itself there and every voter endorses it, so that each QC of the view
+    names the next round's leader on its own, whichever votes the leader selects for it.
+    """
+    return entry.leader if entry.is_advised else NO_NODE

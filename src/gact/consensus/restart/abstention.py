@@ -1,0 +1,104 @@
+"""What a node must learn after a restart before it votes.
+
+A disk that was rolled back together with its signing record looks like an intact one, so the node
+may have voted in view w and forgotten it. A quorum signed that vote's entry certificate, so one of
+the answers to its query comes from a correct node in view h >= w - 1. Abstaining through view
+h + 1 therefore rules out a second vote. In a large cluster, `restart_poll` gathers the answers.
+"""
+
+from msgspec.structs import replace
+
+from gact.consensus import safety_rules
+from gact.consensus.effects import MarkRejoined, Milestone, Multicast, Persist
+from gact.consensus.messages import PollQuery, RestartQuery
+from gact.consensus.replica import Replica
+from gact.consensus.restart import poll as restart_poll
+from gact.consensus.state import RestartState
+from gact.core.environment import NEVER, Register, Table, Timer
+from gact.core.local import read_exact
+from gact.core.views import get_last_round
+
+MAX_DIRECT_NODE_COUNT = 32
+"""A node of a larger cluster asks collectors, and its peers only after _POLL_ATTEMPT_COUNT."""
+_POLL_ATTEMPT_COUNT = 12
+_COLLECTORS_PER_ATTEMPT = 2
+
+QUERY_TIMER = Timer("restart_query")
+_HAS_ANSWERED = Table("has_answered_restart_query")
+_ANSWER_COUNT = Register("restart_answer_count")
+_ATTEMPT_COUNT = Register("restart_attempt_count")
+
+
+def begin_query(replica: Replica, nonce: bytes, has_lost_disk: bool, signed_round: int) -> None:
+    """The node abstains at least through `signed_round`, whatever the answers say."""
+    environment = replica.environment
+    replica.restart = RestartState(
+        nonce, signed_round, has_lost_disk, is_caught_up=False, is_rejoined=False
+    )
+    replica.safety = safety_rules.suspend_voting(replica.safety)
+    environment.store_value(_HAS_ANSWERED, environment.node_id, 1)
+    # The node itself counts only if it still has its disk.
+    environment[_ANSWER_COUNT] = 0 if has_lost_disk else 1
+    send_query(replica)
+
+
+def send_query(replica: Replica) -> None:
+    environment, config, nonce = replica.environment, replica.config, replica.restart.nonce
+    if nonce is None:
+        raise RuntimeError("QUERY_TIMER expired without an open restart query")
+    attempt, node_id = int(environment[_ATTEMPT_COUNT]), read_exact(environment.node_id)
+    environment[_ATTEMPT_COUNT] = attempt + 1
+    environment[QUERY_TIMER] = environment.now_us + max(1_000, config.base_timeout_us // 2)
+    offsets = range(config.node_count)
+    if config.node_count > MAX_DIRECT_NODE_COUNT:
+        start = attempt * _COLLECTORS_PER_ATTEMPT % restart_poll.COLLECTOR_COUNT
+        collectors = restart_poll.list_collectors(replica.shared.schedule)
+        collectors = collectors[start : start + _COLLECTORS_PER_ATTEMPT]
+        replica.effects.append(Multicast(tuple(collectors), PollQuery(nonce)))
+        # All collectors may be faulty. The window bounds the load if the cause is a lack of quorum.
+        start = (attempt - _POLL_ATTEMPT_COUNT) * MAX_DIRECT_NODE_COUNT
+        offsets = range(max(start, 0), start + MAX_DIRECT_NODE_COUNT)
+    has_answered = environment.read_table(_HAS_ANSWERED)
+    window = [(node_id + offset) % config.node_count for offset in offsets]
+    if peers := tuple(peer for peer in window if not has_answered[peer]):
+        replica.effects.append(Multicast(peers, RestartQuery(nonce)))
+
+
+def record_answer(replica: Replica, nonce: bytes) -> None:
+    """Count an answer whose certificates the caller has adopted."""
+    environment, state = replica.environment, replica.restart
+    if nonce != state.nonce or environment.load_value(_HAS_ANSWERED, environment.sender):
+        return
+    environment.store_value(_HAS_ANSWERED, environment.sender, 1)
+    environment[_ANSWER_COUNT] += 1
+    if environment[_ANSWER_COUNT] >= replica.config.quorum:
+        finish_query(replica)
+
+
+def finish_query(replica: Replica) -> None:
+    """A quorum has answered, and none of them was in a later view than the replica is now."""
+    state = replica.restart
+    replica.environment[QUERY_TIMER] = NEVER
+    hold_round = max(state.hold_round, get_last_round(replica.entry.view + 1))
+    replica.restart = replace(state, nonce=None, hold_round=hold_round)
+    if not state.has_lost_disk:
+        replica.safety = safety_rules.resume_after(replica.safety, hold_round)
+    update_progress(replica)
+
+
+def update_progress(replica: Replica) -> None:
+    state, tree, entry = replica.restart, replica.tree, replica.entry
+    if state.is_rejoined or state.nonce is not None or tree.tip.round < entry.high_qc.round:
+        return
+    if tree.tip.round > state.hold_round:
+        # This comes first, so that the stored rounds are not behind the signing record.
+        replica.safety = safety_rules.resume_after(replica.safety, state.hold_round)
+        replica.effects.append(Persist(replica.safety.build_record(entry.certificates), sync=True))
+        if state.has_lost_disk:
+            replica.effects.append(MarkRejoined())
+        replica.effects.append(Milestone("rejoined", entry.round))
+        replica.restart = RestartState()
+    elif not state.has_lost_disk:
+        replica.restart = replace(state, is_caught_up=True)
+    if replica.restart.is_caught_up and not state.is_caught_up:
+        replica.effects.append(Milestone("caught_up", tree.committed.height))

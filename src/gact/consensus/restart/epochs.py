@@ -1,0 +1,178 @@
+"""Recovery of a halted cluster: the chain that survives on its disks starts a new epoch.
+
+An acknowledged block has a certified child, so a quorum has synced the block, its ancestors and
+its QC. Every certified block of a later round extends it. One correct, intact disk of that quorum
+therefore puts it in the highest certified chain, though no surviving disk may show it as committed.
+
+The new epoch has another cluster id and other node keys. What a node signed and forgot is void in
+it, so no disk has to be trusted to remember its votes.
+"""
+
+from collections.abc import Sequence
+from operator import attrgetter
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from gact.consensus.blocks import Block, ExecutedBlock, extend_recent_leaders
+from gact.consensus.messages import (
+    Certificates,
+    Header,
+    Proposal,
+    QuorumCertificate,
+    SnapshotOffer,
+)
+from gact.consensus.quorum.statements import build_header_statement, build_vote_statement
+from gact.consensus.records import Checkpoint, RecoveredState, SafetyRecord
+from gact.consensus.schedule import get_entered_round
+from gact.consensus.shared import SharedWork
+from gact.consensus.sync.snapshot_transfer import is_valid_offer
+from gact.core.config import NO_NODE, ClusterConfig
+from gact.core.environment import Signer
+from gact.core.views import get_view
+from gact.crypto.bitmaps import build_bitmap
+from gact.state.requests import NO_REQUESTS
+
+
+class KeptChain(Struct, frozen=True):
+    tip: ExecutedBlock
+    last_round: int  # that any valid certificate entered
+    has_dropped_commit: bool  # a certificate commits a block that the chain lacks
+
+
+class SurvivingBlocks:
+    """Merges the disks of one epoch. Any of them may be Byzantine, so everything is verified."""
+
+    def __init__(self, shared: SharedWork) -> None:
+        self._shared = shared
+        self._checkpoint: Checkpoint | None = None
+        self._proposals: dict[bytes, Proposal] = {}
+        self._certificates: set[Certificates] = set()
+
+    def add_disk(self, state: RecoveredState) -> None:
+        validator = self._shared.validator
+        if (checkpoint := state.checkpoint) and self._is_higher_checkpoint(checkpoint):
+            self._checkpoint = checkpoint
+            self._certificates.add(Certificates(checkpoint.offer.qc, None))
+        for record in state.records:
+            if isinstance(record, SafetyRecord):
+                self._certificates.add(record.certificates)
+                self._certificates.add(Certificates(record.certificates.high_qc, None))
+            elif record.header.digest not in self._proposals and validator.has_matching_payload(
+                record
+            ):
+                self._proposals[record.header.digest] = record
+                self._certificates.add(Certificates(record.header.parent_qc, None))
+
+    def execute_highest_chain(self) -> KeptChain:
+        """Execute the highest certified block whose ancestors back to a checkpoint all survive."""
+        validator, checkpoint = self._shared.validator, self._checkpoint
+        anchor = validator.restore_anchor(checkpoint) if checkpoint else validator.genesis
+        valid = list(filter(self._shared.verifier.check_certificates, self._certificates))
+        digests = {certificates.high_qc.block_digest for certificates in valid}
+        proposals = [self._proposals[digest] for digest in digests & self._proposals.keys()]
+        chain, tip = self._select_chain(anchor.block, proposals), anchor
+        for block in chain:
+            tip = validator.execute_block(block, tip)
+        kept_digests = {block.digest for block in chain}
+        has_dropped_commit = any(
+            header.round == header.parent_qc.round + 1
+            and header.height - 1 > anchor.block.height
+            and header.parent_qc.block_digest not in kept_digests
+            for header in map(attrgetter("header"), proposals)
+        )
+        last_round = max([tip.block.round, *map(get_entered_round, valid)])
+        return KeptChain(tip, last_round, has_dropped_commit)
+
+    def _select_chain(self, anchor: Block, certified: list[Proposal]) -> list[Block]:
+        """Return the blocks after `anchor`, oldest first."""
+        blocks = {anchor.digest: anchor}
+        for proposal in sorted(certified, key=attrgetter("header.round")):
+            parent = blocks.get(proposal.header.parent_qc.block_digest)
+            if parent and (block := self._shared.validator.validate_block(proposal, parent)):
+                blocks[block.digest] = block
+        chain = [max(blocks.values(), key=attrgetter("round"))]
+        while chain[-1] is not anchor:
+            chain.append(blocks[chain[-1].parent_digest])
+        return chain[-2::-1]
+
+    def _is_higher_checkpoint(self, checkpoint: Checkpoint) -> bool:
+        snapshot, offer = checkpoint.snapshot, checkpoint.offer
+        return (
+            (self._checkpoint is None or snapshot.height > self._checkpoint.snapshot.height)
+            and (snapshot.height, snapshot.block_digest, snapshot.chunk_digests)
+            == (offer.anchor.height, offer.anchor.digest, offer.chunk_digests)
+            and is_valid_offer(offer, self._shared)
+        )
+
+
+def count_guaranteed_copies(config: ClusterConfig, intact_count: int) -> int:
+    """Return how many of `intact_count` disks must hold each acknowledged command.
+
+    Up to f of them may be Byzantine, so only a result above f rules out a loss.
+    """
+    return max(0, intact_count + config.quorum - config.node_count)
+
+
+def build_epoch_checkpoint(
+    kept: KeptChain, shared: SharedWork, signers: Sequence[Signer]
+) -> Checkpoint:
+    """Certify the state of `kept` for the new epoch that `shared` and all nodes' `signers` are of.
+
+    Empty blocks lead to the next snapshot, so no node of the new epoch needs an old block.
+    """
+    heads, header, state = kept.tip.block.heads, kept.tip.block.header, kept.tip.state
+    header = replace(header, round=kept.last_round)
+    while True:
+        unsigned_qc = QuorumCertificate(header.round, header.digest, NO_NODE, b"", b"", b"")
+        header = replace(_build_child(shared, header, unsigned_qc), execution=state.digests)
+        state = state.execute(header.digest, NO_REQUESTS)
+        if state.snapshot is not None and state.snapshot.height == header.height:
+            break
+    child = _build_child(shared, header, _certify_header(shared, signers, header))
+    child = replace(child, execution=state.digests)
+    statement = build_header_statement(shared.config.cluster_id, child)
+    child = replace(child, signature=signers[child.proposer].sign(statement))
+    qc = _certify_header(shared, signers, child)
+    offer = SnapshotOffer(header, heads, state.snapshot.chunk_digests, child, qc)
+    return Checkpoint(offer, state.snapshot)
+
+
+def build_initial_state(checkpoint: Checkpoint) -> RecoveredState:
+    """Return the content of each node's disk at its first start in the epoch of `checkpoint`."""
+    header, qc = checkpoint.offer.certified_header, checkpoint.offer.qc
+    safety = SafetyRecord(header.round, header.round, Certificates(qc, None))
+    return RecoveredState("intact", checkpoint, (safety, Proposal(header, ())))
+
+
+def _build_child(shared: SharedWork, parent: Header, parent_qc: QuorumCertificate) -> Header:
+    round_number = parent.round + 1
+    proposer = shared.schedule.get_baseline_leader(get_view(round_number))
+    return replace(
+        parent,
+        round=round_number,
+        height=parent.height + 1,
+        proposer=proposer,
+        parent_qc=parent_qc,
+        entry_tc=None,
+        nominee=NO_NODE,
+        recent_leaders=extend_recent_leaders(shared.config, parent, round_number, proposer),
+        payload_digest=shared.validator.content.hash_payload(NO_REQUESTS),
+        payload_bytes=0,
+        first_position=parent.first_position + parent.command_count,
+        command_count=0,
+        is_full=False,
+        signature=b"",
+    )
+
+
+def _certify_header(
+    shared: SharedWork, signers: Sequence[Signer], header: Header
+) -> QuorumCertificate:
+    config = shared.config
+    statement = build_vote_statement(config.cluster_id, header.round, header.digest, NO_NODE)
+    signature = shared.scheme.aggregate([signer.sign_share(statement) for signer in signers])
+    voters = build_bitmap(range(config.node_count), config.node_count)
+    return QuorumCertificate(
+        header.round, header.digest, NO_NODE, voters, bytes(len(voters)), signature
+    )

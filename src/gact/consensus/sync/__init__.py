@@ -1,0 +1,1 @@
+"""Catch-up: a lagging node fetches blocks and snapshots from its peers."""

@@ -1,0 +1,268 @@
+"""One catch-up: which blocks and chunks a lagging node queries, and from which source."""
+
+from itertools import islice, takewhile
+
+from msgspec.structs import replace
+
+from gact.consensus.effects import Send
+from gact.consensus.messages import (
+    ChunkQuery,
+    ChunkResponse,
+    SnapshotOffer,
+    SyncQuery,
+    SyncResponse,
+)
+from gact.consensus.orphans import OrphanPool
+from gact.consensus.records import Checkpoint
+from gact.consensus.replica import Replica
+from gact.consensus.sync import short as sync_short
+from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
+from gact.consensus.sync.pool import SourcePool
+from gact.consensus.sync.snapshot_transfer import SnapshotTransfer, is_valid_offer
+from gact.consensus.sync.source import HEADER_BYTES, PendingQuery, SyncSource
+from gact.consensus.sync.state import DownloadState
+from gact.consensus.sync.window import MAX_INITIAL_BYTES_PER_S, DownloadWindow
+from gact.core.local import read_exact
+from gact.state.snapshots import CHUNK_BYTES
+
+_INITIAL_SWITCH_TIMEOUT_COUNT = 8
+_ORPHAN_BYTES_PER_CHUNK = 4 * CHUNK_BYTES  # the blocks of two snapshot intervals
+
+
+class _MissingHeights:
+    """The heights above `base_height` that are neither held nor requested."""
+
+    def __init__(self, replica: Replica, transfer: SnapshotTransfer | None) -> None:
+        tree, orphans, high_qc_round = replica.tree, replica.orphans, replica.entry.high_qc.round
+        headers = orphans.list_certified_headers()
+        self.base_height = transfer.offer.anchor.height if transfer else tree.tip.height
+        self.covered = {header.height for header in headers}
+        headers.append(transfer.offer.certified_header if transfer else tree.tip.header)
+        top = max(headers, key=lambda header: header.round)
+        # A round adds at most one block, so only the first height above `top` is sure to exist.
+        is_full = orphans.is_full(replica.config.max_block_bytes)
+        round_count = 0 if is_full else max(0, high_qc_round - top.round)
+        self._max_height = top.height + round_count
+        self._max_known_height = top.height + min(1, round_count)
+        if transfer is None:
+            # An orphan at this height is on another branch than the tip.
+            self.covered.discard(self.base_height + 1)
+            self._max_known_height = max(self._max_known_height, self.base_height + 1)
+            self._max_height = max(self._max_height, self._max_known_height)
+
+    def find_range(self, max_count: int, snapshot_height: int = 0, tip_height: int = 0) -> range:
+        """Return the lowest missing heights that a source with these two heights can send."""
+        start = max(self.base_height, snapshot_height) + 1
+        while start in self.covered:
+            start += 1
+        if start > max(self._max_known_height, tip_height):
+            return range(0)
+        heights = range(start, min(start + max_count, self._max_height + 1))
+        return heights[: len(list(takewhile(lambda item: item not in self.covered, heights)))]
+
+
+def create_download_state(replica: Replica) -> DownloadState:
+    config, tip = replica.config, replica.tree.tip
+    bytes_per_s = max(1, min(config.egress_bytes_per_s, MAX_INITIAL_BYTES_PER_S))
+    return DownloadState(
+        # A late response to an earlier download, which ended at a lower tip, matches no query.
+        query_id=tip.round << 20,
+        block_bytes=HEADER_BYTES + tip.header.payload_bytes,
+        backoff=1 + read_exact(replica.environment[sync_short.ATTEMPT_COUNT]),
+        switch_delay_us=_INITIAL_SWITCH_TIMEOUT_COUNT * config.base_timeout_us,
+        probe_us=read_exact(replica.environment.now_us) + config.base_timeout_us,
+        window=DownloadWindow(bytes_per_s, config.base_timeout_us),
+    )
+
+
+class Download:
+    """Operates on `state` during one step.
+
+    Blocks precede chunks, so that those after a snapshot are held when it is complete.
+    """
+
+    def __init__(self, replica: Replica, state: DownloadState) -> None:
+        self._replica = replica
+        self._state = state
+        self._now_us = read_exact(replica.environment.now_us)
+        self.pool = SourcePool(replica, state)
+
+    def send_queries(self) -> None:
+        self._update_transfer()
+        pool, transfer = self.pool, self._state.transfer
+        missing = _MissingHeights(self._replica, transfer)
+        probed = pool.probe_source(missing.base_height)
+        active = pool.list_active()
+        for source in active:
+            missing.covered.update(*[query.heights for query in source.queries])
+        for source in sorted(active, key=lambda source: source is not probed):
+            self._fill_window(source, active, missing, is_probe=source is probed)
+        new_sources = pool.iterate_new_sources()
+        while pool.has_capacity() and (
+            missing.find_range(1)
+            or (transfer is not None and transfer.find_unassigned_chunk(active) is not None)
+        ):
+            if (new_source := next(new_sources, None)) is None:
+                break
+            active.append(new_source)
+            self._fill_window(new_source, active, missing)
+        for new_source in islice(new_sources, pool.count_missing_hedges()):
+            missing.covered.discard(missing.base_height + 1)
+            self._fill_window(new_source, active, missing, is_probe=True)
+
+    def is_unanswered(self, peer: int, query_id: int) -> bool:
+        source = self.pool.sources.get(peer)
+        return source is not None and source.find_query(query_id) is not None
+
+    def record_blocks(self, sender: int, response: SyncResponse, is_valid: bool) -> None:
+        """Account for a response after its valid blocks have been stored."""
+        source = self.pool.sources.get(sender)
+        if source is None or (query := source.find_query(response.query_id)) is None:
+            return
+        if not is_valid:
+            self.pool.record_failure(source)
+            return
+        headers = [proposal.header for proposal in response.proposals]
+        height, tip_height = query.heights.start, self._replica.tree.tip.height
+        is_delivered = height <= tip_height or (
+            height > tip_height + 1 and height == headers[0].height
+        )
+        if not query.heights or not is_delivered:
+            return  # the query times out, which delays the retry
+        size_bytes = sum(HEADER_BYTES + header.payload_bytes for header in headers)
+        # After an underestimate, one query would claim many more heights than it delivers.
+        self._state.block_bytes = max(size_bytes // len(headers), self._state.block_bytes // 2)
+        source.tip_height = response.tip_height
+        self.pool.record_response(source, query, size_bytes)
+
+    def record_offer(self, sender: int, offer: SnapshotOffer) -> None:
+        source, height = self.pool.sources.get(sender), offer.anchor.height
+        if (
+            source is None
+            or height <= source.snapshot_height
+            or offer.anchor.round <= self._replica.tree.tip.round
+            or not is_valid_offer(offer, self._replica.shared)
+        ):
+            return
+        source.snapshot_height = height
+        self.pool.record_refusal(source)
+        source.abandon_queries(
+            [item for item in source.queries if item.heights and item.heights.start <= height]
+        )
+        if self._state.transfer and height > self._state.transfer.offer.anchor.height:
+            source.cancel_chunks()
+        if self._state.newer_offer is None:
+            self._state.newer_offer_us = self._now_us
+        if self._state.newer_offer is None or height > self._state.newer_offer.anchor.height:
+            self._state.newer_offer = offer
+
+    def record_chunk(self, sender: int, response: ChunkResponse) -> Checkpoint | None:
+        """Return the checkpoint to install, if `response` completes it."""
+        source, transfer = self.pool.sources.get(sender), self._state.transfer
+        if source is None or transfer is None:
+            return None
+        if (query := source.find_query(response.query_id)) is None:
+            return None
+        shared = self._replica.shared
+        if query.heights or not transfer.add_range(shared, source, query, response.chunk):
+            source.cancel_chunks()
+            self.pool.record_failure(source)
+            return None
+        self.pool.record_response(source, query, len(response.chunk))
+        checkpoint = transfer.build_checkpoint()
+        if checkpoint is None or checkpoint.offer.anchor.round <= self._replica.tree.tip.round:
+            return None
+        self._state.newer_offer_us = self._now_us
+        return checkpoint
+
+    def _update_transfer(self) -> None:
+        """Switch to the newest offer, unless a source still delivers what precedes it.
+
+        Such a source may be deliberately slow, so it gets a deadline. That doubles with each
+        switch, so that a transfer of any duration finishes.
+        """
+        tree, offer = self._replica.tree, self._state.newer_offer
+        if self._state.transfer and self._state.transfer.offer.anchor.round <= tree.tip.round:
+            self._replace_transfer(None)
+        base = self._state.transfer.offer.anchor if self._state.transfer else tree.tip.header
+        if offer is None or offer.anchor.round <= base.round:
+            self._state.newer_offer = None
+            return
+        if self.pool.has_delivering_source(base.height):
+            if self._now_us < self._state.newer_offer_us + self._state.switch_delay_us:
+                return
+            self._state.switch_delay_us *= 2
+        self._state.newer_offer = None
+        self._replace_transfer(SnapshotTransfer(offer, self._state.transfer))
+        orphans = [
+            item for item in self._replica.orphans.orphans if item.round > offer.anchor.round
+        ]
+        extra_bytes = _ORPHAN_BYTES_PER_CHUNK * len(offer.chunk_digests)
+        self._replica.orphans = OrphanPool(tuple(orphans), extra_bytes)
+
+    def _replace_transfer(self, transfer: SnapshotTransfer | None) -> None:
+        self._state.transfer = transfer
+        for source in self.pool.sources.values():
+            source.cancel_chunks()
+
+    def _fill_window(
+        self,
+        source: SyncSource,
+        active: list[SyncSource],
+        missing: _MissingHeights,
+        is_probe: bool = False,
+    ) -> None:
+        """A probe's first query may exceed the common window, which slow sources could fill."""
+        while source.has_capacity and (
+            self.pool.has_capacity() or (is_probe and not source.queries)
+        ):
+            query = self._request_blocks(source, missing) or self._request_chunk(source, active)
+            if query is None:
+                return
+            source.queries.append(query)
+            self._state.query_id += 1
+
+    def _request_blocks(self, source: SyncSource, missing: _MissingHeights) -> PendingQuery | None:
+        replica, tree = self._replica, self._replica.tree
+        max_bytes = min(source.query_bytes, replica.config.max_block_bytes)
+        count = min(max(1, max_bytes // self._state.block_bytes), MAX_RESPONSE_BLOCK_COUNT)
+        heights = missing.find_range(count, source.snapshot_height, source.tip_height)
+        if not heights:
+            return None
+        missing.covered.update(heights)
+        message = SyncQuery(
+            replica.entry.certificates,
+            tree.tip.digest,
+            tree.committed.height,
+            # The tip may be on an abandoned branch, so the source decides what follows it.
+            first_height=0 if heights.start == tree.tip.height + 1 else heights.start,
+            block_count=len(heights),
+            max_bytes=max_bytes,
+            query_id=self._state.query_id,
+        )
+        replica.effects.append(Send(source.peer, message))
+        return replace(self._create_query(len(heights) * self._state.block_bytes), heights=heights)
+
+    def _request_chunk(self, source: SyncSource, active: list[SyncSource]) -> PendingQuery | None:
+        replica, transfer = self._replica, self._state.transfer
+        if transfer is None or source.snapshot_height > transfer.offer.anchor.height:
+            return None
+        transfer_us = self.pool.estimate_transfer_us(CHUNK_BYTES)
+        hedge_delay_us = 2 * (self.pool.retry_us + source.latency_us + transfer_us)
+        assignment = transfer.assign_range(source, active, self._now_us, hedge_delay_us)
+        if assignment is None:
+            return None
+        index, offset = assignment
+        size_bytes = CHUNK_BYTES - offset
+        if transfer_us > 2 * self.pool.retry_us:
+            size_bytes = min(size_bytes, source.query_bytes)
+        height = transfer.offer.anchor.height
+        message = ChunkQuery(height, index, offset, size_bytes, self._state.query_id)
+        replica.effects.append(Send(source.peer, message))
+        return replace(self._create_query(size_bytes), chunk_index=index, offset=offset)
+
+    def _create_query(self, size_bytes: int) -> PendingQuery:
+        state, queued_bytes = self._state, self.pool.count_queued_bytes()
+        return PendingQuery(
+            state.query_id, self._now_us, size_bytes, queued_bytes, state.window.received_bytes
+        )

@@ -1,0 +1,175 @@
+"""The sources of one catch-up: which get queries, and when one is replaced."""
+
+from collections.abc import Iterator
+
+from gact.consensus import sources
+from gact.consensus.replica import Replica
+from gact.consensus.sync.source import PendingQuery, SyncSource, compute_initial_window_bytes
+from gact.consensus.sync.state import DownloadState
+from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
+from gact.core.config import ClusterConfig
+from gact.core.local import read_exact
+
+_MAX_ACTIVE_COUNT = 8
+_MAX_KNOWN_COUNT = 32
+_RETRIES_PER_TIMEOUT = 8
+_MAX_BACKOFF = 16
+_MAX_HEDGE_COUNT = 3
+_MAX_TIMEOUT_RETRY_COUNT = 24
+_SHARED_LINK_RETRY_COUNT = 4
+
+
+def get_retry_us(config: ClusterConfig) -> int:
+    return max(1_000, config.base_timeout_us // _RETRIES_PER_TIMEOUT)
+
+
+class SourcePool:
+    """Operates on `state` during one step."""
+
+    def __init__(self, replica: Replica, state: DownloadState) -> None:
+        self._replica = replica
+        self._state = state
+        self._now_us = read_exact(replica.environment.now_us)
+        self._has_shared_links = replica.shared.relay_tree.has_shared_links
+        self.retry_us = get_retry_us(replica.config)
+        self.sources = state.sources
+
+    def list_active(self) -> list[SyncSource]:
+        """Return the active sources, fastest first. Those that have not answered yet are last."""
+        active = [source for source in self.sources.values() if source.is_active]
+        return sorted(active, key=lambda source: (not source.latency_us, source.latency_us))
+
+    def count_queued_bytes(self) -> int:
+        return sum(query.size_bytes for item in self.sources.values() for query in item.queries)
+
+    def has_capacity(self) -> bool:
+        return self.count_queued_bytes() < self._state.window.size_bytes
+
+    def estimate_transfer_us(self, size_bytes: int) -> int:
+        """The node's own link or a source's rate limit may be the bottleneck."""
+        source_bytes_per_s = max(1, self._replica.config.egress_bytes_per_s // MEMBER_RATE_DIVISOR)
+        return size_bytes * 1_000_000 // min(self._state.window.bytes_per_s, source_bytes_per_s)
+
+    def has_delivering_source(self, base_height: int) -> bool:
+        """Return whether a source that has not pruned `base_height` has delivered recently."""
+        now_us = self._now_us
+        return any(
+            source.is_active or now_us < source.response_us + 2 * self._compute_timeout_us(source)
+            for source in self.sources.values()
+            if source.latency_us and source.snapshot_height <= base_height
+        )
+
+    def count_missing_hedges(self) -> int:
+        """Return how many more sources should get the first query, while none has answered."""
+        if any(source.latency_us or source.snapshot_height for source in self.sources.values()):
+            return 0
+        return max(0, min(self._state.backoff, _MAX_HEDGE_COUNT) - len(self.list_active()))
+
+    def iterate_new_sources(self) -> Iterator[SyncSource]:
+        """Activate one more source at each step, up to the limit.
+
+        Those that have failed most come last. The selection is periodic, so otherwise the same
+        faulty source could get the lowest heights at every retry.
+        """
+        failed: dict[int, SyncSource] = {}
+        for attempt in range(_MAX_ACTIVE_COUNT - len(self.list_active())):
+            attempt_index = self._state.backoff - 1 + attempt
+            peer = read_exact(
+                sources.select_source(self._replica, attempt_index, self._has_shared_links)
+            )
+            source = self.sources.get(peer)
+            if source is None:
+                if len(self.sources) >= _MAX_KNOWN_COUNT:
+                    oldest = next(item for item in self.sources.values() if not item.is_active)
+                    del self.sources[oldest.peer]
+                egress_bytes_per_s = self._replica.config.egress_bytes_per_s
+                window_bytes = compute_initial_window_bytes(egress_bytes_per_s, self.retry_us)
+                source = self.sources[peer] = SyncSource(peer, window_bytes)
+            elif source.is_active:
+                continue
+            elif source.failure_count:
+                failed[peer] = source
+                continue
+            source.is_active = True
+            yield source
+        for source in sorted(failed.values(), key=lambda item: item.failure_count):
+            if self.sources.get(source.peer) is source:  # a new source may have evicted it
+                source.is_active = True
+                yield source
+
+    def probe_source(self, base_height: int) -> SyncSource | None:
+        """Return a new source once per base timeout, so that slow sources cannot keep all work.
+
+        In a full pool it replaces a source that has pruned `base_height`, or else the slowest.
+        """
+        if self._now_us < self._state.probe_us:
+            return None
+        self._postpone_probe()
+        active = sorted(self.list_active(), key=lambda item: item.snapshot_height > base_height)
+        for source in active[_MAX_ACTIVE_COUNT - 1 :]:
+            source.mark_inactive()
+        return next(self.iterate_new_sources(), None)
+
+    def record_response(self, source: SyncSource, query: PendingQuery, size_bytes: int) -> None:
+        source.remove_query(query)
+        source.response_us = self._now_us
+        latency_us = self._now_us - query.sent_us
+        source.record_response(latency_us, size_bytes, max_queueing_us=self.retry_us // 2)
+        sources.record_delay(self._replica, source.peer, source.min_latency_us)
+        self._state.window = self._state.window.add_response(query, size_bytes, source.latency_us)
+        self._state.backoff = max(1, self._state.backoff - 1)
+
+    def record_refusal(self, source: SyncSource) -> None:
+        """Take a first round-trip sample from an offer, which names no query."""
+        queries = source.abandoned_queries + source.queries
+        if queries and not source.latency_us:
+            if not self._state.window.round_trip_us:
+                latency_us = self._now_us - queries[-1].sent_us
+                self._state.window = self._state.window.add_round_trip(latency_us)
+            self._state.backoff = 1
+
+    def record_failure(self, source: SyncSource) -> None:
+        source.mark_inactive()
+        source.failure_count += 1
+        # Its queries go to the other sources. A probe could give them to a failed one again.
+        self._postpone_probe()
+        sources.record_timeout(self._replica, source.peer)
+
+    def expire_sources(self) -> None:
+        now_us, state = self._now_us, self._state
+        expired = [source for source, due_us in self._list_deadlines() if due_us <= now_us]
+        if not expired:
+            return
+        state.backoff = min(state.backoff + 1, _MAX_BACKOFF)
+        state.window = state.window.add_timeout(expired[0].queries[0], self.count_queued_bytes())
+        for source in expired:
+            self.record_failure(source)
+
+    def compute_deadline_us(self) -> int:
+        deadlines_us = [due_us for _, due_us in self._list_deadlines()]
+        return min(deadlines_us, default=self._now_us + self.retry_us)
+
+    def _postpone_probe(self) -> None:
+        interval_us = max(self._replica.config.base_timeout_us, 4 * self._estimate_latency_us())
+        self._state.probe_us = self._now_us + interval_us
+
+    def _list_deadlines(self) -> list[tuple[SyncSource, int]]:
+        return [
+            (source, source.queries[0].sent_us + self._compute_timeout_us(source))
+            for source in self.sources.values()
+            if source.queries
+        ]
+
+    def _compute_timeout_us(self, source: SyncSource) -> int:
+        latency_us = source.latency_us or self._estimate_latency_us()
+        timeout_us = self.retry_us * self._state.backoff + 2 * latency_us
+        if source.queries and self._state.window.round_trip_us:
+            query = source.queries[0]
+            timeout_us += self.estimate_transfer_us(query.queued_bytes + query.size_bytes)
+        if self._has_shared_links:  # the answers to the host's other nodes may precede this one
+            timeout_us += _SHARED_LINK_RETRY_COUNT * self.retry_us
+        return min(timeout_us, self.retry_us * _MAX_TIMEOUT_RETRY_COUNT)
+
+    def _estimate_latency_us(self) -> int:
+        delay_us = read_exact(sources.estimate_delay_us(self._replica))
+        return delay_us or self._state.window.round_trip_us

@@ -1,0 +1,57 @@
+"""The first attempts to fill a gap of a few rounds, which need no download and no exact times.
+
+Most gaps are that short. The nodes that have one send equal queries and get equal responses, so
+simulated nodes share these steps.
+"""
+
+from gact.consensus import sources
+from gact.consensus.effects import Send
+from gact.consensus.messages import SyncQuery
+from gact.consensus.replica import Replica
+from gact.consensus.sync.pool import get_retry_us
+from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
+from gact.core.environment import Register
+
+MAX_SHORT_GAP_ROUND_COUNT = 8
+_MAX_ATTEMPT_COUNT = 2
+_MAX_RESPONSE_BYTES = 2 << 20
+
+ATTEMPT_COUNT = Register("short_sync_attempt_count")  # since the tip last advanced
+_SOURCES = [Register(f"short_sync_source_{index}") for index in range(_MAX_ATTEMPT_COUNT)]
+_QUERY_TIME = Register("short_sync_query_us")
+
+
+def send_queries(replica: Replica) -> int | None:
+    """Ask one more source than last time. Return the deadline, or None if a download is due."""
+    environment, config, tree = replica.environment, replica.config, replica.tree
+    count = int(environment[ATTEMPT_COUNT])
+    for register in _SOURCES[:count]:
+        sources.record_timeout(replica, environment[register])
+    if (
+        count == _MAX_ATTEMPT_COUNT
+        or replica.entry.high_qc.round - tree.tip.round > MAX_SHORT_GAP_ROUND_COUNT
+        or replica.shared.relay_tree.has_shared_links  # a download prefers the node's own host
+    ):
+        return None
+    retry_us = get_retry_us(config)
+    max_bytes = config.egress_bytes_per_s * retry_us // (MEMBER_RATE_DIVISOR * 1_000_000)
+    query = SyncQuery(
+        replica.entry.certificates,
+        tree.tip.digest,
+        tree.committed.height,
+        max_bytes=min(max_bytes, _MAX_RESPONSE_BYTES),
+    )
+    for attempt, register in enumerate(_SOURCES[: count + 1], count):
+        source = environment[register] = sources.select_source(replica, attempt)
+        replica.effects.append(Send(source, query))
+    environment[ATTEMPT_COUNT], environment[_QUERY_TIME] = count + 1, environment.now_us
+    return environment.now_us + (count + 1) * retry_us + 2 * sources.estimate_delay_us(replica)
+
+
+def record_progress(replica: Replica) -> None:
+    """A response has advanced the tip."""
+    environment = replica.environment
+    if environment[ATTEMPT_COUNT] == 1:  # after a retry, the query that it answers is unknown
+        delay_us = environment.now_us - environment[_QUERY_TIME]
+        sources.record_delay(replica, environment.sender, delay_us)
+    environment[ATTEMPT_COUNT] = 0

@@ -1,0 +1,1 @@
+"""A standing cluster, whose nodes outlive the command that starts them."""

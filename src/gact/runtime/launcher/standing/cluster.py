@@ -1,0 +1,251 @@
+"""Starts and stops a standing cluster's processes on this host."""
+
+import logging
+import os
+import time
+from collections.abc import Sequence
+from contextlib import closing, suppress
+from math import inf
+from signal import SIGCONT, SIGKILL, SIGTERM
+
+from msgspec import Struct, msgpack
+
+from gact.errors import InputError, RunError
+from gact.runtime.launcher.inspection import inspect_nodes
+from gact.runtime.launcher.jobs import AdvisorJob, MetricsJob, NodeJob
+from gact.runtime.launcher.limits import check_host_limits
+from gact.runtime.launcher.process_group import STOP_TIMEOUT_S, ProcessGroup, start_process_group
+from gact.runtime.launcher.process_locks import (
+    ADVISOR_PROCESS,
+    METRICS_PROCESS,
+    find_process,
+    get_node_name,
+    hold_process_lock,
+)
+from gact.runtime.launcher.provisioning import LOG_DIRECTORY
+from gact.runtime.launcher.standing.directory import (
+    StandingSettings,
+    check_compatibility,
+    check_public_keys,
+    read_settings,
+    update_network_constants,
+    write_settings,
+)
+from gact.runtime.launcher.standing.first_start import check_unused_disks, initialize_nodes
+from gact.runtime.launcher.standing.health import (
+    describe_halt,
+    lacks_quorum,
+    name_nodes,
+    warn_of_lost_disks,
+)
+from gact.runtime.live.launch import NodeLaunch
+from gact.spec.experiment import ExperimentSpec
+from gact.spec.plugins.consent import require_consent
+from gact.transport.membership import ClusterDirectory, Endpoint
+
+OPERATOR_PROCESS = "cluster up"  # the lock of each command that changes the directory
+_POLL_INTERVAL_S = 0.05
+_STRAGGLER_TIMEOUT_S = 3.0
+_logger = logging.getLogger(__name__)
+
+
+def start_cluster(
+    cluster: ClusterDirectory,
+    spec: ExperimentSpec,
+    nodes: Sequence[int],
+    is_new: bool = False,
+    should_wait: bool = True,
+    is_first_start: bool = False,
+) -> None:
+    """Start those of `nodes`, and of the services, that are not running.
+
+    `is_new` says that the caller has just created the directory, which implies `is_first_start`.
+    A node that fails, or does not rejoin, raises RunError after the others have been started.
+    """
+    require_consent(spec.plugins)
+    check_compatibility(cluster, spec)
+    if not is_new:
+        check_public_keys(cluster)
+    with (
+        hold_process_lock(cluster.path, OPERATOR_PROCESS),
+        closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group,
+    ):
+        settings = read_settings(cluster)
+        if is_first_start:
+            check_unused_disks(cluster, nodes)
+            stop_cluster(cluster, nodes)  # an `up` without the option may have left them waiting
+        running = _find_processes(cluster, nodes)
+        if not running:
+            settings = StandingSettings(spec=spec)
+            cluster = update_network_constants(cluster, spec)
+        elif spec != settings.spec:
+            raise InputError(f"{cluster.path}: run `gact cluster down` before changing settings")
+        stopped_nodes = [node for node in nodes if get_node_name(node) not in running]
+        check_host_limits(spec, len(stopped_nodes), cluster.path)
+        if is_new or is_first_start:
+            initialize_nodes(cluster, nodes, should_ask_peers=not is_new)
+        # The advisor publishes its address before the nodes start.
+        for name, job in _build_service_jobs(cluster, spec, nodes).items():
+            if name not in running:
+                group.spawn_process(name, msgpack.encode(job), dies_with_server=False)
+        group.wait_until_ready(spec.live.start_timeout_s)
+        failures = _spawn_nodes(cluster, spec, stopped_nodes, is_new, group)
+        failures += _wait_until_ready(group, spec.live.start_timeout_s)
+        settings.time_zero_ns = settings.time_zero_ns or time.time_ns()
+        write_settings(cluster.path, settings)
+        group.release_processes(settings.time_zero_ns)
+        warn_of_lost_disks([item for item in inspect_nodes(cluster, stopped_nodes) if item.pid])
+        if should_wait:
+            failures += _wait_for_commits(cluster, nodes, group, spec.live.start_timeout_s)
+        group.detach_processes()
+    if failures:
+        count = sum(report.pid is not None for report in inspect_nodes(cluster, nodes))
+        summary = f"{count} of this host's {len(nodes)} nodes keep running"
+        raise RunError("\n".join([*failures, f"{summary}; see {cluster.path / LOG_DIRECTORY}"]))
+
+
+def stop_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
+    """Stop `nodes`, however they were started, and the services. Return the process count."""
+    process_count = len(_find_processes(cluster, nodes))
+    for signal_number in (SIGTERM, SIGKILL):
+        for pid in _find_processes(cluster, nodes).values():
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+                os.kill(pid, SIGCONT)
+        deadline_s = time.monotonic() + STOP_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            if not _find_processes(cluster, nodes):
+                return process_count
+            time.sleep(_POLL_INTERVAL_S)
+    raise RunError(f"{cluster.path}: processes survived SIGKILL: {_find_processes(cluster, nodes)}")
+
+
+def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bool = False) -> None:
+    if not 0 <= node < cluster.config.node_count:
+        raise InputError(
+            f"{cluster.path}: unknown node id {node}; "
+            f"expected --id from 0 to {cluster.config.node_count - 1}"
+        )
+    settings = read_settings(cluster)
+    check_public_keys(cluster)
+    cluster.check_private_key(node)
+    with hold_process_lock(cluster.path, get_node_name(node)):
+        check_host_limits(settings.spec, 1, cluster.path)
+        if is_first_start:
+            initialize_nodes(cluster, [node], should_ask_peers=True)
+    warn_of_lost_disks(inspect_nodes(cluster, [node]))
+    run_job = _build_node_job(cluster, settings.spec, node, is_new=False).prepare_runner()
+    run_job(lambda: settings.time_zero_ns or time.time_ns())
+
+
+def _build_node_job(
+    cluster: ClusterDirectory, spec: ExperimentSpec, node: int, is_new: bool
+) -> NodeJob:
+    launch = NodeLaunch(
+        node=node,
+        cluster_directory=str(cluster.path),
+        data_directory=str(cluster.get_data_directory(node)),
+        spec=spec,
+        is_first_start=is_new,
+    )
+    return NodeJob(launch)
+
+
+def _build_service_jobs(
+    cluster: ClusterDirectory, spec: ExperimentSpec, nodes: Sequence[int]
+) -> dict[str, Struct]:
+    jobs: dict[str, Struct] = {}
+    if spec.advisor.kind != "none":
+        jobs[ADVISOR_PROCESS] = AdvisorJob(spec, str(cluster.path), len(nodes))
+    if spec.live.metrics_port is not None:
+        endpoint = Endpoint(cluster.membership.endpoints[nodes[0]].host, spec.live.metrics_port)
+        jobs[METRICS_PROCESS] = MetricsJob(str(cluster.path), tuple(nodes), endpoint)
+    return jobs
+
+
+def _find_processes(cluster: ClusterDirectory, nodes: Sequence[int]) -> dict[str, int]:
+    names = (*map(get_node_name, nodes), ADVISOR_PROCESS, METRICS_PROCESS)
+    return {name: pid for name in names if (pid := find_process(cluster.path, name))}
+
+
+def _spawn_nodes(
+    cluster: ClusterDirectory,
+    spec: ExperimentSpec,
+    nodes: Sequence[int],
+    is_new: bool,
+    group: ProcessGroup,
+) -> list[str]:
+    """Return a message for each node that has no usable key."""
+    failures = []
+    for node in nodes:
+        try:
+            cluster.check_private_key(node)
+        except InputError as error:
+            failures.append(f"node {node} cannot start: {error}")
+        else:
+            job = _build_node_job(cluster, spec, node, is_new)
+            group.spawn_process(get_node_name(node), msgpack.encode(job), dies_with_server=False)
+    return failures
+
+
+def _wait_until_ready(group: ProcessGroup, timeout_s: float) -> list[str]:
+    """Return a message for each failure, which must not keep the other nodes from starting."""
+    failures: list[str] = []
+    deadline_s = time.monotonic() + timeout_s
+    while True:
+        try:
+            group.wait_until_ready(max(0, round(deadline_s - time.monotonic(), 1)))
+        except RunError as error:
+            if not group.exits:
+                return [*failures, str(error)]
+        if not group.exits:
+            return failures
+        failures += _take_failures(group)
+
+
+def _take_failures(group: ProcessGroup) -> list[str]:
+    exits, group.exits = group.exits, []
+    return [event.describe_failure() for event in exits if event.status]
+
+
+def _wait_for_commits(
+    cluster: ClusterDirectory, nodes: Sequence[int], group: ProcessGroup, timeout_s: float
+) -> list[str]:
+    """Wait for a new block, and for each lost disk's durable rejoin. Return the failures.
+
+    A node with an intact disk gets only a short time after the first, because it may be one of
+    the specification's faulty nodes.
+    """
+    failures: list[str] = []
+    first_heights: dict[int, int] = {}
+    committing_nodes: set[int] = set()
+    lost_nodes: set[int] = set()
+    deadline_s, grace_end_s = time.monotonic() + timeout_s, inf
+    while True:
+        time.sleep(_POLL_INTERVAL_S)
+        group.poll_events()
+        failures += _take_failures(group)
+        reports = inspect_nodes(cluster, nodes)
+        for report in reports:
+            height = report.committed_height
+            if report.disk != "intact":
+                lost_nodes.add(report.node)
+            # A commit after the status "intact" shows that the write of that status has returned.
+            elif report.is_caught_up and height > first_heights.setdefault(report.node, height):
+                committing_nodes.add(report.node)
+        waiting_nodes = {report.node for report in reports if report.pid} - committing_nodes
+        rejoining_nodes = waiting_nodes & lost_nodes
+        is_settled = (committing_nodes and not rejoining_nodes) or lacks_quorum(cluster, reports)
+        now_s = time.monotonic()
+        grace_end_s = min(grace_end_s, now_s + _STRAGGLER_TIMEOUT_S) if is_settled else inf
+        if not waiting_nodes or now_s > min(deadline_s, grace_end_s):
+            break
+    if rejoining_nodes:
+        failures.append(f"{name_nodes(rejoining_nodes)} did not rejoin after losing a disk")
+    if halt := describe_halt(cluster, reports):
+        return [*failures, halt]
+    if not committing_nodes:
+        return [*failures, f"no block was committed within live.start_timeout_s = {timeout_s:g}"]
+    if lagging_nodes := waiting_nodes - lost_nodes:
+        _logger.warning("warning: %s did not catch up yet", name_nodes(lagging_nodes))
+    return failures

@@ -1,0 +1,130 @@
+"""A node's first start, the only time at which an empty disk counts as intact.
+
+No file can say that a node has never run, because a copy of the directory would say so again. So
+the operator declares it, and these checks refuse a declaration that is visibly false. They cannot
+replace it: a Byzantine leader may withhold the only certificate that the node has signed.
+"""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack, closing
+
+from gact.consensus.messages import Certificates, RestartAnswer, RestartQuery
+from gact.consensus.records import RecoveredState
+from gact.consensus.restart.epochs import build_initial_state
+from gact.consensus.shared import SharedWork
+from gact.crypto.bitmaps import has_node
+from gact.errors import InputError
+from gact.runtime.launcher.node_disks import initialize_disk
+from gact.runtime.launcher.ports import reserve_ports
+from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
+from gact.storage.damage import erase_files
+from gact.storage.disk import DiskDirectory
+from gact.storage.inspection import read_disk
+from gact.storage.signing import SignedRounds, SigningRecord
+from gact.storage.signing_file import read_signing_record
+from gact.transport.membership import ClusterDirectory
+from gact.transport.packets import Packet
+from gact.transport.tcp import TcpTransport
+
+_MIN_QUERY_TIMEOUT_S = 2.0
+_ADVICE = "run the command without --first-start: a node with a lost disk then rejoins safely"
+_logger = logging.getLogger(__name__)
+
+
+def read_initial_state(cluster: ClusterDirectory) -> RecoveredState:
+    """Return what each node's disk holds at its first start in the current epoch."""
+    if cluster.membership.epoch == 0:
+        return RecoveredState()
+    path = cluster.epoch_path / CHECKPOINT_NAME
+    if not path.is_file() or (stored := read_checkpoint(DiskDirectory(path.parent))) is None:
+        raise InputError(
+            f"{path} is missing or damaged; copy it from the directory of `gact cluster recover`"
+        )
+    return build_initial_state(stored.checkpoint)
+
+
+def check_unused_disks(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+    """Refuse a node whose files show that it has run. An interrupted first start has not."""
+    initial = read_initial_state(cluster)
+    for node in nodes:
+        identity = cluster.get_disk_identity(node)
+        signed = read_signing_record(cluster.get_signing_path(node), identity) or SigningRecord()
+        state = read_disk(cluster.get_data_directory(node), identity, signed.rounds)
+        if (
+            signed.rounds != SignedRounds()
+            or state.status not in ("empty", "intact")
+            or state.checkpoint not in (None, initial.checkpoint)
+            or any(record not in initial.records for record in state.records)
+        ):
+            raise InputError(
+                f"{cluster.path}: --first-start is refused, because the data directory or the "
+                f"signing record of node {node} shows that it has run; {_ADVICE}"
+            )
+
+
+def initialize_nodes(
+    cluster: ClusterDirectory, nodes: Sequence[int], should_ask_peers: bool
+) -> None:
+    """Give the stopped `nodes` intact disks, unless a running quorum lets them rejoin instead."""
+    for node in nodes:
+        endpoint = cluster.membership.endpoints[node]
+        with ExitStack() as stack:  # the node may be running from another copy of the directory
+            reserve_ports(endpoint.host, endpoint.port, 1, stack)
+    check_unused_disks(cluster, nodes)
+    initial = read_initial_state(cluster)
+    first_round = initial.checkpoint.offer.qc.round if initial.checkpoint else 0
+    has_peers = should_ask_peers and len(nodes) < cluster.config.node_count
+    if has_peers and _has_running_quorum(cluster, nodes, first_round):
+        _logger.warning(
+            "note: a quorum already commits, and cannot show that these nodes have never signed; "
+            "they join as nodes with lost disks do"
+        )
+        return
+    for node in nodes:
+        erase_files(DiskDirectory(cluster.get_data_directory(node)))
+        initialize_disk(cluster, node, initial)
+
+
+def _has_running_quorum(cluster: ClusterDirectory, nodes: Sequence[int], first_round: int) -> bool:
+    """Raise InputError if a peer shows that one of `nodes` has signed after `first_round`."""
+    answers = asyncio.run(_query_peers(cluster, nodes))
+    verifier = SharedWork(cluster.config, cluster.membership.create_scheme()).verifier
+    has_certified = False
+    for peer, certificates in answers.items():
+        if verifier.check_certificates(certificates) is None:
+            continue
+        qc, tc = certificates.high_qc, certificates.entry_tc
+        bitmaps = [bitmap for _, bitmap in tc.groups] if tc else []
+        if qc.round > first_round:
+            has_certified = True
+            bitmaps.append(qc.voters)
+        for node in nodes:
+            if any(has_node(bitmap, node) for bitmap in bitmaps):
+                raise InputError(
+                    f"{cluster.path}: --first-start is refused, because node {peer} holds a "
+                    f"certificate that node {node} has signed; {_ADVICE}"
+                )
+    return has_certified and len(answers) >= cluster.config.quorum
+
+
+async def _query_peers(cluster: ClusterDirectory, nodes: Sequence[int]) -> dict[int, Certificates]:
+    """Return the highest certificates of each other node that answers in time."""
+    config, query = cluster.config, RestartQuery(os.urandom(16))
+    peers = set(range(config.node_count)).difference(nodes)
+    answers: dict[int, Certificates] = {}
+
+    def receive_packet(sender: int, packet: Packet) -> None:
+        if isinstance(packet.message, RestartAnswer) and sender in peers:
+            answers[sender] = packet.message.certificates
+
+    with closing(TcpTransport(cluster, nodes[0], receive_packet)) as transport:
+        deadline_s = time.monotonic() + max(_MIN_QUERY_TIMEOUT_S, config.base_timeout_us / 1e6)
+        while (missing_peers := peers - answers.keys()) and time.monotonic() < deadline_s:
+            for peer in missing_peers:
+                transport.send(peer, query)
+            await asyncio.sleep(config.resend_interval_us / 1e6)
+    return answers
