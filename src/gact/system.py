@@ -20,6 +20,10 @@ def count_available_cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
+def get_cache_directory() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "gact")
+
+
 def measure_free_bytes(path: Path) -> int:
     """Return the free space of the file system of `path`, which need not exist yet."""
     ancestors = (path, *path.absolute().parents)

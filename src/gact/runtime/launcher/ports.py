@@ -3,10 +3,11 @@
 import errno
 import secrets
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from gact.errors import RunError
+from gact.system import get_cache_directory
 
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _PREFERRED_PORTS = range(20_000, 32_768)  # between Ray's workers and the default ephemeral range
@@ -18,9 +19,11 @@ def reserve_ports(host: str, first_port: int | None, count: int, stack: ExitStac
     """Reserve `count` consecutive ports, from `first_port` if given, until `stack` closes.
 
     A reserved port is bound but not listening. A node can listen on it, but another cluster's
-    automatic selection skips it, even while that node is down.
+    automatic selection skips it, even while that node is down. That selection also skips the
+    ports of `register_ports`, unless the first half of its attempts find no others.
     """
-    for _ in range(_ATTEMPT_COUNT):
+    for attempt_index in range(_ATTEMPT_COUNT):
+        should_skip_registered = first_port is None and attempt_index < _ATTEMPT_COUNT // 2
         start = first_port or secrets.choice(list_automatic_ports(count)[:-count])
         ports = range(start, start + count)
         with ExitStack() as attempt:
@@ -28,14 +31,39 @@ def reserve_ports(host: str, first_port: int | None, count: int, stack: ExitStac
                 if not _bind_port(host, port, attempt, is_exclusive=first_port is None):
                     break
             else:
-                stack.enter_context(attempt.pop_all())
-                return ports
+                # Read after binding, because a cluster registers its ports before releasing them.
+                if not should_skip_registered or _read_registered_ports().isdisjoint(ports):
+                    stack.enter_context(attempt.pop_all())
+                    return ports
         if first_port is not None:
             raise RunError(
                 f"port {port} on {host} is in use; stop the program that listens on it, "
                 "or choose another live.base_port"
             )
     raise RunError(f"found no {count} consecutive free ports on {host}; set live.base_port")
+
+
+def register_ports(ports: range, directory: Path) -> None:
+    """Keep automatic selection away from `ports` for as long as `directory` exists.
+
+    A standing cluster needs its ports again after times in which no process of it holds them.
+    """
+    link = get_cache_directory() / "ports" / f"{ports.start}-{ports.stop}"
+    with suppress(OSError):  # a cluster runs without a writable cache
+        link.parent.mkdir(parents=True, exist_ok=True)
+        link.unlink(missing_ok=True)
+        link.symlink_to(directory.absolute())
+
+
+def _read_registered_ports() -> set[int]:
+    ports: set[int] = set()
+    for link in get_cache_directory().glob("ports/[0-9]*-[0-9]*"):
+        with suppress(OSError, ValueError):
+            if link.exists():
+                ports.update(range(*map(int, link.name.split("-"))))
+            else:
+                link.unlink()
+    return ports
 
 
 def list_automatic_ports(count: int) -> range:

@@ -18,7 +18,7 @@ from gact.errors import GactError, InputError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import Document, read_document, write_document
 from gact.runtime.launcher.limits import raise_descriptor_limit
-from gact.runtime.launcher.ports import reserve_ports
+from gact.runtime.launcher.ports import register_ports, reserve_ports
 from gact.runtime.launcher.provisioning import (
     LOOPBACK_ADDRESS,
     get_configured_port,
@@ -64,9 +64,11 @@ def create_standing_cluster(path: Path, spec: ExperimentSpec) -> ClusterDirector
     if path.exists() and not was_interrupted and (not path.is_dir() or any(path.iterdir())):
         raise InputError(f"--directory {path}: expected a new or empty directory")
     raise_descriptor_limit(spec)
-    endpoints = _choose_endpoints(spec)
-    try_advisor(spec)
-    path.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as port_reservations:
+        endpoints = _choose_endpoints(spec, port_reservations)
+        try_advisor(spec)
+        path.mkdir(parents=True, exist_ok=True)
+        register_ports(range(endpoints[0].port, endpoints[-1].port + 1), path)
     write_settings(path, StandingSettings(spec=spec))  # marks a creation that may be interrupted
     write_settings(path, StandingSettings(spec=_copy_advisor(spec, path)))
     return provision_cluster(spec, path, endpoints)
@@ -168,13 +170,12 @@ def _check_faults(spec: ExperimentSpec) -> None:
             )
 
 
-def _choose_endpoints(spec: ExperimentSpec) -> list[Endpoint]:
+def _choose_endpoints(spec: ExperimentSpec, port_reservations: ExitStack) -> list[Endpoint]:
     hosts = spec.live.hosts or (LOOPBACK_ADDRESS,)
     node_count = spec.cluster.node_count
     base_port = get_configured_port(spec, 0)
     if len(hosts) == 1:
-        with ExitStack() as stack:
-            base_port = reserve_ports(hosts[0], base_port, node_count, stack).start
+        base_port = reserve_ports(hosts[0], base_port, node_count, port_reservations).start
     elif base_port is None:
         raise InputError(f"live.hosts = {list(hosts)}: several hosts need live.base_port too")
     node_ranges = split_nodes(node_count, [1] * len(hosts))
