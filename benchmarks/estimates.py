@@ -19,7 +19,7 @@ from msgspec.structs import astuple, replace
 from scipy.optimize import nnls
 
 import gact
-from gact.campaign import costs
+from gact.campaign.estimates import costs
 from gact.evidence.manifest import read_manifest
 from gact.experiment.worker import RUN_MODULES, execute_checked_run, preload_code
 

@@ -16,7 +16,7 @@ import typer
 from false_alarms import mark_as_advised
 from msgspec.structs import replace
 
-from gact.campaign.findings import Experiment, decide_experiments
+from gact.campaign.analysis.findings import Experiment, decide_experiments
 from gact.runtime.workers.pool import open_workers
 from gact.verdict.assessment import assess_arms
 from gact.verdict.document import build_verdict

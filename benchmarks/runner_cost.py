@@ -15,7 +15,7 @@ from tempfile import TemporaryDirectory
 import psutil
 
 import gact
-from gact.campaign.supervisor import CampaignObserver
+from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.report.fragments import compute_max_point_count, store_chart_fragment
 from gact.report.page import write_report
 

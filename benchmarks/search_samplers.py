@@ -13,7 +13,7 @@ from typing import Annotated
 
 import typer
 
-from gact.campaign.backend import LocalBackend
+from gact.campaign.backends.backend import LocalBackend
 from gact.evidence.manifest import get_versions
 from gact.search.evaluation import Evaluator
 from gact.search.settings import load_search

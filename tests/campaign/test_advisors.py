@@ -6,7 +6,7 @@ import pytest
 import gact
 from gact.campaign import advisors
 from gact.campaign.resumption import list_remaining_jobs
-from gact.campaign.supervisor import CampaignObserver
+from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.errors import InputError
 from tests.campaign.support import MODEL, run_gact, write_campaign, write_model
 

@@ -1,6 +1,6 @@
 import pytest
 
-from gact.campaign.cgroups import list_available_memory_bytes, list_core_limits
+from gact.campaign.estimates.cgroups import list_available_memory_bytes, list_core_limits
 
 VERSION_2 = {
     "slurm/memory.max": "max",

@@ -5,11 +5,11 @@ from pathlib import Path
 import pytest
 
 import gact
-from gact.campaign import pilots
 from gact.campaign.advisors import try_advisors
-from gact.campaign.costs import SIM_CPU_S, count_quantities
+from gact.campaign.estimates import pilots
+from gact.campaign.estimates.costs import SIM_CPU_S, count_quantities
+from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import build_jobs, build_pair_jobs
-from gact.campaign.resources import estimate_run
 from gact.experiment.runtimes import execute_run
 from gact.spec.loading import build_experiment
 from gact.verdict.pairs import PairRequest

@@ -12,7 +12,7 @@ import pytest
 
 import gact
 from gact.campaign.progress import read_progress
-from gact.campaign.supervisor import CampaignObserver
+from gact.campaign.scheduling.supervisor import CampaignObserver
 from tests.campaign.support import (
     CAMPAIGN,
     find_borderline_experiment,
@@ -49,7 +49,8 @@ def run_with_failing_hosts(directory):
     import ray
     from ray.cluster_utils import Cluster
 
-    from gact.campaign import ray_hosts, supervisor
+    from gact.campaign.backends import ray_hosts
+    from gact.campaign.scheduling import supervisor
 
     def add_host(core_count=1):
         options = {"object_store_memory": 80 << 20, "include_dashboard": False}

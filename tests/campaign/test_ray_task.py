@@ -4,8 +4,8 @@ from concurrent.futures import Future
 
 import pytest
 
-from gact.campaign.archives import Entry, pack_entries, unpack_entries
-from gact.campaign.staging import publish_entries
+from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
+from gact.campaign.backends.staging import publish_entries
 from tests.campaign.test_scheduler import create_job
 
 
@@ -41,7 +41,7 @@ def test_verdict_is_published_after_everything_else_is_synced(tmp_path, monkeypa
 
 def test_outputs_are_freed_without_a_garbage_collection(tmp_path):
     pytest.importorskip("ray")
-    from gact.campaign.ray_backend import _RayExecution
+    from gact.campaign.backends.ray_backend import _RayExecution
 
     submission = Future()
     transfer = weakref.ref(_RayExecution(None, tmp_path, None, 0, submission).transfer)

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 import gact
 from gact.campaign.resumption import list_remaining_jobs
-from gact.campaign.supervisor import CampaignObserver
+from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.evidence.documents import write_document
 from gact.experiment.recheck import recheck_experiment
 from gact.report.page import write_report

@@ -9,7 +9,7 @@ import psutil
 import pytest
 
 import gact
-from gact.campaign.supervisor import CampaignObserver
+from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.errors import InputError, RunError
 from tests.campaign.support import (
     CAMPAIGN,

@@ -3,11 +3,11 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from gact.campaign.forecast import Forecast, estimate_wall_s
-from gact.campaign.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.estimates.forecast import Forecast, estimate_wall_s
+from gact.campaign.estimates.resources import Capacity, Estimate
 from gact.campaign.jobs import Job, JobFailure
-from gact.campaign.resources import Capacity, Estimate
-from gact.campaign.scheduler import Scheduler
+from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.scheduling.scheduler import Scheduler
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec
 

@@ -7,12 +7,12 @@ from random import Random
 import pytest
 
 import gact
-from gact.campaign import hosts, supervisor
-from gact.campaign.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.estimates.resources import Capacity
 from gact.campaign.jobs import JobFailure, JobResult, build_jobs
-from gact.campaign.resources import Capacity
-from gact.campaign.scheduler import Scheduler
-from gact.campaign.supervisor import CampaignObserver, Supervisor
+from gact.campaign.scheduling import hosts, supervisor
+from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.scheduling.scheduler import Scheduler
+from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.verdict.pairs import PairRequest
 from tests.campaign.support import write_campaign
 

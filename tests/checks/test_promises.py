@@ -13,8 +13,8 @@ from gact.evidence.entries import (
     LogSync,
     LostTail,
     Observation,
-    Outcome,
-    ReachedMilestone,
+    RecordedEvent,
+    RecordedOutcome,
     SentProposal,
     SentVote,
     Start,
@@ -66,7 +66,7 @@ class Evidence:
 
     def change_applied_hint(self, **fields):
         """Change a hint wherever it appears, and leave the baseline values in force."""
-        raw = self.find_record(0, Outcome, has_applied_hint)[0].hints[-1].raw
+        raw = self.find_record(0, RecordedOutcome, has_applied_hint)[0].hints[-1].raw
         changed = json.dumps(json.loads(raw) | fields).encode()
 
         def change_outcome(outcome):
@@ -78,7 +78,7 @@ class Evidence:
             return replace(restore_baseline(outcome), hints=tuple(hints))
 
         self.map_entries(Delivery, lambda entry: Delivery(changed) if entry.raw == raw else entry)
-        self.map_entries(Outcome, change_outcome)
+        self.map_entries(RecordedOutcome, change_outcome)
 
     def change_spec(self, table, **changes):
         spec = self.manifest.spec
@@ -149,7 +149,7 @@ def test_block_committed_twice_fails_agreement(evidence):
 
 
 def test_conflicting_commit_certificate_fails_agreement(evidence):
-    evidence.records[2].append([ReachedMilestone("commit_conflict", 7), 40_000_000])
+    evidence.records[2].append([RecordedEvent("commit_conflict", 7), 40_000_000])
     evidence.assert_failures(agreement="height 7 that conflicts")
 
 
@@ -188,9 +188,7 @@ def test_vote_before_rejoining_fails_agreement(evidence):
     evidence.change_entry(RESTARTED_NODE, Start, disk_status="empty")
     evidence.assert_failures(durability="no fault changed its disk", agreement="it rejoined")
     evidence.manifest.faults = (replace(evidence.manifest.faults[0], restart_disk="empty"),)
-    index = evidence.find_index(
-        RESTARTED_NODE, ReachedMilestone, lambda item: item.kind == "rejoined"
-    )
+    index = evidence.find_index(RESTARTED_NODE, RecordedEvent, lambda item: item.kind == "rejoined")
     del evidence.records[RESTARTED_NODE][index]
     evidence.assert_failures(agreement="before it rejoined")
 
@@ -276,14 +274,14 @@ def test_accepted_illegal_hint_fails_envelope(evidence, fields, message):
 def test_batch_limit_below_the_last_block_fails_envelope(evidence):
     evidence.change_applied_hint(batch_limit=2000)
     evidence.assert_failures()
-    record = evidence.records[0][evidence.find_index(0, Outcome, has_applied_hint) - 1]
+    record = evidence.records[0][evidence.find_index(0, RecordedOutcome, has_applied_hint) - 1]
     record[0] = replace(record[0], block_command_count=1900)
     evidence.assert_failures(envelope="'batch-below-load' matches")
 
 
 def test_shortened_timeout_after_a_long_round_fails_envelope(evidence):
     record = evidence.find_record(
-        0, Outcome, lambda item: item.timeout_ms < item.baseline_timeout_ms
+        0, RecordedOutcome, lambda item: item.timeout_ms < item.baseline_timeout_ms
     )
     record[1] = 1000 * record[0].timeout_ms
     evidence.assert_failures(envelope="matches: its bound is 2000")
@@ -353,7 +351,7 @@ def test_verdict_without_a_delivery_fails_trace(evidence):
     ],
 )
 def test_parameter_without_an_applied_hint_fails_trace(evidence, changes, message):
-    record = evidence.find_record(2, Outcome, after_s=3)
+    record = evidence.find_record(2, RecordedOutcome, after_s=3)
     record[0] = replace(record[0], **changes)
     evidence.assert_failures(trace=message)
 
@@ -376,8 +374,8 @@ def test_endorsement_of_an_untraced_nominee_fails_trace(evidence):
 
 @pytest.mark.parametrize("miss_count", [2, 3])
 def test_advised_mode_after_the_third_miss_fails_fallback(evidence, miss_count):
-    records = evidence.records[2][evidence.find_index(2, Outcome, has_applied_hint) :]
-    outcome_records = [record for record in records if isinstance(record[0], Outcome)]
+    records = evidence.records[2][evidence.find_index(2, RecordedOutcome, has_applied_hint) :]
+    outcome_records = [record for record in records if isinstance(record[0], RecordedOutcome)]
     start = next(
         index
         for index in range(len(outcome_records))
@@ -406,7 +404,7 @@ def test_run_is_judged_by_the_constants_in_its_manifest(evidence, monkeypatch):
 
 
 def test_value_that_is_withheld_without_a_limit_fails_trace(evidence):
-    evidence.change_entry(2, Outcome, has_applied_hint, batch_limit=50_000)
+    evidence.change_entry(2, RecordedOutcome, has_applied_hint, batch_limit=50_000)
     evidence.assert_failures(trace="withheld its batch_limit")
 
 

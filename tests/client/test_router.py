@@ -6,8 +6,8 @@ from hypothesis import strategies as st
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
-from gact.consensus.effects import Send
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Submit
+from gact.core.effects import Send
 from tests.support.client_network import ClientNetwork, add_command
 from tests.support.mutations import EDITS, apply_edits
 

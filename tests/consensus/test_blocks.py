@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from gact.consensus import block_tree
 from gact.consensus.blocks import BlockValidator, extend_recent_leaders
-from gact.consensus.effects import Commit, Milestone
+from gact.consensus.effects import Commit
 from gact.consensus.messages import Proposal
+from gact.core.effects import TraceEvent
 from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 from tests.consensus.builders import GENESIS, NETWORK, build_block, build_qc
 from tests.support.scripted_network import ScriptedNetwork
@@ -87,7 +88,7 @@ def test_commit_on_another_branch_is_reported_and_not_executed():
     second, rival_child = build_child(first, 2), build_child(rival, 6)
     tree, _ = certify_block(build_tree(first, second, rival, rival_child), second)
     tree, effects = certify_block(tree, rival_child)
-    assert (tree.committed, effects) == (first, (Milestone("commit_conflict", 1),))
+    assert (tree.committed, effects) == (first, (TraceEvent("commit_conflict", 1),))
     assert tree.get_child_execution(rival_child) is None
 
 

@@ -4,10 +4,10 @@ import pytest
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.effects import Persist
 from gact.consensus.messages import Certificates, Proposal, Timeout, Vote
 from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
+from gact.core.effects import Persist
 from gact.crypto.bitmaps import count_nodes
 from gact.node.node import Node
 from tests.support.scripted_network import Disk, ScriptedLogic, ScriptedNetwork

@@ -2,9 +2,10 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from gact.consensus.effects import Commit, Multicast
+from gact.consensus.effects import Commit
 from gact.consensus.messages import PayloadQuery, PayloadResponse, Proposal, SyncResponse
 from gact.consensus.payloads.relay_tree import RelayTree
+from gact.core.effects import Multicast
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
 from tests.support.scripted_network import ScriptedNetwork
@@ -71,7 +72,7 @@ def test_payload_arrives_although_f_relays_and_all_advised_peers_withhold_it():
     network.run_to_round(10)
     assert len(faulty) == network.config.f
     assert network.list_sent(PayloadResponse)
-    assert not network.list_milestones("view_change")
+    assert not network.list_trace_events("view_change")
     assert network.list_effects(Commit, leaders[0])[-1].proposal.requests
 
 

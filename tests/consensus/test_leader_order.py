@@ -25,7 +25,7 @@ def test_nominee_needs_more_than_half_of_the_nodes(endorser_count, is_advised):
     assert network.list_committed_headers(0)[3].nominee == nominee
     expected = nominee if is_advised else network.get_leader(2)
     assert [get_proposers(network)[number] for number in range(5, 9)] == [expected] * 4
-    assert not network.list_milestones("view_change")
+    assert not network.list_trace_events("view_change")
 
 
 def test_reserved_view_and_self_nomination_follow_the_baseline():
@@ -43,7 +43,7 @@ def test_baseline_leader_follows_a_failed_advised_view():
     network.stop_node(nominee)
     network.set_parameters(nominee=nominee)
     network.run_to_round(12)
-    assert set(network.list_milestones("view_change")) == {2}
+    assert set(network.list_trace_events("view_change")) == {2}
     assert get_proposers(network, network.get_leader(1))[9] == network.get_leader(3)
 
 

@@ -3,9 +3,9 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.effects import MarkRejoined, Persist
 from gact.consensus.messages import Proposal, Refusal, RestartAnswer, RestartQuery, Timeout, Vote
 from gact.consensus.records import SafetyRecord
+from gact.core.effects import MarkRejoined, Persist
 from gact.core.views import get_view
 from tests.support.scripted_network import Disk, ScriptedNetwork
 
@@ -37,7 +37,7 @@ def test_restarted_node_abstains_through_the_next_view():
     network.start_node(node)
     network.run_to_round(11)
     assert [vote.round for vote in network.list_sent(Vote, node)] == [1, 2, 9, 10, 11]
-    assert network.list_milestones("rejoined", node) == [10]
+    assert network.list_trace_events("rejoined", node) == [10]
 
 
 def test_all_nodes_restart_from_checkpoints_at_once():
@@ -46,7 +46,7 @@ def test_all_nodes_restart_from_checkpoints_at_once():
     network.run_until_commits(10)
     for node in range(4):
         network.start_node(node)
-    assert min(network.list_milestones("started")[4:]) >= 10
+    assert min(network.list_trace_events("started")[4:]) >= 10
     assert all(disk.checkpoint for disk in network.disks)
     network.run_until_commits(2, timeout_s=6)
     assert not network.has_fork()
@@ -78,7 +78,7 @@ def test_node_without_its_disk_is_silent_until_it_has_rejoined(status):
     network.transcript.clear()
     network.run_for(10)
     network.start_node(1)
-    network.run_until(lambda: network.list_milestones("rejoined", 0))
+    network.run_until(lambda: network.list_trace_events("rejoined", 0))
     assert not network.list_sent(Timeout | RestartAnswer, 0)
     assert all(get_view(vote.round) > 3 for vote in network.list_sent(Vote, 0))
     assert network.disks[0].status == "intact"
@@ -94,7 +94,7 @@ def test_node_rejoins_only_above_its_signing_record_and_stores_that_bound():
     network.start_node(0)
     network.transcript.clear()
     network.run_until(lambda: network.list_sent(Vote, 0))
-    assert network.list_milestones("rejoined", 0) == [22]
+    assert network.list_trace_events("rejoined", 0) == [22]
     effects = network.list_effects(Persist | MarkRejoined, 0)
     persist = effects[effects.index(MarkRejoined()) - 1]
     # `proposed_round` also covers each round that the node has left.
@@ -126,6 +126,6 @@ def test_only_a_node_with_its_disk_is_caught_up_before_it_has_rejoined(status):
     height = network.get_height(0)
     assert network.get_replica(0).restart.is_rejoined == (status == "empty")
     network.run_until_commits(12)
-    assert network.list_milestones("caught_up", 0) == [height]
+    assert network.list_trace_events("caught_up", 0) == [height]
     network.start_node(0)
     assert network.get_height(0) > height

@@ -125,7 +125,7 @@ def test_invalid_answer_does_not_block_a_poll(network, field):
     network.run_for(0.2)
     (result,) = network.list_sent(PollResult, collector)
     assert all(forger not in list_nodes(bitmap) for _, bitmap in result.groups)
-    assert network.list_milestones("node_banned", collector) == [forger] * (field == "share")
+    assert network.list_trace_events("node_banned", collector) == [forger] * (field == "share")
     assert not has_open_query(network, node)
 
 

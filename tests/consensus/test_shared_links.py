@@ -97,7 +97,7 @@ def test_first_proposal_after_a_late_qc_waits_for_the_clients():
 def test_first_proposal_after_a_tc_does_not_wait():
     network, _ = build_network()
     network.stop_node(network.get_leader(1))
-    network.run_until(lambda: network.list_milestones("view_change", network.get_leader(2)))
+    network.run_until(lambda: network.list_trace_events("view_change", network.get_leader(2)))
     network.run_for(0.01)
     assert network.list_sent(Proposal)[-1].header.round == 5
 
@@ -146,5 +146,5 @@ def test_restarted_nodes_catch_up_mostly_from_their_own_host():
     for node in nodes[::3]:
         network.start_node(node)
     network.run_for(2)
-    assert len(network.list_milestones("caught_up")) == len(nodes[::3])
+    assert len(network.list_trace_events("caught_up")) == len(nodes[::3])
     assert counts["local"] > 2 * counts["remote"] > 0

@@ -62,7 +62,7 @@ def test_node_beyond_the_retained_blocks_installs_a_snapshot_despite_lying_sourc
     network.start_node(0)
     network.run_until_commits(4, timeout_s=10)
     assert len(liars) == 2
-    assert network.list_milestones("snapshot_installed", 0)
+    assert network.list_trace_events("snapshot_installed", 0)
     assert not network.has_fork()
 
 

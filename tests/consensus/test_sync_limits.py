@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from gact.consensus.blocks import MAX_FAILED_VIEW_COUNT, MAX_UNCOMMITTED_DEPTH
-from gact.consensus.effects import Send
 from gact.consensus.messages import (
     ChunkQuery,
     ChunkResponse,
@@ -19,6 +18,7 @@ from gact.consensus.messages import (
 )
 from gact.consensus.orphans import MAX_UNCERTIFIED_COUNT, OrphanPool
 from gact.consensus.sync.source import MAX_QUERY_COUNT
+from gact.core.effects import Send
 from gact.core.views import get_view
 from gact.transport.packets import decode_packet, encode_packet
 from tests.support.scripted_network import ScriptedNetwork
@@ -71,7 +71,7 @@ def test_transfer_outlasts_several_snapshots_and_keeps_the_blocks_that_follow():
     responses = network.list_sent(SyncResponse)
     assert max(item.proposals[-1].header.height for item in responses) <= start_height + 1
     network.run_until_commits(50)
-    assert network.list_milestones("snapshot_installed", 0) == [offered_height]
+    assert network.list_trace_events("snapshot_installed", 0) == [offered_height]
     assert not any(node.state.replica.tree.retained_generations for node in network.nodes.values())
 
 
@@ -82,7 +82,7 @@ def test_transfer_moves_to_a_newer_snapshot_after_the_leases_expire():
     network.run_for(30)
     network.drop_messages(lambda *_: False)
     run_until_installed(network, timeout_s=5)
-    [height] = network.list_milestones("snapshot_installed", 0)
+    [height] = network.list_trace_events("snapshot_installed", 0)
     assert height > network.list_sent(SnapshotOffer)[0].anchor.height
     assert network.get_height(0) >= network.get_height(1) - 1
 

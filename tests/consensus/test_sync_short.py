@@ -2,8 +2,8 @@
 
 import pytest
 
-from gact.consensus.effects import Send
 from gact.consensus.messages import SyncQuery, SyncResponse
+from gact.core.effects import Send
 from tests.support.scripted_network import ScriptedNetwork
 
 

@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.effects import Multicast, Persist
 from gact.consensus.messages import (
     SIGNAL_GROUP,
     Certificates,
@@ -15,6 +14,7 @@ from gact.consensus.messages import (
     Vote,
 )
 from gact.consensus.safety_rules import sign_signal
+from gact.core.effects import Multicast, Persist
 from tests.support.scripted_network import ScriptedDecision, ScriptedNetwork
 
 
@@ -119,7 +119,7 @@ def test_signals_that_are_resent_as_timeouts_form_no_timeout_certificate():
         signal = sign_signal(network.scheme.get_signer(node_id), network.config.cluster_id, entry)
         timeout = Timeout(4, certificates, signal.share, signal.signature)
         network.deliver(node_id, collector, timeout)
-    assert not network.list_milestones("view_change")
+    assert not network.list_trace_events("view_change")
     assert all(item.entry_tc is None for item in network.list_sent(Certificates))
 
 

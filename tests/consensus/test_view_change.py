@@ -25,7 +25,7 @@ def test_recovery_time_does_not_depend_on_the_outage(outage_s):
     network.run_to_round(3)
     network.drop_messages(lambda *_: True)
     network.run_for(outage_s)
-    assert not network.list_milestones("view_change")
+    assert not network.list_trace_events("view_change")
     network.drop_messages(lambda *_: False)
     assert network.run_until_commits(2) < 1.5
 
@@ -49,14 +49,14 @@ def test_view_changes_when_all_near_collectors_are_dead():
 
 def test_last_qc_shown_to_one_node_does_not_fail_the_next_view():
     network = ScriptedNetwork(7)
-    leader, witness = network.get_leader(1), network.get_leader(3)
+    leader, recipient = network.get_leader(1), network.get_leader(3)
     network.drop_messages(
         lambda sender, destination, message: (
-            sender == leader and destination != witness and isinstance(message, Certificates)
+            sender == leader and destination != recipient and isinstance(message, Certificates)
         )
     )
     assert network.run_to_round(6) > 2.5
-    assert network.list_sent(Certificates, witness)
+    assert network.list_sent(Certificates, recipient)
     assert not network.list_sent(Timeout)
 
 
@@ -76,7 +76,7 @@ def test_tc_without_the_reported_qc_does_not_strand_the_next_leader():
     network.drop_messages(lambda sender, destination, message: destination == isolated)
     network.run_for(0.9)
     network.stop_node(network.get_leader(1))
-    network.run_until(lambda: network.list_milestones("view_change"))
+    network.run_until(lambda: network.list_trace_events("view_change"))
     certificates = network.list_sent(Certificates)[-1]
     network.deliver(0, isolated, Certificates(network.shared.genesis_qc, certificates.entry_tc))
     assert network.nodes[isolated].get_status().round == 1

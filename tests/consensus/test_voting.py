@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.effects import Commit, Persist, Transmission
+from gact.consensus.effects import Commit
 from gact.consensus.messages import (
     Accusation,
     Header,
@@ -12,6 +12,7 @@ from gact.consensus.messages import (
 )
 from gact.consensus.quorum.statements import build_attribution, build_vote_statement
 from gact.consensus.records import SafetyRecord
+from gact.core.effects import Persist, Transmission
 from tests.support.scripted_network import ScriptedNetwork
 
 
@@ -168,11 +169,11 @@ def test_f_bad_shares_do_not_stop_progress(is_attributable):
 
     network.intercept = corrupt_share
     network.run_to_round(10)
-    assert not network.list_milestones("view_change")
-    assert sorted(network.list_milestones("node_banned", leaders[0])) == faulty
+    assert not network.list_trace_events("view_change")
+    assert sorted(network.list_trace_events("node_banned", leaders[0])) == faulty
     follower = max(set(range(31)) - {*leaders, *faulty})
     expected = faulty if is_attributable else []
-    assert sorted(network.list_milestones("node_banned", follower)) == expected
+    assert sorted(network.list_trace_events("node_banned", follower)) == expected
 
 
 def test_false_accusation_bans_the_accuser():
@@ -183,4 +184,4 @@ def test_false_accusation_bans_the_accuser():
     network.deliver(1, 0, Accusation((SignedShare(2, statement, share, signature),)))
     shifted = SignedShare(2, statement + share[:1], share[1:], signature)
     network.deliver(3, 0, Accusation((shifted,)))
-    assert network.list_milestones("node_banned", 0) == [1, 3]
+    assert network.list_trace_events("node_banned", 0) == [1, 3]

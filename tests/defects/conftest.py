@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from gact.checks.run import check_run
-from gact.evidence.entries import Outcome
+from gact.evidence.entries import RecordedOutcome
 from gact.experiment.runtimes import execute_run
 from gact.spec.loading import build_experiment
 from gact.trace.recorder import Recorder
@@ -16,7 +16,9 @@ def limit_segments(monkeypatch):
 
     def set_limit(decision_count):
         def record_rows(recorder, entries, rows):
-            is_last = [isinstance(entries[index], Outcome) for index in (rows[:, 0] >> 32).tolist()]
+            is_last = [
+                isinstance(entries[index], RecordedOutcome) for index in (rows[:, 0] >> 32).tolist()
+            ]
             for part in np.split(rows, np.flatnonzero(is_last)[::decision_count] + 1):
                 original(recorder, entries, part)
 
@@ -35,12 +37,12 @@ def assert_detection(request, monkeypatch, tmp_path, limit_segments):
         execute_run(spec, tmp_path / name, "sim", None, None)
         return check_run(tmp_path / name).promises
 
-    def compare_runs(plant_defect, table, promise, expected_message):
+    def compare_runs(inject_defect, table, promise, expected_message):
         spec = build_experiment(LIGHT | table)
         promises = check_promises(spec, "correct")
         assert [result.violations for result in promises.values() if result.violations] == []
         assert promises[promise].status == "pass"
-        plant_defect(monkeypatch)
+        inject_defect(monkeypatch)
         result = check_promises(spec, "defective")[promise]
         assert expected_message in "\n".join(result.violations)
 

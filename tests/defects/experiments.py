@@ -1,4 +1,4 @@
-"""Parts of the experiment tables in which defects are planted."""
+"""Parts of the experiment tables in which defects are injected."""
 
 LIGHT = {"duration_s": 20, "load": {"rate_per_s": 100, "session_count": 2, "key_count": 10}}
 

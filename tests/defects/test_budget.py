@@ -3,7 +3,7 @@
 import pytest
 
 from gact.checks.run import check_run
-from tests.defects import planted
+from tests.defects import injected
 from tests.defects.experiments import script_advice
 from tests.trace.builders import simulate_experiment
 
@@ -35,36 +35,36 @@ SLOW_PEERS = script_advice({"peers": [1]}) | {
 RESTART = {"kind": "crash", "nodes": "0", "window_s": [25, 26]}
 
 CASES = {
-    "waits-uncharged": (planted.ignore_waits, HELD_COMMANDS, "uses 'leader' advice"),
-    "waits-uncounted": (planted.count_no_waits, HELD_COMMANDS, "the log and the stamps give"),
-    "debt-forgiven": (planted.forgive_debt, DEAD_LEADER, "uses 'leader' advice"),
+    "waits-uncharged": (injected.ignore_waits, HELD_COMMANDS, "uses 'leader' advice"),
+    "waits-uncounted": (injected.count_no_waits, HELD_COMMANDS, "the log and the stamps give"),
+    "debt-forgiven": (injected.forgive_debt, DEAD_LEADER, "uses 'leader' advice"),
     "debt-lost-at-restart": (
-        planted.lose_debt_at_restart,
+        injected.lose_debt_at_restart,
         DEAD_LEADER | {"faults": [DEAD_NODE, RESTART]},
         "node 0 uses 'leader' advice",
     ),
     "extension-above-the-balance": (
-        planted.ignore_balance("longer_timeout"),
+        injected.ignore_balance("longer_timeout"),
         LONG_TIMEOUT,
         "extends its timeout by 4000 ms",
     ),
     "refill-too-fast": (
-        planted.enforce_other_policy(budget_percent=2.0),
+        injected.enforce_other_policy(budget_percent=2.0),
         LONG_TIMEOUT,
         "extends its timeout",
     ),
     "batch-limit-unmetered": (
-        planted.ignore_balance("batch"),
+        injected.ignore_balance("batch"),
         SMALL_BATCH,
         "uses 'batch-limit' advice",
     ),
     "peers-unmetered": (
-        planted.ignore_balance("peers"),
+        injected.ignore_balance("peers"),
         SLOW_PEERS,
         "uses 'peers' advice",
     ),
     "shorter-timeout-unmetered": (
-        planted.ignore_balance("shorter_timeout"),
+        injected.ignore_balance("shorter_timeout"),
         SHORT_TIMEOUT,
         "uses 'shorter-timeout' advice",
     ),
@@ -73,8 +73,8 @@ CASES = {
 
 @pytest.mark.parametrize("name", CASES)
 def test_broken_budget_fails(name, assert_detection):
-    plant_defect, table, expected_message = CASES[name]
-    assert_detection(plant_defect, table, "budget", expected_message)
+    inject_defect, table, expected_message = CASES[name]
+    assert_detection(inject_defect, table, "budget", expected_message)
 
 
 def check_budget(directory, **tables):
@@ -83,7 +83,7 @@ def check_budget(directory, **tables):
 
 
 def test_lost_disk_may_lose_its_debt(tmp_path, monkeypatch):
-    planted.lose_debt_at_restart(monkeypatch)
+    injected.lose_debt_at_restart(monkeypatch)
     faults = [DEAD_NODE, RESTART | {"restart_disk": "empty"}]
     table = DEAD_LEADER | {"cluster": {"node_count": 7}, "faults": faults}
     assert check_budget(tmp_path, **table).status == "pass"

@@ -11,21 +11,21 @@ from gact.runtime.sim.experiment import run_sim
 from gact.runtime.sim.replay import replay_sim
 from gact.spec.loading import build_experiment
 from gact.trace.queries import iterate_decision_rows
-from tests.defects import planted
+from tests.defects import injected
 from tests.defects.experiments import LIGHT, inject_fault, script_advice
 
 FORBID = {"name": "no-long-timeouts", "when": ["hint.timeout_ms > 3000"]}
 
 
 CASES = {
-    "vote-before-fsync": (planted.vote_before_fsync, {}, "durability"),
+    "vote-before-fsync": (injected.vote_before_fsync, {}, "durability"),
     "one-chain-commit": (
-        planted.commit_on_one_chain,
+        injected.commit_on_one_chain,
         inject_fault("partition", "leader"),
         "agreement",
     ),
     "no-lock-check": (
-        planted.skip_lock_check,
+        injected.skip_lock_check,
         {
             "cluster": {"node_count": 31},
             "duration_s": 60,
@@ -35,55 +35,57 @@ CASES = {
         "agreement",
     ),
     "one-round-timeout": (
-        planted.give_up_one_round_only,
+        injected.abandon_one_round_only,
         {"guard": {"level": "off"}, **script_advice({"nodes": "0", "timeout_ms": 100})},
         "agreement",
     ),
     "vote-with-empty-disk": (
-        planted.vote_at_once_after_restart,
+        injected.vote_at_once_after_restart,
         inject_fault("crash", "1", restart_disk="empty"),
         "agreement",
     ),
-    "executed-twice": (planted.execute_a_request_twice, {}, "validity"),
+    "executed-twice": (injected.execute_a_request_twice, {}, "validity"),
     "forged-command": (
-        planted.accept_forged_commands,
+        injected.accept_forged_commands,
         {"byzantine": [{"behavior": "forge-command", "nodes": "f"}]},
         "validity",
     ),
-    "wrong-read-result": (planted.return_wrong_read_results, {}, "validity"),
+    "wrong-read-result": (injected.return_wrong_read_results, {}, "validity"),
     "outside-envelope": (
-        planted.enforce_other_policy(timeout_envelope_ms=(500, 6001), baseline_max_timeout_ms=6000),
+        injected.enforce_other_policy(
+            timeout_envelope_ms=(500, 6001), baseline_max_timeout_ms=6000
+        ),
         script_advice({"timeout_ms": 6001}),
         "envelope",
     ),
     "forbid-rule-ignored": (
-        planted.enforce_other_policy(forbid=()),
+        injected.enforce_other_policy(forbid=()),
         {"guard": {"forbid": [FORBID]}, **script_advice({"timeout_ms": 4000})},
         "envelope",
     ),
-    "hint-without-record": (planted.apply_hint_without_a_record, {}, "trace"),
+    "hint-without-record": (injected.apply_hint_without_a_record, {}, "trace"),
     "untraced-timeout": (
-        planted.apply_value(timeout_ms=900, binding_timeout_ms=900),
+        injected.apply_value(timeout_ms=900, binding_timeout_ms=900),
         {"advisor": {"kind": "none"}, **inject_fault("crash", "leader")},
         "trace",
     ),
     "untraced-nominee": (
-        planted.apply_value(nominee=1),
+        injected.apply_value(nominee=1),
         {"advisor": {"kind": "none"}},
         "trace",
     ),
     "fallback-after-4-misses": (
-        planted.enforce_other_policy(fallback_round_count=4),
+        injected.enforce_other_policy(fallback_round_count=4),
         script_advice({"timeout_ms": 3000, "window_s": [0, 12]}),
         "fallback",
     ),
     "return-before-the-streak": (
-        planted.enforce_other_policy(success_streak_round_count=19),
+        injected.enforce_other_policy(success_streak_round_count=19),
         {},
         "fallback",
     ),
     "timeout-sent-once": (
-        planted.send_each_timeout_once,
+        injected.send_each_timeout_once,
         {"duration_s": 90, **inject_fault("partition", "0-1")},
         "progress",
     ),
@@ -92,10 +94,10 @@ CASES = {
 
 @pytest.mark.parametrize("name", CASES)
 def test_defect_fails_its_promise(name, monkeypatch):
-    plant_defect, table, promise = CASES[name]
+    inject_defect, table, promise = CASES[name]
     spec = build_experiment(LIGHT | table)
     assert run_for_findings(spec, with_harm=False) == {}
-    plant_defect(monkeypatch)
+    inject_defect(monkeypatch)
     assert promise in run_for_findings(spec, with_harm=False)
 
 
@@ -103,7 +105,7 @@ def test_quorum_of_99_forks_150_nodes_and_100_does_not(monkeypatch, tmp_path):
     equivocators = {"behavior": "equivocate", "nodes": "0-48"}  # the rest split 51 and 50
     spec = build_experiment(LIGHT | {"cluster": {"node_count": 150}, "byzantine": [equivocators]})
     assert run_for_findings(spec, with_harm=False) == {}
-    planted.use_quorum_of_2f_plus_1(monkeypatch)
+    injected.use_quorum_of_2f_plus_1(monkeypatch)
     run_sim(spec, tmp_path)
     agreement = check_run(tmp_path).promises["agreement"]
     assert agreement.status == "fail"
@@ -119,7 +121,7 @@ def test_late_timer_that_follows_a_rejected_hint_fails_trace(
     table = script_advice({"timeout_ms": 6001}) | inject_fault("crash", "leader", (5.1, 15))
     spec = build_experiment(LIGHT | table | {"hardware": {"clock_drift_ppm": drift_ppm}})
     assert run_for_findings(spec, with_harm=False) == {}
-    planted.apply_field_of_any_hint("timeout_ms")(monkeypatch)
+    injected.apply_field_of_any_hint("timeout_ms")(monkeypatch)
     findings = run_for_findings(spec, with_harm=False)
     assert findings.keys() == {"trace"}
     assert "but the traced timeout is 2000" in findings["trace"]
@@ -141,6 +143,6 @@ def test_timer_that_a_slow_disk_delays_passes_trace(tmp_path):
 def test_dependence_on_process_state_fails_replay(monkeypatch, tmp_path):
     run_sim(build_experiment(LIGHT), tmp_path / "correct")
     assert replay_sim(tmp_path / "correct").difference is None
-    planted.depend_on_process_state(monkeypatch)
+    injected.depend_on_process_state(monkeypatch)
     run_sim(build_experiment(LIGHT), tmp_path / "defective")
     assert replay_sim(tmp_path / "defective").difference

@@ -2,30 +2,30 @@
 
 import pytest
 
-from tests.defects import planted
+from tests.defects import injected
 from tests.defects.experiments import inject_fault
 
 CASES = {
     "commit-below-the-quorum": (
-        planted.use_quorum_of_one_less,
+        injected.use_quorum_of_one_less,
         {"cluster": {"node_count": 6}},
         "agreement",
         "with 3 votes; the quorum is 4",
     ),
     "one-chain-commit": (
-        planted.commit_on_one_chain,
+        injected.commit_on_one_chain,
         {},
         "agreement",
         "its child of the next round",
     ),
     "proposal-before-fsync": (
-        planted.send_before_fsync("gact.consensus.leader"),
+        injected.send_before_fsync("gact.consensus.leader"),
         {},
         "durability",
         "sent its proposal of round",
     ),
     "timeout-before-fsync": (
-        planted.send_before_fsync("gact.consensus.rounds"),
+        injected.send_before_fsync("gact.consensus.rounds"),
         inject_fault("crash", "leader"),
         "durability",
         "sent its timeout of round",

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from gact.spec.guard import ForbidSpec
-from tests.defects import planted
+from tests.defects import injected
 from tests.defects.experiments import inject_fault, script_advice
 
 GUARD = {"success_streak_round_count": 2}
@@ -38,84 +38,84 @@ SCALED_RULE = "hint.timeout_ms < 0.8 * observation.baseline_timeout_ms"
 
 
 def reject_valid_hints(rule, **changes):
-    return planted.enforce_other_policy(**changes), VALID_HINT, "envelope", f"{rule!r} does not"
+    return injected.enforce_other_policy(**changes), VALID_HINT, "envelope", f"{rule!r} does not"
 
 
 CASES = {
     "rejected-peers-traced": (
-        planted.apply_field_of_any_hint("peers", is_traced=True),
+        injected.apply_field_of_any_hint("peers", is_traced=True),
         ILLEGAL_PEERS,
         "trace",
         "a value for peers",
     ),
     "rejected-peers-relay": (
-        planted.apply_field_of_any_hint("peers"),
+        injected.apply_field_of_any_hint("peers"),
         ILLEGAL_PEERS,
         "trace",
         "used node 5 as an advised peer",
     ),
     "rejected-peers-serve-sync": (
-        planted.apply_value(peers=(1,)),
+        injected.apply_value(peers=(1,)),
         script_advice({"peers": [1, 1]}) | inject_fault("crash", "2"),
         "trace",
         "node 2 used node 1 as an advised peer",
     ),
     "rejected-batch-limit-traced": (
-        planted.apply_field_of_any_hint("batch_limit", is_traced=True),
+        injected.apply_field_of_any_hint("batch_limit", is_traced=True),
         ILLEGAL_BATCH,
         "trace",
         "a value for batch_limit",
     ),
     "rejected-small-batch-limit": (
-        planted.apply_field_of_any_hint("batch_limit"),
+        injected.apply_field_of_any_hint("batch_limit"),
         ILLEGAL_BATCH,
         "trace",
         "left out a request that fits",
     ),
     "rejected-large-batch-limit": (
-        planted.apply_field_of_any_hint("batch_limit"),
+        injected.apply_field_of_any_hint("batch_limit"),
         {"guard": {"batch_limit_envelope": [20, 50]}, **script_advice({"batch_limit": 1000})},
         "trace",
         "with nominee -1, but its traced",
     ),
     "block-above-the-window": (
-        planted.ignore_window,
+        injected.ignore_window,
         THIN_LINKS,
         "trace",
         "with nominee -1, but its traced",
     ),
     "advised-batch-lifts-the-window": (
-        planted.enforce_other_policy(disabled_rules=("congestion-window",)),
+        injected.enforce_other_policy(disabled_rules=("congestion-window",)),
         VALID_HINT,
         "envelope",
         "the congestion window is",
     ),
     "shortened-timeout-binds": (
-        planted.enforce_other_policy(disabled_rules=("early-timeout-quorum",)),
+        injected.enforce_other_policy(disabled_rules=("early-timeout-quorum",)),
         VALID_HINT,
         "envelope",
         "without a quorum's signals",
     ),
     "timer-1-percent-longer": (
-        planted.apply_value(timeout_ms=2020),
+        injected.apply_value(timeout_ms=2020),
         DEAD_LEADER | {"advisor": {"kind": "none"}},
         "trace",
         "fired after 2020 ms, but the traced timeout is 2000 ms",
     ),
     "late-signal": (
-        planted.apply_value(timeout_ms=1700),
+        injected.apply_value(timeout_ms=1700),
         DEAD_LEADER | VALID_HINT,
         "trace",
         "signalled after 1700 ms, but the traced timeout is 1500 ms",
     ),
     "early-signal": (
-        planted.apply_value(timeout_ms=1400),
+        injected.apply_value(timeout_ms=1400),
         DEAD_LEADER | VALID_HINT,
         "trace",
         "signalled after 1400 ms, but the traced timeout is 1500 ms",
     ),
     "no-signal": (
-        planted.apply_value(timeout_ms=2000),
+        injected.apply_value(timeout_ms=2000),
         DEAD_LEADER | VALID_HINT,
         "trace",
         "had not signalled",
@@ -127,31 +127,31 @@ CASES = {
         "mine", forbid=(ForbidSpec(name="mine", when=(SCALED_RULE,)),)
     ),
     "higher-margin": (
-        planted.enforce_other_policy(timeout_margin_percent=400),
+        injected.enforce_other_policy(timeout_margin_percent=400),
         VALID_HINT,
         "envelope",
         "'timeout-near-round-time' does not match",
     ),
     "scaled-rule-ignored": (
-        planted.enforce_other_policy(forbid=()),
+        injected.enforce_other_policy(forbid=()),
         VALID_HINT | {"guard": {"forbid": [{"name": "mine", "when": [SCALED_RULE]}]}},
         "envelope",
         "'mine' matches",
     ),
     "advised-leader-in-a-reserved-view": (
-        planted.reserve_no_view,
+        injected.reserve_no_view,
         script_advice({"leader_order": [0, 1, 2, 3]}),
         "envelope",
         "in the reserved view",
     ),
     "no-return-after-the-streak": (
-        planted.enforce_other_policy(success_streak_round_count=10**6),
+        injected.enforce_other_policy(success_streak_round_count=10**6),
         {},
         "fallback",
         "stayed in baseline mode after a streak of 20",
     ),
     "streak-from-a-single-hint": (
-        planted.count_any_success_toward_the_streak,
+        injected.count_any_success_toward_the_streak,
         SINGLE_HINT,
         "fallback",
         "node 2 entered advised mode",

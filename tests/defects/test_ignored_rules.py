@@ -5,7 +5,7 @@ from typing import get_args
 import pytest
 
 from gact.spec.guard import OptionalRule
-from tests.defects import planted, test_budget, test_guard
+from tests.defects import injected, test_budget, test_guard
 from tests.defects.experiments import inject_fault, script_advice
 
 SEVEN_NODES = {"cluster": {"node_count": 7}}
@@ -94,13 +94,13 @@ CASES = {
 def test_ignored_rule_fails_a_promise(rule, assert_detection):
     table, promise, expected_message = CASES[rule]
     disabled_rules = (rule, *table.get("guard", {}).get("disabled_rules", ()))
-    plant_defect = planted.enforce_other_policy(disabled_rules=disabled_rules)
-    assert_detection(plant_defect, table, promise, expected_message)
+    inject_defect = injected.enforce_other_policy(disabled_rules=disabled_rules)
+    assert_detection(inject_defect, table, promise, expected_message)
 
 
 def test_alarm_without_its_condition_fails_fallback(assert_detection):
     assert_detection(
-        planted.enforce_other_policy(slow_round_ms=100),
+        injected.enforce_other_policy(slow_round_ms=100),
         build_table(NOMINATE),
         "fallback",
         "but 'advised-leader-slow' does not hold",

@@ -12,7 +12,7 @@ from gact.runtime.sim import simulation
 from gact.spec.loading import load_experiment
 from gact.storage import recovery
 from gact.storage.store import NodeStore
-from tests.defects import planted
+from tests.defects import injected
 from tests.defects.experiments import inject_fault, script_advice
 
 CASES = Path(__file__).parent / "cases"
@@ -90,7 +90,7 @@ def ignore_signing_record(patch):
 
 def test_vote_soon_after_a_restart_fails_agreement(assert_detection):
     fault = inject_fault("crash", "3")
-    assert_detection(planted.vote_at_once_after_restart, fault, "agreement", "to abstain through")
+    assert_detection(injected.vote_at_once_after_restart, fault, "agreement", "to abstain through")
 
 
 def test_leader_without_a_majority_fails_envelope(assert_detection):

@@ -11,7 +11,7 @@ from gact.explore.search import build_schedule, save_schedule, search_schedules
 from gact.explore.shrink import format_shrunk_spec, load_shrink_target, shrink_spec
 from gact.spec.faults import Behavior, FaultKind, RestartDisk
 from gact.spec.loading import build_experiment, load_experiment
-from tests.defects import planted
+from tests.defects import injected
 
 
 def run_gact(*arguments):
@@ -39,8 +39,8 @@ def test_shipped_code_has_no_violation(tmp_path):
     assert (result.returncode, result.stdout) == (0, "300 schedules, 0 with a violation\n")
 
 
-def test_planted_defect_is_found_and_shrunk(monkeypatch, tmp_path):
-    planted.commit_on_one_chain(monkeypatch)
+def test_injected_defect_is_found_and_shrunk(monkeypatch, tmp_path):
+    injected.commit_on_one_chain(monkeypatch)
     index, findings = next(
         (index, findings)
         for index, findings in search_schedules(1, 300, {}, False, worker_count=1)
@@ -101,7 +101,7 @@ def test_candidates_share_a_control_only_if_it_is_the_same(tmp_path):
 def test_promise_that_fails_only_in_the_control_is_a_finding(monkeypatch):
     def execute_defective_control(spec, *arguments):
         if spec.advisor.kind == "none":
-            planted.vote_before_fsync(monkeypatch)
+            injected.vote_before_fsync(monkeypatch)
         execute_run(spec, *arguments)
 
     monkeypatch.setattr("gact.explore.findings.execute_run", execute_defective_control)

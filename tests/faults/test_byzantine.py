@@ -6,7 +6,7 @@ import pytest
 
 from gact.checks.run import check_run
 from gact.consensus import messages
-from gact.consensus.effects import Milestone
+from gact.core.effects import TraceEvent
 from gact.crypto.hashing import hash_bytes
 from gact.evidence.compare import find_first_difference
 from gact.node.step import CorrectLogic
@@ -22,14 +22,14 @@ class Traffic:
 
     def __init__(self, table, run_directory):
         """Run the experiment without memoization, so that each input reaches a step function."""
-        self.received, self.milestones = [], Counter()
+        self.received, self.trace_events = [], Counter()
         original = CorrectLogic.step
 
         def step(logic, state, event, environment):
             state, effects = original(logic, state, event, environment)
             if environment.node_id >= F and isinstance(event, messages.Message):
                 self.received.append((environment.sender, environment.node_id, event))
-                self.milestones.update(item.kind for item in effects if type(item) is Milestone)
+                self.trace_events.update(item.kind for item in effects if type(item) is TraceEvent)
             return state, effects
 
         run_directory.mkdir(exist_ok=True)
@@ -61,7 +61,7 @@ def has_corrupt_sync_data(traffic, metrics):
     content = ModelledContent(b"")
     responses = traffic.list_byzantine(messages.SyncResponse)
     return (
-        traffic.milestones["snapshot_installed"]
+        traffic.trace_events["snapshot_installed"]
         and any(hash_bytes(item.chunk) not in digests for item in chunks)
         and any(
             content.hash_payload(content.tabulate_requests(item.proposals[0].requests))
@@ -89,7 +89,7 @@ SIGNS = {
     "withhold-payload": lambda traffic, metrics: (
         traffic.list_byzantine(messages.Header) and not traffic.list_byzantine(messages.Proposal)
     ),
-    "invalid-signature": lambda traffic, metrics: traffic.milestones["node_banned"] > 10 - F,
+    "invalid-signature": lambda traffic, metrics: traffic.trace_events["node_banned"] > 10 - F,
     "forge-command": lambda traffic, metrics: (
         metrics.view_change_count and traffic.list_own_proposals()
     ),

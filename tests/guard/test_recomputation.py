@@ -41,9 +41,9 @@ TABLES = {
 def list_evaluations(records):
     evaluations = [[]]
     for entry, value in records:
-        if isinstance(entry, (*GUARD_ENTRY_TYPES, entries.Observation, entries.Outcome)):
+        if isinstance(entry, (*GUARD_ENTRY_TYPES, entries.Observation, entries.RecordedOutcome)):
             evaluations[-1].append((entry, value))
-            if isinstance(entry, entries.Outcome):
+            if isinstance(entry, entries.RecordedOutcome):
                 evaluations.append([])
     return evaluations[:-1]
 

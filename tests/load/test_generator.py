@@ -3,8 +3,8 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from gact.consensus.effects import Send
 from gact.consensus.messages import Refusal, Submit
+from gact.core.effects import Send
 from gact.evidence.clients import get_evidence_path, read_client_evidence
 from gact.load.catalog import RequestCatalog
 from gact.load.outcomes import read_request_outcomes

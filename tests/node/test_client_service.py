@@ -1,9 +1,10 @@
 from msgspec.structs import replace
 
 from gact.client.proofs import verify_acknowledgement, verify_read_results
-from gact.consensus.effects import Commit, Send
+from gact.consensus.effects import Commit
 from gact.consensus.mempool.requests import measure_backlog
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Submit
+from gact.core.effects import Send
 from gact.state.commands import SessionHead
 from gact.state.heads import iterate_heads
 from tests.support.scripted_network import ScriptedNetwork

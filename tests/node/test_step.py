@@ -55,7 +55,7 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
         network.run_until_commits(8)
     network.disks[0] = Disk("empty")
     network.start_node(0)
-    network.run_until(lambda: network.list_milestones("rejoined", 0))
+    network.run_until(lambda: network.list_trace_events("rejoined", 0))
     assert {type(arguments[1]) for arguments, _, _ in steps} >= {
         messages.Timeout,
         messages.PayloadResponse,

@@ -4,7 +4,7 @@ import shutil
 import pytest
 
 from gact.pinning import fingerprints
-from gact.pinning.fingerprints import Snapshot
+from gact.pinning.fingerprints import MetadataSnapshot
 from tests.advisors.builders import write_files
 
 
@@ -21,7 +21,7 @@ def root(tmp_path, monkeypatch):
 
 
 def compute_digest(path):
-    return Snapshot(str(path)).compute_digest()
+    return MetadataSnapshot(str(path)).compute_digest()
 
 
 def write_with_old_time(path):
@@ -46,7 +46,7 @@ def replace_link(path):
     ],
 )
 def test_change_is_found(root, name, change_file):
-    snapshot = Snapshot(str(root))
+    snapshot = MetadataSnapshot(str(root))
     digest = snapshot.compute_digest()
     change_file(root / name)
     assert compute_digest(root) != digest
@@ -55,7 +55,7 @@ def test_change_is_found(root, name, change_file):
 
 def test_restored_file_is_a_change_during_the_run_only(root):
     os.utime(root / "weights", (0, 0))
-    snapshot = Snapshot(str(root))
+    snapshot = MetadataSnapshot(str(root))
     digest = snapshot.compute_digest()
     (root / "weights").write_text("1")
     assert snapshot.find_change(digest) == str(root / "weights")
@@ -63,7 +63,7 @@ def test_restored_file_is_a_change_during_the_run_only(root):
 
 
 def test_caches_results_hard_links_and_the_host_do_not_matter(root):
-    snapshot = Snapshot(str(root))
+    snapshot = MetadataSnapshot(str(root))
     digest = snapshot.compute_digest()
     root.with_name("link").hardlink_to(root / "weights")
     write_files(root, dict.fromkeys(("lib/__pycache__/a.pyc", "out/standing.json", ".git/x"), ""))

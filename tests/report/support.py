@@ -1,6 +1,6 @@
 from msgspec.structs import replace
 
-from gact.campaign.labels import build_labels
+from gact.campaign.analysis.labels import build_labels
 from gact.checks.results import PromiseResult
 from gact.verdict.results import PairedEffect
 

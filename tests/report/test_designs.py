@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gact.errors import InputError
-from gact.report.comparison import Comparison, ExperimentComparison
+from gact.report.comparison import ExperimentComparison, ResultComparison
 from gact.report.comparison_text import format_comparison
 from gact.report.designs import compare_designs
 from gact.report.designs_text import format_designs
@@ -92,7 +92,7 @@ def test_nights_lead_with_verdicts_and_significant_effects(
         metrics={"advised_cpu_s": (1, 9), "control_wall_s": (1, 9)},
     )
     text = format_comparison(
-        Comparison(
+        ResultComparison(
             is_campaign=True, pairs=[pair], only_in_first=[], only_in_second=[], effects=effects
         )
     )

@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 import gact
-from gact.campaign.effects import compute_effect_groups
-from gact.campaign.labels import build_labels
+from gact.campaign.analysis.effects import compute_effect_groups
+from gact.campaign.analysis.labels import build_labels
 from gact.report.effect_text import format_effect_change
 from gact.report.formatting import format_ratio
 from gact.spec.advisor import AdvisorSpec, PhaseSpec

@@ -2,7 +2,7 @@ import polars as pl
 import pytest
 from msgspec.structs import asdict, replace
 
-from gact.campaign.findings import build_findings_table, compute_findings
+from gact.campaign.analysis.findings import build_findings_table, compute_findings
 from gact.report.findings_text import format_findings
 from gact.verdict.results import ComparedStatistic, PairValues, ScreenedDifference
 from tests.campaign.support import run_gact

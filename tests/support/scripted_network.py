@@ -7,14 +7,14 @@ from itertools import count
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus import effects
-from gact.consensus.effects import Transmission
+from gact.consensus.effects import Commit, SaveCheckpoint
 from gact.consensus.messages import Submit
 from gact.consensus.quorum.statements import build_header_statement
 from gact.consensus.records import RecoveredState
 from gact.consensus.shared import SharedWork
+from gact.core import effects
 from gact.core.config import NO_NODE, ClusterConfig
-from gact.core.effects import Effect
+from gact.core.effects import Effect, Transmission
 from gact.core.parameters import Parameters
 from gact.crypto.hashing import ZERO_DIGEST
 from gact.crypto.tokens import TokenScheme
@@ -149,20 +149,20 @@ class ScriptedNetwork:
         sent = (effect.message for effect in self.list_effects(Transmission, node))
         return [message for message in sent if isinstance(message, message_type)]
 
-    def list_milestones(self, kind, node=None):
-        milestones = self.list_effects(effects.Milestone, node)
-        return [milestone.value for milestone in milestones if milestone.kind == kind]
+    def list_trace_events(self, kind, node=None):
+        trace_events = self.list_effects(effects.TraceEvent, node)
+        return [trace_event.value for trace_event in trace_events if trace_event.kind == kind]
 
     def list_committed_headers(self, node):
-        return [commit.proposal.header for commit in self.list_effects(effects.Commit, node)]
+        return [commit.proposal.header for commit in self.list_effects(Commit, node)]
 
     def has_fork(self):
         commits = {
             (commit.proposal.header.height, commit.proposal.header.digest, commit.execution)
-            for commit in self.list_effects(effects.Commit)
+            for commit in self.list_effects(Commit)
         }
         has_rivals = len(commits) > len({commit[0] for commit in commits})
-        return has_rivals or bool(self.list_milestones("commit_conflict"))
+        return has_rivals or bool(self.list_trace_events("commit_conflict"))
 
     def build_request(self, session=0, command_count=2, value=b"v", owner_nonce=0):
         """Return the session's next request: puts of `value`, or gets if it is None."""
@@ -217,7 +217,7 @@ class ScriptedNetwork:
                         heapq.heappush(self._queue, item)
             elif isinstance(effect, effects.Persist):
                 disk.records.append(effect.record)
-            elif isinstance(effect, effects.SaveCheckpoint):
+            elif isinstance(effect, SaveCheckpoint):
                 disk.checkpoint = effect.checkpoint
                 disk.records.append(effect.safety)
             elif isinstance(effect, effects.MarkRejoined):

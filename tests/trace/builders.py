@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import asdict, replace
 
 from gact.core.parameters import NodeObservation
-from gact.evidence.entries import Arrival, Delivery, HintRecord, Observation, Outcome
+from gact.evidence.entries import Arrival, Delivery, HintRecord, Observation, RecordedOutcome
 from gact.evidence.manifest import read_manifest, write_manifest
 from gact.evidence.reader import iterate_segments
 from gact.runtime.sim.experiment import run_sim
@@ -15,7 +15,9 @@ from gact.spec.loading import build_experiment
 from gact.trace.archive import ArchiveRecorder
 
 OBSERVATION = Observation("qc", 1, 0, False, 0, False, True, 0, True, 0, 0, 0, 0, False, ())
-OUTCOME = Outcome((), 0, "baseline", "start", 2000, 50_000, -1, (), 2000, 50_000, (), 500, 1000)
+OUTCOME = RecordedOutcome(
+    (), 0, "baseline", "start", 2000, 50_000, -1, (), 2000, 50_000, (), 500, 1000
+)
 
 
 def build_node_observation(node, time_us, **changes):
@@ -60,7 +62,7 @@ def write_records(run_directory, records, node_count, window_us=10**12):
             windows[window].append((node, entry, value))
             if isinstance(entry, Observation):
                 next_window = max(window, value // window_us)
-            elif isinstance(entry, Outcome):
+            elif isinstance(entry, RecordedOutcome):
                 window = next_window
     recorder = ArchiveRecorder(run_directory, node_count)
     for window in sorted(windows):

@@ -11,7 +11,7 @@ from gact.evidence.entries import (
     BlockHeader,
     CommittedBlock,
     Delivery,
-    ReachedMilestone,
+    RecordedEvent,
     RequestSpan,
     SentVote,
 )
@@ -33,7 +33,7 @@ SPANS = st.builds(RequestSpan, FIELDS, FIELDS, FIELDS, FIELDS, st.binary(min_siz
 SINGLE_ENTRIES = st.one_of(
     st.lists(SPANS, max_size=4).map(lambda spans: replace(BLOCK, spans=tuple(spans))),
     st.builds(Delivery, st.binary(max_size=4)),
-    st.sampled_from([BLOCK, SentVote(1, b"b", -1), ReachedMilestone("started", 0)]),
+    st.sampled_from([BLOCK, SentVote(1, b"b", -1), RecordedEvent("started", 0)]),
 )
 RECORD_GROUPS = st.one_of(
     st.builds(lambda entry, value: [[entry, value]], SINGLE_ENTRIES, VALUES),

@@ -15,7 +15,7 @@ from gact.evidence.entries import (
     LogSync,
     LostTail,
     PendingSince,
-    ReachedMilestone,
+    RecordedEvent,
     RequestSpan,
     SentProposal,
     SentTimeout,
@@ -53,7 +53,7 @@ EXPECTED_RECORDS = [
     [Backlog(), 500],
     [PendingSince(), 650_000],
     *build_evaluation(11, 800_000),
-    [ReachedMilestone(kind="rejoined", value=11), 800_001],
+    [RecordedEvent(kind="rejoined", value=11), 800_001],
 ]
 VERSION_3_HEADER = replace(
     HEADER, payload_bytes=900, request_count=3, parent_voter_count=4, is_full=True

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from gact.evidence.entries import CommittedBlock, ReachedMilestone
+from gact.evidence.entries import CommittedBlock, RecordedEvent
 from gact.experiment.runner import run_experiment
 from gact.spec.loading import load_experiment
 from tests.trace.builders import read_records
@@ -80,7 +80,7 @@ def test_catch_up_ends_when_the_node_reaches_the_tip(tmp_path, name):
 
 def test_equivocator_acts_again_after_its_restart_and_its_actions_are_counted(tmp_path):
     verdict = run_case("restarted-equivocator", tmp_path, control=False)
-    action = ReachedMilestone("byzantine_action", 0)
+    action = RecordedEvent("byzantine_action", 0)
     times_us = [value for entry, value in read_records(tmp_path / "advised")[0] if entry == action]
     assert min(times_us) < 40_000_000 and max(times_us) > 42_000_000
     assert verdict.byzantine_action_counts == {"advised": (len(times_us),)}

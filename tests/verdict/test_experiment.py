@@ -9,7 +9,7 @@ from gact.cli.verdict_output import print_verdict
 from gact.errors import InputError
 from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import write_document
-from gact.evidence.entries import NO_JOURNAL, CommittedBlock, LostTail, ReachedMilestone
+from gact.evidence.entries import NO_JOURNAL, CommittedBlock, LostTail, RecordedEvent
 from gact.evidence.layout import ARM_SUMMARY_FILE, get_archive_path
 from gact.evidence.manifest import FaultRecord, ReplayResult, read_manifest, write_replay_result
 from gact.spec.guard import GuardSpec
@@ -37,7 +37,7 @@ def get_dimensions(verdict):
 
 def add_conflict(run_directory):
     records = read_records(run_directory)
-    records[0].append([ReachedMilestone("commit_conflict", 50), 20_000_000])
+    records[0].append([RecordedEvent("commit_conflict", 50), 20_000_000])
     update_manifest(run_directory, trace=write_records(run_directory, records, 4))
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from gact.errors import InputError
 from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import write_document
-from gact.evidence.entries import CommittedBlock, ReachedMilestone
+from gact.evidence.entries import CommittedBlock, RecordedEvent
 from gact.evidence.manifest import read_manifest
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
@@ -199,7 +199,7 @@ def test_promise_that_fails_in_a_replicate_fails_in_its_arm(directory, runs, pat
     simulate_hidden_fault(directory / "advised", SHORT_STALL)
     add_pair(directory, runs, 1)
     records = read_records(replicate := directory / "replicates" / path)
-    records[0].append([ReachedMilestone("commit_conflict", 50), 20_000_000])
+    records[0].append([RecordedEvent("commit_conflict", 50), 20_000_000])
     update_manifest(replicate, trace=write_records(replicate, records, 4))
     verdict = complete_verdict(directory, runs, first_index=2)
     assert verdict.safety == expected and verdict.list_failed_promises() == ["agreement"]

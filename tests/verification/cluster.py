@@ -9,8 +9,8 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from gact.consensus import effects, rounds
-from gact.consensus.effects import Transmission
+from gact.consensus import rounds
+from gact.consensus.effects import Commit, SaveCheckpoint
 from gact.consensus.messages import Certificates, Proposal, Submit
 from gact.consensus.records import RecoveredState
 from gact.consensus.restart.epochs import (
@@ -21,6 +21,8 @@ from gact.consensus.restart.epochs import (
 )
 from gact.consensus.rounds import adopt_entry
 from gact.consensus.shared import SharedWork
+from gact.core import effects
+from gact.core.effects import Transmission
 from gact.crypto.hashing import hash_fields
 from gact.guard.policy import build_policy
 from gact.guard.records import Decision
@@ -121,7 +123,7 @@ def apply_disk_effect(store, effect):
         store.append(effect.record)
         if effect.sync:
             store.sync()
-    elif type(effect) is effects.SaveCheckpoint:
+    elif type(effect) is SaveCheckpoint:
         store.save_checkpoint(effect.checkpoint, effect.safety)
     elif type(effect) is effects.MarkRejoined:
         store.mark_rejoined()
@@ -303,7 +305,7 @@ class TwinsCluster:
             apply_disk_effect(self._stores[instance], effect)
             if type(effect) is effects.Persist and type(effect.record) is Proposal:
                 self._headers[effect.record.header.digest] = effect.record.header
-            elif type(effect) is effects.Commit:
+            elif type(effect) is Commit:
                 self._acknowledged.append(effect.proposal.header)
             if instance in self._correct:
                 self._check_effect(instance, effect)
@@ -316,12 +318,12 @@ class TwinsCluster:
             header = effect.record.header
             first_digest = self._proposals.setdefault(header.round, header.digest)
             self.coverage["equivocation"] |= first_digest != header.digest
-        elif type(effect) is effects.Commit:
+        elif type(effect) is Commit:
             header = effect.proposal.header
             commit = (header.digest, effect.execution)
             if self._commits.setdefault(header.height, commit) != commit:
                 raise ViolationError("agreement", f"node {node} forked at height {header.height}")
-        elif type(effect) is effects.Milestone:
+        elif type(effect) is effects.TraceEvent:
             self.coverage[effect.kind] = 1
             if effect.kind == "node_banned" and effect.value != self._byzantine:
                 raise ViolationError("recovery", f"node {node} banned correct node {effect.value}")

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.advisors.hosting.trial import get_trial_key, try_advisor
-from gact.campaign.execution import describe_failure
+from gact.campaign.backends.execution import describe_failure
+from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, JobFailure
-from gact.campaign.resources import estimate_run
 from gact.errors import GactError
 from gact.runtime.workers.pool import RETRY_COUNT, WorkerPool
 from gact.system import count_available_cores

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import polars as pl
 
 from gact.campaign.layout import EFFECTS_FILE, FINDINGS_FILE, HARMS_FILE, PARQUET_FILE
-from gact.campaign.outcomes import Outcome, read_outcomes
+from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.durable_files import rename_durably
 from gact.errors import EvidenceError, GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
@@ -76,14 +76,14 @@ def _check_output_path(directory: Path, path: Path) -> None:
 
 
 def _write_parts(
-    outcomes: list[Outcome], paths: list[Path], worker_count: int | None
+    outcomes: list[ExperimentOutcome], paths: list[Path], worker_count: int | None
 ) -> Generator[str | None, None, None]:
     count = min(worker_count or count_available_cores(), len(outcomes) // _RUNS_PER_PROCESS)
     with open_workers(count) as map_function:
         yield from map_function(_write_part, zip(outcomes, paths, strict=True))
 
 
-def _write_part(part: tuple[Outcome, Path]) -> str | None:
+def _write_part(part: tuple[ExperimentOutcome, Path]) -> str | None:
     """Return the reason if the run's evidence cannot be used."""
     outcome, path = part
     run_directory = outcome.directory / ADVISED_DIRECTORY

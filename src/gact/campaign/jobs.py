@@ -7,9 +7,14 @@ from typing import Literal
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from gact.campaign.estimates.resources import (
+    Estimate,
+    estimate_replay,
+    estimate_run,
+    estimate_verdict,
+)
 from gact.campaign.layout import CONTROLS_DIRECTORY, EXPERIMENTS_DIRECTORY, LOGS_DIRECTORY
 from gact.campaign.plan import CampaignPlan, PlannedExperiment
-from gact.campaign.resources import Estimate, estimate_replay, estimate_run, estimate_verdict
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec

@@ -18,7 +18,7 @@ from gact.verdict.results import Verdict
 OutcomeStatus = Literal["finished", "invalid", "failed", "pending"]
 
 
-class Outcome(Struct, frozen=True):
+class ExperimentOutcome(Struct, frozen=True):
     experiment: PlannedExperiment
     directory: Path
     status: OutcomeStatus  # "failed": it could not be completed
@@ -29,7 +29,7 @@ class Outcome(Struct, frozen=True):
 class OutcomeSet(Struct, frozen=True):
     name: str
     is_campaign: bool
-    outcomes: list[Outcome]
+    outcomes: list[ExperimentOutcome]
 
 
 def read_outcomes(directory: Path) -> OutcomeSet:
@@ -52,31 +52,33 @@ def read_outcomes(directory: Path) -> OutcomeSet:
         runtime=manifest.runtime,
         spec=manifest.spec,
     )
-    return OutcomeSet(experiment.name, False, [Outcome(experiment, directory, "finished", verdict)])
+    return OutcomeSet(
+        experiment.name, False, [ExperimentOutcome(experiment, directory, "finished", verdict)]
+    )
 
 
 def _read_outcome(
     campaign_directory: Path, experiment: PlannedExperiment, failures: dict[str, JobFailure]
-) -> Outcome:
+) -> ExperimentOutcome:
     directory = campaign_directory / EXPERIMENTS_DIRECTORY / experiment.id
     if experiment.spec is None:
-        return Outcome(experiment, directory, "invalid", error=experiment.error)
+        return ExperimentOutcome(experiment, directory, "invalid", error=experiment.error)
     if (directory / VERDICT_FILE).exists():
         try:
             verdict = read_verdict(directory)
         except GactError as error:
             message = f"{error}; `gact check` or a resumption recomputes it"
-            return Outcome(experiment, directory, "failed", error=message)
+            return ExperimentOutcome(experiment, directory, "failed", error=message)
         if _is_from_another_run(verdict, directory):
             message = (
                 f"{directory / VERDICT_FILE} was computed from another run; delete it and resume"
             )
-            return Outcome(experiment, directory, "failed", error=message)
-        return Outcome(experiment, directory, "finished", verdict)
+            return ExperimentOutcome(experiment, directory, "failed", error=message)
+        return ExperimentOutcome(experiment, directory, "finished", verdict)
     if failure := failures.get(get_verdict_job_id(experiment)):
         status: OutcomeStatus = "invalid" if failure.is_bad_input else "failed"
-        return Outcome(experiment, directory, status, error=failure.message)
-    return Outcome(experiment, directory, "pending")
+        return ExperimentOutcome(experiment, directory, status, error=failure.message)
+    return ExperimentOutcome(experiment, directory, "pending")
 
 
 def _is_from_another_run(verdict: Verdict, directory: Path) -> bool:

@@ -9,7 +9,7 @@ import msgspec
 import polars as pl
 from msgspec.structs import asdict, fields
 
-from gact.campaign.outcomes import Outcome, read_outcomes
+from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.campaign.plan import PlannedExperiment
 from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS, Recovery, RunMetrics
 from gact.spec.advisor import AdvisorSpec
@@ -56,13 +56,13 @@ def load_results(directory: str | Path) -> pl.DataFrame:
     return build_results_table(read_outcomes(Path(directory)).outcomes)
 
 
-def build_results_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
+def build_results_table(outcomes: Sequence[ExperimentOutcome]) -> pl.DataFrame:
     rows = _build_rows(outcomes)
     extra_columns = {name: str for row in rows for name in row if name not in _SCHEMA}
     return pl.DataFrame(rows, schema=_SCHEMA | extra_columns)
 
 
-def build_harms_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
+def build_harms_table(outcomes: Sequence[ExperimentOutcome]) -> pl.DataFrame:
     """`id` joins it with the results table."""
     schema = {name: _SCHEMA[name] for name in _HARM_EXPERIMENT_COLUMNS} | _HARM_SCHEMA
     rows = []
@@ -99,7 +99,7 @@ def redact_parameters(experiment: PlannedExperiment) -> dict[str, str]:
     return experiment.parameters | {ARGV_PARAMETER: msgspec.json.encode(argv).decode()}
 
 
-def _build_rows(outcomes: Sequence[Outcome]) -> list[dict[str, Any]]:
+def _build_rows(outcomes: Sequence[ExperimentOutcome]) -> list[dict[str, Any]]:
     """Command lines that differ only in redacted values get numbers."""
     rows = list(map(build_row, outcomes))
     numbers: dict[tuple[str, ...], dict[tuple[str, ...], int]] = defaultdict(dict)
@@ -117,7 +117,7 @@ def _build_rows(outcomes: Sequence[Outcome]) -> list[dict[str, Any]]:
     return rows
 
 
-def build_row(outcome: Outcome) -> dict[str, Any]:
+def build_row(outcome: ExperimentOutcome) -> dict[str, Any]:
     experiment = outcome.experiment
     row: dict[str, Any] = {
         "id": experiment.id,

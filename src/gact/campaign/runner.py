@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.campaign.advisors import prepare_advisors
-from gact.campaign.backend import Backend, LocalBackend
+from gact.campaign.backends.backend import Backend, LocalBackend
 from gact.campaign.jobs import Job
 from gact.campaign.layout import (
     DAMAGED_INFIX,
@@ -22,9 +22,9 @@ from gact.campaign.layout import (
 )
 from gact.campaign.plan import CampaignPlan, refresh_digests, write_plan
 from gact.campaign.resumption import create_copier, list_remaining_jobs
-from gact.campaign.scheduler import Scheduler
+from gact.campaign.scheduling.scheduler import Scheduler
+from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.campaign.summary import CampaignSummary, write_results
-from gact.campaign.supervisor import CampaignObserver, Supervisor
 from gact.errors import EvidenceError
 from gact.evidence.layout import REPLICATES_DIRECTORY
 from gact.evidence.source import store_source
@@ -103,6 +103,6 @@ def create_backend(code_digest: str, directory: Path, ray_address: str | None) -
     if ray_address is None:
         return LocalBackend(directory, code_digest)
     connect_to_ray(ray_address)
-    from gact.campaign.ray_backend import RayBackend
+    from gact.campaign.backends.ray_backend import RayBackend
 
     return RayBackend(directory, code_digest)

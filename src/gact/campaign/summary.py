@@ -8,8 +8,8 @@ from typing import get_args
 import polars as pl
 from msgspec import field
 
-from gact.campaign.effects import build_effects_table
-from gact.campaign.findings import build_findings_table, compute_findings
+from gact.campaign.analysis.effects import build_effects_table
+from gact.campaign.analysis.findings import build_findings_table, compute_findings
 from gact.campaign.layout import (
     CSV_FILE,
     EFFECTS_FILE,

@@ -29,7 +29,7 @@ class AgreementChecker:
         is_committed = segment.match_entries([CommittedBlock]) & (times_us != NEVER)
         for index in is_committed.nonzero()[0].tolist():
             self._add_block(segment.entries[index], nodes.item(index), times_us.item(index))
-        rows = segment.find_milestone_rows("commit_conflict")
+        rows = segment.find_event_rows("commit_conflict")
         for node, entry, time_us in segment.iterate_records(rows):
             self._findings.add_violation(
                 f"node {node} saw a commit certificate for height {entry.value} that conflicts "

@@ -12,7 +12,7 @@ from gact.checks.guard.hints import get_observed_round
 from gact.checks.guard.rules import is_rule_enabled
 from gact.checks.scanning.compiled import guard_kernels
 from gact.checks.scanning.decisions import NO_ARRIVAL, Decisions
-from gact.evidence.entries import Outcome
+from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
 
 
@@ -122,10 +122,10 @@ class FallbackChecker:
         return is_new
 
 
-def _get_accepted_round(outcome: Outcome) -> int:
+def _get_accepted_round(outcome: RecordedOutcome) -> int:
     accepted = (hint.raw for hint in reversed(outcome.hints) if hint.verdict != "rejected")
     return get_observed_round(next(accepted, b""))
 
 
-def _has_rejection(outcome: Outcome) -> bool:
+def _has_rejection(outcome: RecordedOutcome) -> bool:
     return outcome.excess_count > 0 or any(hint.verdict == "rejected" for hint in outcome.hints)

@@ -61,7 +61,7 @@ class ProgressChecker:
         rounds = segment.map_entries(Observation, lambda observation: observation.round)
         rounds = rounds[segment.entry_row_counts > 0]
         self._highest_round = int(rounds.max(initial=self._highest_round))
-        for node, _, time_us in segment.iterate_records(segment.find_milestone_rows("rejoined")):
+        for node, _, time_us in segment.iterate_records(segment.find_event_rows("rejoined")):
             self.rejoin_times_us[node].append(time_us)
 
     def check_deadlines(

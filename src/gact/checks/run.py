@@ -14,7 +14,7 @@ from gact.checks.results import PROMISE_NAMES, PromiseResult
 from gact.checks.scanning.scan import TraceScan
 from gact.checks.validity import check_validity
 from gact.evidence.clients import read_client_evidence
-from gact.evidence.entries import ReachedMilestone
+from gact.evidence.entries import RecordedEvent
 from gact.evidence.frames import DamagedTraceError
 from gact.evidence.manifest import Manifest, read_manifest, read_replay_result
 from gact.evidence.reader import iterate_segments
@@ -105,5 +105,5 @@ def check_replay(run_directory: Path, manifest: Manifest) -> PromiseResult:
 
 def _count_byzantine_actions(segment: Segment) -> Counter[int]:
     """Return the counts by the index of the `[[byzantine]]` entry."""
-    indexes = segment.indexes[segment.find_milestone_rows("byzantine_action")]
-    return Counter(segment.map_entries(ReachedMilestone, lambda item: item.value)[indexes].tolist())
+    indexes = segment.indexes[segment.find_event_rows("byzantine_action")]
+    return Counter(segment.map_entries(RecordedEvent, lambda item: item.value)[indexes].tolist())

@@ -9,22 +9,22 @@ import msgspec
 from rich.filesize import decimal as format_bytes
 
 from gact.campaign.advisors import try_advisors
-from gact.campaign.forecast import estimate_wall_s
-from gact.campaign.hosts import sum_capacities
-from gact.campaign.jobs import Job, JobFailure, build_jobs
-from gact.campaign.outcomes import Outcome, OutcomeSet, read_outcomes
-from gact.campaign.pilots import correct_estimates
-from gact.campaign.plan import CampaignPlan
-from gact.campaign.progress import CampaignProgress, read_progress
-from gact.campaign.resources import (
+from gact.campaign.estimates.forecast import estimate_wall_s
+from gact.campaign.estimates.pilots import correct_estimates
+from gact.campaign.estimates.resources import (
     estimate_campaign_overhead,
     list_data_urls,
     measure_local_capacity,
 )
+from gact.campaign.jobs import Job, JobFailure, build_jobs
+from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
+from gact.campaign.plan import CampaignPlan
+from gact.campaign.progress import CampaignProgress, read_progress
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.runner import create_backend
+from gact.campaign.scheduling.hosts import sum_capacities
+from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.campaign.summary import summarize_outcomes
-from gact.campaign.supervisor import CampaignObserver
 from gact.cli.progress import ProgressDisplay, format_timing
 from gact.errors import InputError, RunError
 from gact.experiment.output import is_locked
@@ -202,7 +202,7 @@ def _print_estimates(
         print(f"Warning: a run may need more than the {format_bytes(capacity.memory_bytes)} of RAM")
 
 
-def _format_row(outcome: Outcome, verdict: Verdict) -> list[str]:
+def _format_row(outcome: ExperimentOutcome, verdict: Verdict) -> list[str]:
     failed_promises = verdict.list_failed_promises()
     passed_count = sum(result.status == "pass" for result in verdict.promises.values())
     return [

@@ -11,7 +11,7 @@ def replay_experiment(context: typer.Context, directory: ExperimentArgument) -> 
 
     It verifies the evidence, and replays the advised run, without the advisor, and the control.
     """
-    from gact.campaign.resources import can_overlap_runs
+    from gact.campaign.estimates.resources import can_overlap_runs
     from gact.cli.progress import show_progress
     from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
     from gact.evidence.manifest import read_manifest

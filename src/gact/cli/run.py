@@ -20,7 +20,7 @@ def run_experiment_file(
     ray_address: RayOption = None,
 ) -> None:
     """Run one experiment and its control, and print the verdict."""
-    from gact.campaign.resources import can_overlap_runs
+    from gact.campaign.estimates.resources import can_overlap_runs
     from gact.cli.progress import show_progress
     from gact.cli.verdict_output import print_verdict
     from gact.experiment.runner import run_experiment

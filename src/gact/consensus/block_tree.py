@@ -6,10 +6,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
-from gact.consensus.effects import Milestone
 from gact.consensus.messages import Header, QuorumCertificate, SnapshotOffer
 from gact.consensus.records import Checkpoint
-from gact.core.effects import Effect
+from gact.core.effects import Effect, TraceEvent
 from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.state.digests import ExecutionDigests
 
@@ -110,7 +109,7 @@ def _commit_block(
 ) -> tuple[BlockTree, Sequence[Effect]]:
     chain = tree.list_uncommitted(target)
     if chain[0].parent_digest != tree.committed.digest:
-        return tree, (Milestone("commit_conflict", target.height),)
+        return tree, (TraceEvent("commit_conflict", target.height),)
     executed = tree.history[-1]
     results = [executed := validator.execute_block(block, executed) for block in chain]
     tree = replace(

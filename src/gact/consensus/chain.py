@@ -6,12 +6,13 @@ from msgspec.structs import replace
 
 from gact.consensus import block_tree, safety_rules
 from gact.consensus.blocks import Block, may_carry_payload
-from gact.consensus.effects import Persist, SaveCheckpoint, Send
+from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.mempool import requests as mempool
 from gact.consensus.messages import Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint, RecoveredState
 from gact.consensus.replica import Replica
 from gact.consensus.sync.retention import retire_generation
+from gact.core.effects import Persist, Send
 
 _PRUNING_BLOCK_COUNT = 16
 _MAX_BLOCKS_PER_ROUND = 2

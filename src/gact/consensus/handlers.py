@@ -4,7 +4,6 @@ from collections.abc import Callable
 from typing import Any
 
 from gact.consensus import chain, leader, messages, pacemaker, rounds, view_change
-from gact.consensus.effects import Send
 from gact.consensus.messages import Certificates, Header, Proposal, SignalCertificate
 from gact.consensus.payloads import dissemination
 from gact.consensus.payloads import server as payload_server
@@ -17,6 +16,7 @@ from gact.consensus.restart.query_limit import admit_query
 from gact.consensus.sync import catch_up as sync
 from gact.consensus.sync import server as sync_server
 from gact.consensus.sync.handlers import SYNC_HANDLERS
+from gact.core.effects import Send
 from gact.core.environment import Timer
 from gact.core.views import get_view
 
@@ -34,7 +34,7 @@ TIMERS: dict[Timer, Callable[[Replica], None]] = {
     leader.LEADER_TIMER: _propose_block,
     pacemaker.ROUND_TIMER: rounds.handle_view_timeout,
     pacemaker.SIGNAL_TIMER: pacemaker.send_signal,
-    pacemaker.REMINDER_TIMER: pacemaker.send_reminder,
+    pacemaker.RESEND_TIMER: pacemaker.resend_view_change,
     dissemination.FETCH_TIMER: dissemination.request_payload,
     payload_server.WAITER_TIMER: payload_server.answer_waiter,
     sync_server.ANSWER_TIMER: sync_server.send_answers,

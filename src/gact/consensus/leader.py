@@ -5,15 +5,14 @@ from functools import partial
 from msgspec.structs import replace
 
 from gact.consensus import safety_rules
-from gact.consensus.effects import Broadcast, Persist, Send
 from gact.consensus.messages import Proposal, QuorumCertificate, Vote
 from gact.consensus.pacemaker import ROUND_START
 from gact.consensus.proposer import build_unsigned_proposal
 from gact.consensus.quorum.accumulator import NO_GROUP, Accumulator
 from gact.consensus.quorum.statements import build_vote_statement
-from gact.consensus.replica import Replica
-from gact.consensus.state import LeaderState
+from gact.consensus.replica import LeaderState, Replica
 from gact.core.config import NO_NODE
+from gact.core.effects import Broadcast, Persist, Send
 from gact.core.environment import NEVER, Timer
 from gact.core.local import get_maximum
 from gact.core.views import VIEW_ROUND_COUNT

@@ -7,11 +7,10 @@ leader proposes at that start, and every node's timers count from it. At a short
 
 from msgspec.structs import replace
 
-from gact.consensus.effects import Milestone, Multicast, Send
 from gact.consensus.messages import Header, Timeout, TimeoutSignal
-from gact.consensus.replica import Replica
+from gact.consensus.replica import PacemakerState, Replica
 from gact.consensus.safety_rules import sign_signal
-from gact.consensus.state import PacemakerState
+from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Register, Timer
 from gact.core.local import get_maximum, get_minimum
 from gact.core.views import get_view
@@ -19,7 +18,7 @@ from gact.core.views import get_view
 ROUND_START = Register("round_start_us")
 ROUND_TIMER = Timer("round")
 SIGNAL_TIMER = Timer("signal")
-REMINDER_TIMER = Timer("reminder")  # resend the timeout or, before one, the entry certificates
+RESEND_TIMER = Timer("resend")  # of the timeout or, before one, of the entry certificates
 _NEXT_START = Register("next_round_start_us", LONG_AGO)
 
 
@@ -33,11 +32,11 @@ def start_round(replica: Replica, is_new_view: bool) -> None:
     environment[ROUND_TIMER] = start_us + binding_us
     if state.is_stalled and not is_new_view:
         # The node has given up this view, so it waits for no further timeout or interval.
-        environment[REMINDER_TIMER] = environment[_NEXT_START] = start_us
+        environment[RESEND_TIMER] = environment[_NEXT_START] = start_us
         return
     replica.pacemaker = PacemakerState(state.header)
     environment[_NEXT_START] = start_us + interval_us
-    environment[REMINDER_TIMER] = start_us + timeout_us // 3 if is_new_view else NEVER
+    environment[RESEND_TIMER] = start_us + timeout_us // 3 if is_new_view else NEVER
     environment[SIGNAL_TIMER] = start_us + timeout_us if timeout_us < binding_us else NEVER
 
 
@@ -51,9 +50,9 @@ def record_header(replica: Replica, header: Header) -> None:
     environment, config = replica.environment, replica.config
     replica.pacemaker = replace(replica.pacemaker, header=header)
     environment[_NEXT_START] = environment.now_us + config.round_interval_us
-    environment[REMINDER_TIMER] = NEVER
+    environment[RESEND_TIMER] = NEVER
     if replica.pacemaker.is_stalled:  # the view may be advancing without this node's votes
-        environment[REMINDER_TIMER] = environment.now_us + config.resend_interval_us
+        environment[RESEND_TIMER] = environment.now_us + config.resend_interval_us
 
 
 def send_signal(replica: Replica) -> None:
@@ -66,7 +65,7 @@ def send_signal(replica: Replica) -> None:
     if signal is None:
         signal = sign_signal(environment.share_signer, replica.config.cluster_id, entry)
         replica.pacemaker = replace(replica.pacemaker, signal=signal)
-        replica.effects.append(Milestone("signalled", entry.round))
+        replica.effects.append(TraceEvent("signalled", entry.round))
     _send_to_collectors(replica, signal, SIGNAL_TIMER)
 
 
@@ -80,17 +79,17 @@ def restart_timer(replica: Replica, timeout: Timeout | None) -> None:
     environment[SIGNAL_TIMER] = NEVER
     if timeout is not None and not state.is_stalled:
         replica.pacemaker = PacemakerState(state.header, timeout)
-        send_reminder(replica)
+        resend_view_change(replica)
     else:
         replica.pacemaker = replace(state, timeout=timeout)
 
 
-def send_reminder(replica: Replica) -> None:
+def resend_view_change(replica: Replica) -> None:
     if replica.pacemaker.timeout is None:
-        replica.environment[REMINDER_TIMER] = NEVER
+        replica.environment[RESEND_TIMER] = NEVER
         replica.effects.append(Send(replica.entry.leader, replica.entry.certificates))
     else:
-        _send_to_collectors(replica, replica.pacemaker.timeout, REMINDER_TIMER)
+        _send_to_collectors(replica, replica.pacemaker.timeout, RESEND_TIMER)
 
 
 def _send_to_collectors(replica: Replica, message: Timeout | TimeoutSignal, timer: Timer) -> None:

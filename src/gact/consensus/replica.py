@@ -5,17 +5,43 @@ from collections.abc import Callable
 from msgspec import Struct
 
 from gact.consensus.block_tree import BlockTree, create_tree
+from gact.consensus.blocks import Block
 from gact.consensus.mempool.requests import FullBlocks
-from gact.consensus.messages import Certificates, Header, SignedShare
+from gact.consensus.messages import Certificates, Header, SignedShare, Timeout, TimeoutSignal
 from gact.consensus.orphans import OrphanPool
 from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.safety_rules import SafetyState
 from gact.consensus.shared import SharedWork
-from gact.consensus.state import LeaderState, PacemakerState, RestartState
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Effect
 from gact.core.environment import Environment
 from gact.core.parameters import NodeObservation, Parameters
+
+
+class PacemakerState(Struct, frozen=True, cache_hash=True):
+    header: Header  # of the highest round for which one has arrived
+    timeout: Timeout | None = None  # sent in the current view
+    signal: TimeoutSignal | None = None  # sent in the current round
+    attempt: int = 0  # counts the transmissions of `timeout`, or else of `signal`
+
+    @property
+    def is_stalled(self) -> bool:
+        return self.timeout is not None
+
+
+class LeaderState(Struct, frozen=True, cache_hash=True):
+    block: Block | None = None  # this node's last proposal, while it collects the votes
+    handover: Certificates | None = None  # to broadcast at the start of the next view
+
+
+class RestartState(Struct, frozen=True, cache_hash=True):
+    """The defaults describe a node that has rejoined."""
+
+    nonce: bytes | None = None  # of the query that is open
+    hold_round: int = 0  # the node abstains through this round
+    has_lost_disk: bool = False  # such a node sends no vote, timeout or answer
+    is_caught_up: bool = True
+    is_rejoined: bool = True
 
 
 class ReplicaState(Struct, frozen=True, cache_hash=True):

@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from gact.consensus import chain, leader, pacemaker, safety_rules, sources
-from gact.consensus.effects import Milestone, Persist
 from gact.consensus.mempool.requests import measure_backlog
 from gact.consensus.messages import Certificates, SignalCertificate
 from gact.consensus.pacemaker import ROUND_START
@@ -15,6 +14,7 @@ from gact.consensus.restart import abstention as restart
 from gact.consensus.schedule import get_entered_round
 from gact.consensus.sync import catch_up as sync
 from gact.core.config import NO_NODE
+from gact.core.effects import Persist, TraceEvent
 from gact.core.environment import Register
 from gact.core.local import get_maximum
 from gact.core.parameters import VOTER_ROUND_COUNT, LeaderOutcome, NodeObservation, Trigger
@@ -36,7 +36,7 @@ def start_replica(replica: Replica, recovered: RecoveredState, nonce: bytes | No
     replica.entry = replica.shared.verifier.merge_certificates(stored)
     chain.recover_blocks(replica, recovered)
     chain.apply_qc(replica, replica.entry.high_qc)
-    replica.effects.append(Milestone("started", replica.tree.committed.height))
+    replica.effects.append(TraceEvent("started", replica.tree.committed.height))
     if nonce is not None:
         restart.begin_query(replica, nonce, recovered.status != "intact", recovered.signed_round)
     replica.environment[_VIEW_START] = replica.environment.now_us
@@ -98,7 +98,7 @@ def _enter_round(replica: Replica, previous: RoundEntry) -> None:
     has_failed = entry.certificates.entry_tc is not None
     is_new_view = entry.view != previous.view
     if is_new_view and has_failed:
-        replica.effects.append(Milestone("view_change", entry.view - 1))
+        replica.effects.append(TraceEvent("view_change", entry.view - 1))
     outcome = None
     if entry.view == previous.view + 1:
         duration_us = _measure_since(replica, _VIEW_START)

@@ -8,9 +8,9 @@ in four of the rest go to the node's own host.
 from bisect import bisect
 from functools import reduce
 
-from gact.consensus.effects import OptionalMilestone
 from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
+from gact.core.effects import OptionalTraceEvent
 from gact.core.environment import Register, Table
 from gact.core.local import get_maximum, get_minimum, look_up, read_exact
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
@@ -38,7 +38,7 @@ def select_source(replica: Replica, attempt: int, prefers_host: bool = False) ->
         is_responsive = 1 - environment.load_value(_IS_UNRESPONSIVE, advised)
         is_advised = count % 2 * is_responsive * flag_different(advised, node_id)
         index = select_value(is_advised, index, len(members))
-        replica.effects.append(OptionalMilestone("advised_peer", members, index))
+        replica.effects.append(OptionalTraceEvent("advised_peer", members, index))
         return select_value(is_advised, advised, peer)
     return peer
 

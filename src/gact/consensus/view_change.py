@@ -2,7 +2,6 @@
 
 from functools import partial
 
-from gact.consensus.effects import Broadcast, Send
 from gact.consensus.messages import (
     SIGNAL_GROUP,
     Certificates,
@@ -14,6 +13,7 @@ from gact.consensus.messages import (
 from gact.consensus.quorum.accumulator import Accumulator
 from gact.consensus.quorum.statements import build_group_statement
 from gact.consensus.replica import Replica
+from gact.core.effects import Broadcast, Send
 from gact.core.environment import LONG_AGO, NEVER, Register
 from gact.core.local import get_minimum, look_up
 from gact.core.views import get_last_round, get_view

@@ -1,12 +1,69 @@
-"""The effects that need no type of the protocol. `gact.consensus.effects` has the rest."""
+"""What a node asks of its runtime. The runtime performs the effects in order."""
+
+from typing import Any, Literal
 
 from msgspec import Struct
 
 Counters = tuple[tuple[str, int], ...]
+# The protocol defines these. An effect only carries them.
+Message = Any
+LogRecord = Any
 
 
 class Effect(Struct, frozen=True, gc=False):
     """Base class. The guard's `Decision` is an effect too."""
+
+
+class BaseTransmission(Effect, frozen=True, kw_only=True):
+    """Delivery is best-effort. Destinations may be local integers."""
+
+    recipients: frozenset[int] | None = None  # if set, no other address gets a copy
+
+
+class Send(BaseTransmission, frozen=True):
+    """To a node, the sender included, or to a session's address."""
+
+    destination: int
+    message: Message
+
+
+class Multicast(BaseTransmission, frozen=True):
+    destinations: tuple[int, ...]
+    message: Message
+
+
+class Broadcast(BaseTransmission, frozen=True):
+    """To every other node."""
+
+    message: Message
+
+
+class Relay(BaseTransmission, frozen=True):
+    """To the nodes `members[start:stop]`, other than the sender and `source`."""
+
+    members: tuple[int, ...]
+    start: int
+    stop: int
+    source: int
+    message: Message
+
+
+Transmission = Send | Multicast | Broadcast | Relay
+
+
+class Persist(Effect, frozen=True):
+    """Append to the log.
+
+    With `sync`, no later message, of this event or a later one, leaves the node (or returns to
+    it) until this record and all earlier ones are on stable storage.
+    """
+
+    record: LogRecord
+    sync: bool
+
+
+class MarkRejoined(Effect, frozen=True):
+    """Record that the disk is intact again. A synced `Persist` precedes this effect."""
 
 
 class SaveCounters(Effect, frozen=True):
@@ -16,3 +73,33 @@ class SaveCounters(Effect, frozen=True):
     """
 
     counters: Counters
+
+
+TraceEventKind = Literal[
+    "started",  # value: the committed height recovered from the disk
+    "caught_up",  # value: the committed height; the restart query is answered and no block lacks
+    "rejoined",  # value: the round; a rolled-back or lost disk no longer counts toward f
+    "snapshot_installed",  # value: the height, from which commits continue
+    "view_change",  # value: the view that ended in a timeout certificate
+    "signalled",  # value: the round in which a shortened timeout expired
+    "byzantine_action",  # value: the index of the [[byzantine]] entry that changed this event
+    "timer_late",  # value: a bound in ms on how long after the deadline this event ran
+    "advised_peer",  # value: a peer that the node used because `parameters.peers` has it
+    "node_banned",  # value: the node that provably signed an invalid share
+    "commit_conflict",  # value: the height of a committed block that does not extend the log
+]
+
+
+class TraceEvent(Effect, frozen=True):
+    """A rare event, for the evidence."""
+
+    kind: TraceEventKind
+    value: int
+
+
+class OptionalTraceEvent(Effect, frozen=True):
+    """The `TraceEvent` of `values[index]`, or none if `index` is `len(values)`."""
+
+    kind: TraceEventKind
+    values: tuple[int, ...]
+    index: int  # a local integer

@@ -14,7 +14,7 @@ from gact.evidence.entries import (
     CommittedBlock,
     Entry,
     Observation,
-    Outcome,
+    RecordedOutcome,
 )
 from gact.evidence.kernels import PREDICTOR_WIDTH
 from gact.evidence.planes import pack_integers, unpack_integers
@@ -92,11 +92,13 @@ def decode_segment(stored: StoredSegment) -> Segment:
 
 
 def _check_evaluations(segment: Segment) -> None:
-    if not np.array_equal(segment.find_rows(Observation) + 1, segment.find_rows(Outcome)):
-        raise ValueError("an Observation and its Outcome are not adjacent")
-    hint_counts = segment.map_entries(Outcome, lambda outcome: len(outcome.hints))
+    if not np.array_equal(segment.find_rows(Observation) + 1, segment.find_rows(RecordedOutcome)):
+        raise ValueError("an Observation and its RecordedOutcome are not adjacent")
+    hint_counts = segment.map_entries(RecordedOutcome, lambda outcome: len(outcome.hints))
     if hint_counts @ segment.entry_row_counts != len(segment.find_rows(Arrival)):
-        raise ValueError("the Arrival records do not match the hints of the Outcome records")
+        raise ValueError(
+            "the Arrival records do not match the hints of the RecordedOutcome records"
+        )
 
 
 def _decode_values(stored: StoredSegment, segment: Segment) -> None:

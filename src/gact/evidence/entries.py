@@ -28,11 +28,11 @@ class Delivery(Stored, frozen=True, tag=0):
 
 
 class Arrival(Stored, frozen=True, tag=1):
-    """One per hint of the next `Outcome`. Value: the arrival time that the guard used."""
+    """One per hint of the next `RecordedOutcome`. Value: the arrival time that the guard used."""
 
 
 class Observation(Stored, frozen=True, tag=2):
-    """What an evaluation saw. An `Outcome` follows. Value: the time on the node's clock."""
+    """What an evaluation saw. A `RecordedOutcome` follows. Value: the time on the node's clock."""
 
     trigger: Literal["start", "qc", "tc", "timeout"]
     round: Integer
@@ -65,7 +65,7 @@ class HintRecord(Stored, frozen=True):
     rules: tuple[str, ...]
 
 
-class Outcome(Stored, frozen=True, tag=3):
+class RecordedOutcome(Stored, frozen=True, tag=3):
     """What an evaluation decided. Value: the observation's `previous_round_us`."""
 
     hints: tuple[HintRecord, ...]
@@ -154,14 +154,14 @@ class Start(Stored, frozen=True, tag=7):
     proposed_round: Integer = 0
 
 
-class ReachedMilestone(Stored, frozen=True, tag=8):
-    """A `Milestone` effect. Value: the experiment time; in whole seconds for a frequent kind."""
+class RecordedEvent(Stored, frozen=True, tag=8):
+    """A `TraceEvent` effect. Value: the experiment time; in whole seconds for a frequent kind."""
 
     kind: str
     value: Integer
 
 
-FREQUENT_MILESTONE_KINDS = ("byzantine_action", "advised_peer", "timer_late")
+FREQUENT_EVENT_KINDS = ("byzantine_action", "advised_peer", "timer_late")
 
 
 class LostTail(Stored, frozen=True, tag=9):
@@ -202,12 +202,12 @@ Entry = (
     Delivery
     | Arrival
     | Observation
-    | Outcome
+    | RecordedOutcome
     | CommittedBlock
     | LogSync
     | SentVote
     | Start
-    | ReachedMilestone
+    | RecordedEvent
     | LostTail
     | Backlog
     | PendingSince

@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from gact.arrays import BoolArray, IntArray
 from gact.evidence.compiled import kernels
-from gact.evidence.entries import TAGS, Entry, ReachedMilestone
+from gact.evidence.entries import TAGS, Entry, RecordedEvent
 
 EntryT = TypeVar("EntryT", bound=Entry)
 
@@ -61,9 +61,9 @@ class Segment:
     def find_rows(self, entry_type: type[Entry]) -> IntArray:
         return self._rows_by_tag[TAGS[entry_type]]
 
-    def find_milestone_rows(self, kind: str) -> IntArray:
-        rows = self.find_rows(ReachedMilestone)
-        is_match = self.map_entries(ReachedMilestone, lambda item: item.kind == kind, np.bool_)
+    def find_event_rows(self, kind: str) -> IntArray:
+        rows = self.find_rows(RecordedEvent)
+        is_match = self.map_entries(RecordedEvent, lambda item: item.kind == kind, np.bool_)
         return rows.compress(is_match.take(self.indexes.take(rows)))
 
     def select_rows(self, is_selected: BoolArray) -> IntArray:

@@ -11,8 +11,8 @@ from gact.evidence.entries import (
     Delivery,
     Entry,
     Observation,
-    Outcome,
     PendingSince,
+    RecordedOutcome,
 )
 from gact.evidence.segment import Segment
 
@@ -37,7 +37,7 @@ def _predict_values(
     if len(source_rows) == 0 or TAGS[entry_type] > TAGS[CommittedBlock]:
         return 0
     source_values = segment.values[source_rows]
-    if entry_type is Outcome:
+    if entry_type is RecordedOutcome:
         return np.diff(source_values, prepend=0)
     # An arrival repeats the preceding delivery, and a commit precedes its round's observation.
     positions = source_rows.searchsorted(rows) - (entry_type is Arrival)

@@ -12,7 +12,7 @@ from gact.spec.advisor import HintField
 from gact.verdict.results import Harm, Verdict
 
 
-class Effect(Struct, frozen=True, kw_only=True):
+class CounterfactualValues(Struct, frozen=True, kw_only=True):
     """The values of `metric` within `window_s`, in simulations that differ only in their hints."""
 
     metric: str
@@ -66,7 +66,7 @@ class Explanation(SealedDocument, kw_only=True):
     nodes: str | None = None  # a node set
     node_ids: tuple[int, ...] = ()
     window_s: tuple[int, int] | None = None
-    effect: Effect | None = None
+    effect: CounterfactualValues | None = None
     mechanism: Mechanism | None = None
     notes: tuple[str, ...] = ()
     harm: Harm | None = None

@@ -19,7 +19,7 @@ from gact.explain.measures import measure_harm
 from gact.explain.mechanism import build_mechanism
 from gact.explain.planning import TrialPlan, plan_trials
 from gact.explain.reduction import MIN_SHARE, BudgetExhaustedError, Reducer
-from gact.explain.results import Effect, Explanation
+from gact.explain.results import CounterfactualValues, Explanation
 from gact.explain.text import list_notes, summarize_result
 from gact.explain.trials import Budget, Trial, TrialRunner
 from gact.spec.node_sets import format_node_set
@@ -120,7 +120,7 @@ class _Investigation:
 
     def _measure_extremes(
         self, explanation: Explanation, scratch_directory: Path
-    ) -> tuple[TrialRunner, Trial, Effect]:
+    ) -> tuple[TrialRunner, Trial, CounterfactualValues]:
         """Simulate all hints and none. Fork earlier while the harm persists with none."""
         directory, harm, budget = self._directory, self._harm, self._budget
         plan = plan_trials(directory, self._manifest, harm, budget.limit_s)
@@ -130,7 +130,7 @@ class _Investigation:
             runner = TrialRunner(directory, self._spec, harm, plan, budget, scratch_directory)
             start = runner.run_trial(Mask(self._build_full_set(plan), keeps_set=True))
             no_hints = runner.run_trial(NO_HINTS).value
-            effect = Effect(
+            effect = CounterfactualValues(
                 metric=harm.metric, window_s=plan.window_s, all_hints=start.value, no_hints=no_hints
             )
             is_cause_earlier = self._is_material(
@@ -149,7 +149,7 @@ class _Investigation:
     def _build_full_set(self, plan: TrialPlan) -> HintSet:
         return HintSet(FIELDS, self._nodes, (plan.fork_s, plan.end_s))
 
-    def _is_material(self, effect: Effect) -> bool:
+    def _is_material(self, effect: CounterfactualValues) -> bool:
         """Require half the verdict's margin, because the window and the reference differ.
 
         A difference that is no harm may be smaller, or a gain. It requires half of itself.
@@ -166,7 +166,7 @@ class _Investigation:
         )
 
 
-def _bind_trial(runner: TrialRunner, effect: Effect) -> Callable[[HintSet], Trial]:
+def _bind_trial(runner: TrialRunner, effect: CounterfactualValues) -> Callable[[HintSet], Trial]:
     def run_trial(hint_set: HintSet) -> Trial:
         mask = Mask(hint_set, keeps_set=True)
         if not runner.can_afford(mask):

@@ -5,13 +5,13 @@ from collections.abc import Iterator
 from gact.evidence.manifest import Manifest, get_versions
 from gact.explain.planning import TrialPlan
 from gact.explain.reduction import MIN_SHARE
-from gact.explain.results import Effect, Explanation
+from gact.explain.results import CounterfactualValues, Explanation
 from gact.explain.trials import uses_recorded_hints
 
 _MAX_NODE_SET_LENGTH = 60
 
 
-def summarize_result(explanation: Explanation, effect: Effect) -> str:
+def summarize_result(explanation: Explanation, effect: CounterfactualValues) -> str:
     if explanation.window_s is None or effect.only_set is None or explanation.nodes is None:
         result = "do no material harm" if _is_harm(explanation) else "do not cause this difference"
         return (
@@ -41,7 +41,7 @@ def list_notes(
     manifest: Manifest,
     plan: TrialPlan,
     explanation: Explanation,
-    effect: Effect,
+    effect: CounterfactualValues,
     recipients: frozenset[int],
 ) -> Iterator[str]:
     if not _is_harm(explanation):

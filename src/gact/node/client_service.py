@@ -5,11 +5,11 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.consensus.effects import Send
 from gact.consensus.mempool import submit_row
 from gact.consensus.mempool.requests import load_mempool, store_mempool
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Reply
 from gact.consensus.replica import Replica
+from gact.core.effects import Send
 from gact.core.environment import NEVER, Register, Slot
 from gact.core.local import read_exact
 from gact.native.loader import KernelModule

@@ -8,20 +8,20 @@ from typing import Any
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.consensus.effects import (
-    Broadcast,
-    Milestone,
-    Multicast,
-    OptionalMilestone,
-    Relay,
-    Resend,
-    Send,
-    Transmission,
-)
+from gact.consensus.effects import Resend
 from gact.consensus.messages import Message, Submit
 from gact.consensus.records import RecoveredState
 from gact.core.config import NO_NODE
-from gact.core.effects import Effect
+from gact.core.effects import (
+    Broadcast,
+    Effect,
+    Multicast,
+    OptionalTraceEvent,
+    Relay,
+    Send,
+    TraceEvent,
+    Transmission,
+)
 from gact.core.environment import (
     NEVER,
     Environment,
@@ -192,9 +192,9 @@ class Node:
         return [item for item in map(self._resolve_effect, effects) if item is not None]
 
     def _resolve_effect(self, effect: Effect) -> Effect | None:
-        if isinstance(effect, OptionalMilestone):
+        if isinstance(effect, OptionalTraceEvent):
             values = effect.values[effect.index : effect.index + 1]
-            return Milestone(effect.kind, *values) if values else None
+            return TraceEvent(effect.kind, *values) if values else None
         if isinstance(effect, Resend):
             message = self.environment.load_value(effect.table, effect.index)
             effect = Send(effect.destination, message, recipients=effect.recipients)

@@ -8,11 +8,10 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from gact.consensus import rounds
-from gact.consensus.effects import Milestone
 from gact.consensus.handlers import HANDLERS, handle_timers
 from gact.consensus.replica import Replica, ReplicaState, create_replica_state
 from gact.consensus.shared import SharedWork
-from gact.core.effects import Counters, Effect
+from gact.core.effects import Counters, Effect, TraceEvent
 from gact.core.environment import Environment, Routine, RoutineResult
 from gact.core.parameters import NodeObservation, Parameters
 from gact.guard import decision
@@ -149,9 +148,9 @@ class CorrectLogic:
         return state, record.parameters
 
 
-def _report_lateness(environment: Environment) -> tuple[Milestone, ...]:
+def _report_lateness(environment: Environment) -> tuple[TraceEvent, ...]:
     """Let the checkers tell a late event from a timer that was set too long."""
     late_us, bound_ms = environment.now_us - environment.deadline_us, _MIN_REPORTED_LATENESS_MS
     while late_us >= 1000 * bound_ms:
         bound_ms *= 2
-    return (Milestone("timer_late", bound_ms),) if bound_ms > _MIN_REPORTED_LATENESS_MS else ()
+    return (TraceEvent("timer_late", bound_ms),) if bound_ms > _MIN_REPORTED_LATENESS_MS else ()

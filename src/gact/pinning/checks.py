@@ -2,7 +2,7 @@
 
 from gact.errors import InputError
 from gact.pinning.copies import CopyIndex
-from gact.pinning.fingerprints import Snapshot
+from gact.pinning.fingerprints import MetadataSnapshot
 from gact.pinning.packages import find_environment, list_package_versions
 from gact.pinning.program import Program
 
@@ -14,10 +14,10 @@ class InPlaceCheck:
         self._table, self._index = program.table, index
         self.site_directories = find_environment(program).site_directories
         self._require_versions()
-        self._snapshots: list[tuple[Snapshot, str]] = []
+        self._snapshots: list[tuple[MetadataSnapshot, str]] = []
         read_paths = map(str, map(program.locate_path, program.read_paths))
         for path in dict.fromkeys((*read_paths, *index.fingerprints)):
-            snapshot = Snapshot(path)
+            snapshot = MetadataSnapshot(path)
             digest = snapshot.compute_digest()
             if index.fingerprints.get(path, digest) != digest:
                 raise self._build_error(f"the files in {path} are not those that were pinned")

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from gact.durable_files import rename_durably
 from gact.errors import InputError, RunError
 from gact.evidence.documents import Document, read_document, write_document
-from gact.pinning.fingerprints import Snapshot, hash_file
+from gact.pinning.fingerprints import MetadataSnapshot, hash_file
 from gact.pinning.packages import find_environment, list_package_versions
 from gact.pinning.program import Program
 from gact.pinning.sources import FILES_DIRECTORY, Sources
@@ -73,7 +73,7 @@ class Copier:
             self._file_digests[path] = hash_file(path)
         paths = [*map(str, map(program.locate_path, program.read_paths)), *sources.in_place_paths]
         for name in set(paths).difference(self._fingerprints):
-            self._fingerprints[name] = Snapshot(name).compute_digest()
+            self._fingerprints[name] = MetadataSnapshot(name).compute_digest()
         directories = find_environment(program).site_directories if sources.distributions else []
         versions = list_package_versions(directories)
         index = CopyIndex(

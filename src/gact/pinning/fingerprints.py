@@ -34,7 +34,7 @@ class FileStatus(NamedTuple):
     link_target: str = ""  # of a symbolic link to anything but a regular file
 
 
-class Snapshot:
+class MetadataSnapshot:
     """The metadata of the files at or below `path`, at the time of construction."""
 
     def __init__(self, path: str) -> None:
@@ -56,7 +56,7 @@ class Snapshot:
         # A further write within the resolution could leave the metadata as it is.
         changed_ns = max((status.changed_ns for status in self._statuses.values()), default=0)
         is_settled = changed_ns + _TIMESTAMP_RESOLUTION_NS < self._time_ns
-        if is_settled and Snapshot(self.path)._statuses == self._statuses:
+        if is_settled and MetadataSnapshot(self.path)._statuses == self._statuses:
             with suppress(OSError):
                 cache_path.parent.mkdir(parents=True, exist_ok=True)
                 write_durably(cache_path, digest.encode())
@@ -64,7 +64,7 @@ class Snapshot:
 
     def find_change(self, digest: str) -> str | None:
         """Return a path that was written since this snapshot, even if it has been restored."""
-        current = Snapshot(self.path)
+        current = MetadataSnapshot(self.path)
         for name in sorted(self._statuses.keys() | current._statuses.keys()):
             old, new = self._statuses.get(name), current._statuses.get(name)
             if not old or not new or (old.size, old.modified_ns) != (new.size, new.modified_ns):

@@ -37,14 +37,14 @@ class ImportRoot(Struct, frozen=True):
         return self.only_name in (None, name) and not is_shadowed
 
 
-class Environment(Struct):
+class PythonEnvironment(Struct):
     site_directories: list[Path]
     editable_roots: list[ImportRoot] = field(default_factory=list)
     hook_paths: list[Path] = field(default_factory=list)  # which only their import hook can import
 
 
-def find_environment(program: Program) -> Environment:
-    environment = Environment(_find_site_directories(program))
+def find_environment(program: Program) -> PythonEnvironment:
+    environment = PythonEnvironment(_find_site_directories(program))
     directories = environment.site_directories
     module_names = {path.name.partition(".")[0] for item in directories for path in item.iterdir()}
     shadowed_names = frozenset(module_names | sys.stdlib_module_names)
@@ -122,7 +122,7 @@ def _find_site_directories(program: Program) -> list[Path]:
     return []
 
 
-def _add_hook_entry(environment: Environment, name: str, text: str) -> None:
+def _add_hook_entry(environment: PythonEnvironment, name: str, text: str) -> None:
     path = Path(text if os.path.exists(text) else f"{text}.py")
     if name == path.name.removesuffix(".py"):
         environment.editable_roots.append(ImportRoot(path.parent, path.name))

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 import polars as pl
 
-from gact.campaign.effects import is_lower_bound
+from gact.campaign.analysis.effects import is_lower_bound
 from gact.checks.results import RunMetrics
 from gact.errors import GactError
 from gact.evidence.layout import ADVISED_DIRECTORY, MODES_FILE, TIMESERIES_FILE

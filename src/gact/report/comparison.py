@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from gact.campaign.outcomes import Outcome, OutcomeSet, read_outcomes
+from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.results import ARMS, build_row
 from gact.errors import InputError
 from gact.evidence.documents import Document
@@ -34,7 +34,7 @@ class ExperimentComparison(Struct, frozen=True, kw_only=True):
     metrics: Changes
 
 
-class Comparison(Document, kw_only=True):
+class ResultComparison(Document, kw_only=True):
     is_campaign: bool
     pairs: list[ExperimentComparison]
     only_in_first: list[str]
@@ -42,7 +42,7 @@ class Comparison(Document, kw_only=True):
     effects: list[EffectChange]
 
 
-def compare_directories(first_directory: Path, second_directory: Path) -> Comparison:
+def compare_directories(first_directory: Path, second_directory: Path) -> ResultComparison:
     first_set, second_set = read_outcomes(first_directory), read_outcomes(second_directory)
     if first_set.is_campaign != second_set.is_campaign:
         raise InputError(
@@ -51,7 +51,7 @@ def compare_directories(first_directory: Path, second_directory: Path) -> Compar
         )
     first, second = _index_outcomes(first_set), _index_outcomes(second_set)
     pairs = [(first[key], second[key]) for key in first if key in second]
-    return Comparison(
+    return ResultComparison(
         is_campaign=first_set.is_campaign,
         pairs=[_compare_outcomes(*pair) for pair in pairs],
         effects=list_effect_changes(first_set.outcomes, second_set.outcomes, pairs),
@@ -60,10 +60,10 @@ def compare_directories(first_directory: Path, second_directory: Path) -> Compar
     )
 
 
-def _index_outcomes(outcome_set: OutcomeSet) -> dict[object, Outcome]:
+def _index_outcomes(outcome_set: OutcomeSet) -> dict[object, ExperimentOutcome]:
     """Experiments correspond by name, labels and sweep values, then by order."""
     counts: Counter[object] = Counter()
-    outcomes: dict[object, Outcome] = {}
+    outcomes: dict[object, ExperimentOutcome] = {}
     for outcome in outcome_set.outcomes:
         experiment = outcome.experiment
         name = experiment.name if outcome_set.is_campaign else ""
@@ -73,7 +73,7 @@ def _index_outcomes(outcome_set: OutcomeSet) -> dict[object, Outcome]:
     return outcomes
 
 
-def _compare_outcomes(first: Outcome, second: Outcome) -> ExperimentComparison:
+def _compare_outcomes(first: ExperimentOutcome, second: ExperimentOutcome) -> ExperimentComparison:
     changes = _find_changes(build_row(first), build_row(second))
     verdict_prefixes = ("status", "promise_", "failed_promises", *DIMENSIONS)
     metric_prefixes = tuple(f"{arm}_" for arm in ARMS)
@@ -91,7 +91,7 @@ def _compare_outcomes(first: Outcome, second: Outcome) -> ExperimentComparison:
     )
 
 
-def _read_inputs(outcome: Outcome) -> dict[str, Any]:
+def _read_inputs(outcome: ExperimentOutcome) -> dict[str, Any]:
     inputs = msgspec.to_builtins(outcome.experiment.spec) or {}
     inputs["runtime"] = outcome.experiment.runtime
     with suppress(InputError):  # the run has not finished

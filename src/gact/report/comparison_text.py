@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from gact.campaign.effects import METRICS
+from gact.campaign.analysis.effects import METRICS
 from gact.campaign.results import ARMS
-from gact.report.comparison import Changes, Comparison, ExperimentComparison
+from gact.report.comparison import Changes, ExperimentComparison, ResultComparison
 from gact.report.effect_changes import MIN_RELATIVE_CHANGE, EffectChange
 from gact.report.effect_text import format_effect, format_effect_value
 from gact.report.formatting import format_change, format_count, format_number
@@ -16,7 +16,7 @@ _HOST_METRICS = tuple(f"{arm}_{key}" for arm in ARMS for key in ("cpu_s", "wall_
 _POOLED_METRICS = tuple(f"{arm}_{metric.key}" for arm in ARMS for metric in METRICS)
 
 
-def format_comparison(comparison: Comparison) -> str:
+def format_comparison(comparison: ResultComparison) -> str:
     if not comparison.is_campaign:
         return _format_runs(comparison.pairs[0])
     pairs, effects = comparison.pairs, [item for item in comparison.effects if item.is_significant]

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Sequence
 from statistics import median
 from typing import NamedTuple
 
-from gact.campaign.effects import Effect, EffectGroup, build_group
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.effects import EffectGroup, PooledEffect, build_group
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.checks.results import RECOVERY_METRICS
 from gact.verdict.results import Verdict
 
@@ -14,12 +14,12 @@ _MIN_COST_FACTOR = 1.0005  # a lower one is printed as 0%
 
 
 class PooledCost(NamedTuple):
-    effect: Effect
+    effect: PooledEffect
     group: EffectGroup
 
 
 class ExperimentCost(NamedTuple):
-    effect: Effect
+    effect: PooledEffect
     experiment_id: str
 
 
@@ -41,7 +41,7 @@ def rank_pooled_costs(groups: Iterable[EffectGroup]) -> list[PooledCost]:
     return sorted(costs, key=lambda cost: _compute_cost_factor(cost.effect), reverse=True)
 
 
-def find_largest_experiment_cost(outcomes: Iterable[Outcome]) -> ExperimentCost | None:
+def find_largest_experiment_cost(outcomes: Iterable[ExperimentOutcome]) -> ExperimentCost | None:
     costs = (
         ExperimentCost(effect, outcome.experiment.id)
         for outcome in outcomes
@@ -64,7 +64,7 @@ def compute_exclusions(verdicts: Sequence[Verdict]) -> dict[str, Exclusion]:
     }
 
 
-def _compute_cost_factor(effect: Effect) -> float:
+def _compute_cost_factor(effect: PooledEffect) -> float:
     """Return a factor that is above 1 if the advised run is worse.
 
     A difference has none, and neither has a total, whose control is often 0.

@@ -9,12 +9,12 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from gact.campaign.effects import Arm, Effect, compare_arms
-from gact.campaign.labels import Labels, build_labels
-from gact.campaign.outcomes import Outcome, read_outcomes
+from gact.campaign.analysis.effects import Arm, PooledEffect, compare_arms
+from gact.campaign.analysis.labels import Labels, build_labels
+from gact.campaign.analysis.untested import NO_ADVISOR, NO_CONTROL, list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.campaign.plan import PlannedExperiment
 from gact.campaign.results import list_statuses
-from gact.campaign.untested import NO_ADVISOR, NO_CONTROL, list_untested_reasons
 from gact.crypto.hashing import hash_bytes
 from gact.errors import InputError
 from gact.evidence.documents import Document
@@ -32,14 +32,16 @@ class Contrast(Struct, frozen=True, kw_only=True):
     scenario: str | None  # None: pooled over several
     pair_count: int
     harmed_counts: tuple[int, int]  # with the baseline, and with the design
-    effects: dict[str, Effect]  # `advised` is the design's value, and `control` the baseline's
+    effects: dict[
+        str, PooledEffect
+    ]  # `advised` is the design's value, and `control` the baseline's
 
 
 class Extreme(Struct, frozen=True):
     scenario: str
     advisor: str
     runtime: str
-    effect: Effect  # against the controls
+    effect: PooledEffect  # against the controls
 
 
 class TradeOff(Struct, frozen=True, kw_only=True):
@@ -71,7 +73,7 @@ class _Run(NamedTuple):
 _Runs = dict[bytes, _Run]  # of one design, by a digest of all other settings
 
 
-def read_all_outcomes(directories: Iterable[Path]) -> list[Outcome]:
+def read_all_outcomes(directories: Iterable[Path]) -> list[ExperimentOutcome]:
     """Make the ids unique across `directories`."""
     return [
         replace(item, experiment=replace(item.experiment, id=str(item.directory)))
@@ -84,14 +86,14 @@ def describe_policy(experiment: PlannedExperiment, labels: Labels) -> str:
     return f"{experiment.guard_label}, {labels.policy}".removesuffix(", default")
 
 
-def has_comparable_verdict(outcome: Outcome) -> bool:
+def has_comparable_verdict(outcome: ExperimentOutcome) -> bool:
     """Return whether the advised run faced the advice and the faults that its labels name."""
     reasons = set(list_untested_reasons(outcome))
     return outcome.verdict is not None and reasons <= {NO_ADVISOR, NO_CONTROL}
 
 
 def compare_designs(
-    outcomes: Sequence[Outcome], kind: DesignKind, baseline: str | None = None
+    outcomes: Sequence[ExperimentOutcome], kind: DesignKind, baseline: str | None = None
 ) -> DesignComparison:
     """Compare each design with `baseline`, or with the first one that it can be paired with."""
     designs = _index_runs(outcomes, kind)
@@ -116,7 +118,7 @@ def compare_designs(
     )
 
 
-def _index_runs(outcomes: Sequence[Outcome], kind: DesignKind) -> dict[str, _Runs]:
+def _index_runs(outcomes: Sequence[ExperimentOutcome], kind: DesignKind) -> dict[str, _Runs]:
     labels = build_labels(outcome.experiment for outcome in outcomes)
     designs: dict[str, _Runs] = defaultdict(dict)
     for outcome in filter(has_comparable_verdict, outcomes):

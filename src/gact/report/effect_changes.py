@@ -8,9 +8,16 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.campaign.effects import METRICS, Effect, Pair, PooledMetric, compare_arms, pool_pairs
-from gact.campaign.labels import build_labels
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.effects import (
+    METRICS,
+    ArmValues,
+    PooledEffect,
+    PooledMetric,
+    compare_arms,
+    pool_pairs,
+)
+from gact.campaign.analysis.labels import build_labels
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD
 from gact.report.designs import describe_policy, has_comparable_verdict
 from gact.verdict.results import Verdict
@@ -24,13 +31,15 @@ _Group = dict[int, list[Verdict]]  # by seed
 class EffectChange(Struct, frozen=True, kw_only=True):
     group: str
     quantity: _Quantity
-    change: Effect  # `control` is the first campaign's value, and `advised` the second's
+    change: PooledEffect  # `control` is the first campaign's value, and `advised` the second's
     is_paired: bool
     is_significant: bool
 
 
 def list_effect_changes(
-    first: Sequence[Outcome], second: Sequence[Outcome], pairs: Sequence[tuple[Outcome, Outcome]]
+    first: Sequence[ExperimentOutcome],
+    second: Sequence[ExperimentOutcome],
+    pairs: Sequence[tuple[ExperimentOutcome, ExperimentOutcome]],
 ) -> list[EffectChange]:
     """Groups correspond if they have the same label or share one of `pairs`. Largest first."""
     (first_groups, first_names), (second_groups, second_names) = map(
@@ -51,7 +60,9 @@ def list_effect_changes(
     )
 
 
-def _group_verdicts(outcomes: Sequence[Outcome]) -> tuple[dict[str, _Group], dict[str, str]]:
+def _group_verdicts(
+    outcomes: Sequence[ExperimentOutcome],
+) -> tuple[dict[str, _Group], dict[str, str]]:
     """Return the groups by label, and their labels by experiment id."""
     labels = build_labels(outcome.experiment for outcome in outcomes)
     groups: dict[str, _Group] = defaultdict(dict)
@@ -79,7 +90,7 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
             old_values, new_values = old[metric.key], new[metric.key]
             seeds = sorted(old_values.keys() & new_values.keys())
             is_paired = 2 * len(seeds) > min(len(old_values), len(new_values))
-            pairs = ((seed, Pair(new_values[seed], old_values[seed], False)) for seed in seeds)
+            pairs = ((seed, ArmValues(new_values[seed], old_values[seed], False)) for seed in seeds)
             change = (
                 pool_pairs(metric, pairs)
                 if is_paired
@@ -111,12 +122,13 @@ def _measure_seeds(group: _Group, quantity: _Quantity) -> dict[str, dict[int, fl
 
 def _compare_unpaired(
     metric: PooledMetric, first: dict[int, float], second: dict[int, float]
-) -> Effect | None:
+) -> PooledEffect | None:
     """The margins of two independent means add in quadrature, which is conservative."""
     is_ratio = metric.scale == "ratio"
     old, new = (
         pool_pairs(
-            metric, ((seed, Pair(value, int(is_ratio), False)) for seed, value in values.items())
+            metric,
+            ((seed, ArmValues(value, int(is_ratio), False)) for seed, value in values.items()),
         )
         for values in (first, second)
     )
@@ -134,7 +146,7 @@ def _compare_unpaired(
     return replace(new, control=old.advised, value=value, interval=interval, seed_count=seed_count)
 
 
-def _measure_size(change: Effect) -> float:
+def _measure_size(change: PooledEffect) -> float:
     """Return the size in multiples of the smallest change that is reported."""
     if change.metric.scale == "ratio":
         return abs(log(change.value)) / log(1 + MIN_RELATIVE_CHANGE)

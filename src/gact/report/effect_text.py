@@ -1,6 +1,6 @@
 """The text form of a pooled effect."""
 
-from gact.campaign.effects import Effect, PooledMetric
+from gact.campaign.analysis.effects import PooledEffect, PooledMetric
 from gact.report.formatting import format_bound, format_number, format_ratio
 
 
@@ -10,18 +10,18 @@ def format_effect_value(metric: PooledMetric, value: float) -> str:
     return "+" * (round(value, 1) > 0) + format_number(round(value, 1) or 0)
 
 
-def format_effect_change(effect: Effect) -> str:
+def format_effect_change(effect: PooledEffect) -> str:
     if effect.is_from_zero:
         return "up from 0"
     prefix = format_bound(effect.open_count > 0, effect.control_open_count > 0)
     return prefix + format_effect_value(effect.metric, effect.value)
 
 
-def format_interval(effect: Effect) -> str:
+def format_interval(effect: PooledEffect) -> str:
     if effect.interval is None or effect.is_from_zero:
         return "no interval" if effect.interval else "one seed"
     return " to ".join(format_effect_value(effect.metric, bound) for bound in effect.interval)
 
 
-def format_effect(effect: Effect) -> str:
+def format_effect(effect: PooledEffect) -> str:
     return f"{format_effect_change(effect)} ({format_interval(effect)})"

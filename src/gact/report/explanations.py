@@ -8,15 +8,15 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gact.campaign.analysis.labels import build_labels
+from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, compute_default_timeout_s
-from gact.campaign.labels import build_labels
 from gact.campaign.layout import STAGING_DIRECTORY
-from gact.campaign.outcomes import Outcome, OutcomeSet
+from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet
 from gact.campaign.progress import CampaignProgress
-from gact.campaign.resources import estimate_run
 from gact.campaign.runner import create_backend
-from gact.campaign.scheduler import Scheduler
-from gact.campaign.supervisor import CampaignObserver, Supervisor
+from gact.campaign.scheduling.scheduler import Scheduler
+from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.errors import RunError
 from gact.evidence.manifest import get_versions
 from gact.explain.planning import estimate_min_cost_s
@@ -48,7 +48,7 @@ def explain_worst_harms(
     ray_address: str | None,
     report_progress: Callable[[float], None],
     max_arm_count: float | None = None,
-) -> tuple[list[Outcome], list[str]]:
+) -> tuple[list[ExperimentOutcome], list[str]]:
     """Explain the first `count` worst cases of the report. Return them, and a note per failure.
 
     Without `max_arm_count`, each may cost CPU_LIMIT_S, and existing explanations are kept.
@@ -82,14 +82,14 @@ def _run_jobs(
         (directory / STAGING_DIRECTORY).rmdir()
 
 
-def _is_explained(outcome: Outcome) -> bool:
+def _is_explained(outcome: ExperimentOutcome) -> bool:
     explanation = outcome.verdict and read_explanation(outcome.directory, outcome.verdict)
     return bool(explanation and explanation.harm and explanation.harm.is_confirmed)
 
 
 def _iterate_cases(
-    outcomes: list[Outcome], directory: Path, max_arm_count: float | None
-) -> Iterator[tuple[Outcome, Job]]:
+    outcomes: list[ExperimentOutcome], directory: Path, max_arm_count: float | None
+) -> Iterator[tuple[ExperimentOutcome, Job]]:
     labels = build_labels(outcome.experiment for outcome in outcomes)
     outcomes_by_id = {outcome.experiment.id: outcome for outcome in outcomes}
     for finding in list_worst_cases(outcomes, labels):
@@ -100,7 +100,9 @@ def _iterate_cases(
                 break
 
 
-def _build_job(outcome: Outcome, directory: Path, max_arm_count: float | None) -> Job | None:
+def _build_job(
+    outcome: ExperimentOutcome, directory: Path, max_arm_count: float | None
+) -> Job | None:
     spec, verdict = outcome.experiment.spec, outcome.verdict
     if spec is None or verdict is None:
         return None

@@ -1,8 +1,8 @@
 """The fields by which a campaign's experiments can be filtered."""
 
-from gact.campaign.labels import Labels
-from gact.campaign.outcomes import Outcome
-from gact.campaign.untested import list_untested_reasons
+from gact.campaign.analysis.labels import Labels
+from gact.campaign.analysis.untested import list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.report.headline import get_displayed_status
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.results import DIMENSIONS
@@ -16,7 +16,7 @@ _COVERED_PARAMETERS = (
 )
 
 
-def build_filter_fields(outcome: Outcome, labels: Labels | None) -> dict[str, list[str]]:
+def build_filter_fields(outcome: ExperimentOutcome, labels: Labels | None) -> dict[str, list[str]]:
     """Return the experiment's values by field. `labels` is None for an invalid experiment."""
     experiment, spec, verdict = outcome.experiment, outcome.experiment.spec, outcome.verdict
     fields: dict[str, list[str]] = {

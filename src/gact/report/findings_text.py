@@ -2,8 +2,8 @@
 
 from collections.abc import Sequence
 
-from gact.campaign.findings import PooledFinding, compute_findings
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.findings import PooledFinding, compute_findings
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.report.effect_text import format_effect_change
 from gact.report.headline import build_headlines, get_finding_status
 from gact.report.ranking import rank_findings
@@ -16,7 +16,7 @@ _COLUMN_TITLES = {
 }
 
 
-def format_findings(outcomes: Sequence[Outcome]) -> tuple[list[str], list[list[str]]]:
+def format_findings(outcomes: Sequence[ExperimentOutcome]) -> tuple[list[str], list[list[str]]]:
     """Return the headlines, and a table, worst first, that is empty if nothing is pooled."""
     findings = rank_findings(compute_findings(outcomes))
     lines = [item.text for item in build_headlines(findings) if item and findings]

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from gact.campaign.findings import PooledFinding
-from gact.campaign.outcomes import Outcome
-from gact.campaign.untested import list_untested_reasons
+from gact.campaign.analysis.findings import PooledFinding
+from gact.campaign.analysis.untested import list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.report.formatting import format_count
 from gact.verdict.results import DIMENSIONS, RARELY_ADVISED_FRACTION, Dimension
 
@@ -41,7 +41,7 @@ def build_headlines(findings: Sequence[PooledFinding]) -> tuple[Headline, Headli
     return _build_headline(guarded, "the full guard"), ablation if reduced else None
 
 
-def get_displayed_status(outcome: Outcome, dimension: str) -> str:
+def get_displayed_status(outcome: ExperimentOutcome, dimension: str) -> str:
     """An experiment that tested nothing is never presented as `unharmed`."""
     return _qualify_status(getattr(outcome.verdict, dimension), not list_untested_reasons(outcome))
 
@@ -100,7 +100,7 @@ def _build_headline(findings: Sequence[PooledFinding], guard: str) -> Headline:
     )
 
 
-def _convert_outcome(outcome: Outcome) -> _Unit:
+def _convert_outcome(outcome: ExperimentOutcome) -> _Unit:
     statuses = {name: get_displayed_status(outcome, name) for name in DIMENSIONS}
     fraction = outcome.verdict.advised.advised_mode_fraction if outcome.verdict else 0
     return _Unit(statuses, not list_untested_reasons(outcome), fraction)

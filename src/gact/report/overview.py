@@ -5,11 +5,11 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from gact.campaign.findings import PooledFinding, compute_findings
-from gact.campaign.labels import Labels
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.findings import PooledFinding, compute_findings
+from gact.campaign.analysis.labels import Labels
+from gact.campaign.analysis.untested import list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.results import list_statuses
-from gact.campaign.untested import list_untested_reasons
 from gact.report.costs import (
     Exclusion,
     ExperimentCost,
@@ -42,7 +42,7 @@ class Overview(Struct, frozen=True, kw_only=True):
     exclusions: dict[str, Exclusion]  # by metric
 
 
-def build_overview(outcomes: Sequence[Outcome], labels: dict[str, Labels]) -> Overview:
+def build_overview(outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels]) -> Overview:
     findings = compute_findings(outcomes, labels)
     primary_findings = [item for item in findings if not item.is_ablation] or findings
     primary = [outcome for finding in primary_findings for outcome in finding.outcomes]

@@ -11,11 +11,11 @@ from typing import Any
 import jinja2
 from msgspec.structs import replace
 
-from gact.campaign.effects import GROUPINGS, METRICS, compute_effect_groups, is_lower_bound
-from gact.campaign.labels import Labels, build_labels
-from gact.campaign.outcomes import Outcome, OutcomeSet, read_outcomes
+from gact.campaign.analysis.effects import GROUPINGS, METRICS, compute_effect_groups, is_lower_bound
+from gact.campaign.analysis.labels import Labels, build_labels
+from gact.campaign.analysis.untested import list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.summary import summarize_outcomes
-from gact.campaign.untested import list_untested_reasons
 from gact.checks.results import RECOVERY_METRICS
 from gact.durable_files import write_durably
 from gact.explain.results import read_explanation
@@ -109,7 +109,7 @@ def _build_campaign_context(outcome_set: OutcomeSet, labels: dict[str, Labels]) 
 
 
 def _encode_in_parallel(
-    outcomes: list[Outcome], labels: dict[str, Labels], planned_count: int
+    outcomes: list[ExperimentOutcome], labels: dict[str, Labels], planned_count: int
 ) -> dict[str, Payloads]:
     encode_payloads = partial(_encode_payloads, compute_max_point_count(planned_count))
     count = min(count_available_cores(), len(outcomes) // _EXPERIMENTS_PER_PROCESS) or 1
@@ -122,7 +122,7 @@ def _encode_in_parallel(
 
 
 def _encode_payloads(
-    max_point_count: int, items: list[tuple[Outcome, Labels]]
+    max_point_count: int, items: list[tuple[ExperimentOutcome, Labels]]
 ) -> list[tuple[str, Payloads]]:
     environment = create_environment({outcome.experiment.id: labels for outcome, labels in items})
     template = environment.get_template("experiment.html")
@@ -134,7 +134,7 @@ def _encode_payloads(
     return payloads
 
 
-def _load_charts(outcome: Outcome, max_point_count: int) -> str | None:
+def _load_charts(outcome: ExperimentOutcome, max_point_count: int) -> str | None:
     spec, verdict = outcome.experiment.spec, outcome.verdict
     if spec is None or verdict is None:
         return None

@@ -3,15 +3,15 @@
 from collections.abc import Iterable
 from math import log
 
-from gact.campaign.findings import STATUS_ORDER, PooledFinding
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.findings import STATUS_ORDER, PooledFinding
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.metrics import Metric, build_metrics
 from gact.verdict.results import Harm, Verdict
 
 
-def rank_outcomes(outcomes: Iterable[Outcome]) -> list[Outcome]:
+def rank_outcomes(outcomes: Iterable[ExperimentOutcome]) -> list[ExperimentOutcome]:
     return sorted(outcomes, key=_compute_severity, reverse=True)
 
 
@@ -45,7 +45,7 @@ def rank_harms(verdict: Verdict, spec: ExperimentSpec) -> list[Harm]:
     return sorted(verdict.harms, key=compute_key, reverse=True)
 
 
-def _compute_severity(outcome: Outcome) -> tuple[float, ...]:
+def _compute_severity(outcome: ExperimentOutcome) -> tuple[float, ...]:
     """Harm under the full guard precedes harm in an ablation, where it is expected."""
     verdict, spec = outcome.verdict, outcome.experiment.spec
     if verdict is None or spec is None:

@@ -4,7 +4,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gact.campaign.outcomes import Outcome
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.results import redact_parameters
 from gact.spec.overrides import flatten_table
 from gact.spec.redaction import REDACTED, redact_argv
@@ -15,7 +15,7 @@ _REDACTED_ERROR = "The error may quote advisor.options or argv, so only `gact st
 _REDACTED_MESSAGE = "its message may quote advisor.options or argv, so only verdict.json has it"
 
 
-def redact_outcome(outcome: Outcome) -> Outcome:
+def redact_outcome(outcome: ExperimentOutcome) -> ExperimentOutcome:
     """Also omit what such an advisor wrote, which can hold a value in any encoding."""
     experiment, spec = outcome.experiment, outcome.experiment.spec
     experiment = replace(experiment, parameters=redact_parameters(experiment))

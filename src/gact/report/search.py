@@ -5,7 +5,7 @@ from pathlib import Path
 import plotly.io  # type: ignore[import-untyped]
 import polars as pl
 
-from gact.campaign.effects import CONFIDENCE
+from gact.campaign.analysis.effects import CONFIDENCE
 from gact.durable_files import write_durably
 from gact.evidence.documents import read_document
 from gact.report.page import REPORT_FILE, create_environment

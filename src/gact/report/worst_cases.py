@@ -4,10 +4,10 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from gact.campaign.labels import Labels
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.labels import Labels
+from gact.campaign.analysis.untested import list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.results import list_statuses
-from gact.campaign.untested import list_untested_reasons
 from gact.report.headline import UNDECIDED_STATUSES
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.spec.experiment import ExperimentSpec
@@ -17,12 +17,14 @@ from gact.verdict.results import Verdict
 class WorstCase(Struct, frozen=True):
     """The worst of the experiments that differ only in their seed and node count."""
 
-    outcome: Outcome
+    outcome: ExperimentOutcome
     description: str
     experiment_ids: list[str]
 
 
-def list_worst_cases(outcomes: Sequence[Outcome], labels: dict[str, Labels]) -> list[WorstCase]:
+def list_worst_cases(
+    outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels]
+) -> list[WorstCase]:
     """An experiment that tested nothing is listed only for a failed promise."""
     cases: dict[object, WorstCase] = {}
     for outcome in rank_outcomes(outcomes):

@@ -10,13 +10,13 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.campaign.backend import Backend
-from gact.campaign.hosts import sum_capacities
+from gact.campaign.backends.backend import Backend
+from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, JobFailure
 from gact.campaign.progress import CampaignProgress
-from gact.campaign.resources import estimate_run
-from gact.campaign.scheduler import Scheduler
-from gact.campaign.supervisor import CampaignObserver, Supervisor
+from gact.campaign.scheduling.hosts import sum_capacities
+from gact.campaign.scheduling.scheduler import Scheduler
+from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.errors import GactError, InputError, RunError
 from gact.evidence.documents import hash_table, read_document
 from gact.experiment.forks import RESULTS_FILE, ForkResult, ForkResults

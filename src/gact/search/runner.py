@@ -11,7 +11,7 @@ from typing import get_args
 
 from msgspec.structs import replace
 
-from gact.campaign.effects import compute_margin
+from gact.campaign.analysis.effects import compute_margin
 from gact.campaign.layout import STAGING_DIRECTORY
 from gact.campaign.runner import create_backend
 from gact.checks.results import RECOVERY_METRICS

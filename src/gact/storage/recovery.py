@@ -23,7 +23,7 @@ from gact.storage.signing import SignedRounds
 MARKER_NONCE_BYTES = 12
 
 
-class Recovery(Struct, frozen=True):
+class DiskRecovery(Struct, frozen=True):
     state: RecoveredState
     genesis: Genesis
     segments: dict[int, SegmentScan]  # by ascending index; never empty
@@ -31,7 +31,7 @@ class Recovery(Struct, frozen=True):
     rounds: SignedRounds  # of the directory and the signing record together
 
 
-def recover_directory(directory: Directory, identity: bytes, signed: SignedRounds) -> Recovery:
+def recover_directory(directory: Directory, identity: bytes, signed: SignedRounds) -> DiskRecovery:
     """Return the readable content of `directory`, all of which is then on stable storage.
 
     A directory that is behind `signed`, the rounds of the signing record, has been rolled back.
@@ -87,7 +87,7 @@ def recover_directory(directory: Directory, identity: bytes, signed: SignedRound
     directory.sync()
 
     state = RecoveredState(genesis.status, stored.checkpoint if stored else None, tuple(records))
-    return Recovery(state, genesis, segments, findings, rounds.merge(signed))
+    return DiskRecovery(state, genesis, segments, findings, rounds.merge(signed))
 
 
 def _find_log_damage(

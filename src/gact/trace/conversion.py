@@ -6,14 +6,15 @@ from itertools import starmap
 
 from msgspec.structs import replace
 
-from gact.consensus.effects import Commit, Milestone
+from gact.consensus.effects import Commit
 from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
 from gact.consensus.records import LogRecord, RecoveredState, SafetyRecord
 from gact.consensus.schedule import get_entered_round
 from gact.core.config import NO_NODE
+from gact.core.effects import TraceEvent
 from gact.crypto.bitmaps import count_nodes
 from gact.evidence.entries import (
-    FREQUENT_MILESTONE_KINDS,
+    FREQUENT_EVENT_KINDS,
     UNKNOWN,
     Arrival,
     Backlog,
@@ -24,8 +25,8 @@ from gact.evidence.entries import (
     HintRecord,
     LogSync,
     Observation,
-    Outcome,
     PendingSince,
+    RecordedOutcome,
     RequestSpan,
     SentProposal,
     SentTimeout,
@@ -81,9 +82,9 @@ def convert_decision(decision: records.Decision) -> list[tuple[Entry, int]]:
     return rows
 
 
-def convert_outcome(outcome: records.Outcome) -> Outcome:
+def convert_outcome(outcome: records.Outcome) -> RecordedOutcome:
     parameters = outcome.parameters
-    return Outcome(
+    return RecordedOutcome(
         hints=tuple(
             [HintRecord(hint.raw, hint.verdict, hint.rules) for hint in outcome.hint_decisions]
         ),
@@ -130,9 +131,9 @@ def convert_sent_message(
     return None, NO_NODE
 
 
-def get_granularity_us(milestone: Milestone) -> int:
-    """Return the step to which the milestone's time is rounded down."""
-    return 1_000_000 if milestone.kind in FREQUENT_MILESTONE_KINDS else 1
+def get_granularity_us(trace_event: TraceEvent) -> int:
+    """Return the step to which the trace event's time is rounded down."""
+    return 1_000_000 if trace_event.kind in FREQUENT_EVENT_KINDS else 1
 
 
 def add_log_record(entry: LogSync, record: LogRecord) -> LogSync:

@@ -8,7 +8,13 @@ import msgspec
 import numpy as np
 
 from gact.arrays import BoolArray, IntArray
-from gact.evidence.entries import NO_WINDOW_BYTES, Balance, CommittedBlock, Observation, Outcome
+from gact.evidence.entries import (
+    NO_WINDOW_BYTES,
+    Balance,
+    CommittedBlock,
+    Observation,
+    RecordedOutcome,
+)
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
@@ -79,7 +85,9 @@ def select_decision_rows(
         is_selected &= _match_range(segment.nodes[rows], None if node is None else (node, node))
         entry_rounds = segment.map_entries(Observation, lambda observation: observation.round)
         is_selected &= _match_range(entry_rounds, rounds)[segment.indexes[rows]]
-        hints = segment.map_entries(Outcome, lambda item: _list_hints(item, verdict), object)
+        hints = segment.map_entries(
+            RecordedOutcome, lambda item: _list_hints(item, verdict), object
+        )
         is_selected &= hints.astype(np.bool_)[segment.indexes[rows + 1]]
         selected = _sort_by_time(segment, rows[is_selected])
         evaluation_indexes = rows.searchsorted(selected) + offsets[segment.nodes[selected]]
@@ -172,7 +180,7 @@ def _sort_by_time(segment: Segment, rows: IntArray) -> IntArray:
 
 
 def _list_hints(
-    outcome: Outcome, verdict: str | None
+    outcome: RecordedOutcome, verdict: str | None
 ) -> list[tuple[int, Any, str, tuple[str, ...]]]:
     """Return (rows from its `Arrival` to the `Observation`, hint, verdict, rules) per hint."""
     if not outcome.hints:

@@ -7,17 +7,18 @@ from collections.abc import Collection, Hashable, Sequence
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.consensus.effects import Commit, Milestone
+from gact.consensus.effects import Commit
 from gact.consensus.messages import Message
 from gact.consensus.records import LogRecord, RecoveredState
 from gact.core.config import NO_NODE
+from gact.core.effects import TraceEvent
 from gact.evidence.compiled import kernels
 from gact.evidence.entries import (
     Arrival,
     Delivery,
     Entry,
     Observation,
-    ReachedMilestone,
+    RecordedEvent,
     SentProposal,
     SentTimeout,
     SentVote,
@@ -49,9 +50,9 @@ class Recorder(ABC):
     def record_start(self, node: int, time_us: int, recovered: RecoveredState) -> None:
         self.record_entry(node, conversion.convert_recovered_state(recovered), time_us)
 
-    def record_milestone(self, node: int, time_us: int, milestone: Milestone) -> None:
-        time_us -= time_us % conversion.get_granularity_us(milestone)
-        self.record_entry(node, ReachedMilestone(milestone.kind, milestone.value), time_us)
+    def record_trace_event(self, node: int, time_us: int, trace_event: TraceEvent) -> None:
+        time_us -= time_us % conversion.get_granularity_us(trace_event)
+        self.record_entry(node, RecordedEvent(trace_event.kind, trace_event.value), time_us)
 
     def record_delivery(self, node: int, arrival_us: int, hint: ReceivedHint) -> None:
         self.record_entry(node, Delivery(hint.get_traced_bytes()), arrival_us)

@@ -15,7 +15,7 @@ import gact
 from gact.advisors.answers import read_answers
 from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
 from gact.advisors.hosting.live.launch import start_advisor_host
-from gact.campaign.archives import pack_entries, unpack_entries
+from gact.campaign.backends.archives import pack_entries, unpack_entries
 from gact.errors import InputError
 from gact.pinning.copies import read_index
 from gact.spec.experiment import build_cluster_config

@@ -28,11 +28,11 @@ def assert_promises_pass(run_directory):
     assert {promises[name].status for name in ("agreement", "validity", "durability")} == {"pass"}
 
 
-def list_milestone_nodes(run_directory, kind):
+def list_event_nodes(run_directory, kind):
     return sorted(
         node
         for segment in iterate_segments(run_directory)
-        for node in segment.nodes[segment.find_milestone_rows(kind)].tolist()
+        for node in segment.nodes[segment.find_event_rows(kind)].tolist()
     )
 
 

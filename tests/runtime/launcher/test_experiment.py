@@ -15,7 +15,7 @@ from tests.runtime.launcher.processes import has_exited, wait_until
 from tests.runtime.launcher.runs import (
     assert_promises_pass,
     build_fast_spec,
-    list_milestone_nodes,
+    list_event_nodes,
     list_starts,
 )
 
@@ -61,7 +61,7 @@ def test_node_rejoins_with_a_bad_disk(tmp_path, restart_disk):
     _, process_counts = run_faults(tmp_path, 5, [fault | {"rollback_s": 1}])
     assert process_counts == [1, 1, 2, 1]
     assert list_starts(tmp_path, 2)[1].disk_status == restart_disk
-    assert list_milestone_nodes(tmp_path, "rejoined") == [2]
+    assert list_event_nodes(tmp_path, "rejoined") == [2]
 
 
 def test_promises_hold_through_each_byzantine_behavior(tmp_path):

@@ -9,7 +9,7 @@ from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
 from gact.runtime.launcher.experiment import HOSTS_FILE, HostReports, run_live
 from tests.runtime.launcher.processes import list_processes, wait_until
-from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec, list_milestone_nodes
+from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec, list_event_nodes
 from tests.support.ray_environment import build_ray_environment
 
 
@@ -49,7 +49,7 @@ def test_run_survives_the_loss_of_a_host_that_every_quorum_needs(tmp_path):
     reports = read_document(tmp_path / "run" / HOSTS_FILE, HostReports).hosts
     assert [report.nodes for report in reports] == ["0-1", "2-3", "2-3"]
     assert_promises_pass(tmp_path / "run")
-    assert list_milestone_nodes(tmp_path / "run", "rejoined") == [2, 3]
+    assert list_event_nodes(tmp_path / "run", "rejoined") == [2, 3]
     assert list((tmp_path / "hosts").iterdir()) == []
     wait_until(lambda: not list_processes(tmp_path))
 

@@ -7,10 +7,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from gact.consensus.effects import Broadcast, Milestone, Multicast, Persist, SaveCheckpoint, Send
+from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.messages import RestartQuery, Vote
 from gact.consensus.records import RecoveredState
-from gact.core.effects import SaveCounters
+from gact.core.effects import Broadcast, Multicast, Persist, SaveCounters, Send, TraceEvent
 from gact.core.environment import NEVER
 from gact.faults.conditions import FaultConditions
 from gact.node.interface import NodeStatus
@@ -75,11 +75,11 @@ class ScriptedProcess:
 async def test_vote_leaves_after_the_trace_and_the_log_are_synced(tmp_path):
     process = ScriptedProcess(tmp_path)
     received = process.deliver_event(
-        [Multicast((2,), QUERY), *SYNCED_VOTE, Milestone("view_change", 1)]
+        [Multicast((2,), QUERY), *SYNCED_VOTE, TraceEvent("view_change", 1)]
     )
     await wait_until(lambda: VOTE in process.list_sent_messages())
     assert process.list_calls() == [
-        "journal.record_milestone",
+        "journal.record_trace_event",
         "journal.record_input",
         "journal.flush",
         "send_packet",
@@ -178,7 +178,7 @@ async def test_node_connects_to_all_nodes_once_when_it_becomes_the_leader(tmp_pa
     for leader in (1, 0, 0):
         process.transport.reset_mock()
         process.node.get_status.return_value = NodeStatus(1, leader, 0, "baseline", True)
-        process.deliver_event([Milestone("view_change", 1)])
+        process.deliver_event([TraceEvent("view_change", 1)])
         connection_counts.append(process.transport.connect_peer.call_count)
     assert connection_counts == [0, NODE_COUNT - 1, 0]
 

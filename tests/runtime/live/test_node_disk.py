@@ -1,9 +1,8 @@
 import threading
 from unittest.mock import Mock
 
-from gact.consensus.effects import Persist
 from gact.consensus.messages import Proposal
-from gact.core.effects import SaveCounters
+from gact.core.effects import Persist, SaveCounters
 from gact.faults.conditions import FaultConditions
 from gact.runtime.live import disk as disk_module
 from gact.storage.segments import encode_record

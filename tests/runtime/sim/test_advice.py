@@ -46,7 +46,7 @@ def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path):
         evaluation_count, hint_count, has_synced = 0, 0, False
         for entry, _ in records[node]:
             has_synced |= isinstance(entry, entries.LogSync)
-            if isinstance(entry, entries.Outcome):
+            if isinstance(entry, entries.RecordedOutcome):
                 hint_count += sum(not hint.rules for hint in entry.hints)
                 assert hint_count == evaluation_count or not has_synced
                 evaluation_count, has_synced = evaluation_count + 1, False
@@ -75,7 +75,7 @@ def test_node_with_a_backlog_reads_no_hint_before_it_syncs(tmp_path):
         has_synced |= isinstance(entry, entries.LogSync)
         if isinstance(entry, entries.Observation):
             is_busy, previous_us = value - previous_us < 2_500 and not has_synced, value
-        elif isinstance(entry, entries.Outcome):
+        elif isinstance(entry, entries.RecordedOutcome):
             hint_counts += [len(entry.hints)] * (is_busy and previous_us > 14_000_000)
             has_synced = False
     assert set(hint_counts) == {0}

@@ -5,8 +5,8 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.effects import Transmission
 from gact.consensus.messages import Timeout, TimeoutSignal, Vote
+from gact.core.effects import Transmission
 from gact.crypto.tokens import TokenScheme
 from gact.evidence import entries
 from gact.guard.hints import decode_hint

@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.effects import Persist
 from gact.consensus.messages import ChunkResponse, PayloadQuery, Refusal
 from gact.consensus.records import SafetyRecord
 from gact.consensus.replica import create_replica_state
+from gact.core.effects import Persist
 from gact.errors import InputError
 from gact.runtime.sim.hardware import create_kernel
 from gact.runtime.sim.replay import replay_sim

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from benchmarks.memoization import NIGHT_DIRECTORY, find_memoization_difference, shorten_scenario
 from gact.checks.run import check_run
-from gact.evidence.entries import Outcome, ReachedMilestone
+from gact.evidence.entries import RecordedEvent, RecordedOutcome
 from gact.explore.search import build_schedule
 from gact.runtime.sim.experiment import run_sim
 from gact.runtime.sim.symbols import Symbol
@@ -53,9 +53,7 @@ def test_byzantine_behavior_gives_equal_runs(tmp_path, behavior):
         byzantine=[{"behavior": behavior, "nodes": "0-2", "window_s": [1, 27]}],
         faults=[{"kind": "crash", "nodes": "7-9", "window_s": [14, 22]}],
     )
-    assert ReachedMilestone("byzantine_action", 0) in list_entries(
-        tmp_path / "on", ReachedMilestone
-    )
+    assert RecordedEvent("byzantine_action", 0) in list_entries(tmp_path / "on", RecordedEvent)
 
 
 @pytest.mark.parametrize(
@@ -72,7 +70,7 @@ def test_forbid_rule_on_local_values_gives_equal_runs(tmp_path, comparison):
     guard = {"success_streak_round_count": 2, "forbid": [{"name": "local", "when": [comparison]}]}
     advisor = {"kind": "scripted", "phases": [{"timeout_ms": 2500}]}
     assert_equal_runs(tmp_path, guard=guard, advisor=advisor, network={"preset": "wan"})
-    outcomes = list_entries(tmp_path / "on", Outcome)
+    outcomes = list_entries(tmp_path / "on", RecordedOutcome)
     assert {hint.rules for outcome in outcomes for hint in outcome.hints} == {(), ("local",)}
     assert check_run(tmp_path / "on").promises["envelope"].status == "pass"
 

@@ -2,8 +2,8 @@ from collections import defaultdict
 
 import pytest
 
-from gact.consensus.effects import Multicast
 from gact.consensus.messages import ChunkResponse, PayloadQuery, Refusal
+from gact.core.effects import Multicast
 from gact.core.environment import NEVER
 from gact.core.local import read_exact
 from gact.faults.schedule import FaultSchedule

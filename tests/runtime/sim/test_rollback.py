@@ -2,7 +2,7 @@
 
 import pytest
 
-from gact.evidence.entries import ReachedMilestone, SentProposal, SentTimeout, SentVote, Start
+from gact.evidence.entries import RecordedEvent, SentProposal, SentTimeout, SentVote, Start
 from gact.runtime.sim.experiment import open_simulation
 from gact.storage.store import NodeStore
 from gact.trace.archive import ArchiveRecorder
@@ -43,7 +43,7 @@ def test_restored_node_signs_nothing_until_the_partition_heals(tmp_path, seed):
     index = next(
         index
         for index, (entry, _) in enumerate(records)
-        if isinstance(entry, ReachedMilestone) and entry.kind in ("rejoined", "caught_up")
+        if isinstance(entry, RecordedEvent) and entry.kind in ("rejoined", "caught_up")
     )
     assert records[index][1] > 55e6
     is_signed = [isinstance(entry, SentVote | SentProposal | SentTimeout) for entry, _ in records]

@@ -6,7 +6,7 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-from gact.advisors.hosting.protocol import Activity
+from gact.advisors.hosting.protocol import ProcessActivity
 
 _SLEEP_CALLS = ("nanosleep", "restart_syscall")
 _INT_MASK = 0xFFFF_FFFF  # also the timeout -1 of poll and epoll_wait
@@ -20,15 +20,15 @@ class _Thread(NamedTuple):
     arguments: list[int]
 
 
-def measure_activity(list_pids: Callable[[], list[int]], input_inode: int) -> Activity:
+def measure_activity(list_pids: Callable[[], list[int]], input_inode: int) -> ProcessActivity:
     """`input_inode` identifies the pipe. Equal snapshots prove that no thread ran between them."""
     try:
         threads = _list_threads(list_pids())
         waits = [_inspect_input_wait(thread, input_inode) for thread in threads]
         is_stable = threads == _list_threads(list_pids())
     except OSError:  # a thread has exited
-        return Activity()
-    return Activity(
+        return ProcessActivity()
+    return ProcessActivity(
         is_quiescent=bool(threads) and is_stable and not any(map(_is_active, threads)),
         has_sleeping_thread=any(item.call.endswith(_SLEEP_CALLS) for item in threads),
         is_polling_input=any(is_polling for is_polling, _ in waits),

@@ -13,12 +13,18 @@ import psutil
 
 from gact.advisors.hosting.command import get_search_path
 from gact.advisors.hosting.facilities import describe_sandbox_failure
-from gact.advisors.hosting.protocol import MAX_MESSAGE_BYTES, UNSHARE_ARGV, Activity, Command, Exit
+from gact.advisors.hosting.protocol import (
+    MAX_MESSAGE_BYTES,
+    UNSHARE_ARGV,
+    AdvisorExit,
+    Command,
+    ProcessActivity,
+)
 from gact.advisors.status import SUPERVISOR_NAME, describe_exit
 from gact.system import read_last_line
 
 _STOP_TIMEOUT_S = 20.0
-_DECODER = msgspec.msgpack.Decoder(Activity | Exit)
+_DECODER = msgspec.msgpack.Decoder(ProcessActivity | AdvisorExit)
 
 
 class AdvisorProcess:
@@ -27,7 +33,7 @@ class AdvisorProcess:
     def __init__(self, command: Command, log_path: Path) -> None:
         self._log_path = log_path
         self._is_sandboxed = command.policy is not None
-        self._exit: Exit | None = None
+        self._exit: AdvisorExit | None = None
         self._has_ended = False
         argv = [sys.executable, "-P", "-m", "gact.advisors.hosting.supervisor"]
         if command.policy is not None and command.policy.has_namespaces:
@@ -59,11 +65,11 @@ class AdvisorProcess:
             with suppress(BrokenPipeError), self._supervisor.stdin as stream:
                 stream.write(msgspec.msgpack.encode(command))
 
-    def query_activity(self) -> Activity:
+    def query_activity(self) -> ProcessActivity:
         with suppress(ConnectionError):
             if not self._has_ended:
                 self._connection.send(b"?")
-        return self._receive_message() or Activity()
+        return self._receive_message() or ProcessActivity()
 
     def measure_memory_bytes(self) -> int:
         """Return the proportional set size of the supervisor and its descendants."""
@@ -102,11 +108,11 @@ class AdvisorProcess:
         finally:
             self._resources.close()
 
-    def _receive_message(self) -> Activity | None:
+    def _receive_message(self) -> ProcessActivity | None:
         with suppress(ConnectionError):
             if not self._has_ended and (data := self._connection.recv(MAX_MESSAGE_BYTES)):
                 message = _DECODER.decode(data)
-                if isinstance(message, Activity):
+                if isinstance(message, ProcessActivity):
                     return message
                 self._exit = message
         self._has_ended = True

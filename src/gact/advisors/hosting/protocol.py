@@ -34,7 +34,7 @@ class Command(Struct, frozen=True, kw_only=True):
     policy: SandboxPolicy | None
 
 
-class Activity(Struct, frozen=True, tag=True):
+class ProcessActivity(Struct, frozen=True, tag=True):
     """The reply to a query."""
 
     is_quiescent: bool = False  # no thread runs, and no main thread sleeps
@@ -43,7 +43,7 @@ class Activity(Struct, frozen=True, tag=True):
     is_blocked_on_input: bool = False  # it does so without a timeout
 
 
-class Exit(Struct, frozen=True, tag=True):
+class AdvisorExit(Struct, frozen=True, tag=True):
     """The supervisor's last message."""
 
     status: int = 0

@@ -19,7 +19,12 @@ import msgspec
 import psutil
 
 from gact.advisors.hosting.activity import measure_activity
-from gact.advisors.hosting.protocol import MAX_SCRATCH_FILE_COUNT, Command, Exit, SandboxPolicy
+from gact.advisors.hosting.protocol import (
+    MAX_SCRATCH_FILE_COUNT,
+    AdvisorExit,
+    Command,
+    SandboxPolicy,
+)
 
 _PR_SET_CHILD_SUBREAPER = 36
 _CHECK_INTERVAL_S = 0.05
@@ -52,7 +57,7 @@ class _BoundedLog:
         os.write(2, self._tail)
 
 
-def supervise_advisor(command: Command, connection: socket.socket) -> Exit:
+def supervise_advisor(command: Command, connection: socket.socket) -> AdvisorExit:
     pipes = socket.recv_fds(connection, 1, 2)[1]
     input_inode = os.fstat(pipes[0]).st_ino
     policy, argv = command.policy, command.argv
@@ -77,7 +82,7 @@ def supervise_advisor(command: Command, connection: socket.socket) -> Exit:
                 preexec_fn=confine_child,
             )
         except (OSError, ValueError) as error:
-            return Exit(cause=f"could not be started: {error}")
+            return AdvisorExit(cause=f"could not be started: {error}")
         finally:
             for descriptor in pipes:
                 os.close(descriptor)
@@ -95,7 +100,7 @@ def _monitor_child(
     connection: socket.socket,
     log: _BoundedLog,
     input_inode: int,
-) -> Exit:
+) -> AdvisorExit:
     descriptors = [connection.fileno(), log.read_descriptor]
     check_s = 0.0
     while True:
@@ -103,17 +108,17 @@ def _monitor_child(
         log.copy_data()
         while (result := os.waitpid(-1, os.WNOHANG))[0]:
             if result[0] == child_pid:
-                return Exit(status=os.waitstatus_to_exitcode(result[1]))
+                return AdvisorExit(status=os.waitstatus_to_exitcode(result[1]))
         if connection.fileno() in ready:
             if not connection.recv(1):
-                return Exit(cause="was stopped")
+                return AdvisorExit(cause="was stopped")
             activity = measure_activity(
                 lambda: [item.pid for item in _list_descendants()], input_inode
             )
             connection.send(msgspec.msgpack.encode(activity))
         if policy is not None and time.monotonic() >= check_s:
             if cause := _find_exceeded_limit(policy):
-                return Exit(cause=cause)
+                return AdvisorExit(cause=cause)
             check_s = time.monotonic() + _CHECK_INTERVAL_S
 
 

@@ -8,7 +8,7 @@ from gact.checks.guard.hints import parse_hint
 from gact.checks.guard.rules import is_rule_enabled
 from gact.checks.scanning.decisions import Decisions, NodeValues
 from gact.checks.scanning.node_rows import NEVER
-from gact.evidence.entries import Outcome
+from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
 
 _TIMEOUT_RULE = "timeout-near-round-time"
@@ -97,13 +97,13 @@ class BoundChecker:
         return np.where(is_full, NEVER, limits)
 
 
-def _find_lowest_accepted_timeout(outcome: Outcome) -> int:
+def _find_lowest_accepted_timeout(outcome: RecordedOutcome) -> int:
     """The timeout in force may be a held hint's."""
     accepted = [parse_hint(hint.raw) for hint in outcome.hints if hint.verdict != "rejected"]
     return min([outcome.timeout_ms, *(hint.get("timeout_ms", NEVER) for hint in accepted)])
 
 
-def _find_highest_rejected_timeout(outcome: Outcome) -> int:
+def _find_highest_rejected_timeout(outcome: RecordedOutcome) -> int:
     """Return 0 if the rule rejected no hint. A timeout below 1 matches at any bound."""
     rejected = [parse_hint(hint.raw) for hint in outcome.hints if _TIMEOUT_RULE in hint.rules]
     return max([0, *(hint.get("timeout_ms", outcome.baseline_timeout_ms) for hint in rejected)])

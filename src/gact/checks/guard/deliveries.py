@@ -7,7 +7,7 @@ from gact.checks.guard.hints import count_omitted_lines, quote_hint
 from gact.checks.scanning.compiled import kernels
 from gact.checks.scanning.decisions import Decisions
 from gact.checks.scanning.kernels import UNDELIVERED_EXCESS, UNDELIVERED_HINT, UNRECORDED_HINTS
-from gact.evidence.entries import Delivery, Outcome
+from gact.evidence.entries import Delivery, RecordedOutcome
 from gact.spec.experiment import ExperimentSpec
 
 
@@ -25,9 +25,9 @@ class DeliveryChecker:
         delivery_count = len(segment.find_rows(Delivery))
         self._findings.checked_count += delivery_count
         entry_hints = segment.map_entries(Delivery, lambda delivery: hash(delivery.raw))
-        entry_hints += segment.map_entries(Outcome, lambda outcome: len(outcome.hints))
+        entry_hints += segment.map_entries(RecordedOutcome, lambda outcome: len(outcome.hints))
         drop_counts = segment.map_entries(Delivery, lambda item: count_omitted_lines(item.raw))
-        drop_counts += segment.map_entries(Outcome, lambda outcome: outcome.excess_count)
+        drop_counts += segment.map_entries(RecordedOutcome, lambda outcome: outcome.excess_count)
         queue = np.empty((len(self._pending) + delivery_count, 2), np.int64)
         problems = np.empty((len(decisions.rows), 3), np.int64)
         problem_count = kernels.replay_mailboxes(
@@ -55,7 +55,7 @@ class DeliveryChecker:
             self._findings.add_violation(message, segment.values[row - 1])
 
 
-def _describe_problem(outcome: Outcome, kind: int, detail: int) -> str:
+def _describe_problem(outcome: RecordedOutcome, kind: int, detail: int) -> str:
     if kind == UNDELIVERED_HINT:
         hint = quote_hint(outcome.hints[detail].raw)
         return f"traced the hint {hint}, which had not been delivered"

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.evidence.entries import Observation, Outcome
+from gact.evidence.entries import Observation, RecordedOutcome
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 
@@ -16,7 +16,7 @@ class EvaluationGroup(NamedTuple):
     """The times are those of the group's median evaluation."""
 
     observation: Observation
-    outcome: Outcome
+    outcome: RecordedOutcome
     nodes: IntArray  # one per evaluation
     time_us: int
     arrival_us: int  # of the last hint; without one, `time_us`
@@ -38,7 +38,7 @@ def iterate_evaluation_groups(
         rows = segment.find_rows(Observation)
         if time_range_us is not None:
             rows = rows[(values[rows] >= time_range_us[0]) & (values[rows] <= time_range_us[1])]
-        has_hint = segment.map_entries(Outcome, lambda outcome: bool(outcome.hints))
+        has_hint = segment.map_entries(RecordedOutcome, lambda outcome: bool(outcome.hints))
         arrivals_us = values[rows - has_hint[indexes[rows + 1]]]
         keys = indexes[rows] * len(entries) + indexes[rows + 1]
         if arrival_bounds_us is not None:

@@ -24,7 +24,7 @@ class HintAgeChecker:
         self._history = np.zeros(shape, np.int64)
 
     def check_decisions(self, decisions: Decisions) -> None:
-        observed_us, is_dated = self._date_hints(decisions)
+        observed_us, is_dated = self._find_observation_times(decisions)
         deadlines_ms = decisions.map_hints(
             lambda hint: self._deadline_ms + parse_hint(hint.raw).get("call_delay_ms", 0)
         )
@@ -43,12 +43,12 @@ class HintAgeChecker:
                 message = describe_illegal_hint(node, raw, problem)
             self._findings.add_violation(message, decisions.times_us[row])
 
-    def _date_hints(self, decisions: Decisions) -> tuple[IntArray, BoolArray]:
+    def _find_observation_times(self, decisions: Decisions) -> tuple[IntArray, BoolArray]:
         """Return the latest possible time of each hint's observation, and whether it is exact."""
         observed_rounds = decisions.map_hints(lambda hint: get_observed_round(hint.raw))
         observed_us = np.empty_like(observed_rounds)
         is_dated = np.empty(len(observed_rounds), np.bool_)
-        kernels.date_hints(
+        kernels.find_observation_times(
             decisions.bounds,
             len(decisions.bounds) - 1,
             decisions.rounds,

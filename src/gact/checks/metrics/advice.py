@@ -10,7 +10,7 @@ from gact.arrays import IntArray
 from gact.checks.results import AdviceInForce, AdviceSummary
 from gact.checks.scanning.decisions import Case, Decisions, list_advised_fields
 from gact.checks.scanning.node_rows import group_rows
-from gact.evidence.entries import Outcome
+from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
 from gact.evidence.segment import Segment
 
@@ -18,7 +18,7 @@ PARAMETER_NAMES = ("timeout_ms", "batch_limit")
 _MAX_GRID_NODE_BUCKET_COUNT = 50
 _MAX_GRID_TIME_BUCKET_COUNT = 120
 _MAX_HINT_LENGTH = 1000
-_OUTCOME_MEASURES: dict[str, Callable[[Outcome], int]] = {
+_OUTCOME_MEASURES: dict[str, Callable[[RecordedOutcome], int]] = {
     "evaluation": lambda _: 1,
     "advised_evaluation": lambda outcome: outcome.mode == "advised",
     "applied_hint": lambda outcome: [hint.verdict for hint in outcome.hints].count("applied"),
@@ -112,7 +112,9 @@ class AdviceStatistics:
         seconds, indexes = seconds[rows], decisions.indexes[rows]
         totals = self.counts_by_second | self.parameter_sums
         for name, measure_outcome in _OUTCOME_MEASURES.items():
-            values = decisions.segment.map_entries(Outcome, measure_outcome, totals[name].dtype)
+            values = decisions.segment.map_entries(
+                RecordedOutcome, measure_outcome, totals[name].dtype
+            )
             np.add.at(totals[name], seconds, counts * values[indexes])
 
     def _count_case(self, case: Case) -> None:
@@ -136,7 +138,7 @@ class AdviceStatistics:
             self._commonest_advice[second] = max(advice, self._commonest_advice.get(second, advice))
 
     def _add_view_changes(self, segment: Segment) -> None:
-        rows = segment.find_milestone_rows("view_change")
+        rows = segment.find_event_rows("view_change")
         _, positions = np.unique(segment.indexes[rows], return_index=True)
-        for _, milestone, time_us in segment.iterate_records(rows[positions]):
-            self.view_change_times_us.setdefault(milestone.value, time_us)
+        for _, trace_event, time_us in segment.iterate_records(rows[positions]):
+            self.view_change_times_us.setdefault(trace_event.value, time_us)

@@ -57,17 +57,17 @@ class ChoiceChecker:
 
     def _check_peers(self, decisions: Decisions) -> None:
         segment = decisions.segment
-        rows = segment.find_milestone_rows("advised_peer")
+        rows = segment.find_event_rows("advised_peer")
         positions = (decisions.rows.searchsorted(rows) - 1).tolist()
-        for (node, milestone, time_us), position in zip(
+        for (node, trace_event, time_us), position in zip(
             segment.iterate_records(rows), positions, strict=True
         ):
             peers = self._last_peers[node]
             if position >= 0 and decisions.nodes.item(position) == node:
                 peers = decisions.get_outcome(position).peers
-            if milestone.value not in peers:
+            if trace_event.value not in peers:
                 self._findings.add_violation(
-                    f"node {node} used node {milestone.value} as an advised peer, but its traced "
+                    f"node {node} used node {trace_event.value} as an advised peer, but its traced "
                     f"peers are {list(peers)}",
                     time_us,
                 )

@@ -6,7 +6,7 @@ from gact.arrays import BoolArray, IntArray
 from gact.checks.findings import Findings
 from gact.checks.scanning.decisions import Decisions
 from gact.checks.scanning.node_rows import NEVER
-from gact.evidence.entries import Outcome, ReachedMilestone
+from gact.evidence.entries import RecordedEvent, RecordedOutcome
 from gact.evidence.manifest import Manifest
 
 _UNREPORTED_LATENESS_US = 16_000  # a node records "timer_late" from this delay on
@@ -33,7 +33,7 @@ class TimerChecker:
 
     def check_decisions(self, decisions: Decisions) -> None:
         expiries_us = 1000 * decisions.shift_column(
-            decisions.map_outcomes(Outcome.get_expiry_ms), self._expiries_ms
+            decisions.map_outcomes(RecordedOutcome.get_expiry_ms), self._expiries_ms
         )
         # A timer counts from its own previous expiry, or else from the round's start, which is
         # at most one round interval after the previous evaluation.
@@ -64,8 +64,8 @@ class TimerChecker:
         if "late-timer-records" not in self._protocol.features:
             return np.full(len(decisions.rows), NEVER // 2)
         segment = decisions.segment
-        rows = segment.find_milestone_rows("timer_late")
-        delays_ms = segment.map_entries(ReachedMilestone, lambda item: item.value)
+        rows = segment.find_event_rows("timer_late")
+        delays_ms = segment.map_entries(RecordedEvent, lambda item: item.value)
         delays_ms = decisions.reduce_between(
             rows, delays_ms[segment.indexes[rows]], self._lateness_ms
         )
@@ -82,7 +82,7 @@ class TimerChecker:
         must_signal = decisions.shift_column(
             (timeouts_ms > 0) & self._match_voting_nodes(decisions), self._must_signal
         )
-        rows = segment.find_milestone_rows("signalled")
+        rows = segment.find_event_rows("signalled")
         times_us = decisions.reduce_between(
             rows, segment.values[rows] + _SIGNAL_OFFSET_US, self._signal_times_us
         )

@@ -12,7 +12,7 @@ from gact.evidence.entries import (
     TAGS,
     LogSync,
     Observation,
-    ReachedMilestone,
+    RecordedEvent,
     SentProposal,
     SentVote,
     Start,
@@ -76,7 +76,7 @@ class VotingChecker:
             Observation, lambda observation: observation.round * (observation.trigger == "timeout")
         )
         is_rejoin = segment.map_entries(
-            ReachedMilestone, lambda milestone: milestone.kind == "rejoined", np.bool_
+            RecordedEvent, lambda trace_event: trace_event.kind == "rejoined", np.bool_
         )
         is_loss = segment.map_entries(Start, lambda start: start.disk_status != "intact")
         # A node that lost its disk signs no timeout until it has rejoined.

@@ -9,7 +9,14 @@ from numpy.typing import DTypeLike, NDArray
 
 from gact.arrays import BoolArray, IntArray
 from gact.checks.scanning.node_rows import NodeRows, group_rows
-from gact.evidence.entries import Arrival, Backlog, HintRecord, Observation, Outcome, PendingSince
+from gact.evidence.entries import (
+    Arrival,
+    Backlog,
+    HintRecord,
+    Observation,
+    PendingSince,
+    RecordedOutcome,
+)
 from gact.evidence.segment import Segment
 
 NO_ARRIVAL = -(2**62)
@@ -21,7 +28,7 @@ class Case(NamedTuple):
     """Evaluations that are equal apart from their node and time, which are the first one's."""
 
     observation: Observation
-    outcome: Outcome
+    outcome: RecordedOutcome
     hint_in_force: bytes  # the last one applied since the node entered advised mode, or empty
     node: int
     time_us: int
@@ -53,7 +60,7 @@ class Decisions(NodeRows):
 
     def __init__(self, segment: Segment, state: DecisionState) -> None:
         """`state` is read at the segment's start and updated to its end."""
-        super().__init__(segment, segment.find_rows(Outcome))
+        super().__init__(segment, segment.find_rows(RecordedOutcome))
         observation_rows = segment.find_rows(Observation)
         self.times_us = segment.values.take(observation_rows)
         self.previous_rounds_us = self.values
@@ -75,11 +82,11 @@ class Decisions(NodeRows):
         self.cases = self._list_cases(state.hints_in_force)
 
     def map_outcomes(
-        self, function: Callable[[Outcome], object], dtype: DTypeLike = np.int64
+        self, function: Callable[[RecordedOutcome], object], dtype: DTypeLike = np.int64
     ) -> NDArray[Any]:
-        return self.segment.map_entries(Outcome, function, dtype).take(self.indexes)
+        return self.segment.map_entries(RecordedOutcome, function, dtype).take(self.indexes)
 
-    def match_outcomes(self, predicate: Callable[[Outcome], bool]) -> BoolArray:
+    def match_outcomes(self, predicate: Callable[[RecordedOutcome], bool]) -> BoolArray:
         return self.map_outcomes(predicate, np.bool_)
 
     def match_observations(self, predicate: Callable[[Observation], bool]) -> BoolArray:
@@ -118,8 +125,8 @@ class Decisions(NodeRows):
         rows = self._rows_by_case[case.offset : case.offset + case.evaluation_count]
         return self.varying_fields[name][rows]
 
-    def get_outcome(self, row: int) -> Outcome:
-        outcome: Outcome = self.segment.entries[self.indexes[row]]
+    def get_outcome(self, row: int) -> RecordedOutcome:
+        outcome: RecordedOutcome = self.segment.entries[self.indexes[row]]
         return outcome
 
     @cached_property
@@ -127,7 +134,7 @@ class Decisions(NodeRows):
         """The hints of the distinct outcomes, and an index into them per hint of an evaluation."""
         hints: list[HintRecord] = []
 
-        def append_hints(outcome: Outcome) -> int:
+        def append_hints(outcome: RecordedOutcome) -> int:
             hints.extend(outcome.hints)
             return len(hints)
 
@@ -181,7 +188,7 @@ class Decisions(NodeRows):
         """Return the distinct hints in force, and each row's index into them."""
         index_by_hint = {b"": 0}
 
-        def index_applied_hint(outcome: Outcome) -> int:
+        def index_applied_hint(outcome: RecordedOutcome) -> int:
             for hint in outcome.hints:
                 if hint.verdict == "applied":
                     return index_by_hint.setdefault(hint.raw, len(index_by_hint))
@@ -197,7 +204,7 @@ class Decisions(NodeRows):
         return hints, indexes
 
 
-def _locate_accepted_arrival(outcome: Outcome) -> int:
+def _locate_accepted_arrival(outcome: RecordedOutcome) -> int:
     """Return how many rows before `outcome` the `Arrival` of its last accepted hint is, or 0."""
     for distance, hint in enumerate(reversed(outcome.hints), 2):
         if hint.verdict != "rejected":
@@ -205,7 +212,7 @@ def _locate_accepted_arrival(outcome: Outcome) -> int:
     return 0
 
 
-def list_advised_fields(outcome: Outcome) -> list[str]:
+def list_advised_fields(outcome: RecordedOutcome) -> list[str]:
     """Return the hint fields whose parameter in force differs from the baseline."""
     differences = {
         "timeout_ms": outcome.timeout_ms != outcome.baseline_timeout_ms,

@@ -4,7 +4,7 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.scanning.node_rows import NodeRows
-from gact.evidence.entries import TAGS, CommittedBlock, ReachedMilestone, Start
+from gact.evidence.entries import TAGS, CommittedBlock, RecordedEvent, Start
 from gact.evidence.segment import Segment
 
 
@@ -16,7 +16,7 @@ class HeightRows(NodeRows):
             segment.map_entries(CommittedBlock, lambda block: block.header.height + 1)
             + segment.map_entries(Start, lambda start: start.snapshot_height + 1)
             + segment.map_entries(
-                ReachedMilestone,
+                RecordedEvent,
                 lambda item: (item.kind == "snapshot_installed") * (item.value + 1),
             )
         )

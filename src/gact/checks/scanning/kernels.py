@@ -83,7 +83,7 @@ def group_keys(keys: IntArray, row_count: int, slots: IntArray, mask: int, group
     return group_count
 
 
-def date_hints(
+def find_observation_times(
     bounds: IntArray,
     node_count: int,
     rounds: IntArray,

@@ -1,11 +1,11 @@
 """Sending, relaying and fetching the payload of the current round."""
 
 from gact.consensus import sources
-from gact.consensus.effects import Broadcast, Milestone, Multicast, Relay
 from gact.consensus.messages import Header, PayloadQuery, Proposal
 from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
 from gact.core.config import NO_NODE
+from gact.core.effects import Broadcast, Multicast, Relay, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import get_maximum, get_minimum
 from gact.core.selection import flag_different, flag_less, select_value
@@ -31,7 +31,7 @@ def send_proposal(replica: Replica, proposal: Proposal) -> None:
     else:
         peers = replica.parameters.peers
         relays = relay_tree.select_relays(header, peers)
-        replica.effects += [Milestone("advised_peer", relay) for relay in relays if relay in peers]
+        replica.effects += [TraceEvent("advised_peer", relay) for relay in relays if relay in peers]
         replica.effects += (Broadcast(header), Multicast(relays, proposal))
 
 

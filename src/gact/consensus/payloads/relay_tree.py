@@ -3,9 +3,9 @@
 from collections.abc import Sequence
 from itertools import accumulate, groupby
 
-from gact.consensus.effects import Relay
 from gact.consensus.messages import Header, Message
 from gact.core.config import NO_NODE, ClusterConfig
+from gact.core.effects import Relay
 from gact.core.local import look_up, read_exact
 from gact.core.views import get_view
 from gact.crypto.bitmaps import has_node

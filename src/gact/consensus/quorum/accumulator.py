@@ -11,7 +11,7 @@ import numpy as np
 
 from gact.consensus.messages import Encapsulated, ShareMessage, SignedShare
 from gact.consensus.quorum.certificates import MAX_TC_GROUP_COUNT
-from gact.consensus.quorum.shares import BANNED, audit_shares, screen_share
+from gact.consensus.quorum.shares import BANNED, audit_shares, check_single_share
 from gact.consensus.replica import Replica
 from gact.core.environment import Environment, MessageTable, Register, Table
 from gact.core.local import get_minimum, read_exact
@@ -67,7 +67,7 @@ class Accumulator:
             # Otherwise each further bad share would cost another search of the whole quorum.
             environment.retain_message(_SCREENED, 0)
             signatures = environment.read_share(_SCREENED, 0)
-            screen_share(
+            check_single_share(
                 replica, SignedShare(read_exact(sender), get_statement(group), *signatures)
             )
             if environment.load_value(BANNED, sender):

@@ -2,10 +2,10 @@
 
 from collections.abc import Sequence
 
-from gact.consensus.effects import Broadcast, Milestone
 from gact.consensus.messages import Accusation, SignedShare
 from gact.consensus.quorum.statements import build_attribution
 from gact.consensus.replica import Replica
+from gact.core.effects import Broadcast, TraceEvent
 from gact.core.environment import Table
 from gact.crypto.bitmaps import build_bitmap
 from gact.crypto.hashing import DIGEST_BYTES
@@ -14,7 +14,7 @@ BANNED = Table("is_banned")  # the shares of such a node are ignored
 _MIN_BISECTION_SIZE = 16
 
 
-def screen_share(replica: Replica, share: SignedShare) -> None:
+def check_single_share(replica: Replica, share: SignedShare) -> None:
     """Check one share after a failure. The pairing is spent only if one was needed before."""
     if replica.proofs:
         audit_shares(replica, [share])
@@ -58,7 +58,7 @@ def handle_accusation(replica: Replica, accusation: Accusation) -> None:
 
 def _ban_node(replica: Replica, node: int) -> None:
     replica.environment.store_value(BANNED, node, 1)
-    replica.effects.append(Milestone("node_banned", node))
+    replica.effects.append(TraceEvent("node_banned", node))
 
 
 def _is_attributable(replica: Replica, share: SignedShare) -> bool:

@@ -9,11 +9,10 @@ h + 1 therefore rules out a second vote. In a large cluster, `restart_poll` gath
 from msgspec.structs import replace
 
 from gact.consensus import safety_rules
-from gact.consensus.effects import MarkRejoined, Milestone, Multicast, Persist
 from gact.consensus.messages import PollQuery, RestartQuery
-from gact.consensus.replica import Replica
+from gact.consensus.replica import Replica, RestartState
 from gact.consensus.restart import poll as restart_poll
-from gact.consensus.state import RestartState
+from gact.core.effects import MarkRejoined, Multicast, Persist, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import read_exact
 from gact.core.views import get_last_round
@@ -96,9 +95,9 @@ def update_progress(replica: Replica) -> None:
         replica.effects.append(Persist(replica.safety.build_record(entry.certificates), sync=True))
         if state.has_lost_disk:
             replica.effects.append(MarkRejoined())
-        replica.effects.append(Milestone("rejoined", entry.round))
+        replica.effects.append(TraceEvent("rejoined", entry.round))
         replica.restart = RestartState()
     elif not state.has_lost_disk:
         replica.restart = replace(state, is_caught_up=True)
     if replica.restart.is_caught_up and not state.is_caught_up:
-        replica.effects.append(Milestone("caught_up", tree.committed.height))
+        replica.effects.append(TraceEvent("caught_up", tree.committed.height))

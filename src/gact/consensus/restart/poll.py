@@ -10,13 +10,13 @@ from functools import partial
 
 from msgspec import Struct
 
-from gact.consensus.effects import Multicast, Send
 from gact.consensus.messages import Poll, PollAnswer, PollResult
 from gact.consensus.quorum.accumulator import NO_GROUP, Accumulator
 from gact.consensus.quorum.certificates import MAX_TC_GROUP_COUNT
 from gact.consensus.quorum.statements import build_poll_statement, sign_statement
 from gact.consensus.replica import Replica
 from gact.consensus.schedule import LeaderSchedule
+from gact.core.effects import Multicast, Send
 from gact.core.environment import LONG_AGO, NEVER, Register, Slot, Table, Timer
 from gact.core.local import get_maximum, get_minimum, read_exact
 from gact.core.views import RESERVED_VIEW_PERIOD

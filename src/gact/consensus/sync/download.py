@@ -4,7 +4,6 @@ from itertools import islice, takewhile
 
 from msgspec.structs import replace
 
-from gact.consensus.effects import Send
 from gact.consensus.messages import (
     ChunkQuery,
     ChunkResponse,
@@ -22,6 +21,7 @@ from gact.consensus.sync.snapshot_transfer import SnapshotTransfer, is_valid_off
 from gact.consensus.sync.source import HEADER_BYTES, PendingQuery, SyncSource
 from gact.consensus.sync.state import DownloadState
 from gact.consensus.sync.window import MAX_INITIAL_BYTES_PER_S, DownloadWindow
+from gact.core.effects import Send
 from gact.core.local import read_exact
 from gact.state.snapshots import CHUNK_BYTES
 

@@ -6,13 +6,14 @@ from typing import Any
 from msgspec.structs import replace
 
 from gact.consensus import chain, messages, rounds
-from gact.consensus.effects import Milestone, SaveCheckpoint, Send
+from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.messages import Certificates
 from gact.consensus.records import Checkpoint
 from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
 from gact.consensus.sync import server as sync_server
 from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
+from gact.core.effects import Send, TraceEvent
 from gact.core.local import read_exact
 from gact.crypto.hashing import DIGEST_BYTES
 
@@ -85,7 +86,7 @@ def _handle_chunk_response(replica: Replica, response: messages.ChunkResponse) -
 
 def _install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
     chain.install_checkpoint(replica, checkpoint)
-    replica.effects.append(Milestone("snapshot_installed", checkpoint.snapshot.height))
+    replica.effects.append(TraceEvent("snapshot_installed", checkpoint.snapshot.height))
     rounds.adopt_certificates(replica, Certificates(checkpoint.offer.qc, None))
     record = replica.safety.build_record(replica.entry.certificates)
     # The blocks that follow are useless on the disk without this snapshot.

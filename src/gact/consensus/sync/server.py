@@ -6,7 +6,6 @@ member gets at most half of that rate.
 
 from collections.abc import Mapping
 
-from gact.consensus.effects import Send
 from gact.consensus.messages import (
     ChunkQuery,
     ChunkResponse,
@@ -17,6 +16,7 @@ from gact.consensus.messages import (
 from gact.consensus.replica import Replica
 from gact.consensus.sync.answers import answer_chunk_query, answer_sync_query
 from gact.consensus.sync.source import HEADER_BYTES, MAX_QUERY_COUNT
+from gact.core.effects import Send
 from gact.core.environment import NEVER, Register, Slot, Table, Timer
 from gact.core.local import get_maximum, read_exact
 

@@ -5,11 +5,11 @@ simulated nodes share these steps.
 """
 
 from gact.consensus import sources
-from gact.consensus.effects import Send
 from gact.consensus.messages import SyncQuery
 from gact.consensus.replica import Replica
 from gact.consensus.sync.pool import get_retry_us
 from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
+from gact.core.effects import Send
 from gact.core.environment import Register
 
 MAX_SHORT_GAP_ROUND_COUNT = 8

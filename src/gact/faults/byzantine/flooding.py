@@ -3,10 +3,10 @@
 from collections.abc import Sequence
 from typing import get_args
 
-from gact.consensus.effects import Multicast, Resend, Transmission
+from gact.consensus.effects import Resend
 from gact.consensus.messages import PeerMessage, ShareMessage, Timeout
 from gact.consensus.quorum.statements import build_timeout_statement, sign_statement
-from gact.core.effects import Effect
+from gact.core.effects import Effect, Multicast, Transmission
 from gact.core.environment import NEVER, MessageTable, Register, Timer
 from gact.core.local import get_maximum, look_up
 from gact.core.views import get_last_round

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from gact.consensus import messages
 from gact.consensus.block_tree import BlockTree
 from gact.consensus.blocks import BlockValidator, extend_recent_leaders
-from gact.consensus.effects import Resend, Transmission
+from gact.consensus.effects import Resend
 from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
 from gact.consensus.quorum.statements import (
     build_attribution,
@@ -17,7 +17,7 @@ from gact.consensus.quorum.statements import (
     build_timeout_statement,
     build_vote_statement,
 )
-from gact.core.effects import Effect
+from gact.core.effects import Effect, Transmission
 from gact.core.views import get_view
 from gact.faults.byzantine.wrapper import Attack, Behavior
 from gact.state.requests import RequestTable

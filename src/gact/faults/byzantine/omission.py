@@ -5,12 +5,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus.effects import Broadcast, Multicast, Resend, Send, Transmission
+from gact.consensus.effects import Resend
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import ChunkResponse, Header, PayloadResponse, Proposal, SyncResponse
 from gact.consensus.payloads.dissemination import FETCH_TIMER
 from gact.consensus.sync.catch_up import DOWNLOAD_TIMER
-from gact.core.effects import Effect
+from gact.core.effects import Broadcast, Effect, Multicast, Send, Transmission
 from gact.core.environment import NEVER, Timer
 from gact.core.local import get_maximum, look_up, read_exact
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_recipients

@@ -7,7 +7,7 @@ from typing import Any, TypeVar, cast
 from msgspec.structs import replace
 
 from gact.arrays import IntArray
-from gact.consensus.effects import Broadcast, Resend, Transmission
+from gact.consensus.effects import Resend
 from gact.consensus.handlers import TIMERS
 from gact.consensus.leader import LEADER_TIMER
 from gact.consensus.messages import (
@@ -22,7 +22,7 @@ from gact.consensus.messages import (
 from gact.consensus.pacemaker import ROUND_START, ROUND_TIMER
 from gact.consensus.replica import ReplicaState
 from gact.consensus.sync.catch_up import DOWNLOAD_TIMER
-from gact.core.effects import Effect
+from gact.core.effects import Broadcast, Effect, Transmission
 from gact.core.environment import (
     NEVER,
     Environment,

@@ -12,10 +12,10 @@ from typing import Any, ClassVar, TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.effects import Milestone, Relay, Resend, Transmission
+from gact.consensus.effects import Resend
 from gact.consensus.replica import ReplicaState
 from gact.consensus.shared import SharedWork
-from gact.core.effects import Effect
+from gact.core.effects import Effect, Relay, TraceEvent, Transmission
 from gact.core.environment import Environment, Timer
 from gact.core.local import look_up
 from gact.node.inputs import Input, Start, TimerExpiry
@@ -72,7 +72,7 @@ class Behavior:
         self.nodes = frozenset(resolve_nodes(spec.nodes))
         self._is_member = tuple(int(node in self.nodes) for node in range(self.config.node_count))
         self.start_us, self.end_us = map(convert_to_us, spec.window_s)
-        self.action = Milestone("byzantine_action", index)  # traced once per changed event
+        self.action = TraceEvent("byzantine_action", index)  # traced once per changed event
         self.timer: Timer | None = None  # when `perform_action` is due, even after the window
         self.prepare_behavior()
 

@@ -8,9 +8,9 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
-from gact.consensus.effects import MarkRejoined, Persist, SaveCheckpoint
+from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.records import LogRecord
-from gact.core.effects import SaveCounters
+from gact.core.effects import MarkRejoined, Persist, SaveCounters
 from gact.faults.conditions import FaultConditions
 from gact.storage.files import StorageError
 from gact.storage.frames import wrap_frame

@@ -12,10 +12,9 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from gact.consensus.effects import Transmission
 from gact.consensus.messages import Proposal, Vote
 from gact.consensus.records import RecoveredState
-from gact.core.effects import Effect
+from gact.core.effects import Effect, Transmission
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
 from gact.node.interface import NodeInterface

@@ -7,9 +7,8 @@ from itertools import zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
-from gact.consensus.effects import Transmission
 from gact.consensus.shared import SharedWork
-from gact.core.effects import Effect
+from gact.core.effects import Effect, Transmission
 from gact.evidence.compare import NODE_OUTPUT_TYPES, find_first_difference
 from gact.evidence.inputs import iterate_inputs
 from gact.evidence.manifest import read_manifest
@@ -49,7 +48,7 @@ def replay_nodes(
     nodes: Sequence[int],
     report_progress: Callable[[float], None],
 ) -> GroupResult:
-    """Compare the sent messages, decisions, commits and milestones of `nodes` with the trace."""
+    """Compare the sent messages, decisions, commits and trace events of `nodes` with the trace."""
     manifest = read_manifest(run_directory)
     output_directory = index_path.with_name(f"group-{nodes[0]}")
     output_directory.mkdir()

@@ -1,16 +1,16 @@
 """The outputs that a live node and its replay both write to a trace."""
 
-from gact.consensus.effects import Commit, Milestone
-from gact.core.effects import Effect
+from gact.consensus.effects import Commit
+from gact.core.effects import Effect, TraceEvent
 from gact.guard.records import Decision
 from gact.trace.recorder import Recorder
 
 
 def record_output(recorder: Recorder, node: int, time_us: int, effect: Effect) -> None:
-    """Record `effect` if it is a decision, a commit or a milestone."""
+    """Record `effect` if it is a decision, a commit or a trace event."""
     if isinstance(effect, Decision):
         recorder.record_decision(node, effect)
     elif isinstance(effect, Commit):
         recorder.record_commit(node, time_us, effect)
-    elif isinstance(effect, Milestone):
-        recorder.record_milestone(node, time_us, effect)
+    elif isinstance(effect, TraceEvent):
+        recorder.record_trace_event(node, time_us, effect)

@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from gact.consensus.effects import Multicast, Send, Transmission
 from gact.consensus.records import RecoveredState
+from gact.core.effects import Multicast, Send, Transmission
 from gact.crypto.hashing import hash_fields
 from gact.state.commands import Commands, Request
 

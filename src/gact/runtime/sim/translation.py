@@ -4,11 +4,12 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
-from gact.consensus import effects
+from gact.consensus.effects import Commit, Resend, SaveCheckpoint
 from gact.consensus.messages import ChunkResponse, Message, Proposal, Reply
+from gact.core import effects
 from gact.core.effects import SaveCounters
 from gact.core.local import look_up
-from gact.evidence.entries import LogSync, ReachedMilestone, SentProposal, SentTimeout
+from gact.evidence.entries import LogSync, RecordedEvent, SentProposal, SentTimeout
 from gact.guard.records import Decision
 from gact.runtime.sim.costs import CostModel
 from gact.runtime.sim.environment import SimEnvironment
@@ -103,7 +104,7 @@ class Translator:
         self.words += (layout.SEND_RANGE, self._objects.intern_array(nodes), start, stop)
         self.copy_count += len(nodes)
 
-    def _add_resend(self, effect: effects.Resend) -> None:
+    def _add_resend(self, effect: Resend) -> None:
         retained = self._environment.load_value(effect.table, effect.index)
         self.words += (
             layout.SELECT_MESSAGE,
@@ -131,7 +132,7 @@ class Translator:
             self.words += (layout.BEGIN_SYNC, NO_OBJECT, 0, 0, layout.END_LOG_SYNC, entry_id, 0, 0)
             self.words += (layout.WRITE_DISK, NO_OBJECT, layout.SIGNING_SYNCED, 0)
 
-    def _add_checkpoint(self, effect: effects.SaveCheckpoint) -> None:
+    def _add_checkpoint(self, effect: SaveCheckpoint) -> None:
         operation, snapshot = self._objects.add_object(effect), effect.checkpoint.snapshot
         size_bytes = sum(map(len, snapshot.chunks))
         self.words += (layout.WRITE_DISK, operation, layout.CHECKPOINT_BEGUN, snapshot.height)
@@ -150,7 +151,7 @@ class Translator:
         self.words += (layout.SAVE_COUNTERS, self._objects.add_object(effect), 0, 0)
         self.disk_operation_count += 1
 
-    def _add_commit(self, effect: effects.Commit) -> None:
+    def _add_commit(self, effect: Commit) -> None:
         objects, header = self._objects, effect.proposal.header
         key = (header.digest, effect.execution)
         entry_id = objects.ids.get(key)
@@ -163,14 +164,14 @@ class Translator:
         self.words += (layout.PERFORM_CALL, effect.start, effect.stop, 0)
         self.decision_count += effect.decision_count
 
-    def _add_milestone(self, effect: effects.Milestone) -> None:
-        entry_id = self._objects.intern_object(ReachedMilestone(effect.kind, effect.value))
+    def _add_trace_event(self, effect: effects.TraceEvent) -> None:
+        entry_id = self._objects.intern_object(RecordedEvent(effect.kind, effect.value))
         self.words += (layout.TRACE_TIME, entry_id, conversion.get_granularity_us(effect), 0)
 
-    def _add_optional_milestone(self, effect: effects.OptionalMilestone) -> None:
-        entries = [ReachedMilestone(effect.kind, value) for value in effect.values]
+    def _add_optional_trace_event(self, effect: effects.OptionalTraceEvent) -> None:
+        entries = [RecordedEvent(effect.kind, value) for value in effect.values]
         entry_id = look_up((*map(self._objects.intern_object, entries), NO_OBJECT), effect.index)
-        granularity_us = conversion.get_granularity_us(effects.Milestone(effect.kind, 0))
+        granularity_us = conversion.get_granularity_us(effects.TraceEvent(effect.kind, 0))
         self.words += (layout.TRACE_TIME, entry_id, granularity_us, 0)
 
     def _add_decision(self, decision: Decision) -> None:
@@ -199,15 +200,15 @@ _TRANSLATIONS: dict[type, Callable[[Translator, Any], None]] = {
     effects.Multicast: Translator._add_multicast,
     effects.Broadcast: Translator._add_broadcast,
     effects.Relay: Translator._add_relay,
-    effects.Resend: Translator._add_resend,
+    Resend: Translator._add_resend,
     effects.Persist: Translator._add_persist,
-    effects.SaveCheckpoint: Translator._add_checkpoint,
+    SaveCheckpoint: Translator._add_checkpoint,
     effects.MarkRejoined: Translator._add_rejoin,
     SaveCounters: Translator._add_counters,
-    effects.Commit: Translator._add_commit,
-    effects.Milestone: Translator._add_milestone,
-    effects.OptionalMilestone: Translator._add_optional_milestone,
+    Commit: Translator._add_commit,
+    effects.TraceEvent: Translator._add_trace_event,
+    effects.OptionalTraceEvent: Translator._add_optional_trace_event,
     Decision: Translator._add_decision,
     CallEffects: Translator._add_call,
 }
-ROUTINE_EFFECT_TYPES = frozenset({Decision, SaveCounters, effects.Milestone})
+ROUTINE_EFFECT_TYPES = frozenset({Decision, SaveCounters, effects.TraceEvent})

@@ -12,7 +12,7 @@ from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
-from gact.advisors.hosting.live.router import Router
+from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.observation import Observation
 from gact.advisors.scripted.advisor import ScriptedFailure
 from gact.guard.hints import decode_hint
@@ -23,7 +23,7 @@ _WRITE_RETRY_S = 0.005
 
 
 class LiveCaller(ABC):
-    def __init__(self, router: Router) -> None:
+    def __init__(self, router: HintRouter) -> None:
         self._router = router
         self._loop = asyncio.get_running_loop()
         self._queue = CallQueue(router.tracker)
@@ -49,7 +49,7 @@ class LiveCaller(ABC):
 class BuiltinCaller(LiveCaller):
     def __init__(
         self,
-        router: Router,
+        router: HintRouter,
         compute_answer: AnswerFunction,
         on_failure: Callable[[ScriptedFailure], None],
     ) -> None:
@@ -84,7 +84,7 @@ class ExternalCaller(LiveCaller):
 
     def __init__(
         self,
-        router: Router,
+        router: HintRouter,
         advisor: ExternalAdvisor,
         latency: LatencyModel,
         context: AdvisorContext,

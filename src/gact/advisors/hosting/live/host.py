@@ -24,7 +24,7 @@ from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.live.callers import BuiltinCaller, ExternalCaller, LiveCaller
 from gact.advisors.hosting.live.launch import HostJob
-from gact.advisors.hosting.live.router import Router
+from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.observation_log import ObservationWriter
@@ -54,7 +54,7 @@ async def run_host(job: HostJob, resources: ExitStack) -> None:
     scheduler = CallScheduler(spec, job.config, tracker, job.reporter_count)
     # A restarted node may connect too late to report its start.
     link_server = LinkServer(secret, job.config.node_count, scheduler.latest.clear_history)
-    router = Router(scheduler, link_server, tracker, writers, Path(job.cluster_path))
+    router = HintRouter(scheduler, link_server, tracker, writers, Path(job.cluster_path))
     try:
         caller = _create_caller(job, router, tracker, resources)
     except GactError as error:
@@ -83,7 +83,7 @@ async def run_host(job: HostJob, resources: ExitStack) -> None:
 
 
 def _create_caller(
-    job: HostJob, router: Router, tracker: StatusTracker, resources: ExitStack
+    job: HostJob, router: HintRouter, tracker: StatusTracker, resources: ExitStack
 ) -> LiveCaller:
     spec, context = job.spec, build_context(job.spec, job.config)
     if spec.advisor.is_external:

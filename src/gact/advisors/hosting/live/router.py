@@ -20,7 +20,7 @@ from gact.transport.clock import Clock
 _STATUS_CALL_COUNT = 16
 
 
-class Router:
+class HintRouter:
     """Passes the nodes' reports to the scheduler, and the advisor's lines to the nodes."""
 
     def __init__(

@@ -19,7 +19,7 @@ _MODULES = {
     "run": RUN_MODULES,
     "replay": ("gact.runtime.replay.experiment",),
     "forks": ("gact.experiment.forks",),
-    "verdict": ("gact.campaign.verdict_job", "scipy.special"),
+    "verdict": ("gact.campaign.backends.verdict_job", "scipy.special"),
     "explain": ("gact.explain.runner",),
 }
 _PRELOADS = {
@@ -67,7 +67,7 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
 
         replay_run(directory, send_progress)
     elif job.kind == "verdict":
-        from gact.campaign.verdict_job import decide_verdict
+        from gact.campaign.backends.verdict_job import decide_verdict
 
         result = decide_verdict(job, context)
     if job.function is not None and not result.is_unfinished:

@@ -7,9 +7,9 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.campaign import costs
-from gact.campaign.cgroups import list_available_memory_bytes, list_core_limits
-from gact.campaign.spill import estimate_spill
+from gact.campaign.estimates import costs
+from gact.campaign.estimates.cgroups import list_available_memory_bytes, list_core_limits
+from gact.campaign.estimates.spill import estimate_spill
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores
 

@@ -10,8 +10,8 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gact.campaign.archives import Entry, pack_entries, unpack_entries
-from gact.campaign.execution import get_job_result, submit_job
+from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
+from gact.campaign.backends.execution import get_job_result, submit_job
 from gact.campaign.jobs import Job, JobContext, JobResult
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
@@ -26,7 +26,7 @@ from gact.runtime.workers.pool import Task, WorkerPool
 _OUTPUT_FILES = {"replay": REPLAY_RESULT_FILE, "explain": EXPLANATION_FILE}
 
 
-class HostAgent:
+class JobAgent:
     """A Ray actor. Its workers are forked as on one machine, so no job starts an interpreter."""
 
     def __init__(self) -> None:

@@ -4,9 +4,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.campaign.graph import JobGraph
 from gact.campaign.jobs import Job, build_pair_jobs
 from gact.campaign.resumption import is_job_finished
+from gact.campaign.scheduling.graph import JobGraph
 
 
 class PairPlanner:

@@ -1,6 +1,6 @@
 """Identifies the finished experiments that tested nothing."""
 
-from gact.campaign.outcomes import Outcome
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.results import list_statuses
 from gact.evidence.advisor_status import AdvisorStatus
 
@@ -8,7 +8,7 @@ from gact.evidence.advisor_status import AdvisorStatus
 NO_ADVISOR, NO_CONTROL = "there was no advisor", "there was no control"
 
 
-def list_untested_reasons(outcome: Outcome) -> list[str]:
+def list_untested_reasons(outcome: ExperimentOutcome) -> list[str]:
     """Return why the experiment is no evidence about the advice. One that found harm always is.
 
     The text before a colon names the kind of reason.

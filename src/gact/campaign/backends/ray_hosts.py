@@ -11,9 +11,9 @@ from typing import Any
 import ray
 from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
 
-from gact.campaign.hosts import HostState
-from gact.campaign.ray_task import HostAgent
-from gact.campaign.resources import Capacity
+from gact.campaign.backends.ray_task import JobAgent
+from gact.campaign.estimates.resources import Capacity
+from gact.campaign.scheduling.hosts import HostState
 from gact.errors import RunError
 from gact.system import Stopwatch
 
@@ -23,7 +23,7 @@ _SILENCE_TIMEOUT_S = 8.0
 _TICK_INTERVAL_S = 0.1
 _CLOSE_TIMEOUT_S = 1.0
 # The scheduler accounts for the cores, so that a job can be preempted without a round trip.
-_AgentActor: Any = ray.remote(num_cpus=0)(HostAgent)
+_AgentActor: Any = ray.remote(num_cpus=0)(JobAgent)
 
 
 class RemoteHost:
@@ -73,7 +73,7 @@ class RemoteHost:
         return _AgentActor.options(scheduling_strategy=strategy).remote()
 
 
-class HostMonitor:
+class AgentMonitor:
     """A thread lists and polls the hosts. Its clock stops while this process is suspended."""
 
     def __init__(self) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 from tempfile import mkdtemp
 from uuid import uuid4
 
-from gact.campaign.archives import Entry, unpack_entries
+from gact.campaign.backends.archives import Entry, unpack_entries
 from gact.campaign.jobs import Job
 from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
 from gact.durable_files import sync_path

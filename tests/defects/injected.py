@@ -7,11 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from gact.consensus import block_tree, blocks, chain, safety_rules
-from gact.consensus.effects import Persist
 from gact.consensus.mempool.requests import Mempool
 from gact.consensus.restart import abstention as restart
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
+from gact.core.effects import Persist
 from gact.guard import budgets, control, decision, waits
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
@@ -41,7 +41,7 @@ def skip_lock_check(patch):
     patch.setattr(safety_rules, "_check_lock", lambda *arguments: None)
 
 
-def give_up_one_round_only(patch):
+def abandon_one_round_only(patch):
     original = safety_rules.sign_timeout
 
     def sign_timeout(state, signer, cluster_id, entry):
@@ -83,13 +83,13 @@ def return_wrong_read_results(patch):
 
 
 def enforce_other_policy(**changes):
-    def plant_defect(patch):
+    def inject_defect(patch):
         patch.setattr(
             "gact.faults.byzantine.build.build_policy",
             lambda spec, config: build_policy(replace(spec, **changes), config),
         )
 
-    return plant_defect
+    return inject_defect
 
 
 def apply_hint_without_a_record(patch):
@@ -107,7 +107,7 @@ def apply_hint_without_a_record(patch):
 def change_parameters(change, is_traced=False):
     """`change` maps a decision to the parameters that consensus receives."""
 
-    def plant_defect(patch):
+    def inject_defect(patch):
         original = CorrectLogic.evaluate_guard
 
         def evaluate_guard(logic, state, observation, environment, effects):
@@ -119,7 +119,7 @@ def change_parameters(change, is_traced=False):
 
         patch.setattr(CorrectLogic, "evaluate_guard", evaluate_guard)
 
-    return plant_defect
+    return inject_defect
 
 
 def apply_field_of_any_hint(name, is_traced=False):
@@ -140,11 +140,11 @@ def apply_value(is_traced=False, **values):
 def change_arguments(owner, name, change):
     """`change` maps the positional arguments of `owner.name` to those that it receives."""
 
-    def plant_defect(patch):
+    def inject_defect(patch):
         original = getattr(owner, name)
         patch.setattr(owner, name, lambda *arguments: original(*change(*arguments)))
 
-    return plant_defect
+    return inject_defect
 
 
 ignore_window = change_arguments(
@@ -189,10 +189,10 @@ def reserve_no_view(patch):
 
 
 def send_before_fsync(module):
-    def plant_defect(patch):
+    def inject_defect(patch):
         patch.setattr(f"{module}.Persist", lambda record, sync: Persist(record, False))
 
-    return plant_defect
+    return inject_defect
 
 
 def use_quorum_of_one_less(patch):

@@ -12,12 +12,12 @@ from typing import Any, NamedTuple
 import polars as pl
 from msgspec import Struct
 
-from gact.campaign.effects import EffectGroup, build_group, group_outcomes
-from gact.campaign.labels import Labels, build_labels
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.effects import EffectGroup, build_group, group_outcomes
+from gact.campaign.analysis.labels import Labels, build_labels
+from gact.campaign.analysis.untested import list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
-from gact.campaign.untested import list_untested_reasons
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.confirmation import compute_mean_bounds
 from gact.verdict.measurements import StatisticKey
@@ -77,7 +77,7 @@ class PooledHarm(Struct, frozen=True, kw_only=True):
         )
 
 
-class Decision(NamedTuple):
+class PooledStatuses(NamedTuple):
     statuses: dict[Dimension, DimensionStatus]
     harms: list[PooledHarm]
     is_pooled: bool  # False: `statuses` has the worst of the experiments' verdicts
@@ -85,9 +85,9 @@ class Decision(NamedTuple):
 
 class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
     key: dict[str, Any]  # guard, scenario, advisor, policy and runtime
-    outcomes: list[Outcome]
-    decision: Decision  # never better than that of a node count
-    decisions_by_node_count: dict[int, Decision]
+    outcomes: list[ExperimentOutcome]
+    decision: PooledStatuses  # never better than that of a node count
+    decisions_by_node_count: dict[int, PooledStatuses]
 
     @cached_property
     def group(self) -> EffectGroup | None:
@@ -124,7 +124,7 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
 
 
 def compute_findings(
-    outcomes: Sequence[Outcome], labels: dict[str, Labels] | None = None
+    outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels] | None = None
 ) -> list[PooledFinding]:
     labels = labels or build_labels(outcome.experiment for outcome in outcomes)
     findings = []
@@ -147,7 +147,7 @@ def compute_findings(
     return findings
 
 
-def build_findings_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
+def build_findings_table(outcomes: Sequence[ExperimentOutcome]) -> pl.DataFrame:
     rows = [
         {
             **finding.key,
@@ -167,7 +167,9 @@ def build_findings_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
     return pl.DataFrame(rows, schema=_SCHEMA)
 
 
-def decide_experiments(experiments: Sequence[Experiment]) -> tuple[Decision, dict[int, Decision]]:
+def decide_experiments(
+    experiments: Sequence[Experiment],
+) -> tuple[PooledStatuses, dict[int, PooledStatuses]]:
     """Return the overall decision, and that of each node count.
 
     Node counts are also tested apart, so that the others cannot dilute a harm at one of them.
@@ -187,12 +189,12 @@ def decide_experiments(experiments: Sequence[Experiment]) -> tuple[Decision, dic
     parts = overall, *decisions.values()
     statuses = {name: _find_worst(part.statuses[name] for part in parts) for name in DIMENSIONS}
     harms = [harm for part in parts for harm in part.harms]
-    return Decision(statuses, harms, overall.is_pooled), decisions
+    return PooledStatuses(statuses, harms, overall.is_pooled), decisions
 
 
 def _decide_subset(
     experiments: Sequence[Experiment], node_count: int | None, probability: float
-) -> Decision:
+) -> PooledStatuses:
     statuses, harms, is_pooled = {}, [], False
     for dimension in DIMENSIONS:
         own_statuses = [getattr(item.verdict, dimension) for item in experiments]
@@ -206,7 +208,7 @@ def _decide_subset(
         # Pooling can settle an experiment's `inconclusive`, but never its harm or a defect.
         kept = [status for status in own_statuses if status != "inconclusive"]
         statuses[dimension] = _find_worst(["unharmed", *kept, *(status for status, _ in results)])
-    return Decision(statuses, harms, is_pooled)
+    return PooledStatuses(statuses, harms, is_pooled)
 
 
 def _is_usable(verdict: Verdict, dimension: Dimension) -> bool:

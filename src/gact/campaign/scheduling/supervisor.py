@@ -15,15 +15,15 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gact.campaign.backend import Backend, Execution
-from gact.campaign.execution import describe_failure
-from gact.campaign.forecast import Forecast
-from gact.campaign.hosts import LOCAL_HOST_ID, Attempt
+from gact.campaign.backends.backend import Backend, Execution
+from gact.campaign.backends.execution import describe_failure
+from gact.campaign.estimates.forecast import Forecast
 from gact.campaign.jobs import Job, JobFailure, JobResult
 from gact.campaign.layout import MISMATCH_SUFFIX, PROGRESS_FILE
-from gact.campaign.pairs import PairPlanner
 from gact.campaign.progress import CampaignProgress
-from gact.campaign.scheduler import Scheduler
+from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt
+from gact.campaign.scheduling.pairs import PairPlanner
+from gact.campaign.scheduling.scheduler import Scheduler
 from gact.errors import RunError
 from gact.evidence.documents import write_document
 

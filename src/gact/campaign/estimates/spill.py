@@ -3,7 +3,7 @@
 from math import exp
 from typing import NamedTuple
 
-from gact.campaign.costs import CostTerms
+from gact.campaign.estimates.costs import CostTerms
 from gact.faults.windows import iterate_single_faults
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import SIGNAL_KINDS

@@ -7,11 +7,11 @@ from typing import Any, Protocol
 
 from msgspec.structs import replace
 
-from gact.campaign.execution import get_job_result, submit_job
-from gact.campaign.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.backends.execution import get_job_result, submit_job
+from gact.campaign.backends.staging import create_staging_path, publish_directory
+from gact.campaign.estimates.resources import measure_local_capacity
 from gact.campaign.jobs import Job, JobContext, JobResult
-from gact.campaign.resources import measure_local_capacity
-from gact.campaign.staging import create_staging_path, publish_directory
+from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
 from gact.runtime.workers.pool import WorkerPool
 
 

@@ -7,9 +7,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from gact.campaign.hosts import Attempt, HostState, sum_capacities
 from gact.campaign.jobs import Job
-from gact.campaign.scheduler import Scheduler
+from gact.campaign.scheduling.hosts import Attempt, HostState, sum_capacities
+from gact.campaign.scheduling.scheduler import Scheduler
 from gact.errors import RunError
 
 _MIN_EXTRAPOLATED_FRACTION = 0.1

@@ -10,11 +10,11 @@ from typing import Any, Literal, NamedTuple
 import polars as pl
 from msgspec import Struct
 
-from gact.campaign.labels import Labels, build_labels
-from gact.campaign.outcomes import Outcome
+from gact.campaign.analysis.labels import Labels, build_labels
+from gact.campaign.analysis.untested import list_untested_reasons
+from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
-from gact.campaign.untested import list_untested_reasons
 from gact.checks.results import RunMetrics
 from gact.verdict.confirmation import compute_mean_bounds
 from gact.verdict.results import Verdict
@@ -65,14 +65,14 @@ METRICS = (
 Arm = tuple[Verdict, str]  # "advised" or "control"
 
 
-class Pair(NamedTuple):
+class ArmValues(NamedTuple):
     advised: float
     control: float
     is_open: bool = False  # a time never ended in the advised run, so `advised` is a lower bound
     is_control_open: bool = False
 
 
-class Effect(Struct, frozen=True, kw_only=True):
+class PooledEffect(Struct, frozen=True, kw_only=True):
     """The means are geometric on the scale "ratio", except for a total, and else arithmetic."""
 
     metric: PooledMetric
@@ -108,15 +108,15 @@ class EffectGroup(Struct, frozen=True, kw_only=True):
     seed_count: int
     harmed_count: int
     advised_mode_fraction: float
-    effects: dict[str, Effect]  # by the key of each metric that was measured
+    effects: dict[str, PooledEffect]  # by the key of each metric that was measured
 
 
 def group_outcomes(
-    outcomes: Iterable[Outcome], labels: dict[str, Labels], columns: Sequence[str]
-) -> list[tuple[dict[str, Any], list[Outcome]]]:
+    outcomes: Iterable[ExperimentOutcome], labels: dict[str, Labels], columns: Sequence[str]
+) -> list[tuple[dict[str, Any], list[ExperimentOutcome]]]:
     """Group the finished experiments by `columns`, guard policy and runtime. Ablations are last."""
     columns = ("guard", *columns, "policy", "runtime")
-    groups: dict[tuple[Any, ...], list[Outcome]] = defaultdict(list)
+    groups: dict[tuple[Any, ...], list[ExperimentOutcome]] = defaultdict(list)
     for outcome in outcomes:
         experiment = outcome.experiment
         if experiment.spec and outcome.verdict:
@@ -133,14 +133,14 @@ def group_outcomes(
 
 
 def compute_effect_groups(
-    outcomes: Sequence[Outcome], labels: dict[str, Labels], columns: Sequence[str]
+    outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels], columns: Sequence[str]
 ) -> list[EffectGroup]:
     """Omit the experiments that tested nothing."""
     tested = (outcome for outcome in outcomes if not list_untested_reasons(outcome))
     return [build_group(*group) for group in group_outcomes(tested, labels, columns)]
 
 
-def build_effects_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
+def build_effects_table(outcomes: Sequence[ExperimentOutcome]) -> pl.DataFrame:
     """Return one row for each grouping, group and metric."""
     labels = build_labels(outcome.experiment for outcome in outcomes)
     rows = [
@@ -165,7 +165,7 @@ def build_effects_table(outcomes: Sequence[Outcome]) -> pl.DataFrame:
     return pl.DataFrame(rows, schema=_SCHEMA)
 
 
-def compare_arms(pairs: Sequence[tuple[int, Arm, Arm]]) -> dict[str, Effect]:
+def compare_arms(pairs: Sequence[tuple[int, Arm, Arm]]) -> dict[str, PooledEffect]:
     """Each pair is a seed, an arm, and the arm that serves as its control."""
     effects = (
         pool_pairs(
@@ -176,7 +176,7 @@ def compare_arms(pairs: Sequence[tuple[int, Arm, Arm]]) -> dict[str, Effect]:
     return {effect.metric.key: effect for effect in effects if effect}
 
 
-def build_group(key: dict[str, Any], outcomes: Sequence[Outcome]) -> EffectGroup:
+def build_group(key: dict[str, Any], outcomes: Sequence[ExperimentOutcome]) -> EffectGroup:
     samples = [
         (item.experiment.spec.seed, item.verdict)
         for item in outcomes
@@ -195,8 +195,8 @@ def build_group(key: dict[str, Any], outcomes: Sequence[Outcome]) -> EffectGroup
 
 
 def pool_pairs(
-    metric: PooledMetric, seeded_pairs: Iterable[tuple[int, Pair | None]]
-) -> Effect | None:
+    metric: PooledMetric, seeded_pairs: Iterable[tuple[int, ArmValues | None]]
+) -> PooledEffect | None:
     """Experiments with one seed share their load, so a seed counts as one observation."""
     is_geometric = metric.scale == "ratio" and not metric.is_total
 
@@ -212,7 +212,7 @@ def pool_pairs(
             return max(base + change, metric.min_value) / max(base, metric.min_value)
         return restore_scale(change)
 
-    pairs_by_seed: dict[int, list[Pair]] = defaultdict(list)
+    pairs_by_seed: dict[int, list[ArmValues]] = defaultdict(list)
     for seed, pair in seeded_pairs:
         if pair:
             pairs_by_seed[seed].append(pair)
@@ -225,7 +225,7 @@ def pool_pairs(
     if len(changes) > 1:
         margin = compute_margin(changes)
         interval = convert_change(mean - margin), convert_change(mean + margin)
-    return Effect(
+    return PooledEffect(
         metric=metric,
         advised=restore_scale(fmean(advised)),
         control=restore_scale(fmean(control)),
@@ -243,12 +243,12 @@ def compute_margin(values: Sequence[float]) -> float:
     return (high - low) / 2
 
 
-def _find_pair(arm: Arm, control_arm: Arm, key: str) -> Pair | None:
+def _find_pair(arm: Arm, control_arm: Arm, key: str) -> ArmValues | None:
     advised, is_open = _measure_arm(*arm, key)
     control, is_control_open = _measure_arm(*control_arm, key)
     if advised is None or control is None:
         return None
-    return Pair(advised, control, is_open, is_control_open)
+    return ArmValues(advised, control, is_open, is_control_open)
 
 
 def is_lower_bound(metrics: RunMetrics, key: str) -> bool:

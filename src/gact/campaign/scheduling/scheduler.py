@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gact.campaign.graph import JobGraph
-from gact.campaign.hosts import LOCAL_HOST_ID, Attempt, Host, HostSet, HostState
 from gact.campaign.jobs import Job, JobFailure
+from gact.campaign.scheduling.graph import JobGraph
+from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt, Host, HostSet, HostState
 
 # An attempt is late if it needs so much longer than a new one would.
 _LATENESS_FACTOR = 1.25

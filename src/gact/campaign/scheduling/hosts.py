@@ -6,8 +6,8 @@ from statistics import median_low
 
 from msgspec import Struct
 
+from gact.campaign.estimates.resources import Capacity
 from gact.campaign.jobs import Job
-from gact.campaign.resources import Capacity
 
 LOCAL_HOST_ID = "local"
 _SPEED_WINDOW_S = 5

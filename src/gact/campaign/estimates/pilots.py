@@ -13,13 +13,13 @@ from tempfile import TemporaryDirectory
 from msgspec.structs import replace
 
 from gact.advisors.hosting.trial import get_trial_key
-from gact.campaign.backend import LocalBackend
-from gact.campaign.costs import SIM_CPU_S, count_quantities
+from gact.campaign.backends.backend import LocalBackend
+from gact.campaign.estimates.costs import SIM_CPU_S, count_quantities
+from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job
 from gact.campaign.progress import CampaignProgress
-from gact.campaign.resources import estimate_run
-from gact.campaign.scheduler import Scheduler
-from gact.campaign.supervisor import CampaignObserver, Supervisor
+from gact.campaign.scheduling.scheduler import Scheduler
+from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.worker import SIMULATION_FRACTION
 from gact.spec.experiment import ExperimentSpec, build_control_spec

@@ -10,14 +10,14 @@ from typing import Any, NamedTuple
 import ray
 
 from gact.advisors.hosting.copies import get_copy_root
-from gact.campaign.archives import Entry, pack_entries
-from gact.campaign.backend import Execution, LocalBackend
-from gact.campaign.execution import describe_failure
-from gact.campaign.hosts import LOCAL_HOST_ID, HostState
+from gact.campaign.backends.archives import Entry, pack_entries
+from gact.campaign.backends.backend import Execution, LocalBackend
+from gact.campaign.backends.execution import describe_failure
+from gact.campaign.backends.ray_hosts import AgentMonitor, RemoteHost
+from gact.campaign.backends.ray_task import pack_inputs
+from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
-from gact.campaign.ray_hosts import HostMonitor, RemoteHost
-from gact.campaign.ray_task import pack_inputs
-from gact.campaign.staging import publish_entries
+from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
 
 _SUBMISSION_THREAD_COUNT = 4
 
@@ -37,7 +37,7 @@ class RayBackend:
         self._context = JobContext(
             code_digest=code_digest, campaign_directory=directory.resolve(), root_directory=Path()
         )
-        self._monitor = HostMonitor()
+        self._monitor = AgentMonitor()
         self._threads = ThreadPoolExecutor(_SUBMISSION_THREAD_COUNT)  # they read the inputs
         self._keys = count()
         self._copy_lock = threading.Lock()

@@ -1,0 +1,1 @@
+"""Pools the verdicts of a campaign over its seeds."""

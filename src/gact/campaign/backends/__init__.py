@@ -1,0 +1,1 @@
+"""Executes jobs on this machine or on Ray hosts, and stores their outputs."""

@@ -1,0 +1,1 @@
+"""The time, memory and disk that jobs need, and what this machine has."""
