@@ -1,6 +1,5 @@
-"""Writes the tables of docs/studies.md from finished study campaigns."""
+"""Prints a Markdown table for each study of finished study campaigns."""
 
-import re
 import subprocess
 import sys
 from collections import defaultdict
@@ -12,8 +11,6 @@ import typer
 from gact.campaign.outcomes import read_outcomes
 from gact.campaign.results import list_failed_promises, list_statuses
 from gact.verdict.results import DIMENSIONS
-
-PAGE = Path(__file__).resolve().parents[2] / "docs" / "studies.md"
 
 
 def describe_verdict(verdict):
@@ -107,12 +104,9 @@ def format_table(study, outcomes):
     return f"{caption}:\n\n" + "".join(f"| {' | '.join(map(str, line))} |\n" for line in lines)
 
 
-def write_tables(campaign_directories: list[Path], page: Path = PAGE) -> None:
-    """Replace what stands between each `<!-- STUDY RUNTIME -->` and the next `<!-- end -->`.
-
-    If several campaigns contain a study, the last one counts.
-    """
-    groups = defaultdict(list)
+def print_tables(campaign_directories: list[Path]) -> None:
+    """Print each study's table. If several campaigns contain a study, the last one counts."""
+    groups = {}
     for directory in campaign_directories:
         campaign_groups = defaultdict(list)
         for outcome in read_outcomes(directory).outcomes:
@@ -121,14 +115,9 @@ def write_tables(campaign_directories: list[Path], page: Path = PAGE) -> None:
             study = outcome.experiment.spec.name.replace("two-bad-one-good", "flapping")
             campaign_groups[study, outcome.experiment.runtime].append(outcome)
         groups.update(campaign_groups)
-
-    def replace_table(match):
-        outcomes = groups[match[2], match[3]]
-        return match[1] + format_table(match[2], outcomes) + "\n" if outcomes else match[0]
-
-    pattern = re.compile(r"(<!-- (\S+) (sim|live) -->\n).*?(?=<!-- end -->)", re.DOTALL)
-    page.write_text(pattern.sub(replace_table, page.read_text(encoding="utf-8")), encoding="utf-8")
+    for (study, _), outcomes in groups.items():
+        print(f"## {study}\n\n{format_table(study, outcomes)}")
 
 
 if __name__ == "__main__":
-    typer.run(write_tables)
+    typer.run(print_tables)

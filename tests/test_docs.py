@@ -1,0 +1,79 @@
+"""The documents' links resolve, and the tutorial does what it says."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import msgspec
+
+ROOT = Path(__file__).parents[1]
+MANUAL_PAGES = sorted(ROOT.glob("docs/**/*.md"))
+
+
+def read_prose(page):
+    return re.sub(r"```.*?```", "", page.read_text("utf-8"), flags=re.DOTALL)
+
+
+def list_links(page):
+    """Return the path and the anchor of each relative link."""
+    links = re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", read_prose(page))
+    return [((page.parent / path).resolve() if path else page, anchor) for path, anchor in links]
+
+
+def list_anchors(page):
+    headings = re.findall(r"^#+ (.*)", read_prose(page), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+def test_relative_links_and_anchors_resolve():
+    broken_links = [
+        f"{page.relative_to(ROOT)}: {target}#{anchor}"
+        for page in [*ROOT.glob("*.md"), *ROOT.glob("journal/*.md"), *MANUAL_PAGES]
+        for target, anchor in list_links(page)
+        if not target.exists() or (anchor and anchor not in list_anchors(target))
+    ]
+    assert broken_links == []
+
+
+def test_readme_links_every_page():
+    targets = {target for target, _ in list_links(ROOT / "README.md")}
+    assert {target for target in targets if target.suffix == ".md"} >= set(MANUAL_PAGES)
+
+
+def test_pages_that_the_code_cites_exist():
+    cited_pages = {
+        page
+        for directory in ("src", "tests", "examples", "benchmarks")
+        for pattern in ("*.py", "*.toml")
+        for path in (ROOT / directory).rglob(pattern)
+        for page in re.findall(r"\b(?:docs|journal)/[\w/-]+\.md", path.read_text("utf-8"))
+    }
+    assert {page for page in cited_pages if not (ROOT / page).exists()} == set()
+    assert "docs/reference/promises.md" in cited_pages
+
+
+def test_tutorial_commands_give_the_described_results(tmp_path):
+    page = (ROOT / "docs/guide/tutorial.md").read_text("utf-8")
+    script = "".join(re.findall(r"```sh\n(.*?)```", page, re.DOTALL))
+    search_path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    result = subprocess.run(
+        ["bash", "-ec", script],
+        cwd=tmp_path,
+        env=os.environ | {"PATH": search_path},
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stderr
+
+    def read_json(path):
+        return msgspec.json.decode((tmp_path / path).read_bytes())
+
+    for expected_output in re.findall(r"```text\n(.*?)```", page, re.DOTALL):
+        assert expected_output in result.stdout
+    assert "batch-below-load" in result.stdout
+    assert read_json("guarded/verdict.json")["liveness"] == "unharmed"
+    assert read_json("harmed/verdict.json")["liveness"] == "harmed"
+    assert read_json("harmed/verdict.json")["promises"]["replay"]["status"] == "pass"
+    assert read_json("harmed/explanation.json")["fields"] == ["batch_limit"]
