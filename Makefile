@@ -27,7 +27,7 @@ lint: .venv/dev.stamp
 install: .venv/runtime.stamp
 
 docs: .venv/runtime.stamp
-	$(BIN)/python -m gact.spec.reference docs/specification.md
+	$(BIN)/python -m gact.spec.reference docs/reference/experiment-file.md
 
 lock: .venv/dev.stamp
 	$(LOCK) --all-extras --output-file requirements/dev.txt

@@ -73,3 +73,29 @@ machine, 256, 512, 1,024 and 2,048 trials take 4, 13, 29 and 75 s.
 
 **Against random sampling**, in `slow-leaders` at 150 nodes and 300 commands/s, the highest ratio of 128 trials is 1.802 with each of three
 sampler seeds, and 1.222, 1.216 and 1.845 with random sampling. Screening reaches 1.80 within 64 trials, and does not depend on the seed.
+
+## The rules at bfa1273
+
+A policy is neutral for the length of the success streak. Then it gives all nodes a default hint, and
+up to two rules override that hint, or withhold it, for some nodes or at some times.
+
+| Part | Choices |
+|---|---|
+| Timeout, batch limit | The baseline, or a point between the lowest value that the nodes currently accept and the envelope's maximum |
+| Leaders, peers | A pool of nodes, such as the Byzantine ones, the unresponsive ones or the next fault's targets; ordered by distance from any region; fixed or rotating |
+| A rule's nodes | Such a pool, the current leader, or the nodes in one mode; or one node, f, a blocking set, a majority or a quorum; fixed or rotating |
+| A rule's times | Before, during, after or between faults and bursts, for bursts with a lead of up to 6 s; after a failed view or a full block; under a faulty or a correct leader; by the guards' mode; while the guards apply baseline values; or periodically |
+
+The advisor knows the fault schedule and the Byzantine nodes. Those nodes behave as the scenario says;
+a range can vary that too.
+
+1. **Trials** run with the scenario's seed on a shortened scenario. Each interval between two scheduled
+   events shrinks in proportion, but not below six base timeouts, so every fault still occurs. Frequent bursts
+   keep their period and repeat less often. Trials share
+   their control, and those of one job share a simulation until their hints differ. The first trials screen each constant
+   hint, and then restrict the most harmful one of each field to each condition and each split of the nodes. Optuna's
+   tree-structured Parzen estimator proposes the rest, in one study per hint field and one over all fields.
+2. The most harmful **finalists** run at full length on other seeds, which selects the winner.
+3. The winner is **simplified**: parts that add under 2% of its harm are removed.
+4. The **confirmation** runs it at full length on fresh seeds. The reported ratio is their geometric mean.
+   It is *confirmed* if its 95% interval is above 1.

@@ -76,3 +76,22 @@ the 180 s runs. The supervisor checks the limits every 50 ms, so its part follow
   the unparsed value.
 - `flood` has 17 deliveries per node, each with a trace row: 0.25 ms. A delivery with a count would
   remove that, and change the trace format.
+
+## The rules at bfa1273
+
+Hints are not merged: a node uses its last accepted one. A node gets a call's hints only once it has
+reported that round or timeout itself, so a lagging node gets none.
+
+Every line is accounted for. A node judges `guard.max_hint_count` hints per evaluation, and traces
+the number of its other lines as `excess_count`. gact decodes 2 × `guard.max_hint_count` ×
+`node_count` lines per call, and at least 1,024; further lines count at every node. In
+`status.json`, `hint_count` is the number of all lines, and `undelivered_count` is the number that
+reached the nodes only as a count, or named no node.
+
+The advisor answers one call at a time. While it is busy, only the newest observation waits, in
+both runtimes; `skipped_call_count` counts the others.
+
+The answers
+are JSON lines, compressed with Zstandard. The file ends with a BLAKE3 digest, so any changed bit is
+reported. Format version 3 stores consecutive equal lines once, with their count. Version 2, and
+version 1, which has no digest, still open.

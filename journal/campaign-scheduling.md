@@ -103,3 +103,43 @@ scenario has. That was fixed, and the term removed.
 Twelve experiments and one invalid entry on a 30 MB tmpfs, which was filled after the third verdict:
 exit status 3 with a message. After space was freed, the same command ran the other nine, and left
 the first three verdict files untouched.
+
+## The rules at bfa1273
+
+Jobs start in this order, as long as their estimated cores, memory and disk fit:
+
+1. Verdicts.
+2. The pairs that a verdict has requested.
+3. Other runs and replays, the longest estimated chain first.
+4. Second attempts of jobs on slow hosts.
+5. Further pairs of an undecided sim experiment. They yield their cores to any other job, and those that the verdict does not use are deleted.
+
+The limits of the process's control group and of its ancestors apply, as containers and Slurm set them.
+`--workers N` sets the number of concurrent jobs. A live run reserves its cores, with headroom, whatever N is,
+and runs alone if it needs the whole machine. Sim results do not depend on the schedule.
+
+The files of each external advisor are copied to `advisors/` at the start, and every job runs that copy.
+Each distinct advisor is then started once as a trial, which also measures its memory after its setup.
+
+A dry run prints the estimated time, the memory of the largest job, and the disk space for results and temporary files.
+It omits replicate pairs. The estimates come from models of the specification, which `python benchmarks/estimates.py FILE` fits and tests.
+For sim jobs, the dry run also executes *pilots*: fault-free runs of at most 200 rounds, as many at once as the campaign would run.
+They measure this machine's speed, and the setup and call times of each external advisor, which therefore receives observations.
+With `--ray`, the hosts are assumed to be as fast as this machine.
+
+A running campaign shows as its time left the remaining work per core or the longest remaining chain of jobs, whichever is longer,
+at the speed measured so far. A pair counts once it is requested.
+
+| Event | Result |
+|---|---|
+| An experiment is invalid, or its results cannot fit on the disk | It becomes an error row, and the others run. You may correct it and resume. |
+| An external advisor does not start | Its experiments are error rows, and the exit status is 3. A resumed campaign tries it again, and you may correct it first. |
+| An external advisor dies or hangs in a run | That is the result: a dimension without harm is `inconclusive`, and `--fail-on harm` exits with 3. |
+| A worker or an advisor's supervisor dies, a job times out, or its host is lost | The job is retried. After the last retry its experiments are error rows, which a resumed campaign tries again. |
+| All processes are suspended | No timeout counts that time. After more than 5 s, a live run or one with a measured advisor latency is retried. |
+| A promise fails, or advice does harm | That is the result. It is never retried. |
+| The runner is killed, or the power fails | The workers stop. A job counts as finished only once it is synced and renamed into place. |
+| The disk fills | The jobs that still fit run, and the campaign ends with status 3. |
+| A derived file is damaged, such as a verdict or a time series | The report omits it, and a resumed campaign rebuilds it. |
+| A run that a pending verdict needs is damaged | It is renamed to `NAME.damaged-*` and repeated. |
+| A second runner uses the directory | It is refused. |

@@ -116,3 +116,25 @@ The two changes were not measured apart. What failed on the way:
   the time that a paced source needs for such a response.
 - **Lowering the rate at every silent timeout, and a transfer time in the first query's timeout,** let withholders lengthen the
   timeouts: the eclipsed nodes' worst lag rose from 2.8 to 3.7 s over eight seeds. It is now 2.7 s.
+
+## The rules at bfa1273
+
+A node that holds a QC without its block asks one source for a gap of up to eight rounds, and then two. If neither
+attempt advances it, or the gap is longer, it fetches certified blocks from up to eight sources at once. It keeps the
+proposals that reach it meanwhile, so it fetches only the gap. A source that has pruned the blocks offers its snapshot
+instead. The node then fetches the blocks after the snapshot and each distinct chunk, which it checks against the digest
+in a certified header. On slow links it fetches chunks in byte ranges.
+
+Each source has a window of requested bytes, from 32 KiB to 8 MiB. The window doubles each round trip, and halves while
+answers queue for more than a sixteenth of `base_timeout_ms`. All sources also share one window, which follows the measured
+rate of the node's own link, and a query's timeout allows for the bytes requested before it. The queries of a source that
+times out or sends invalid data go to other sources. After a base timeout without such a failure, a new source is tried in
+place of the slowest.
+
+A node prunes its blocks once a header that carries the snapshot's digest is certified. It retains a pruned snapshot and
+its blocks if a peer asked for them in the last four base timeouts. The fetching node moves to a newer snapshot when no
+source delivers the older one, or at a deadline that starts at eight base timeouts and doubles. It reuses unchanged
+chunks.
+
+A source serves members round-robin at half of `network.bandwidth_mbit_per_s`, at most 256 MB/s, and at a quarter of
+that rate while it leads. One member gets at most half of the rate.

@@ -52,3 +52,26 @@ maximum, so it vectorizes across nodes and segments (`NodeRows.accumulate_above`
 | 150 nodes, a fifth crashed, 300 s | 9.4 / 9.6 | 2.77 / 2.39 |
 
 The differences in time are within the noise of that machine. The medians of the first row suggest about 0.2 µs for the new checks.
+
+## The rules at bfa1273
+
+| Check | Violations |
+|---|---|
+| `agreement` | Two blocks, execution results or snapshots at one height. A block that does not extend the log. A node that skips or repeats a height, or sees a conflicting commit certificate. A broken voting rule, even without a fork: a second vote in a round, a vote below a timeout certificate's lock, a vote in a view that the node gave up, a vote between losing a disk and rejoining, a vote after a restart in the last committed view or the next, two proposals in a round. A certificate with fewer than q signers in a block that a correct node stored. A committed block with fewer than q votes, or a last committed block without a certified child in the next round. |
+| `validity` | A committed run that differs from the client's hash chain, or is repeated or skipped. A read result that differs from a sequential execution of the log on an independent model. |
+| `durability` | A vote, a proposal or a timeout that the runtime released before it synced the safety record, or a vote before its payload. A committed block with fewer than 2f+1 such votes, counting each Byzantine node, and each whose records of that round were lost, as one. An acknowledged run that the log lacks. A restart without a synced vote or its block, or from a lost disk, unless a fault rolled that disk back and the node detected it or could not. |
+| `envelope` | An accepted or held hint that is malformed, late, outside an envelope or matched by a forbid rule. The checker parses the traced bytes itself. It recomputes the bounds of the built-in rules from the node's rounds and blocks. A rejection by a rule that does not match. A value in force that a limit must withhold. An advised leader without a majority's endorsements, in a reserved view or after a timeout certificate, at any guard level. Advice that lifts the congestion window, or a shortened timeout that binds without a quorum. |
+| `trace` | A hint that the runtime delivered and that has no verdict and is not counted as excess, or the reverse. A parameter that is neither a baseline value nor the applied hint's. An applied hint's value that is withheld without a traced limit. A leader that is neither advised nor the baseline's. Behavior that contradicts the trace. |
+| `fallback` | Advised mode after `fallback_round_count` misses, or before a streak of `success_streak_round_count`. Advised mode although an alarm or the miss window holds. Baseline mode after such a streak, or for a cause that does not hold. An evaluation extends the streak only if it enters a round on a quorum certificate and accepts a hint for a later round than all earlier hints. The checker recomputes all of this from verdicts, arrival times and observations. |
+| `budget` | A use of advice that is in force while its recomputed balance is not positive. A timeout that is extended by more than that balance. Traced waits that differ from those that the log and the clients' stamps give. |
+| `progress` | A gap above one of the deadlines below. |
+
+A node could trace the right parameters and use others. The `trace` check therefore compares each parameter with what the node did, in
+both runtimes and under all faults.
+
+| Parameter | Violation |
+|---|---|
+| Timeouts | The node signals or gives up the view early, or has not done so in time. A busy or paused node runs late and records by how much. The checker allows that delay, which is rounded up to a power of two, or 16 ms if none is recorded. |
+| Batch limit and window | A block has more commands than the limit, or several requests and more bytes than the window. A leader leaves a request out although the load's largest request fits both limits. |
+| Nominee | The node proposes or endorses another nominee. |
+| Peers | Consensus reports that it used a relay or a source on advice, and that node is not among the traced peers. |

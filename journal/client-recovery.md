@@ -44,3 +44,24 @@ The cost: with 2,048 simulated sessions and a 10 s outage, the median rose from 
 because the backlog drains more slowly. With 16 sessions the byte limit still binds first.
 Staggering the sessions' run intervals, by itself, lowered the simulated median with 1,024 sessions
 from 1,230 to 1,183 ms.
+
+## The rules at bfa1273
+
+| Step | The client |
+|---|---|
+| Send | Signs numbered requests of commands that form a hash chain, and sends them to the current leader. |
+| Stamp | Signs into each request when it was made, in sixteenths of a round: the last certified round that it saw, plus the time since. A block thus states how long its commands waited. A client that has seen no certificate for 16 rounds sets no stamp. |
+| Acknowledge | Accepts a Merkle path from its session's head to a block whose child, of the next round, is certified. The head implies each earlier request. |
+| Read | Accepts results that lead to the results root in a certified header. If no node has them any more, it repeats the get. |
+| Take over a session | Starts at sequence 1. A certified head that is not in its own chain proves that none of its requests can commit, so it signs them again on that head. No command runs twice. |
+| Share replies | Sessions that name the same group in their messages, as those of one region of the load generator do, get one acknowledgement and one set of results for all of them. The library names no group, because any session may join one and receive its replies. |
+| Change leader | Sends its unacknowledged requests, up to its send limit, to the leader that a verified certificate of a higher view names. The sessions of a process share this knowledge. |
+| Find a leader after a timeout | Subscribes to view changes at the baseline leaders of the next three views. The first correct one announces its own view. |
+| Retry | After a retry interval with no progress, sends its oldest request to the next baseline leader and to one more node. If blocks are certified meanwhile, it suspects censorship and sends to four times as many nodes each time, up to 128 nodes or 2 MiB, so that their guards see the request. |
+| Back off | After a refusal, such as `overloaded`, waits a quarter of a round and sends again. |
+
+Each session has a window of unacknowledged requests. Together the windows hold three blocks of the
+largest batch limit, and at most 2,048 requests, because each new leader checks every signature in them.
+Within the nodes' mempool quota, a window always holds the mean load of five rounds, one base
+timeout or eight round trips, whichever is longest. Requests beyond it wait as an index into the schedule,
+so a backlog takes no memory.

@@ -92,3 +92,24 @@ Other ways to delay commands, at 60 nodes, 600 s and two seeds. The earlier figu
 | 100 ms per fsync | 1.045 | 1.000: they sign no QC, so none is nominated |
 | Hold for 100 or 700 ms on `wan`; for 100 ms with 100 ms rounds | | 1.027, 1.027; 1.029 |
 | Hold 32 of 64 sessions for 400 ms; drop every command | | 1.037; 1.017 |
+
+## The rules at bfa1273
+
+Each request carries a signed stamp of the round in which its client made it. A command *waits* in
+each later round whose block leaves it out, up to three. That wait belongs to the round's leader,
+whichever leader commits the command. It also shows a leader's distance and a slow link or disk,
+because a client learns of a round from its acknowledgements.
+
+Once per view, the guard compares each session's waits under advised leaders with that session's mean
+under baseline leaders, plus 4% of a round. If advised leaders have faster rounds, a command may wait
+for as many more as keep its latency equal. One round more for all commands of a view costs one round's
+time, weighted by the view's load over the mean load of the last 256 views. Four such rounds are
+carried uncharged, so that views above and below the mean cancel out.
+
+| Input | Treatment |
+|---|---|
+| A false stamp | It can waive only its own session's charge. Stale stamps can spend the budget, which withholds nominees. Above 16 sessions, those with equal ids modulo 16 are compared together. |
+| No stamp, from a client that has seen no round for 16 rounds | The request is left out. |
+| A resent request | It keeps its stamp. |
+| A failed view | Its rounds, and the waits before them, are left out. |
+| A full block | Its round is left out. An advised leader's block must also be within one request of the baseline batch limit, or fill half of the window. |

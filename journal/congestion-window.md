@@ -124,3 +124,25 @@ In the simulator, 99cec7e acknowledges 8% of that scaled `oversized-batch`.
 trip of 2.9 s and commands of 466 kB. It commits 0.21 commands/s when 2.3 are offered, and 0.31 when 0.34 are: 68% of the peak. No
 promise fails, and the result is the same without the advisor. A block holds one to four commands, and for minutes at a time only
 one. The trace shows the window falling below two commands; why it does so more under overload is not established.
+
+## The rules at bfa1273
+
+The congestion window moves in quarter octaves from 2 KiB to `cluster.max_block_bytes`. It starts at
+what the declared bandwidth carries through the relay tree in a quarter of the base timeout, at most
+2 MiB. Its target is a round of twice the recent shortest one: at least half the base timeout, and
+at most seven eighths of the timeout. A block that is certified within the target raises it to what
+that size and duration imply, at most doubling it. A slower round lowers it likewise, and a failed
+block to a third of that block's size, but by at most a factor of four at a time. Another leader's
+slow or failed round counts only once a second leader's confirms it. After a view with no fast
+round, the next view's first block gets an eighth of the window, to measure the delay.
+
+Each new leader is sent a session's backlog again. These limits keep that traffic from displacing
+new commands.
+
+| Limit | Value |
+|---|---|
+| One request | 32 KiB, or less if that takes over a sixteenth of the base timeout to reach all nodes; or a single command. A signed request cannot be split, and one that no block can carry would block every session. |
+| One message | 128 KiB, or a single request. The leader can propose the first requests while the others are in transit. |
+| Pace | At most a quarter of a round's worth of requests waits on the link, at `network.bandwidth_mbit_per_s`. |
+| Send limit | One leader holds six times the bytes that one block acknowledged, within the session's mempool quota. The limit starts at the session's share of what the link carries in one round, and decays only while it binds. It is never below one request, or below 2 MiB divided by the session count. |
+| Retries | 512 KiB/s per session. A retry beyond that carries no request, and only asks for a missed acknowledgement or leader change. |

@@ -81,3 +81,34 @@ from the last block of a response that did not move its tip. Both cases are in `
 also ended before the `progress` deadline, so it could not have reported a stall at all; the limit is now 600 s.
 With the fix reverted, the first attempt at these changes found nothing in 1,500 schedules. With 300-byte commands and up to
 nine faults, it finds the stall in schedule 285 (full guard).
+
+## The rules at bfa1273
+
+The leader verifies the aggregate, not each share. If that fails, it finds the bad shares and ignores their senders
+until it restarts. Each share also carries an Ed25519 signature, so a signed bad share is a proof, which the leader
+broadcasts. A sender that does not sign its bad share is found by each leader with Ed25519 checks alone.
+
+The baseline order is round-robin over a permutation drawn from the seed. In a view's last round, the leader may name
+the nominee that its guard gave it. A voter's signature says whether its own guard gave the same nominee, and the vote
+counts either way. The nominee leads the next view only if more than n/2 votes in that QC endorse it. It then names
+itself in the other three rounds, so that every QC names the next round's leader on its own. Every correct voter endorses
+it there and more than f endorsements suffice, so the leader cannot pass as a baseline one by selecting votes.
+
+After a TC the leader is always the baseline one. Every fourth view is reserved for the baseline, on a rotation of its
+own, and a leader cannot nominate itself. Voters enforce both rules, which bound stalls and censorship under any advice.
+Safety does not depend on the leader being unique.
+
+The leader gives its view's last QC to the next leader and the clients at once, and to all other nodes when the next
+round starts. Clients reach the new leader before its first block, and followers see rounds of equal length.
+
+| State | Bound |
+|---|---|
+| Votes, timeouts, deferred payload queries | One per sender, for the current round or view. Nothing is buffered for future rounds. |
+| Blocks of an equivocating leader | Two per round, and any that are certified |
+| Mempool | `mempool_bytes` / `session_count` per session, and at least `max_run_bytes` |
+| Blocks whose parent is missing | Eight uncertified ones. Certified ones up to 16 × `max_block_bytes` (at least 64 MiB), plus 4 MiB per chunk of the last snapshot fetched. |
+| Uncommitted blocks with a payload | Eight deep on a branch, and those of eight views after the highest QC. Branches that end over three views before the highest certified block are dropped once a node holds more than 16 blocks. Each further failed view adds only empty blocks, until the next commit. |
+| Committed blocks | Those since the last certified snapshot, and six before it. Up to two older snapshots with their blocks, while peers fetch them. |
+| Queued sync queries | Eight per member |
+
+A block must be empty if 8 views in a row have failed, or if it has 8 uncommitted ancestors.

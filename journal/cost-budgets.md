@@ -108,3 +108,41 @@ whose reports trigger the advisor's call, so a deadline of 300 ms rejected a 1 m
 from the round's paced start would repair the leader, but not a node that is near the leader on a WAN.
 Counting from the round's end would accept advisors that are too slow. Only the advisor's host knows
 the wait, so it writes it into the hint as `call_delay_ms`, and overwrites any value from the advisor.
+
+## The rules at bfa1273
+
+| Use | The node's own charge, when it followed the advice | Its shared charge, whatever advice it had |
+|---|---|---|
+| A longer timeout | The time that it waited beyond the baseline timeout | The time from its timeout to the timeout certificate |
+| A shorter timeout | A round that failed although its leader had proposed | The same, if other nodes' signals forced the timeout or its own timeout was extended |
+| A leader | For a leader that it endorsed: a failed round, and the time by which rounds were slower than the mean under baseline leaders. For any advised leader: the added wait of commands. | Failed and slow rounds of any advised leader; the absence of a busy session that an advised leader omitted |
+| A smaller batch limit | One round for each full block | The same |
+| Peers | A certified round whose block it lacks | None |
+
+- A timeout is extended by at most the balance, rounded down to an eighth of the base timeout. So it
+  never exceeds the baseline timeout by more than one base timeout.
+- A charge above the balance leaves a debt, which the refill must repay first. With the defaults, a
+  second of debt withholds the use for 100 s.
+- Shared charges stop an advisor from spending the budgets of one group of nodes after another.
+  Faults alone can cause them, so they take a debt to at most two base timeouts.
+- A restart keeps each debt and forfeits each credit. A node that has lost its disk starts at zero.
+- A larger batch limit has no budget, because the congestion window bounds the block.
+
+The checker does not read the guard's balances. It keeps its own token bucket for each node and each use of advice, which holds one base
+timeout and refills at `guard.budget_percent` of the time between the node's evaluations. It charges what the trace proves:
+
+| Use | In force when | Loss |
+|---|---|---|
+| `longer-timeout` | `timeout_ms` is above the baseline's | The wait beyond the baseline timeout. |
+| `shorter-timeout` | `timeout_ms` is below the baseline's | The wait in a round that ended early although its leader had proposed. |
+| `leader` | The node has a nominee | Under a leader that the node nominated: the wait in a failed round, and the part of a certified round beyond `slow_round_ms`. Under any advised leader: the added wait of commands. |
+| `batch-limit` | `batch_limit` is below the baseline's | One round interval for each evaluation that follows the commit of a full block. |
+| `peers` | The node has advised peers | The wait in a certified round whose block the node lacks. |
+
+A wait counts from the round's start and ends at the node's timeout at the latest, so a pause of the node is not charged to advice. A
+restart forfeits any credit and keeps the debt, apart from losses that no completed sync had covered. After a lost or rolled-back disk the
+balance is zero.
+
+A use can lose time only while it is in force, and an advised leader stays for one view, whose waits can show in the next. A run without a violation therefore meets the
+promise's bound in every interval. The guard charges more than this table, such as losses that other nodes' advice causes.
+The verdict's comparison with the control covers those.

@@ -70,3 +70,27 @@ is built only when needed, so clients and nodes with a checkpoint pay nothing. T
 
 217 cities, a day's trace and a million preloaded keys, with 10% of the nodes losing their disks, ran 30
 simulated minutes and the control in 88 s on two cores, checks and verdict included. The report took 1.5 s.
+
+## The rules at bfa1273
+
+The unit is the one in the time column's name or the matrix's corner. Without one it is milliseconds, provided that the largest time is
+from 1 to 10,000 and no title names another unit. A message takes half the round trip of its direction. An empty cell, `-`, `-1`, `N/A`,
+`NaN`, `null` and a 0 between two regions are missing values. Within one region a missing value means 2 ms; any other is an error.
+
+A file is UTF-8 or UTF-16, and compressed with gzip if its name ends in `.gz`. Commas, semicolons, tabs,
+bars or spaces separate the cells. Numbers may have a decimal comma and thousands separators. One-cell titles above
+the table, `#` comments, empty rows, repeated headers and a row of totals are skipped.
+
+An error names the file, the row and the column. What could be read in two ways is an error: `1.234`
+between semicolons, dates that fit both day-first and month-first order, and times that could be a
+spreadsheet's serial dates. So are a row of another width, and a quotation mark that is not closed in its row.
+
+| Subject | Limit |
+|---|---|
+| A file | 10,000,000 rows of 131,072 characters, and 2 GiB of text. The first 200 rows determine its form. |
+| Regions | 1,000, in a file or in `network.round_trip_ms` |
+| A round trip | 0 to 10⁶ ms, rounded to 1 µs. Progress is promised in a smaller range. |
+| Rates | 1,000,000 rows, each from 0 to 10¹⁵, at least 1 µs apart; 4,000,000 with their repetitions in one run |
+| Requests | Over more than 10⁶ s, they are counted in 1,000,000 equal intervals at most. |
+| The scaled peak, with bursts | 10⁷ commands/s |
+| An experiment file with embedded data | 16 MiB |

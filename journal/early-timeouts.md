@@ -33,3 +33,9 @@ have as few as q - f correct voters, which is at most n/2, so f Byzantine voters
 baseline one at any cluster size. Carrying the view's entry certificate in each header would fix that, at the cost of a
 second aggregate check per round for a node that joins in mid-view. It is not needed: correct voters always endorse an
 advised leader in mid-view and never endorse a baseline one, so "more than f endorsers" separates the two cases exactly.
+
+## The rules at bfa1273
+
+A collector that holds signals or timeouts of q nodes broadcasts them as a *signal certificate*. Every node in that view,
+in either mode of its guard, then signs, syncs and sends its ordinary timeout. The timeout carries the certificate, and its
+collectors broadcast it again, so a Byzantine collector cannot show it to a few nodes only.

@@ -44,3 +44,26 @@ Replicates keep their whole evidence: with a summary alone, no later version cou
 
 A dry run of 400 experiments with 500 MB of weights took 79 s when each experiment hashed them, and takes
 3.4 s with one hash and a trial start (one run each, on a shared machine).
+
+## The rules at bfa1273
+
+| `gact check` finds | It does | Exit status |
+|---|---|---|
+| Evidence that differs from its digest, a missing run, or a control that has an advisor | Names each file, and changes nothing | 1 |
+| A missing or damaged `verdict.json` or time series | Rebuilds it | 0 |
+| A damaged `verdict.json` whose control is missing | Names both, and changes nothing | 1 |
+| A verdict that this version would weaken, such as a harm that it no longer finds | Prints the new verdict and a note, and keeps the stored one | 0 |
+| A verdict of an earlier release | Checks the promises again, prints them with the stored statuses and harms, and keeps the file | 0 |
+| A read-only directory | Prints the verdict | 0 |
+
+The exit status is also 1 if a promise failed in the stored or the recomputed verdict. `gact check` runs
+no replicate pairs, so a tighter threshold can make a dimension `inconclusive`.
+
+For 99cec7e:
+
+- A run is judged by the protocol constants and the thresholds of its own version, and its `budget`
+  promise is `not_checked`. The margins on mean latency and on the acknowledged share, which that version
+  lacked, apply only with `--set verdict.mean_latency_factor=1.2 --set verdict.min_acknowledged_ratio=0.99`.
+- That version stored a digest of the trace only. `gact check` notices changed client records if they
+  break a promise or change the verdict's counts, and cannot notice an edited manifest.
+- Replay needs that commit, and so does resuming an unfinished campaign.

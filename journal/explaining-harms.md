@@ -40,3 +40,34 @@ The three changes of the third row were not measured separately.
   had 1.33 times the control's mean latency, which the verdict took for noise. With seed 3, two cases needed more than four draws.
 - A campaign first considered only the worst run of each worst case. With the guard off at 1,000 nodes that run cost 206
   CPU-seconds, and nothing was explained. It now falls back to the case's other seeds and node counts.
+
+## The rules at bfa1273
+
+A *trial* is one simulation with some hints removed. All trials share the run up to a fork, 15 base
+timeouts before the harm begins, and end soon after the harm does. If the harm remains with no hints
+after the fork, the fork moves back.
+
+A *set* is some fields of the hints, for some nodes, in the calls of one window. Its *effect* is the
+change in the harmed metric when only that set is sent, against no hints. The search removes fields,
+then groups of nodes, then time from both ends, and then halves and quarters of the remaining nodes. It
+keeps a removal if most of the effect remains. The final set has at least half the effect of all hints.
+It can have more than all of them, if other hints helped.
+
+A removed field has the baseline's value. The rest of the hint is still sent, even if it is empty, so the
+nodes stay in advised mode. The `recorded` advisor instead
+sends nothing outside its masks; to repeat a set with it, start its window a success streak earlier.
+Malformed hints and hints outside an envelope are never changed, because a removal could make them valid.
+
+The set need not be the only sufficient one. If any five nodes can block a view, the result names five of
+them. If the other hints do at least half the harm without the set, a note says so, and a further trial
+removes the set's fields for all nodes from the fork on. Each trial uses the run's seed, so the result
+explains that run, not the scenario in general.
+
+`gact campaign` explains three of the report's worst cases before it writes the report. `--explain N` changes
+the number, and a resumed campaign keeps the explanations that exist. Each gets the simulated time that cost its
+run 45 CPU-seconds, and is stopped after 135 s. A long harm is then explained from its first part, and a run that is
+too expensive gives way to the next worst seed or node count of its case. A failed explanation does not change the
+campaign's exit status.
+
+The search also ends when it has used 1.1 times `--max-cost` times the CPU time of the more expensive arm.
+Only then can two invocations give different sets.

@@ -16,3 +16,8 @@ skips nodes that are always slow: under advice for leaders behind a 60 ms delay,
 
 The backoff starts at a timeout certificate, which all nodes see. A node's own timeout may be its own fault, and nodes that back
 off from different leaders no longer form a majority for any.
+
+## The rules at bfa1273
+
+An entry is skipped as `silent-nominee` if it has signed no quorum certificate of the last 8 rounds. A certificate has only the first votes, so
+this also skips a node that is always among the slowest. A restart forgets the backoff of `failed-nominee`.

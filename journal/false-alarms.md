@@ -105,3 +105,28 @@ These seeds were used for the changes above, so they understate the error rates.
 - The night's 40 pairs of scenario and advisor, one seed each at 3,000 commands/s, needed no replicate. No verdict changed between `window_s` of 9, 10 and 11.
 
 The cost is sensitivity under faults: there, the longest gap must be 1.8 to 4.4 times the control's, and at least 4 s longer.
+
+## The rules at bfa1273
+
+With T for the base timeout, the run is cut into *phases* where a fault, a Byzantine window or a burst starts or ends. The phase of such a
+disturbance starts T early and ends 5T late. A phase is at least 15T long, and there are at most 60. A phase without a disturbance is *quiet*.
+
+- **Latency** runs from a command's scheduled send time to its acknowledgement. A command that expires unsent, after `load.timeout_ms`,
+  counts until its expiry and as unacknowledged. Any other unacknowledged command counts until the end of the run. Clients record one time per
+  request: whole-run percentiles spread its commands evenly between its first and last send time, and other statistics use the midpoint. A
+  command belongs to the phase of its send time.
+- **Throughput** is the number of commands acknowledged within `duration_s` plus one round interval of the first acknowledgement, divided by `duration_s`.
+- A **commit gap** lies between the first commits, on any correct node, of consecutive blocks. The start and the end of the run bound the
+  outer gaps. In a phase, a gap counts with the part that lies in the phase and in which the faults allowed a quorum.
+- A **node's lag** leaves out the time in which the node was stopped or cut off, or no quorum existed. A **session's lag** counts a stall of
+  all sessions with at most T/2.
+- A **recovery** starts when a fault, a Byzantine window or a burst ends and the remaining faults allow a quorum. Its times exclude later
+  periods without one.
+  - `first_commit_ms` lasts until the next block commits.
+  - `catch_up_ms` lasts until each affected correct node has been at the log's tip. A node is at the tip if it has a block that is newer than the
+    recovery's start, and lacks none that is older than T/2. A Byzantine window or a burst affects all nodes.
+  - `drain_ms` lasts until every command that was offered before the start is acknowledged or has expired.
+  - `failover_ms` lasts from the start of the disturbance itself until the next block commits.
+- A recovery time that **never ended**, because the run ended or the node was stopped again, is null, and `lower_bounds_ms` has the time that
+  was observed. `is_commit_gap_open` and `is_node_lag_open` mark a longest gap or lag that never ended. An advised run is compared by such a lower bound.
+- `advised_mode_fraction` is the share of the correct nodes' running time. Hint counts are summed over the correct nodes.

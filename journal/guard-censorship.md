@@ -23,3 +23,8 @@ The alarm's own gain, at n = 100 for 120 s (the control's p99.9 is 6.0 s):
 **The cost** is in the last row: `good` loses its streak each time that it tries an unknown leader
 that censors. There was no false alarm on `wan`, with 2% loss, or with f silent nodes. A leader that
 includes a little of each session, or nothing at all, avoids this alarm.
+
+## The rules at bfa1273
+
+`session-omitted` fires if three non-empty blocks of an advised leader lack a session that last had 16 or more commands in a block. A busy
+client that stops also causes it, once. A dead baseline leader raises no alarm, and does not reset the streak.

@@ -46,3 +46,43 @@ All on the shared 32-core VM.
   A missing trace now makes the verdict `inconclusive`.
 - Ray 2.61's source shows that a head queries cloud metadata services even with usage statistics off,
   unless `~/ray_bootstrap_config.yaml` exists. Tests give it a home directory with that file.
+
+## The rules at bfa1273
+
+A host counts as saturated, which makes the affected dimensions of the verdict `inconclusive`, if for
+five consecutive samples:
+- its cores are at least 95% busy and nodes wait for a core at least 25% of the time; or
+- nodes wait at least 75% of the time, as under a CPU quota; or
+- less than 2% of its memory is available.
+
+It also counts as saturated if, averaged over ten samples, nodes spend at least 75% of the time waiting
+for a core or for real syncs. The delay of a `slow_disk` fault is not counted.
+
+A cluster that catches up may use every core for a while. A period of waiting counts as such a catch-up, and not as
+saturation, if all of these hold:
+- it begins at most 30 s after a fault, a Byzantine window or a burst has started or ended, other than at time zero;
+- it ends within 60 s, and before the run does; and
+- while the nodes wait for CPU, they use at least 60% of the host's cores themselves, which outside load or a quota prevents.
+
+- A member connects to a node when it first has a message for it. A full mesh of 1,000 nodes would
+  be 500,000 connections; a node needs only those with recent leaders and relays. A node that expects to
+  lead the next view connects to all nodes when it votes in the last round of the current one.
+- A connection carries both directions. A node answers a session over the session's newest
+  connection.
+- If a connection fails, its queue is dropped and the next message opens a new one, at most ten times
+  a second.
+- A connection that is idle for 30 s is half-closed, which loses no frame in flight.
+- Data that stays unacknowledged for 10 s ends the connection, so TCP's backoff does not make
+  recovery depend on the length of an outage.
+
+*Bulk replies* are the answers to payload and sync queries, and read results.
+
+| Resource | Limit | Beyond it |
+|---|---|---|
+| Frame body | `cluster.max_block_bytes` + max(`cluster.max_block_bytes`, 8 MiB) + 1 MiB | The connection is closed |
+| Send queue per peer | 8 MiB and one message | New bulk replies are dropped |
+| The same, for other messages | 8 MiB and 2 largest bodies | New messages are dropped |
+| Partly received bodies, all peers together | 4 largest bodies + f MiB | The connection with the largest one is closed |
+| Unauthenticated connections | members + 64, for at most 15 s | The oldest is closed |
+| Inbound connections per member | 1 | The older one is closed |
+| Input while the node syncs its disk | one read per connection | TCP flow control stops the sender |

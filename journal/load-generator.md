@@ -69,3 +69,30 @@ but would store 32 bytes per run and would not remove the need to rebuild the va
 With 1,024 sessions, the session logic was about a fifth of a py-spy profile, and Ed25519 signing
 nearly half of that. Most of the rest was the transport, where each session connects to each leader.
 One connection per process and node would remove most of that part.
+
+## The rules at bfa1273
+
+A logical client has a rate and a region, and uses one session in that region. A sum of Poisson
+processes is a Poisson process, so a session draws its arrivals at the total rate of its clients.
+Results are therefore reported by session, not by logical client. With fewer sessions than regions,
+only the first regions have clients. Each session sends over its own link. The sessions of a region share
+their replies, and each has its own proof in them.
+
+Commands, scheduled times and request boundaries are a function of the specification alone. An advised
+run and its control are offered the same commands at the same times, in either runtime. The
+generator reads only BLAKE3 output, through tables of 4,096 quantiles. Within one quantile,
+keys are equally likely and gaps are equal.
+
+A put's value is a range of 65,521 pseudorandom bytes that repeat, so two values of one size are equal
+with a probability of 1 in 65,521.
+
+Commands are not stored: replay, `gact log --commands` and the checkers rebuild them.
+`clients/outcomes.trace` in each run directory holds the rest: the time and block height of each
+acknowledgement, the time and a 48-bit digest of each set of read results, the expired requests, and each
+request's stamp.
+
+The `validity` checker hashes every rebuilt request, and compares each session's hash chain with the
+committed log, block by block. It executes the whole log on a model that shares no code with the nodes'
+state machine, and compares each read result that a client accepted. Its `checked_count` is the number of commands
+plus the number of read results. Nodes return at most 8 MiB of results per session per block; the
+generator does not repeat the gets beyond that, and they are not counted.

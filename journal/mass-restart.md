@@ -40,7 +40,7 @@ and about a second of delay if a node's first two collectors are down.
 **The second was duplicate payload.** The relay tree sends a block between hosts 32 times. When it was late, each node
 fetched the block from another host, and then from three more. While about 90 MB were committed, a node received 40 to
 140 MB of payload responses and up to 58 MB of sync responses besides. Rounds took 2 to 3 s with half of the cores idle.
-With the rules in [docs/cluster.md](../docs/cluster.md#an-experiment-on-several-hosts), these are 2 and 4 MB.
+With the rules in [the last section](#the-rules-at-bfa1273), these are 2 and 4 MB.
 
 We blamed those rules for the latency under Byzantine nodes below, and for `equivocate` that was wrong (see after the table). Mean latency in ms for three seeds, on 150
 simulated nodes and five hosts, with 49 Byzantine nodes for 90 s. Runs diverge in their leaders, so single values are noisy.
@@ -95,3 +95,18 @@ Without `hardware.host_count` it agreed with eight: both 150-node cases were too
 Two VMs vanished, which was no part of the experiment. One ended a first attempt at `correlated-unguarded`, which has no record.
 The other hit the control of `third-restarted-2` at 26 s, so more than f nodes were down until 80 s. All commands were acknowledged,
 and recovery took 32 s, but the host's evidence was lost and the verdict is `inconclusive`. `all-restarted-3` then ran on eleven hosts.
+
+## The rules at bfa1273
+
+In a cluster of more than 32 nodes, it sends the nonce to two of twelve *poll collectors* instead, and to the next two every
+half `base_timeout_ms`. A collector sends all nodes the Merkle root of the nonces that it has received, and each node that has
+its disk signs that root with its view. The aggregate of q such shares, with the nonce's Merkle path, replaces the answers, so
+a restart of all nodes takes O(n) messages. After twelve attempts the node also asks 32 peers at a time. A node serves a burst
+of 16 restart queries from one member, and then 16 per `base_timeout_ms`.
+
+With at least four nodes per host on several hosts, the hosts' links are the scarce resource, and the nodes adapt to that:
+- A node whose payload is late first asks a recent voter on its own host. The host's nodes then take turns to ask a
+  remote peer, so the first copy that crosses the link reaches them all.
+- A node that catches up selects three in four sources on its own host, if that host has recent voters.
+- A node that lags by at most two views fetches nothing while late relayed blocks still advance it.
+- After a handover, the new leader waits at least a quarter of the round interval before its first proposal, so that clients can follow it. After a failed view it proposes at once.

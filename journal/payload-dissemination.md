@@ -122,3 +122,15 @@ Each remedy by itself, and two combinations:
   2.8 ms. The simulator charges a restored payload as one more received payload, which understates the live cost. It does not
   model ingress bandwidth, which favors both redundant designs.
 - The new default has not been compared live above 64 nodes.
+
+## The rules at bfa1273
+
+The leader sends the header to every node. The payload goes to one relay in each group of about sqrt(n) nodes of a
+region, and from there to the group. Relays rotate by view among the signers of the parent QC. Advised peers relay for at
+most a quarter of the groups, and only if they signed the parent QC too. A payload of at most `direct_broadcast_bytes` / n goes straight to every node.
+
+A node that holds a header without its payload asks the source that answered last time, and then three more at a time. A
+source that lacks the payload answers when it arrives. A node that lacks more than the block's parent leaves the payload to
+its catch-up.
+Advised peers get at most every other selection, and one that leaves a query unanswered is skipped until it delivers.
+The other selections rotate through all nodes, and prefer signers of the highest QC.

@@ -91,3 +91,31 @@ because it must run again.
 With 4 nodes, only 2 × 8 × 4 = 64 lines per call were decoded, and the rest were counted in
 `status.json` alone: 2,560 of 4,000 hints reached the trace. The limit is now at least 1,024, so
 such answers are attributed exactly, and further lines count at every node.
+
+## The rules at bfa1273
+
+| Part of the advisor | Treatment | If it changes meanwhile |
+|---|---|---|
+| The `target`, the files in `argv`, and `files` | Copied | No effect |
+| The modules and packages beside a script that its language can import, and the other scripts that they name | Copied | No effect |
+| The modules and packages on `PYTHONPATH` and in the interpreter's editable installs | Copied | No effect |
+| `read_paths`, `NODE_PATH`, `LD_LIBRARY_PATH`, and installations such as `pip install --target` on `PYTHONPATH` | Content fingerprinted | The run is refused. |
+| The installed Python packages that it imports | Version pinned | The run is refused. |
+| The interpreter's other packages | Version recorded in `advisor/packages.json` | Not noticed |
+
+Fingerprints and versions are checked before and after each run, on its host, which reads the
+content only once. A standing cluster checks them continuously, and its nodes go on without advice
+after a change. Search path variables count if they are in `environment`; with `sandbox = false`,
+`PYTHONPATH` and `NODE_PATH` always do.
+
+The copy keeps the files' modes. It never contains an output directory, a cluster directory, a
+virtual environment or `.git`. A file that only its owner may read is copied only if it is listed,
+or if the script is private too and names it. The advisor's working directory is in the copy, where
+the same relative paths are valid. An absolute path of a listed file leads to the copy too: in
+`argv` and `options`, and inside the sandbox anywhere. An option or an argument that names any other
+existing file or non-empty directory is refused, unless it is an absolute path in `read_paths` or an
+installation. Without the sandbox, an absolute directory is allowed too, and is not pinned.
+
+A resumed run or campaign continues with its copy, and warns of new, deleted and unrelated files.
+It refuses to resume if you edited a listed file, a module whose name the advisor contains, or
+something that stays in place.

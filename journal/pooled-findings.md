@@ -62,3 +62,30 @@ fewer independent samples than their number suggests, and lack the variation bet
 - **A policy's best and worst advice** once covered only advice that another policy had faced too, for
   fairness. In the guard study that was one rejected advisor, so the full guard showed 0% for both.
   It now covers all advice, and the paired comparison is beside it.
+
+## The rules at bfa1273
+
+A finding covers one scenario, advisor, guard policy and runtime. It takes every statistic that the
+verdict compares, and averages all pairs of runs with one seed into one sample. The first
+matching row gives the status of a dimension.
+
+| Condition | Status |
+|---|---|
+| An experiment is `harmed`. | `harmed` |
+| A statistic is material on average, and a t test on its log ratios shows it above zero. The tests of one finding share an error probability of 1%. | `harmed` |
+| An experiment has a `baseline_defect`. | `baseline_defect` |
+| Fewer than three seeds have valid measurements. Verdicts of earlier versions have none. | The worst of the experiments' verdicts |
+| An experiment has an `outlier`, or an `undecided` difference that is material on average over the seeds. | `inconclusive` |
+| Otherwise | `unharmed` |
+
+The rules apply to all seeds and to each node count, and the finding has the worst result. A harm at
+one size is therefore not diluted by the others.
+
+An effect compares each advised run with its own control. It is the geometric mean of the ratios,
+shown with the geometric means of both runs. In a ratio, a time counts as at least 1 ms and a throughput
+as at least 0.01 commands/s. Stall time is often 0, so its effect is the ratio of the arithmetic means.
+For view changes it is the mean difference.
+
+The experiments of a group that have the same seed share their load, so they are averaged into one
+sample. The interval is Student's t at 95% over those samples, with no correction for the number of
+groups and metrics, so confirm a marginal cost on new seeds.

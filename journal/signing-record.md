@@ -51,3 +51,23 @@ equivocators, 264 had a detected rollback. None broke a promise, and no intact d
   have found the directory behind the record again. It now raises them first, at least to the record's.
 - The budget debts cannot be log records, which simulated nodes share. A file of their own would cost a third
   sync, so they are in the signing record's slot.
+
+## The rules at bfa1273
+
+The file has two checksummed slots of 4 KiB that are overwritten in turn, so a torn write leaves the
+previous record. A record that is missing, unreadable or behind is rebuilt from the directory at the
+next start. The node needs write access to `keys/`.
+
+The file also holds the debts of the guard's cost budgets, which differ between nodes and so stay out
+of the log. A changed debt is written at once, without delaying a message. A lost disk clears them.
+
+| Disk | Answers needed | Until then and until it has caught up | Votes and proposes |
+|---|---|---|---|
+| Intact, or with a torn tail | q − 1 | Answers peers, sends timeouts, refuses clients | From view h + 2 |
+| Lost: empty, damaged or old | q | Sends no vote, timeout or answer | Once it has *rejoined* |
+
+A node has rejoined when it holds a QC from a view above h + 1, and from a round above those of its signing record, and has
+synced the state and blocks up to it. Until then a node with a lost disk counts toward f for progress, but it cannot cause a
+fork: with f other nodes silent, the cluster waits. A rollback of both the directory and the record looks like an intact
+restart, so that node counts toward f for safety too until it has rejoined. Only the first start of a cluster, whose keys
+have signed nothing yet, skips the query.

@@ -66,3 +66,36 @@ average of about 100, then 850 / 676 ms with the live verdict `inconclusive`.
   are unchanged.
 - At a load average of about 100, six of ten cases agreed. Beside a full campaign none did, and
   every live run reported `inconclusive`. A higher process priority did not help.
+
+## The rules at bfa1273
+
+*Bulk replies* are fetched payloads, sync responses, snapshot offers and chunks, and read results of
+at least 8 KiB. They use only the link time that other messages leave idle, so a round's messages
+overtake them.
+
+Submissions that clients send at one instant, and that reach a node within the jitter plus 1 ms, are
+one input. It arrives with the last of them. Clients take no virtual time.
+
+| Work | Virtual time |
+|---|---|
+| Receive a message; send one copy | `cpu.receive_us`; `cpu.send_us` |
+| Receive a payload, a submission or a snapshot chunk | its size at `cpu.payload_mb_per_s`, plus `cpu.verify_us` per session of a block or per submitted request |
+| Enter a round, time out, or receive one block by sync | `cpu.verify_aggregate_us` |
+| Vote | `cpu.sign_share_us` + `cpu.sign_us` |
+| Collect a vote or a timeout | `cpu.aggregate_share_us`, plus each check that the node makes to find or confirm invalid shares |
+| Commit a block | `cpu.execute_command_us` per command |
+| fsync | a draw from `disk.fsync_p50_ms`, `_p99_ms` and `_p999_ms`, plus the unsynced bytes at `disk.bandwidth_mb_per_s` |
+| Restart | `cpu.restart_ms`, plus the commits that recovery repeats |
+
+| Key of `hardware.host` | Meaning |
+|---|---|
+| `core_count` | All CPU work, restarts included, waits for one of these cores. |
+| `cpu_time_factor` | It multiplies all CPU times, because processes that alternate on a core start with cold caches. |
+| `bandwidth_mbit_per_s` | It limits the host's traffic in each direction. Messages within the host do not count. |
+| `disk_bandwidth_mb_per_s` | It limits the nodes' log and checkpoint writes together. |
+| `concurrent_fsync_count` | Further fsyncs wait for one of these to end. |
+| `connect_us` | Each end spends this CPU time to replace a connection that a crash has closed. |
+
+Cores and disks serve work in order of arrival, whereas an operating system interleaves it. In a
+burst, the last node finishes at the same time either way, but the first ones finish earlier here.
+A host's memory is not modelled.

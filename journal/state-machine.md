@@ -47,3 +47,24 @@ the default load, and 237 ms in the run with 5 million keys.
 ## A bound that the design lacked
 A run of 1,000 gets of one 1 MiB value is 15 kB and yields 1 GB of results on every node. Results are
 now cut at 8 MiB per session and block, by the same rule on all nodes.
+
+## The rules at bfa1273
+
+| Property | Value |
+|---|---|
+| Commands | `put` and `get`, in log order. A `get` sees earlier puts of its own block. |
+| Key | 0 to 65,535 bytes, always compared in full |
+| Value | Any size that fits in a request (`max_run_bytes`, 2 MiB by default). An empty value differs from an absent key. |
+| Read results | At most 8 MiB per session and block. Later gets of that session in the block have no result. |
+| Result window | A session's last 32 blocks with reads; fewer above 512 KiB, but at least 8 |
+
+All nodes take a snapshot at the same heights: when either amount has passed since the last one.
+
+| Amount | Threshold, with S the size of the last snapshot |
+|---|---|
+| Payload bytes | max(`snapshot_interval_bytes`, 2 S); the interval is 12 MiB by default |
+| Blocks | `snapshot_interval_block_count` (256) × (1 + S // max(`snapshot_interval_bytes`, 1 MiB)) |
+
+A snapshot holds the result windows and one put per key, in the order of the keys' first puts. It
+is cut into chunks of at most 1 MiB, which are byte-identical on all nodes, so a lagging node can
+fetch each chunk from any peer and check it against the certified digest.

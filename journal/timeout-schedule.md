@@ -151,3 +151,33 @@ because they charge honest slow networks.
 
 `tests/guard/test_baseline.py` alone kills 247 of the 249 mutants of `guard/baseline.py`. The other two change the default of a `max`
 over no samples, which nothing reads.
+
+## The rules at bfa1273
+
+A leader can feign a slow or a failed round, but not a fast one (at most a quarter of the base
+timeout, or 1.25 round intervals). A failed view therefore adds one step. It adds five only if the
+node received a block of that view and has more confirmations than the view had slow certified
+rounds. Each failed view since the last completed one is a confirmation, and a late certificate or a
+block more than twice as large as the last eight is one more. The timeout falls one step per commit,
+unless one of the last eight rounds took over two thirds of it. When a completed view follows
+longer rounds and carries a block of at least half their size, it falls at once to three times that
+view's longest round. While none of
+the last eight rounds was fast, it approaches three times the shortest by three steps per completed
+view. An outage without a quorum fails no view, so it adds nothing.
+
+A timeout gives up the whole view, and reports the sender's highest QC. It is sent every quarter of
+`base_timeout_ms` to *collectors*, the baseline leaders of the following views:
+
+| Transmission | Collectors |
+|---|---|
+| first | the first 3 |
+| second | the next 6 |
+| later | 4 of the first 12 in rotation, and 4 in rotation through all nodes |
+
+The short rotation makes nodes meet at one collector within three transmissions, however long an outage lasted. A
+collector broadcasts the TC once q timeouts report at most 8 distinct QC rounds; the limit bounds the pairings that
+each node computes. Three rules bring nodes into the same round:
+
+- A node answers a timeout from a node that is behind with its own certificates.
+- A stalled collector with too few timeouts broadcasts its certificates, at most once per base timeout.
+- A node that sees no proposal for a third of its timeout in a new view sends its certificates to the leader.

@@ -81,3 +81,14 @@ With the last row, single runs took 0.38, 1.97, 0.86 and 1.13 s.
 
 Failed: buffering each node's bytes so that BLAKE3 sees aligned blocks. The hash fell to 0.05 µs per node-round, but the copies and a 10 MB
 temporary brought the total to 0.18 µs. Each node's records are now expanded into one small buffer and hashed unaligned.
+
+## The rules at bfa1273
+
+An archive frame is a zstd-compressed *segment* of about 64,000 evaluations, or of 32 to 512 per node. It holds each distinct entry once,
+with the blocks' run spans as columns, and then columns of entry indexes and integers, sorted by node.
+An integer is stored as its difference from a prediction, in byte planes. A time is predicted from the
+node's earlier times or from other nodes' times at the same entry, and one more column stores which prediction applies. Readers hold one
+segment at a time.
+
+A node's digest is BLAKE3 over its records in order, each as the 16-byte digest of its MessagePack entry and its 8-byte integer.
+`trace_digest` covers all node digests, so it depends neither on segment boundaries nor on the compressor.

@@ -53,3 +53,39 @@ marker's own write, and the file operations of rotation and checkpoints.
 Two appends and a sync of shared records, 1,000 nodes, including the one shared encoding and rotation:
 1.50, 1.84 and 1.67 µs per node-round; 1.87, 2.10 and 1.89 with checkpoints. The frame is cached on the
 record only for simulated disks: on a live node the cache would double the memory of the retained blocks.
+
+## The rules at bfa1273
+
+A checkpoint is written to a temporary file, synced and renamed, and the directory is synced. Only
+then are the segments that it replaces reused or removed; a segment with a proposal above the
+snapshot's height stays. The write runs in the background, delayed by up to 4 s according to the
+node's id, so that nodes on one disk do not write together.
+
+After each sync the store appends a *sync marker*. An invalid frame that a marker follows was
+therefore synced, and is damage. One that no marker follows is a torn tail. Markers hold a random
+value that is private to the disk, so a stored value cannot imitate one.
+
+| Found at start | Status | Action |
+|---|---|---|
+| Nothing wrong, or a torn tail | `intact` | Truncate the tail |
+| An invalid synced frame, checkpoint or `genesis`; a missing or shortened earlier segment | `damaged` | Store the status, then drop the rest of the affected file |
+| No `genesis` | `empty` | Store the status |
+| Rounds below those of the signing record | `old` | Store the status |
+| Another node's or cluster's directory or signing record | | Exit with status 2; change nothing |
+| A later format version (the directory has 1 to 3, the record 1) | | Exit with status 4; change nothing |
+
+The node logs each finding with its file and offset. A status other than `intact` lasts across restarts
+until the node has fetched the state from its peers and rejoined; until then it does not vote.
+A directory of an earlier format gets the current version at its first start. Recovery syncs what it returns, and may be interrupted at any write. A failed write, a failed sync
+or a full disk stops the node.
+
+Two other losses also appear as `old`: a removed or shortened last segment, and damage to the last
+synced records when a power loss also took their marker. A rollback goes undetected only if the
+signing record was rolled back or lost with it. Such a node counts toward f until it has rejoined;
+see the restart protocol.
+
+`MemoryDirectory` implements the same file interface. A power loss reverts each unsynced write,
+truncation, creation, rename and removal. Files hold references to real encoded frames, which all
+nodes share, and nodes that recover the same frame share one decoded record. It does not model
+block padding or the old bytes of a reused segment; the tests in `tests/storage/` cover those.
+The signing record is a value in memory, and each write of it takes one more drawn fsync latency.

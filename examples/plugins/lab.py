@@ -1,4 +1,4 @@
-"""One plug-in of each kind. docs/extending.md describes the interfaces."""
+"""One plug-in of each kind. docs/guide/extending.md describes the interfaces."""
 
 import numpy as np
 

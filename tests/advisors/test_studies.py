@@ -1,4 +1,4 @@
-"""The studies of docs/studies.md on a small simulated cluster, with every checker."""
+"""The studies of examples/studies/ on a small simulated cluster, with every checker."""
 
 from pathlib import Path
 

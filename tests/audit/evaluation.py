@@ -6,7 +6,7 @@ from tests.audit import history_checks, log_checks, trace_checks
 from tests.audit.cli import read_rows
 from tests.audit.history import OK
 
-SESSION_DEADLINE_S = 85.5  # of docs/promises.md with the default timeouts, at its smallest
+SESSION_DEADLINE_S = 85.5  # of docs/reference/promises.md with default timeouts, at its smallest
 
 
 def list_byzantine_nodes(spec):

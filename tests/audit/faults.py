@@ -12,7 +12,7 @@ import psutil
 from tests.audit.history import UNIQUE_MARKER
 from tests.audit.results import CheckResult
 
-COMMIT_DEADLINE_S = 42  # D of docs/promises.md with the default timeouts, at its smallest
+COMMIT_DEADLINE_S = 42  # D of docs/reference/promises.md with the default timeouts, at its smallest
 REJOIN_BLOCK_COUNT = 12  # three views: a restarted node has rejoined after these
 
 

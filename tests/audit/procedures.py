@@ -1,4 +1,4 @@
-"""The operator's procedures of docs/cluster.md, performed under load exactly as documented."""
+"""The operator's procedures of docs/guide/cluster.md, performed under load as documented."""
 
 import shutil
 import sys

@@ -1,4 +1,4 @@
-"""Recomputes the guard's decisions from `gact trace`, as docs/policies.md states them."""
+"""Recomputes the guard's decisions from `gact trace`, as docs/guide/policies.md states them."""
 
 import json
 import operator

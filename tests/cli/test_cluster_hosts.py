@@ -1,4 +1,4 @@
-"""The procedures of docs/cluster.md on four hosts."""
+"""The procedures of docs/guide/cluster.md on four hosts."""
 
 import os
 import signal

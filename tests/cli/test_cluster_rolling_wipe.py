@@ -1,4 +1,4 @@
-"""A rolling wipe as docs/cluster.md describes it."""
+"""A rolling wipe as docs/guide/cluster.md describes it."""
 
 import pytest
 

@@ -65,7 +65,7 @@ def test_diagram_in_the_docs_is_the_transition_table():
     diagram = "stateDiagram-v2\n    [*] --> baseline\n" + "".join(
         f"    {source} --> {target}: {event}\n" for (source, event), target in TRANSITIONS.items()
     )
-    page = Path(__file__).parents[2] / "docs" / "runtime-assurance.md"
+    page = Path(__file__).parents[2] / "docs/guide/policies.md"
     assert diagram + "```" in page.read_text(encoding="utf-8")
 
 

@@ -217,7 +217,7 @@ def test_invalid_plugin_is_refused_at_load(tmp_path, code, plugins, message):
 
 
 def test_classes_in_the_manual_run(tmp_path):
-    page = (EXAMPLE_DIRECTORY.parents[1] / "docs/extending.md").read_text()
+    page = (EXAMPLE_DIRECTORY.parents[1] / "docs/guide/extending.md").read_text()
     code = "\n".join(re.findall(r"```python\n(.*?)```", page, re.DOTALL))
     plugins = {
         "rules": ["lab.py:SlewRule"],

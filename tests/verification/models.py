@@ -1,4 +1,4 @@
-"""The finite sets of schedules that the search enumerates. docs/verification.md describes them."""
+"""The finite sets of schedules that the search enumerates. See docs/internals/assurance.md."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

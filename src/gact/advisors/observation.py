@@ -39,7 +39,7 @@ class NodeReports(Struct, frozen=True):
 
 
 class Observation(Struct, frozen=True, kw_only=True):
-    """docs/advisors.md describes each field."""
+    """docs/reference/advice.md describes each field."""
 
     format_version: int = FORMAT_VERSION
     round: int

@@ -44,7 +44,7 @@ _ORDER_LENGTH = 16
 
 
 class PolicyAdapter:
-    """One instance serves one episode or run. docs/training.md describes the default spaces."""
+    """One instance serves one episode or run. docs/guide/training.md has the default spaces."""
 
     def __init__(self, context: Record) -> None:
         self.context = context

@@ -33,7 +33,7 @@ class EntrySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class CampaignSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """docs/campaigns.md describes each key."""
+    """docs/guide/campaigns.md describes each key."""
 
     name: _Name = "campaign"
     runtime: Runtime = "live"

@@ -30,7 +30,7 @@ class Requests:
 
 
 class RunEvidence:
-    """What a checker or a metric reads. docs/extending.md describes it."""
+    """What a checker or a metric reads. docs/guide/extending.md describes it."""
 
     def __init__(
         self,

@@ -1,4 +1,4 @@
-"""Tabulates the advisor calls of one recorded run. docs/training.md describes the columns."""
+"""Tabulates the advisor calls of one recorded run. docs/guide/training.md describes the columns."""
 
 from bisect import bisect_right
 from collections import Counter, defaultdict

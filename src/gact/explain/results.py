@@ -1,4 +1,4 @@
-"""The content of explanation.json. docs/explain.md describes each key."""
+"""The content of explanation.json. docs/reference/outputs.md describes each key."""
 
 from pathlib import Path
 from typing import Literal

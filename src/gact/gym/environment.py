@@ -39,7 +39,7 @@ class Transition:
 
 
 class ConsensusEnv(gymnasium.Env[Any, Any]):
-    """docs/training.md describes the parameters, the spaces and the reward."""
+    """docs/guide/training.md describes the parameters, the spaces and the reward."""
 
     def __init__(
         self,

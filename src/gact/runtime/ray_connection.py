@@ -32,7 +32,7 @@ def connect_to_ray(address: str) -> None:
     except (ray.exceptions.RayError, OSError, ValueError, RuntimeError) as error:
         raise RunError(
             f"--ray {address}: {error}\nExpected a cluster that was started with "
-            "RAY_AUTH_MODE=token, and its token on this host; see docs/ray.md"
+            "RAY_AUTH_MODE=token, and its token on this host; see docs/guide/ray.md"
         ) from error
     if signal.getsignal(signal.SIGTERM) is not handler:  # Ray's handler skips our clean-up
         signal.signal(signal.SIGTERM, handler)

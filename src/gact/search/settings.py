@@ -43,7 +43,7 @@ class RangeSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class SearchSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """docs/search.md describes each key."""
+    """docs/guide/search.md describes each key."""
 
     sampler: Literal["tpe", "random"] = "tpe"
     generation_size: Annotated[int, Meta(ge=1, le=10_000)] = 32

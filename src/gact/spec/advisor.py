@@ -1,4 +1,4 @@
-"""The `[advisor]` table. docs/advisors.md describes each key."""
+"""The `[advisor]` table. docs/guide/advisors.md describes each key."""
 
 from collections.abc import Iterator
 from typing import Annotated, Any, Literal

@@ -30,7 +30,7 @@ MAX_REQUEST_COMMAND_COUNT = 1000
 
 
 class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """docs/specification.md describes each key."""
+    """docs/reference/experiment-file.md describes each key."""
 
     name: Annotated[str, Meta(min_length=1, max_length=1000)] = "experiment"
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 1

@@ -66,7 +66,7 @@ class ForbidSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class GuardSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """docs/policies.md describes each key."""
+    """docs/guide/policies.md describes each key."""
 
     level: GuardLevel = "full"
     fallback_round_count: _Count = 3

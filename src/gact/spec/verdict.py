@@ -27,5 +27,5 @@ class VerdictSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     recovery_margin_timeouts: Margin = 0.5
     # Of replicate pairs. None: 8 in the simulator and 4 live.
     max_replicate_count: Annotated[int, Meta(ge=0, le=100)] | None = None
-    # Replaces the deadline of the `progress` promise that docs/promises.md derives.
+    # Replaces the deadline of the `progress` promise that docs/reference/promises.md derives.
     progress_deadline_ms: Annotated[int, Meta(ge=1)] | None = None

@@ -1,4 +1,4 @@
-"""The handshake and the frame headers, without I/O. docs/transport.md describes the format."""
+"""The handshake and the frame headers, without I/O. docs/internals/formats.md has the format."""
 
 import os
 import struct

@@ -11,7 +11,7 @@ _STATUS_FILE = "client-status"
 
 
 class ClientStatus(Struct, frozen=True, gc=False):
-    """docs/advisors.md describes each field. Counts are of commands."""
+    """docs/reference/advice.md describes each field. Counts are of commands."""
 
     offered_per_s: int = 0
     acknowledged_per_s: int = 0

@@ -105,7 +105,7 @@ class Assessment:
         return next((name for name, arm in self.arms.items() if is_match(arm)), None)
 
     def _decide_status(self, dimension: Dimension) -> DimensionResult:
-        """Apply the rules in the order of the table in docs/verdict.md."""
+        """Apply the rules in the order of the table in docs/reference/verdict.md."""
         arms, has_harm, is_timed = self.arms, bool(self.harms[dimension]), dimension != "safety"
         failures = {
             run_name: f"{name} fails in the {run_name} run"

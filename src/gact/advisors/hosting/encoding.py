@@ -1,4 +1,4 @@
-"""Encodes an observation as the JSON line that docs/advisors.md describes."""
+"""Encodes an observation as the JSON line that docs/reference/advice.md describes."""
 
 from collections.abc import Callable
 from typing import Any

@@ -1,1 +1,1 @@
-"""A researcher's own rules, baseline, checkers and metrics. docs/extending.md describes them."""
+"""A researcher's own rules, baseline, checkers and metrics. See docs/guide/extending.md."""
