@@ -18,6 +18,7 @@ from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
 from gact.checks.results import RECOVERY_METRICS, AdviceSummary
 from gact.checks.run import check_run
 from gact.evidence.documents import SealedDocument, write_document
+from gact.experiment.charges import measure_charges_us
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.sim.experiment import SimRun
 from gact.spec.advisor import AdvisorSpec
@@ -31,6 +32,7 @@ class ForkResult(Struct, frozen=True):
     metrics: dict[str, float]  # with the longest of each recovery time
     violations: dict[str, str]  # the first one of each failed promise
     advice: AdviceSummary
+    charges_us: dict[str, float] = {}  # to a node's cost budgets, by use
 
 
 class ForkResults(SealedDocument, kw_only=True):
@@ -103,5 +105,9 @@ def _measure_run(run_directory: Path) -> ForkResult:
         if promise.status == "fail"
     }
     return ForkResult(
-        checked.manifest.trace.digest, metrics, violations, checked.advice.build_summary()
+        checked.manifest.trace.digest,
+        metrics,
+        violations,
+        checked.advice.build_summary(),
+        measure_charges_us(run_directory, checked.manifest.spec),
     )

@@ -29,6 +29,7 @@ Objective = Literal[
     "throughput_per_s",
 ]
 MAXIMIZED_METRICS = ("acknowledged_count", "throughput_per_s")  # a lower value is harm
+AVERAGED_METRICS = ("latency_mean_ms", *MAXIMIZED_METRICS)  # a longer run dilutes one event's harm
 
 
 class SeedResult(Struct, frozen=True):

@@ -182,7 +182,7 @@ class _Stages:
         return summary
 
     def _run_trials(self, directory: Path) -> list[Trial]:
-        optimizer = Optimizer(self._search, self._seed, self._evaluator)
+        optimizer = Optimizer(self._search, self._seed, self._evaluator, self._objective)
         trials = optimizer.trials
         while count := min(self._search.settings.generation_size, self._trial_count - len(trials)):
             step = f"{len(trials)} of {self._trial_count} trials"
@@ -199,7 +199,7 @@ class _Stages:
         """Return the most harmful finalist on `seeds`, and its simplified experiment."""
         candidates = [(item, item.spec, item.pair) for item in trials if item.spec and item.pair]
         # Policies with an equal ratio almost always differ only in parts that have no effect.
-        by_rank = {_rank_pairs([item[2]]): item for item in reversed(candidates)}
+        by_rank = {item[0].get_rank(): item for item in reversed(candidates)}
         ranks = sorted(by_rank, reverse=True)[: self._search.settings.finalist_count]
         finalists = [by_rank[rank] for rank in ranks]
         results = self._run_at_full_length([item[1] for item in finalists], seeds, "finalists")

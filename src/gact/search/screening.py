@@ -1,11 +1,12 @@
 """The first trials of a search, as parameters of `PolicySpace`.
 
 Sampling rarely draws the right hint together with the right time or nodes. So each constant hint
-is tried once, and then each restriction of the most harmful one of each field.
+is tried once. Then the most harmful ones of the fields are combined, because each field has its own
+cost budget, and then each is restricted.
 """
 
 from collections.abc import Iterator
-from itertools import product
+from itertools import combinations, product
 from typing import Any, get_args
 
 from gact.search.space import BURST_CONDITIONS, MAX_LEAD_S, NUMERIC_FIELDS, PolicySpace
@@ -20,6 +21,16 @@ def iterate_constant_hints(space: PolicySpace) -> Iterator[tuple[HintField, Para
         values: list[Any] = [0.0, 1.0] if field in NUMERIC_FIELDS else space.pools
         for value in values:
             yield field, {"overrides": "0", **_build_hint("default", field, value)}
+
+
+def iterate_combinations(constants: dict[HintField, Parameters]) -> Iterator[Parameters]:
+    """Yield a constant hint for each set of two or more fields, the largest sets first."""
+    for count in range(len(constants), 1, -1):
+        for fields in combinations(constants, count):
+            parameters: Parameters = {}
+            for field in fields:
+                parameters |= constants[field]
+            yield parameters | _add_prefix("default", dict.fromkeys(fields, "own"))
 
 
 def iterate_restrictions(

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from gact.faults.windows import iterate_single_faults
+from gact.search.evaluation import Pair
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import FaultSpec
 from gact.spec.load import BurstSpec
@@ -66,6 +67,20 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
         faults=tuple(replace(item, window_s=map_window(item.window_s)) for item in faults),
         byzantine=tuple(replace(x, window_s=map_window(x.window_s)) for x in spec.byzantine),
     )
+
+
+def extrapolate_ratio(pair: Pair, duration_s: float) -> float:
+    """Estimate the harm ratio of a mean over `duration_s` from that of the shortened `pair`.
+
+    Each cost budget starts full, so a trial can spend it much faster than a long run. That run
+    repeats the trial's harm only as often as its capacity and refill cover the trial's charges.
+    """
+    spec, control_us = pair.spec, pair.control.charges_us
+    budget_us = 1000 * spec.cluster.base_timeout_ms + 1e4 * spec.guard.budget_percent * duration_s
+    charges_us = [value - control_us.get(use, 0) for use, value in pair.advised.charges_us.items()]
+    repeat_count = max(1, budget_us / max([1, *charges_us]))
+    harmed_fraction = repeat_count * spec.duration_s / duration_s
+    return pair.harm_ratio if harmed_fraction >= 1 else 1 + (pair.harm_ratio - 1) * harmed_fraction
 
 
 def _fit_period(burst: BurstSpec, start_s: float, duration_s: float) -> BurstSpec:

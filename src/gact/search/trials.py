@@ -23,10 +23,15 @@ from gact.durable_files import write_durably
 from gact.errors import InputError
 from gact.search.description import describe_advisor
 from gact.search.evaluation import Evaluator, Pair
-from gact.search.results import Objective
-from gact.search.screening import Parameters, iterate_constant_hints, iterate_restrictions
+from gact.search.results import AVERAGED_METRICS, Objective
+from gact.search.screening import (
+    Parameters,
+    iterate_combinations,
+    iterate_constant_hints,
+    iterate_restrictions,
+)
 from gact.search.settings import SearchInput
-from gact.search.shortening import shorten_scenario
+from gact.search.shortening import extrapolate_ratio, shorten_scenario
 from gact.search.space import PolicySpace, build_field_parameters, suggest_ranges
 from gact.spec.advisor import HintField
 from gact.spec.experiment import ExperimentSpec
@@ -39,6 +44,7 @@ _COLUMNS = {
     "trial": pl.Int64,
     "harm_ratio": pl.Float64,
     "best_harm_ratio": pl.Float64,
+    "estimated_harm_ratio": pl.Float64,
     "advised": pl.Float64,
     "control": pl.Float64,
     "duration_s": pl.Float64,
@@ -57,8 +63,12 @@ class Trial(Struct):
     scenario_values: dict[str, Any]
     spec: ExperimentSpec | None = None  # at full length
     pair: Pair | None = None  # of the shortened scenario
+    estimated_ratio: float = 0.0  # the harm ratio at full length, by which trials are ranked
     error: str | None = None  # the conflict among `scenario_values`
     row: dict[str, Any] | None = None  # of the table, which is rewritten after each generation
+
+    def get_rank(self) -> tuple[bool, float]:
+        return bool(self.pair and self.pair.has_advised_violation), self.estimated_ratio
 
 
 class Optimizer:
@@ -67,10 +77,17 @@ class Optimizer:
     A single study would stay with the first field that does harm (journal/advice-search.md).
     """
 
-    def __init__(self, search: SearchInput, seed: int, evaluator: Evaluator) -> None:
+    def __init__(
+        self,
+        search: SearchInput,
+        seed: int,
+        evaluator: Evaluator,
+        objective: Objective = "latency_mean_ms",
+    ) -> None:
         self.trials: list[Trial] = []
         self._search = search
         self._evaluator = evaluator
+        self._is_averaged = objective in AVERAGED_METRICS
         self._space = PolicySpace(search.list_extreme_scenarios())
         self._scores: set[float] = set()
         self._random = Random(seed)
@@ -96,13 +113,15 @@ class Optimizer:
         specs = [shorten_scenario(trial.spec, duration_s) for trial in trials if trial.spec]
         pairs = iter(self._evaluator.evaluate_experiments(specs, report_progress))
         for trial, field, draw in zip(trials, fields, draws, strict=True):
-            trial.pair = next(pairs) if trial.spec else None
-            finished = draw.study.tell(draw, self._compute_score(trial.pair))
+            if trial.spec:
+                trial.pair = next(pairs)
+                trial.estimated_ratio = self._estimate_ratio(trial.pair, trial.spec)
+            finished = draw.study.tell(draw, self._compute_score(trial))
             for key in {field, None}:
                 self._histories[key].append(finished)
         self.trials += trials
         if 0 < len(self._constant_hints) <= len(self.trials):
-            self._queue_restrictions()
+            self._queue_variants()
 
     def _take_parameters(self) -> tuple[HintField | None, Parameters]:
         """Return the study of the next trial, and the parameters that it does not sample."""
@@ -111,13 +130,14 @@ class Optimizer:
         field = next(self._fields)
         return field, {} if field is None else build_field_parameters(field)
 
-    def _queue_restrictions(self) -> None:
+    def _queue_variants(self) -> None:
         """The fields follow in the order of their most harmful constant hints."""
-        ratios = [trial.pair.harm_ratio if trial.pair else 0 for trial in self.trials]
+        ratios = [trial.estimated_ratio for trial in self.trials]
         ranked = sorted(zip(ratios, self._constant_hints, strict=False), key=lambda item: -item[0])
         worst: dict[HintField, Parameters] = {}
         for _, (field, parameters) in ranked:
             worst.setdefault(field, parameters)
+        self._screening += ((None, x) for x in iterate_combinations(worst))
         for field, constant in worst.items():
             self._screening += (
                 (field, x) for x in iterate_restrictions(self._space, field, constant)
@@ -150,9 +170,13 @@ class Optimizer:
         advisor = self._space.suggest_advisor(draw, scenario)
         return Trial(index, values, replace(scenario, advisor=advisor))
 
-    def _compute_score(self, pair: Pair | None) -> float:
+    def _estimate_ratio(self, pair: Pair, spec: ExperimentSpec) -> float:
+        return extrapolate_ratio(pair, spec.duration_s) if self._is_averaged else pair.harm_ratio
+
+    def _compute_score(self, trial: Trial) -> float:
         """A repeated result scores 0, so that copies of one policy do not displace the others."""
-        score = pair.harm_ratio + _VIOLATION_SCORE * pair.has_advised_violation if pair else 0.0
+        has_violation, ratio = trial.get_rank()
+        score = ratio + _VIOLATION_SCORE * has_violation
         is_repeated = score in self._scores
         self._scores.add(score)
         return 0.0 if is_repeated else score
@@ -175,6 +199,7 @@ def _build_row(trial: Trial, objective: Objective) -> dict[str, Any]:
         return row
     return row | {
         "harm_ratio": pair.harm_ratio,
+        "estimated_harm_ratio": trial.estimated_ratio,
         "advised": pair.advised.metrics[objective],
         "control": pair.control.metrics[objective],
         "duration_s": pair.spec.duration_s,
