@@ -17,8 +17,8 @@ from typing import Annotated
 import typer
 
 import gact
+from gact.campaign.analysis.effects import compute_margin
 from gact.campaign.backend import LocalBackend
-from gact.campaign.effects import compute_margin
 from gact.evidence.manifest import get_versions
 from gact.report.search import write_search_report
 from gact.search.description import describe_advisor

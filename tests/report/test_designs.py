@@ -1,5 +1,9 @@
 import json
+from io import StringIO
+from pathlib import Path
+from xml.etree import ElementTree
 
+import polars as pl
 import pytest
 from msgspec.structs import replace
 
@@ -9,17 +13,20 @@ from gact.report.comparison_text import format_comparison
 from gact.report.designs import compare_designs
 from gact.report.designs_text import format_designs
 from gact.report.effect_changes import list_effect_changes
+from gact.report.trade_off_figure import format_figure_csv, render_figure
+from gact.search.results import SearchSummary, SeedResult, Violation
 from gact.spec.advisor import AdvisorSpec
-from gact.spec.guard import GuardSpec
+from gact.spec.guard import ForbidSpec, GuardSpec
+from gact.spec.plugins.table import PluginSource, PluginsSpec
 from tests.campaign.support import run_gact
-from tests.report.support import replace_spec, replace_verdict, scale_metrics
+from tests.report.support import MARKUP, replace_spec, replace_verdict, scale_metrics
 
 
 @pytest.fixture
 def build_runs(outcomes):
     """Each seed has its own latency in the control, and its own factor in the advised run."""
 
-    def build_outcomes(factors_by_seed, kind="good", level="full", control_ms=100):
+    def build_outcomes(factors_by_seed, kind="good", level="full", control_ms=100, id_prefix=""):
         runs = []
         for seed, factor in factors_by_seed.items():
             control = replace(outcomes[0].verdict.control, latency_mean_ms=control_ms * seed**3)
@@ -29,7 +36,11 @@ def build_runs(outcomes):
             run = replace_spec(
                 run, seed=seed, advisor=AdvisorSpec(kind=kind), guard=GuardSpec(level=level)
             )
-            runs.append(replace(run, experiment=replace(run.experiment, id=f"{kind}{level}{seed}")))
+            runs.append(
+                replace(
+                    run, experiment=replace(run.experiment, id=f"{id_prefix}{kind}{level}{seed}")
+                )
+            )
         return runs
 
     return build_outcomes
@@ -66,6 +77,68 @@ def test_policy_is_shown_with_all_the_advice_that_it_faced(build_runs):
         "full": [("good", 0.9), ("stale", 50)],
         "off": [("good", 0.7), ("neutral", 4)],
     }
+
+
+def build_search(spec, ratios, objective="latency_mean_ms", violations=()):
+    values = dict.fromkeys(SearchSummary.__struct_fields__) | {
+        "worst": spec,
+        "objective": objective,
+        "violations": violations,
+        "confirmations": [SeedResult(seed, 100 * x, 100, x) for seed, x in enumerate(ratios)],
+    }
+    return {Path("search"): SearchSummary(**values)}
+
+
+def test_search_counts_as_worst_advice_only_under_its_own_policy(build_runs):
+    runs = build_runs({1: 1.2}) + build_runs({1: 0.7}, level="off")
+    spec, violations = runs[0].experiment.spec, [Violation("a.toml", False, {"progress": ""})]
+    searches = build_search(spec, [2, 8], violations=violations)
+    full, off = compare_designs(runs, "policy", searches=searches).trade_offs
+    worst = full.worst["latency_mean_ms"]
+    assert (worst.advisor, worst.effect.value) == ("gact search", pytest.approx(4))
+    assert (full.failed_promises, off.failed_promises) == (["progress"], [])
+    assert off.worst["latency_mean_ms"].effect.value == pytest.approx(0.7)
+    full, _ = compare_designs(runs, "policy", searches=build_search(spec, [1, 1])).trade_offs
+    assert full.best["latency_mean_ms"].advisor == full.worst["latency_mean_ms"].advisor == "good"
+    with pytest.raises(InputError, match="search under the policy 'full'"):
+        compare_designs(runs[1:], "policy", searches=searches)
+    with pytest.raises(InputError, match="search for drain_ms; expected one of latency_mean_ms"):
+        compare_designs(runs, "policy", searches=build_search(spec, [2, 8], "drain_ms"))
+
+
+def test_plugin_rule_and_baseline_are_policies(build_runs):
+    sources = (PluginSource(module="lab.py", text=""),)
+    variants = [
+        PluginsSpec(),
+        PluginsSpec(rules=("lab.py:Slew",), sources=sources),
+        PluginsSpec(baseline="lab.py:Rto", sources=sources),
+    ]
+    runs = [
+        replace_spec(build_runs({1: 1}, id_prefix=str(index))[0], plugins=plugins)
+        for index, plugins in enumerate(variants)
+    ]
+    contrasts = compare_designs(runs, "policy").contrasts
+    expected = [("full", "full, rule Slew"), ("full", "full, baseline Rto")]
+    assert [(item.baseline, item.design) for item in contrasts] == expected
+    assert compare_designs(runs, "advisor").contrasts == []
+
+
+def test_figure_orders_the_policies_by_benefit_and_by_harm(build_runs):
+    runs = build_runs({1: 0.89, 2: 0.91}) + build_runs({1: 1.1, 2: 1.11}, "neutral")
+    guard = GuardSpec(forbid=(ForbidSpec(name=f"\x01{MARKUP}", when=("observation.round > 1",)),))
+    others = build_runs({1: 0.7}, level="off") + build_runs({1: 400}, "neutral", "off")
+    runs += [replace_spec(run, guard=guard) for run in others]
+    trade_offs = compare_designs(runs, "policy").trade_offs
+    figure = ElementTree.fromstring(render_figure(trade_offs))
+    assert MARKUP in "".join(figure.itertext())
+    first, second = (item.attrib for item in figure.findall(".//{*}circle")[:2])
+    assert 0 < float(first["cx"]) < float(second["cx"]) < 300
+    assert 0 < float(second["cy"]) < float(first["cy"]) < 240
+    table = pl.read_csv(StringIO(format_figure_csv(trade_offs))).filter(metric="latency_mean_ms")
+    assert table["advice"].to_list() == ["best", "worst"] * 2
+    assert table["ratio"].to_list() == pytest.approx([0.9, 1.105, 0.7, 400], rel=1e-3)
+    assert table["interval_low"][0] < 0.89 < 0.91 < table["interval_high"][0]
+    assert table["interval_low"].null_count() == 2
 
 
 @pytest.mark.parametrize(
@@ -114,5 +187,13 @@ def test_command_and_report_compare_the_designs_of_a_campaign(tmp_path):
     assert "good -> neutral" in run_gact("compare", *runs, "--by", "advisor").stdout
     assert "differ only" in run_gact("compare", *runs, "--by", "policy", exit_status=2).stderr
     assert "expected --by" in run_gact("compare", directory, exit_status=2).stderr
+    svg_path, csv_path = tmp_path / "new directory/é.svg", tmp_path / "values.csv"
+    run_gact("compare", directory, "--by", "policy", "--svg", svg_path, "--csv", csv_path)
+    assert set(pl.read_csv(csv_path)["policy"]) == {"full", "off"}
+    assert (
+        "expected --by policy"
+        in run_gact("compare", *runs, "--svg", svg_path, exit_status=2).stderr
+    )
     page = (directory / "report.html").read_text("utf-8")
     assert "<b>neutral</b> against good" in page and "<b>off</b> against full" in page
+    assert svg_path.read_text("utf-8") in page

@@ -1,15 +1,17 @@
 from math import log
 from statistics import fmean
 
+import pytest
 from msgspec.structs import replace
 
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
+from gact.experiment.charges import measure_charges_us
 from gact.experiment.forks import RESULTS_FILE, ForkResult, ForkResults, run_forks
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.sim.experiment import run_sim
 from gact.search.evaluation import Pair
-from gact.search.shortening import shorten_scenario
+from gact.search.shortening import extrapolate_ratio, shorten_scenario
 from gact.search.simplification import simplify_advisor
 from gact.search.trials import Optimizer
 from gact.spec.advisor import AdvisorSpec, PhaseSpec, SelectionSpec, ValueSpec
@@ -98,6 +100,53 @@ def test_frequent_bursts_keep_their_period_and_do_not_lengthen_a_trial():
     assert short.duration_s == 90
     periods = [(burst.window_s, burst.period_s) for burst in short.load.bursts]
     assert periods == [((0, 3.5), 7), ((0, 15), 30)]
+
+
+def test_charges_omit_the_refill_and_the_credit_that_a_restart_forfeits(tmp_path):
+    faults = [{"nodes": "leader", "window_s": [12, 15]}]
+    advisor = {"kind": "scripted", "phases": [{"timeout_ms": 2500}]}
+    spec = build_spec(cluster={"node_count": 7}, faults=faults, advisor=advisor)
+    run_sim(spec, tmp_path)
+    charges_us = measure_charges_us(tmp_path, spec)
+    # The six surviving nodes pay for the extension, and share the charge for the failed round.
+    expected_us = {"longer-timeout": 500_000 * 6 / 7, "shorter-timeout": 2_500_000 * 6 / 7}
+    assert charges_us == pytest.approx(expected_us, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("charge_us", "control_charge_us", "duration_s", "expected_ratio"),
+    [
+        (0, 0, 1800, 1.2),
+        (4e6, 0, 1800, 1.05),
+        (4e6, 4e6, 1800, 1.2),
+        (9e7, 0, 1800, 1.01),
+        (4e6, 0, 90, 1.2),
+    ],
+)
+def test_harm_repeats_as_often_as_the_budget_of_the_full_run_covers_it(
+    charge_us, control_charge_us, duration_s, expected_ratio
+):
+    advised = replace(RESULT, charges_us={"leader": charge_us, "peers": charge_us / 2})
+    control = replace(RESULT, charges_us=dict.fromkeys(("leader", "peers"), control_charge_us))
+    pair = Pair(build_spec(duration_s=90), advised, control, 1.2)
+    assert extrapolate_ratio(pair, duration_s) == pytest.approx(expected_ratio)
+
+
+def test_screening_combines_the_most_harmful_hint_of_each_field(tmp_path):
+    def compute_ratio(spec):
+        phase = spec.advisor.phases[1]
+        harms = [
+            phase.timeout_ms == ValueSpec(accepted_fraction=1),
+            phase.batch_limit == ValueSpec(accepted_fraction=0),
+            phase.leader_order == SelectionSpec(pool="unresponsive"),
+            phase.peers == SelectionSpec(pool="non-voters"),
+        ]
+        return 1 + sum(harms)
+
+    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(compute_ratio))
+    optimizer.run_generation(32, None)
+    optimizer.run_generation(1, None)
+    assert optimizer.trials[-1].pair.harm_ratio == 5
 
 
 def test_screening_finds_a_hint_that_harms_only_at_one_phase_of_the_load(tmp_path):

@@ -22,7 +22,10 @@ def create_report(directory: ResultsArgument) -> None:
 
 def compare_results(
     first_directory: ResultsArgument,
-    second_directory: Annotated[Path | None, typer.Argument(help="Optional with --by.")] = None,
+    other_directories: Annotated[
+        list[Path] | None,
+        typer.Argument(help="One; with --by any number, and with --by policy searches too."),
+    ] = None,
     by: Annotated[
         Literal["advisor", "policy"] | None,
         typer.Option(help="Compare the advisors or the guard policies, paired by seed."),
@@ -31,6 +34,14 @@ def compare_results(
         str | None,
         typer.Option(metavar="LABEL", help="With --by: the reference. The default is the first."),
     ] = None,
+    svg_path: Annotated[
+        Path | None,
+        typer.Option("--svg", metavar="FILE", help="With --by policy: plot benefit against harm."),
+    ] = None,
+    csv_path: Annotated[
+        Path | None,
+        typer.Option("--csv", metavar="FILE", help="With --by policy: write that plot's values."),
+    ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print every change as JSON.")] = False,
 ) -> None:
     """Compare runs, campaigns, advisors or guard policies."""
@@ -38,22 +49,31 @@ def compare_results(
 
     from gact.report.comparison import compare_directories
     from gact.report.comparison_text import format_comparison
-    from gact.report.designs import compare_designs, read_all_outcomes
+    from gact.report.designs import compare_design_directories
     from gact.report.designs_text import format_designs
+    from gact.report.trade_off_figure import write_figure
 
+    directories = [first_directory, *(other_directories or ())]
+    has_figure = bool(svg_path or csv_path)
+    if has_figure and by != "policy":
+        raise InputError("with --svg or --csv, expected --by policy")
     result: object
     if by:
-        outcomes = read_all_outcomes(filter(None, (first_directory, second_directory)))
-        result = designs = compare_designs(outcomes, by, baseline)
-        if not designs.contrasts:
+        result = designs = compare_design_directories(directories, by, baseline)
+        if has_figure:
+            write_figure(designs.trade_offs, svg_path, csv_path)
+        elif not designs.contrasts:
             raise InputError(
                 f"--by {by}: expected finished experiments that differ only in their {by}, "
                 "with the same scenario, runtime and seed"
             )
         text = format_designs(designs)
-    elif second_directory and baseline is None:
-        result = comparison = compare_directories(first_directory, second_directory)
+    elif len(directories) == 2 and baseline is None:
+        result = comparison = compare_directories(*directories)
         text = format_comparison(comparison)
     else:
-        raise InputError("with one directory or --baseline, expected --by advisor or --by policy")
+        raise InputError(
+            "with --baseline, or with other than two directories, expected --by advisor or "
+            "--by policy"
+        )
     print(msgspec.json.encode(result).decode() if as_json else escape_controls(text))

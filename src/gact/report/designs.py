@@ -1,27 +1,35 @@
 """Compares advisors, or guard policies, on the experiments that differ in nothing else."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
-from gact.campaign.analysis.effects import Arm, PooledEffect, compare_arms
-from gact.campaign.analysis.labels import Labels, build_labels
+from gact.campaign.analysis.effects import (
+    METRICS,
+    Arm,
+    ArmValues,
+    PooledEffect,
+    compare_arms,
+    pool_pairs,
+)
+from gact.campaign.analysis.labels import Labels, build_labels, remove_design
 from gact.campaign.analysis.untested import NO_ADVISOR, NO_CONTROL, list_untested_reasons
 from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.campaign.plan import PlannedExperiment
 from gact.campaign.results import list_statuses
 from gact.crypto.hashing import hash_bytes
 from gact.errors import InputError
-from gact.evidence.documents import Document
+from gact.evidence.documents import Document, read_document
+from gact.search.results import IDENTITY_FILE, SUMMARY_FILE, SearchSummary
 from gact.verdict.results import Verdict
 
 DesignKind = Literal["advisor", "policy"]
-_TRADE_OFF_METRICS = ("latency_mean_ms", "latency_p999_ms", "max_commit_gap_ms")
+TRADE_OFF_METRICS = ("latency_mean_ms", "latency_p999_ms", "max_commit_gap_ms")
 
 
 class Contrast(Struct, frozen=True, kw_only=True):
@@ -45,7 +53,7 @@ class Extreme(Struct, frozen=True):
 
 
 class TradeOff(Struct, frozen=True, kw_only=True):
-    """It covers all advice under the policy, also advice that no other policy faced."""
+    """It covers all advice and searches under the policy, also those that no other policy faced."""
 
     policy: str
     advisors: list[str]
@@ -73,13 +81,22 @@ class _Run(NamedTuple):
 _Runs = dict[bytes, _Run]  # of one design, by a digest of all other settings
 
 
-def read_all_outcomes(directories: Iterable[Path]) -> list[ExperimentOutcome]:
-    """Make the ids unique across `directories`."""
-    return [
-        replace(item, experiment=replace(item.experiment, id=str(item.directory)))
+def compare_design_directories(
+    directories: Sequence[Path], kind: DesignKind, baseline: str | None
+) -> DesignComparison:
+    """Pool the runs, campaigns and finished searches in `directories`."""
+    searches = {
+        directory: read_document(directory / SUMMARY_FILE, SearchSummary)
         for directory in directories
+        if (directory / IDENTITY_FILE).exists()
+    }
+    outcomes = [
+        replace(item, experiment=replace(item.experiment, id=str(item.directory)))  # a unique id
+        for directory in directories
+        if directory not in searches
         for item in read_outcomes(directory).outcomes
     ]
+    return compare_designs(outcomes, kind, baseline, searches)
 
 
 def describe_policy(experiment: PlannedExperiment, labels: Labels) -> str:
@@ -93,10 +110,35 @@ def has_comparable_verdict(outcome: ExperimentOutcome) -> bool:
 
 
 def compare_designs(
-    outcomes: Sequence[ExperimentOutcome], kind: DesignKind, baseline: str | None = None
+    outcomes: Sequence[ExperimentOutcome],
+    kind: DesignKind,
+    baseline: str | None = None,
+    searches: Mapping[Path, SearchSummary] = {},
 ) -> DesignComparison:
-    """Compare each design with `baseline`, or with the first one that it can be paired with."""
-    designs = _index_runs(outcomes, kind)
+    """Compare each design with `baseline`, or with the first one that it can be paired with.
+
+    The winner of each of `searches`, by directory, is a candidate for its policy's worst advice.
+    """
+    winners = [
+        PlannedExperiment(id=str(path), name=item.worst.name, runtime="sim", spec=item.worst)
+        for path, item in searches.items()
+    ]
+    labels = build_labels([*(outcome.experiment for outcome in outcomes), *winners])
+    designs = _index_runs(outcomes, labels, kind)
+    policy_searches: dict[str, list[SearchSummary]] = {name: [] for name in designs}
+    for winner, search in zip(winners, searches.values(), strict=True):
+        policy = describe_policy(winner, labels[winner.id])
+        if kind != "policy" or policy not in designs:
+            raise InputError(
+                f"{winner.id} is a search under the policy {policy!r}; expected --by policy, and "
+                "finished experiments under that policy"
+            )
+        if search.objective not in TRADE_OFF_METRICS:
+            raise InputError(
+                f"{winner.id} is a search for {search.objective}; expected one of "
+                f"{', '.join(TRADE_OFF_METRICS)}"
+            )
+        policy_searches[policy].append(search)
     names = list(designs)
     if baseline is not None and baseline not in names:
         raise InputError(f"--baseline {baseline!r}: expected one of {names}")
@@ -113,13 +155,18 @@ def compare_designs(
     return DesignComparison(
         kind=kind,
         contrasts=contrasts,
-        trade_offs=[_build_trade_off(name, designs[name]) for name in paired if kind == "policy"],
+        trade_offs=[
+            _build_trade_off(name, runs, policy_searches[name])
+            for name, runs in designs.items()
+            if kind == "policy"
+        ],
         unpaired_count=len(outcomes) - sum(map(len, paired.values())),
     )
 
 
-def _index_runs(outcomes: Sequence[ExperimentOutcome], kind: DesignKind) -> dict[str, _Runs]:
-    labels = build_labels(outcome.experiment for outcome in outcomes)
+def _index_runs(
+    outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels], kind: DesignKind
+) -> dict[str, _Runs]:
     designs: dict[str, _Runs] = defaultdict(dict)
     for outcome in filter(has_comparable_verdict, outcomes):
         experiment, spec = outcome.experiment, outcome.experiment.spec
@@ -127,7 +174,7 @@ def _index_runs(outcomes: Sequence[ExperimentOutcome], kind: DesignKind) -> dict
             label = labels[experiment.id]
             names = label.advisor, describe_policy(experiment, label)
             design, context = names if kind == "advisor" else names[::-1]
-            settings = asdict(spec) | dict.fromkeys(("name", "advisor", "guard"))
+            settings = remove_design(spec) | {"name": None}
             key = hash_bytes(msgspec.json.encode((experiment.runtime, context, settings)))
             designs[design].setdefault(
                 key, _Run(label.scenario, context, spec.seed, outcome.verdict)
@@ -162,7 +209,7 @@ def _iterate_contrasts(
             )
 
 
-def _build_trade_off(policy: str, runs: _Runs) -> TradeOff:
+def _build_trade_off(policy: str, runs: _Runs, searches: Sequence[SearchSummary]) -> TradeOff:
     groups: dict[tuple[str, str, str], list[tuple[int, Arm, Arm]]] = defaultdict(list)
     for scenario, advisor, seed, verdict in runs.values():
         groups[scenario, advisor, verdict.runtime].append(
@@ -172,20 +219,38 @@ def _build_trade_off(policy: str, runs: _Runs) -> TradeOff:
         Extreme(*key, effect)
         for key, pairs in groups.items()
         for effect in compare_arms(pairs).values()
-        if effect.metric.key in _TRADE_OFF_METRICS
+        if effect.metric.key in TRADE_OFF_METRICS
     ]
-    extremes.sort(key=lambda item: (item.effect.metric.key, item.effect.value))
+    best = _select_extremes(extremes, min)
+    extremes += (extreme for search in searches for extreme in _iterate_search_extremes(search))
+    failed_promises = {name for run in runs.values() for name in run.verdict.list_failed_promises()}
+    failed_promises.update(*(item.messages for search in searches for item in search.violations))
     return TradeOff(
         policy=policy,
         advisors=sorted({run.context for run in runs.values()}),
         experiment_count=len(runs),
         harmed_count=_count_harmed(runs.values()),
-        failed_promises=sorted(
-            {name for run in runs.values() for name in run.verdict.list_failed_promises()}
-        ),
-        best={item.effect.metric.key: item for item in reversed(extremes)},
-        worst={item.effect.metric.key: item for item in extremes},
+        failed_promises=sorted(failed_promises),
+        best=best,
+        worst=_select_extremes([item for item in extremes if item.effect.metric.key in best], max),
     )
+
+
+def _iterate_search_extremes(search: SearchSummary) -> Iterator[Extreme]:
+    metric = next(metric for metric in METRICS if metric.key == search.objective)
+    pairs = [(item.seed, ArmValues(item.advised, item.control)) for item in search.confirmations]
+    if effect := pool_pairs(metric, pairs):
+        yield Extreme(search.worst.name, "gact search", "sim", effect)
+
+
+def _select_extremes(
+    extremes: Sequence[Extreme], select: Callable[..., Extreme]
+) -> dict[str, Extreme]:
+    return {
+        key: select(candidates, key=lambda item: item.effect.value)
+        for key in TRADE_OFF_METRICS
+        if (candidates := [item for item in extremes if item.effect.metric.key == key])
+    }
 
 
 def _count_harmed(runs: Iterable[_Run]) -> int:

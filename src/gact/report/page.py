@@ -34,6 +34,7 @@ from gact.report.headline import get_displayed_status, get_finding_status
 from gact.report.overview import build_overview
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.report.redaction import redact_outcome
+from gact.report.trade_off_figure import format_figure_csv, render_figure
 from gact.runtime.workers.pool import open_workers
 from gact.spec.data.embedding import abbreviate_data
 from gact.spec.loading import format_experiment
@@ -175,6 +176,8 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         ),
         untested_reasons=list_untested_reasons,
         ranked_harms=rank_harms,
+        trade_off_svg=render_figure,
+        trade_off_csv=format_figure_csv,
         explanation=lambda outcome: read_explanation(outcome.directory, outcome.verdict),
         failed_promises=Verdict.list_failed_promises,
     )

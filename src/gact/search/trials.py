@@ -98,7 +98,7 @@ class Optimizer:
         }
         self._fields = cycle([*fields, *[None] * _JOINT_STUDY_WEIGHT])
         self._constant_hints = list(iterate_constant_hints(self._space)) if fields else []
-        self._screening = deque(self._constant_hints)
+        self._screening = deque[tuple[HintField | None, Parameters]](self._constant_hints)
 
     def run_generation(self, trial_count: int, report_progress: Callable[[float], None]) -> None:
         studies = {field: self._create_study(items) for field, items in self._histories.items()}

@@ -27,6 +27,14 @@ from gact.units import BYTES_PER_MEGABIT
 
 Runtime = Literal["live", "sim"]
 MAX_REQUEST_COMMAND_COUNT = 1000
+# The keys of `[guard]` that only judge hints. The others also set the baseline or the load.
+ADVICE_KEYS = (
+    *("level", "forbid", "disabled_rules", "budget_percent", "advice_deadline_ms"),
+    *("fallback_round_count", "success_streak_round_count"),
+    *("miss_window_round_count", "miss_window_limit"),
+    *("max_hint_count", "max_leader_order_length", "max_peer_count"),
+    *("timeout_margin_percent", "batch_margin_percent", "command_cost_us"),
+)
 
 
 class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -144,12 +152,13 @@ def build_control_spec(spec: ExperimentSpec) -> ExperimentSpec:
 
     Experiments whose control specifications are equal can share one control run.
     """
-    return replace(
-        spec,
-        name="control",
-        advisor=AdvisorSpec(kind="none"),
-        guard=replace(spec.guard, level="full", forbid=(), disabled_rules=()),
-    )
+    default = GuardSpec()
+    guard = replace(spec.guard, **{key: getattr(default, key) for key in ADVICE_KEYS})
+    if spec.plugins.baseline is None:  # a plug-in's timeout is clamped, and it reads the alarm
+        min_timeout_ms = min(default.timeout_envelope_ms[0], spec.cluster.base_timeout_ms)
+        envelope_ms = min_timeout_ms, guard.timeout_envelope_ms[1]
+        guard = replace(guard, timeout_envelope_ms=envelope_ms, max_pending_age_ms=None)
+    return replace(spec, name="control", advisor=AdvisorSpec(kind="none"), guard=guard)
 
 
 def build_cluster_config(

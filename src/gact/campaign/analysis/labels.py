@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -13,12 +13,14 @@ from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.guard import GuardSpec
 from gact.spec.loading import FILE_ADVISOR_KINDS
+from gact.spec.plugins.table import get_plugin_name
 
 # Effects are pooled across these keys, or a label has their value already.
 _UNLISTED_PARAMETERS = (
     *("seed", "replicate", "cluster.node_count"),
     *("advisor.seed", "advisor.kind", "advisor.target", "advisor.argv"),
 )
+_DESIGN_PREFIXES = ("advisor.", "guard.", "plugins.rules", "plugins.baseline")
 _Description = tuple[str, object]  # a label, and the settings that it stands for
 
 
@@ -27,7 +29,7 @@ class Labels(NamedTuple):
 
     scenario: str
     advisor: str
-    policy: str  # the keys of `[guard]` that `guard_label` does not cover
+    policy: str  # the guard's plug-ins, and the keys of `[guard]` that `guard_label` omits
 
 
 def build_labels(experiments: Iterable[PlannedExperiment]) -> dict[str, Labels]:
@@ -35,9 +37,15 @@ def build_labels(experiments: Iterable[PlannedExperiment]) -> dict[str, Labels]:
     valid = [(item, item.spec) for item in experiments if item.spec]
     scenarios = _number_variants([_describe_scenario(*pair) for pair in valid])
     advisors = _number_variants([_describe_advisor(*pair) for pair in valid])
-    policies = _number_variants([_describe_policy(spec.guard) for _, spec in valid])
+    policies = _number_variants([_describe_policy(spec) for _, spec in valid])
     ids = (experiment.id for experiment, _ in valid)
     return dict(zip(ids, map(Labels, scenarios, advisors, policies), strict=True))
+
+
+def remove_design(spec: ExperimentSpec) -> dict[str, Any]:
+    """Return the settings of `spec` other than its advisor and its guard policy."""
+    plugins = spec.plugins.checkers, spec.plugins.metrics
+    return asdict(spec) | {"advisor": None, "guard": None, "plugins": plugins}
 
 
 def _number_variants(descriptions: Sequence[_Description]) -> list[str]:
@@ -60,8 +68,8 @@ def _list_assignments(experiment: PlannedExperiment) -> list[str]:
 
 def _describe_scenario(experiment: PlannedExperiment, spec: ExperimentSpec) -> _Description:
     assignments = _list_assignments(experiment)
-    swept = [text for text in assignments if not text.startswith(("advisor.", "guard."))]
-    settings = asdict(spec) | dict.fromkeys(("seed", "replicate", "advisor", "guard"))
+    swept = [text for text in assignments if not text.startswith(_DESIGN_PREFIXES)]
+    settings = remove_design(spec) | dict.fromkeys(("seed", "replicate"))
     settings["cluster"] = asdict(spec.cluster) | {"node_count": None}
     return ", ".join([experiment.name, *swept]), settings
 
@@ -78,12 +86,16 @@ def _describe_advisor(experiment: PlannedExperiment, spec: ExperimentSpec) -> _D
     return ", ".join([name, *swept]), advisor
 
 
-def _describe_policy(guard: GuardSpec) -> _Description:
-    policy, defaults = replace(guard, level="full", disabled_rules=()), asdict(GuardSpec())
+def _describe_policy(spec: ExperimentSpec) -> _Description:
+    policy, defaults = replace(spec.guard, level="full", disabled_rules=()), asdict(GuardSpec())
     parts = [
         f"{key} = {msgspec.json.encode(value).decode()}"
         for key, value in asdict(replace(policy, forbid=())).items()
         if value != defaults[key]
     ]
     parts += [f"forbid {rule.name}" for rule in policy.forbid]
-    return ", ".join(parts) or "default", policy
+    plugins = spec.plugins
+    parts += [f"rule {get_plugin_name(target)}" for target in plugins.rules]
+    parts += [f"baseline {get_plugin_name(target)}" for target in [plugins.baseline] if target]
+    sources = plugins.sources if plugins.rules or plugins.baseline else ()
+    return ", ".join(parts) or "default", (policy, sources)
