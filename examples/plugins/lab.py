@@ -45,7 +45,7 @@ class Rfc6298Baseline:
                 variation_ms += (abs(mean_ms - duration_ms) - variation_ms) / 4
                 mean_ms += (duration_ms - mean_ms) / 8
             timeout_ms = max(round(mean_ms + 4 * variation_ms), self.min_timeout_ms)
-        return timeout_ms << exponent, default.batch_limit
+        return {"timeout_ms": timeout_ms << exponent}
 
 
 class NoLongWait:

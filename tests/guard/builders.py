@@ -1,17 +1,17 @@
 """A guard that is driven round by round, without consensus."""
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
+from gact.core.facts import Facts
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, NodeObservation
 from gact.crypto.tokens import TokenScheme
 from gact.guard.accounting import load_balances
 from gact.guard.budgets import Balances
 from gact.guard.control import ControlState
 from gact.guard.decision import evaluate_advice, start_guard
-from gact.guard.facts import Facts
 from gact.guard.hints import decode_hint
 from gact.guard.intervals import METER
 from gact.guard.limits import Allowance
@@ -48,8 +48,15 @@ OBSERVATION = NodeObservation(
     peer_delays=(NO_DELAY,) * PEER_DELAY_COUNT,
     recent_voters=b"\x7f",
 )
-FACTS = Facts("qc", 21, 1, False, False, True, 0, 0, False, 0, (1,), 0, False, False)
-ALLOWANCE = Allowance(Balances(*[2_000_000] * 5), lambda node: False)
+FACTS = Facts(
+    **{name: value for name, value in asdict(OBSERVATION).items() if hasattr(Facts, name)},
+    has_committed=False,
+    round_sample=None,
+    slow_round_ms=0,
+    longest_round_ms=400,
+)
+FACTS = replace(FACTS, round=21)
+ALLOWANCE = Allowance(Balances(*[2_000_000] * 5), b"\x7f", lambda node: False)
 
 
 def assert_identical(actual, expected):

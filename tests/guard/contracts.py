@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from gact.core.parameters import Parameters
 from gact.guard import accounting
-from gact.guard.baseline import BaselineState, advance_baseline, get_baseline_parameters
+from gact.guard.baseline import BaselineState
 from gact.guard.budgets import (
     Charge,
     advance_balances,
@@ -13,13 +13,12 @@ from gact.guard.budgets import (
     restore_balances,
 )
 from gact.guard.charges import LeaderPace, list_charges
-from gact.guard.control import ControlState
+from gact.guard.control import ControlState, advance_baselines
 from gact.guard.decision import evaluate_advice
 from gact.guard.hints import Hint, ReceivedHint
 from gact.guard.intervals import Usage, describe_interval
 from gact.guard.mode import ModeState
-from gact.guard.records import Bounds
-from gact.guard.rules import match_builtin_rules
+from gact.guard.rules import RuleInputs
 from tests.guard.builders import FACTS, OBSERVATION, create_policy
 
 # CrossHair emulates construction with object.__new__, which msgspec's types do not allow.
@@ -89,14 +88,17 @@ def check_envelope(timeout_ms: int, batch_limit: int, is_full_level: bool) -> bo
     return is_unchanged and is_in_envelope(parameters)
 
 
-def check_bounds(timeout_ms: int, batch_limit: int, min_timeout_ms: int, min_batch: int) -> bool:
+def check_bounds(timeout_ms: int, batch_limit: int, round_ms: int, command_count: int) -> bool:
     """Whatever bounds the observations give, an accepted hint respects them and the envelope.
 
     post: __return__
     """
     hint = build_hint(timeout_ms=timeout_ms, batch_limit=batch_limit)
-    if match_builtin_rules(FULL, hint, BASELINE, Bounds(min_timeout_ms, min_batch)):
+    facts = replace(FACTS, longest_round_ms=round_ms)
+    rules = RuleInputs(FULL, (None, (command_count,), None), OBSERVATION, facts, BASELINE)
+    if rules.match_rules(hint):
         return True
+    min_timeout_ms, min_batch = rules.compute_bounds()
     return is_in_envelope(hint.hint) and timeout_ms >= min_timeout_ms and batch_limit >= min_batch
 
 
@@ -140,8 +142,7 @@ def check_rule_error(timeout_ms: int, batch_limit: int) -> bool:
     hint = build_hint(timeout_ms=timeout_ms, batch_limit=batch_limit, peers=(None,))
     outcome = decide_hint(FULL, hint)
     return (
-        outcome.hint_decisions[0].rules == ("rule-error",)
-        and outcome.parameters is outcome.baseline
+        "rule-error" in outcome.hint_decisions[0].rules and outcome.parameters is outcome.baseline
     )
 
 
@@ -159,10 +160,11 @@ def check_baseline(
         failed_view_count=failed_view_count,
         slow_round_ms=round_ms,
         has_failed_view_block=has_block,
+        has_committed=True,
     )
-    state = advance_baseline(FULL, BaselineState(exponent), facts, has_committed=True)
+    (state,), parameters = advance_baselines(FULL, (BaselineState(exponent),), facts)
     is_in_range = 0 <= state.timeout_exponent < len(FULL.baseline_timeouts_ms)
-    return is_in_range and is_in_envelope(get_baseline_parameters(FULL, state))
+    return is_in_range and is_in_envelope(parameters)
 
 
 def check_binding_timeout(timeout_ms: int) -> bool:

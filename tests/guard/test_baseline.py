@@ -4,18 +4,18 @@ import pytest
 from msgspec.structs import replace
 
 from gact.core.config import NO_NODE
-from gact.guard.baseline import (
-    BaselineState,
-    ViewProgress,
-    advance_baseline,
-    get_baseline_parameters,
-)
+from gact.guard.baseline import BaselineState, ViewProgress
 from gact.guard.window import STEP_BYTES, RoundSample, WindowState
 from tests.guard.builders import FACTS, GuardDriver, assert_identical, create_policy
 
 POLICY = create_policy()
 COARSE_POLICY = create_policy(baseline_timeout_growth_percent=50)  # 2,000, 3,000, 4,500, 6,000 ms
 MAX_EXPONENT = 15
+
+
+def build_coarse_policy(fast_round_ms):
+    window = replace(POLICY.window, fast_round_ms=fast_round_ms)
+    return replace(COARSE_POLICY, baselines=(replace(COARSE_POLICY.baselines[0], window=window),))
 
 
 def build_sample(duration_ms, size_step=20, leader=1):
@@ -32,8 +32,8 @@ FAST_WINDOW = build_window(*[FAST] * 8)
 
 def advance_state(state, trigger="qc", index=1, has_committed=False, policy=POLICY, **fields):
     """`index` is that of the entered round within its view."""
-    facts = replace(FACTS, trigger=trigger, round=21 + index, **fields)
-    return advance_baseline(policy, state, facts, has_committed)
+    facts = replace(FACTS, trigger=trigger, round=21 + index, has_committed=has_committed, **fields)
+    return policy.baselines[0].advance_state(state, facts)
 
 
 def fail_view(state, **fields):
@@ -44,6 +44,11 @@ def complete_view(state, samples):
     for index, sample in enumerate(samples, 1):
         state = advance_state(state, index=index % 4, round_sample=sample)
     return state
+
+
+def get_baseline_parameters(policy, state):
+    default = policy.default_parameters
+    return replace(default, **policy.baselines[0].get_parameters(state, default))
 
 
 def get_timeout_ms(state, policy=POLICY):
@@ -189,7 +194,7 @@ def test_view_of_shorter_rounds_revokes_the_backoff_if_its_blocks_are_as_large(
 def test_backoff_decays_if_rounds_fit_the_lower_timeout(
     fast_round_ms, round_ms, expected_exponent, is_sampled
 ):
-    policy = replace(COARSE_POLICY, window=replace(POLICY.window, fast_round_ms=fast_round_ms))
+    policy = build_coarse_policy(fast_round_ms)
     window = build_window(FAST, build_sample(round_ms), FAST) if is_sampled else WindowState()
     fields = {"policy": policy, "slow_round_ms": 0 if is_sampled else round_ms}
     state = BaselineState(2, window)
@@ -211,7 +216,7 @@ def test_backoff_decays_to_the_base_timeout_and_no_further():
 )
 @pytest.mark.parametrize("delay_exponent", [0, 3])
 def test_timeout_covers_three_delays(exponent, delay_ms, expected_ms, delay_exponent):
-    policy = replace(COARSE_POLICY, window=replace(POLICY.window, fast_round_ms=750))
+    policy = build_coarse_policy(750)
     window = build_window(build_sample(delay_ms))
     state = BaselineState(exponent, window, delay_exponent=delay_exponent)
     assert get_timeout_ms(advance_state(state, index=0, policy=policy), policy) == expected_ms

@@ -76,11 +76,10 @@ def test_refill_is_one_percent_of_the_time():
 def test_each_use_needs_a_positive_balance(balance_us):
     hint = Hint(1, timeout_ms=1500, batch_limit=20000, leader_order=(2,), peers=(3,))
     baseline = Parameters(2000, 50000, -1, ())
-    facts = replace(FACTS, recent_voters=0b100)
     for index, field in enumerate(("timeout_ms", "nominee", "batch_limit", "peers"), 1):
         balances_us = Balances(*[balance_us if use == index else 1 for use in range(5)])
         allowance = replace(ALLOWANCE, balances_us=balances_us)
-        parameters = apply_hint(POLICY, hint, facts, baseline, False, allowance).parameters
+        parameters = apply_hint(POLICY, hint, FACTS, baseline, False, allowance).parameters
         assert (getattr(parameters, field) != getattr(baseline, field)) == (balance_us == 1)
 
 

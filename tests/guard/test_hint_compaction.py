@@ -5,10 +5,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from gact.guard.envelopes import match_envelopes
 from gact.guard.hint_compaction import compact_hint
 from gact.guard.hints import MAX_HINT_BYTES, TRACED_PREFIX_BYTES, Hint, decode_hint
 from gact.guard.policy import build_policy
-from gact.guard.rules import _match_envelopes
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
 
@@ -58,8 +58,8 @@ def test_compaction_changes_neither_a_verdict_nor_a_legal_hint():
         }
         received = decode_hint(json.dumps({"observed_round": 1} | fields).ljust(300).encode())
         compact = compact_hint(SPEC, received)
-        rules = _match_envelopes(policy, received.hint)
-        assert _match_envelopes(policy, compact.hint) == rules
+        rules = match_envelopes(policy.envelopes, received.hint)
+        assert match_envelopes(policy.envelopes, compact.hint) == rules
         assert rules or compact.hint == received.hint
         verdicts.add(tuple(rules))
     assert len(verdicts) == 4

@@ -3,12 +3,22 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.core.hint import Hint
 from gact.crypto.bitmaps import build_bitmap
 from gact.guard.budgets import USES
 from gact.guard.hints import decode_hint
 from gact.guard.history import BlockEvents
+from gact.guard.limits import apply_hint
 from gact.guard.measurements import measure_interval
-from tests.guard.builders import OBSERVATION, Guard, GuardDriver, assert_identical, create_policy
+from tests.guard.builders import (
+    ALLOWANCE,
+    FACTS,
+    OBSERVATION,
+    Guard,
+    GuardDriver,
+    assert_identical,
+    create_policy,
+)
 
 
 def test_restart_keeps_each_debt_and_gains_nothing_from_the_downtime():
@@ -85,7 +95,7 @@ def test_epoch_without_a_certified_round_or_an_interval_has_no_longest_round():
     events = BlockEvents(False, False, 0, None)
     usage, environment = guard.state.usage, guard.environment
     measurement = measure_interval(policy, usage, events, observation, False, environment)
-    assert measurement.longest_round_ms == 0
+    assert measurement.facts.longest_round_ms == 0
 
 
 def test_decision_has_all_balances_at_a_start_and_later_the_charged_ones():
@@ -98,10 +108,12 @@ def test_decision_has_all_balances_at_a_start_and_later_the_charged_ones():
 
 
 def test_recent_voters_are_a_bitmap_with_the_lowest_ids_first():
-    guard, events = GuardDriver().guard, BlockEvents(False, False, 0, None)
-    observation = replace(OBSERVATION, recent_voters=build_bitmap([9], 16))
-    arguments = guard.policy, guard.state.usage, events, observation, False, guard.environment
-    assert measure_interval(*arguments).facts.recent_voters == 1 << 9
+    policy, baseline = replace(create_policy(), node_count=16), GuardDriver().decision.parameters
+    allowance = replace(ALLOWANCE, recent_voters=build_bitmap([9], 16))
+    limited = apply_hint(
+        policy, Hint(1, leader_order=(14, 2, 9)), FACTS, baseline, False, allowance
+    )
+    assert (limited.parameters.nominee, limited.silent_nodes) == (9, (14, 2))
 
 
 def test_bound_on_the_batch_limit_is_the_envelope_without_load():

@@ -27,4 +27,4 @@ def test_miss_window_and_operator_rules_can_be_disabled():
     rules = [{"name": name, "when": ["hint.timeout_ms > 3000"]} for name in "ab"]
     policy = create_policy(forbid=rules, disabled_rules=["miss-window", "a"])
     assert policy.mode_limits.window_count == 0
-    assert [rule.name for rule in policy.forbid_rules] == ["b"]
+    assert [rule.name for rule in policy.operator_rules] == ["b"]

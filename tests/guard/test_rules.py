@@ -219,6 +219,12 @@ def test_rule_that_raises_keeps_the_other_verdicts(monkeypatch):
     assert outcome.hint_decisions[0].rules == ("a", "no-small-batches", "rule-error")
 
 
-def test_builtin_rule_that_raises_rejects(monkeypatch):
-    monkeypatch.setattr("gact.guard.rules._match_envelopes", None)
+def test_envelope_that_raises_rejects(monkeypatch):
+    monkeypatch.setattr("gact.guard.rules.match_envelopes", None)
     assert GuardDriver().advise_round().hint_decisions[0].rules == ("rule-error",)
+
+
+def test_builtin_rule_that_raises_rejects(monkeypatch):
+    monkeypatch.setattr("gact.guard.builtin_rules.BatchBelowLoad.is_forbidden", None)
+    rules = GuardDriver().advise_round().hint_decisions[0].rules
+    assert rules == ("batch-below-load", "rule-error")

@@ -33,17 +33,3 @@ def test_accounting_is_recorded_once_per_run_and_the_decision_once_per_class(tmp
     assert added["round"] > 290
     assert added["charge_budgets"] < added["round"] / 20
     assert added["round"] <= added["advance_history"] < 2.5 * added["round"]
-
-
-def test_baseline_controller_gets_only_plain_values(tmp_path, monkeypatch):
-    """A local integer of the simulator cannot be hashed."""
-    original, inputs = decision.advance_baseline, set()
-
-    def advance_baseline(*arguments):
-        inputs.add(arguments)
-        return original(*arguments)
-
-    monkeypatch.setattr(decision, "advance_baseline", advance_baseline)
-    faults = [{"kind": "crash", "nodes": "leader", "window_s": [10, 15]}]
-    run_and_check(tmp_path, network={"preset": "wan"}, faults=faults, **TABLES)
-    assert {facts.trigger for _, _, facts, _ in inputs} == {"start", "qc", "timeout", "tc"}

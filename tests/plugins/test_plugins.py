@@ -4,14 +4,16 @@ from pathlib import Path
 from textwrap import dedent
 
 import pytest
+from msgspec.structs import asdict
 
 import gact
 from gact.checks.run import check_run
 from gact.errors import InputError, RunError
 from gact.evidence.manifest import read_manifest
 from gact.experiment.identity import compute_input_digest
+from gact.guard.policy import build_policy
 from gact.runtime.sim.experiment import run_sim
-from gact.spec.experiment import build_control_spec
+from gact.spec.experiment import build_cluster_config, build_control_spec
 from gact.spec.loading import build_experiment, format_experiment
 from gact.spec.plugins.consent import CONSENT_VARIABLE
 from gact.trace.queries import iterate_decision_rows
@@ -102,17 +104,122 @@ def test_faulty_rule_is_named(tmp_path, header, result, state, message):
 
 
 @pytest.mark.parametrize(
-    ("chosen", "expected"), [("1, 1", (500, 1000)), ("9**9, 9**9", (6000, 50000))]
+    ("chosen", "expected"), [(1, (500, 1000, 2048)), (9**9, (6000, 50000, 8 << 20))]
 )
 def test_baseline_stays_inside_the_envelope(tmp_path, chosen, expected):
     code = f"""
     class Baseline:
         initial_state = None
         def advance_state(self, state, facts): pass
-        def get_parameters(self, state, default): return {chosen}
+        def get_parameters(self, state, default):
+            return dict.fromkeys(["timeout_ms", "batch_limit", "window_bytes"], {chosen})
     """
     rows = list_rows(build_spec(tmp_path, code, {"baseline": "lab.py:Baseline"}), tmp_path / "run")
-    assert {(row.baseline_timeout_ms, row.baseline_batch_limit) for row in rows} == {expected}
+    values = {(row.baseline_timeout_ms, row.baseline_batch_limit, row.window_bytes) for row in rows}
+    assert values == {expected}
+
+
+@pytest.mark.parametrize("result", ["(1000, 5000)", "{'nominee': 1}", "{'timeout_ms': 999.5}"])
+def test_baseline_with_an_invalid_result_is_named(tmp_path, result):
+    code = RULE.format(state=0, result=0).replace(", parameters", "")
+    code += f"    def get_parameters(self, state, default): return {result}"
+    with pytest.raises(RunError, match=r"'lab\.py:Rule' returned .* expected a dict with integers"):
+        run_sim(build_spec(tmp_path, code, {"baseline": "lab.py:Rule"}), tmp_path / "run")
+
+
+DISTURBED_TABLES = {
+    "duration_s": 60,
+    "cluster": {"node_count": 10},
+    "network": {"preset": "wan"},
+    "guard": {"success_streak_round_count": 3, "batch_limit_envelope": [10, 65536]},
+    "faults": [
+        {"kind": "crash", "nodes": "leader", "window_s": [10, 15]},
+        {"kind": "latency", "nodes": "all", "delay_ms": 350, "window_s": [25, 35]},
+        {"kind": "pause", "nodes": "3", "window_s": [40, 45]},
+    ],
+}
+
+
+def test_envelope_rebuilds_every_argument_of_a_rule(tmp_path):
+    """The rule's results depend on a checksum of all that it has ever been given."""
+    code = "from zlib import crc32\n" + RULE.format(
+        state="crc32(repr((facts, parameters)).encode(), state)",
+        result="crc32(repr((hint, facts, baseline)).encode(), state) % 8 == 0",
+    )
+    spec = build_spec(tmp_path, code, {"rules": ["lab.py:Rule"]}, **DISTURBED_TABLES)
+    rows = list_rows(spec, tmp_path / "run")
+    assert {"applied", "rejected"} <= {row.verdict for row in rows}
+
+
+@pytest.mark.parametrize(
+    ("result", "guard_result", "message"),
+    [
+        ("facts.round == 30", lambda *_: False, "but the forbid rule 'Rule' matches"),
+        ("False", lambda *arguments: arguments[3].round == 30, "the rule 'Rule' does not match"),
+        (
+            "facts.round > hint.observed_round + 1",
+            lambda *_: False,
+            "but the forbid rule 'Rule' matches",
+        ),
+    ],
+    ids=["ignored", "invented", "ignored-for-a-held-hint"],
+)
+def test_envelope_fails_if_the_guard_misapplies_a_rule(
+    tmp_path, monkeypatch, result, guard_result, message
+):
+    monkeypatch.setattr("gact.guard.plugins._PluginRule.is_forbidden", guard_result)
+    phases = [{"timeout_ms": 1900}, {"window_s": [13, 15], "behavior": "silent"}]
+    advisor = {"kind": "scripted", "phases": phases}
+    code = RULE.format(result=result, state=0)
+    run_sim(
+        build_spec(tmp_path, code, {"rules": ["lab.py:Rule"]}, advisor=advisor), tmp_path / "run"
+    )
+    assert message in check_run(tmp_path / "run").promises["envelope"].violations[0]
+
+
+BUILTIN_PLUGINS = """
+from gact.guard import baseline, builtin_rules, window
+class NearRoundTime(builtin_rules.TimeoutNearRoundTime, frozen=True):
+    margin_percent: int = 100
+    min_timeout_ms: int = 500
+class BelowLoad(builtin_rules.BatchBelowLoad, frozen=True):
+    margin_percent: int = 50
+    min_batch_limit: int = 10
+class ShortForBatch(builtin_rules.TimeoutShortForBatch, frozen=True):
+    round_interval_us: int = 400_000
+    command_cost_us: int = 10
+class Baseline(baseline.BuiltinBaseline, frozen=True):
+    timeouts_ms: tuple = {timeouts_ms}
+    window: object = window.{window}
+"""
+
+
+def test_builtin_rules_and_baseline_decide_alike_as_plugins(tmp_path):
+    names = {
+        "NearRoundTime": "timeout-near-round-time",
+        "BelowLoad": "batch-below-load",
+        "ShortForBatch": "timeout-short-for-batch",
+    }
+    phases = [
+        {"timeout_ms": 1000, "batch_limit": 200},
+        {"timeout_ms": 1000, "batch_limit": 65000, "window_s": [50, 51]},
+    ]
+    tables = DISTURBED_TABLES | {"advisor": {"kind": "scripted", "phases": phases}}
+    spec = build_spec(tmp_path, "", {}, **tables)
+    expected = list_rows(spec, tmp_path / "builtin")
+    assert {rule for row in expected for rule in row.rules} >= set(names.values())
+
+    (baseline,) = build_policy(spec.guard, build_cluster_config(spec)).baselines
+    tables["guard"] = tables["guard"] | {
+        "disabled_rules": list(names.values()),
+        "baseline_timeout_growth_percent": 100,
+    }
+    plugins = {"rules": [f"lab.py:{name}" for name in names], "baseline": "lab.py:Baseline"}
+    spec = build_spec(tmp_path, BUILTIN_PLUGINS.format(**asdict(baseline)), plugins, **tables)
+    rows = list_rows(spec, tmp_path / "plugins")
+    for row in rows:
+        row.rules = tuple(sorted(names.get(rule, rule) for rule in row.rules))
+    assert rows == expected
 
 
 COUNTING_PLUGINS = """
@@ -168,7 +275,8 @@ def test_results_of_others_run_no_code_without_consent(tmp_path, monkeypatch):
     monkeypatch.setenv(CONSENT_VARIABLE, "")
     for command in ("check", "trace", "report"):
         run_gact(command, output)
-    assert CONSENT_VARIABLE in check_run(output / "advised").promises["ChecksNothing"].note
+    promises = check_run(output / "advised").promises
+    assert all(CONSENT_VARIABLE in promises[name].note for name in ("ChecksNothing", "envelope"))
     (tmp_path / "stored.toml").write_text(format_experiment(spec))
     rerun = "run", tmp_path / "stored.toml", "--runtime", "sim", "-o", tmp_path / "again"
     for arguments in (("replay", output), rerun):

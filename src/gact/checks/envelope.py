@@ -3,15 +3,21 @@
 import numpy as np
 
 from gact.checks.findings import Findings
-from gact.checks.guard.hints import describe_illegal_hint, describe_wrong_rejection, parse_hint
+from gact.checks.guard.hints import (
+    DECODER_RULES,
+    describe_illegal_hint,
+    describe_wrong_rejection,
+    parse_hint,
+)
+from gact.checks.guard.plugin_rules import PluginRuleChecker
 from gact.checks.guard.rules import HintRules
-from gact.checks.scanning.decisions import Case, Decisions, list_advised_fields
+from gact.checks.scanning.decisions import Case, Decisions
 from gact.evidence.entries import HintRecord
 from gact.evidence.manifest import Manifest
+from gact.spec.plugins.consent import describe_missing_consent
 from gact.spec.plugins.table import get_plugin_name
 
 _OTHER_CHECKERS_RULES = frozenset(("late", "timeout-near-round-time"))
-_DECODER_RULES = frozenset(("malformed", "unknown-field", "size"))
 
 
 class EnvelopeChecker:
@@ -19,11 +25,19 @@ class EnvelopeChecker:
         self._protocol = manifest.get_protocol()
         self._rules = HintRules(manifest.spec)
         self._findings = findings
-        # A replay repeats the verdicts of a plug-in's rule.
-        names = list(map(get_plugin_name, manifest.spec.plugins.rules))
+        spec = manifest.spec
+        names = list(map(get_plugin_name, spec.plugins.rules)) if spec.guard.level == "full" else []
         self._unchecked_rules = _OTHER_CHECKERS_RULES.union(names, ["rule-error"] * bool(names))
+        self._plugin_checker = None
+        if names and spec.advisor.kind != "none":
+            if problem := describe_missing_consent(spec.plugins):
+                findings.note = f"the rules {', '.join(names)} were not evaluated again: {problem}"
+            else:
+                self._plugin_checker = PluginRuleChecker(manifest, findings)
 
     def check_decisions(self, decisions: Decisions) -> None:
+        if self._plugin_checker is not None:
+            self._plugin_checker.check_decisions(decisions)
         for case in decisions.cases:
             self._findings.checked_count += case.evaluation_count * len(case.outcome.hints)
             accepted: dict[bytes, None] = {}
@@ -35,7 +49,7 @@ class EnvelopeChecker:
             for raw in accepted:
                 self._check_accepted_hint(decisions, case, raw)
             is_held = case.hint_in_force and case.hint_in_force not in accepted
-            if is_held and list_advised_fields(case.outcome):
+            if is_held and case.outcome.list_advised_fields():
                 self._check_accepted_hint(decisions, case, case.hint_in_force, ignored_rule="rate")
 
     def _check_accepted_hint(
@@ -52,7 +66,7 @@ class EnvelopeChecker:
     def _check_rejected_hint(self, decisions: Decisions, case: Case, record: HintRecord) -> None:
         rules, hint = set(record.rules) - self._unchecked_rules, parse_hint(record.raw)
         may_be_prefix = len(record.raw) >= self._protocol.traced_prefix_bytes
-        if not hint or (may_be_prefix and rules & _DECODER_RULES):
+        if not hint or (may_be_prefix and rules & DECODER_RULES):
             return
         rules -= dict(self._rules.match_hint(decisions, case, hint, np.all)).keys()
         for rule in sorted(rules):

@@ -1,10 +1,21 @@
 """`trace`: each parameter in force is a baseline value or comes from a traced, applied hint."""
 
 from collections.abc import Container, Iterator
+from typing import Any
 
 from gact.checks.findings import Findings
 from gact.checks.guard.hints import parse_hint
-from gact.checks.scanning.decisions import Case, Decisions, list_advised_fields
+from gact.checks.scanning.decisions import Case, Decisions
+from gact.core.hint_fields import (
+    BATCH_LIMIT,
+    HINT_FIELDS,
+    LEADER_ORDER,
+    NUMBER_FIELDS,
+    TIMEOUT,
+    AnyHintField,
+    NumberField,
+)
+from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
 
 
@@ -12,15 +23,14 @@ class TraceChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
         self._protocol = protocol = manifest.get_protocol()
-        self._timeouts_ms: Container[int] = protocol.baseline_timeouts_ms
-        self._batch_limits: Container[int] = protocol.baseline_batch_limits
-        if manifest.spec.plugins.baseline is not None:
-            guard = manifest.spec.guard
-            self._timeouts_ms = range(
-                guard.timeout_envelope_ms[0], guard.timeout_envelope_ms[1] + 1
-            )
-            max_limit = max(protocol.baseline_batch_limits)
-            self._batch_limits = range(guard.batch_limit_envelope[0], max_limit + 1)
+        spec = manifest.spec
+        values = spec.guard.build_baseline_values(spec.cluster.base_timeout_ms)
+        self._baselines: dict[str, Container[int]] = {name: (values[name],) for name in values}
+        self._baselines[TIMEOUT.name] = protocol.baseline_timeouts_ms
+        self._baselines[BATCH_LIMIT.name] = protocol.baseline_batch_limits
+        if spec.plugins.baseline is not None:
+            for name, (minimum, maximum) in spec.guard.build_baseline_ranges().items():
+                self._baselines[name] = range(minimum, maximum + 1)
 
     def check_decisions(self, decisions: Decisions) -> None:
         self._findings.checked_count += len(decisions.rows)
@@ -30,10 +40,9 @@ class TraceChecker:
 
     def _find_baseline_problems(self, case: Case) -> Iterator[str]:
         observation, outcome, protocol = case.observation, case.outcome, self._protocol
-        if outcome.baseline_timeout_ms not in self._timeouts_ms:
-            yield f"traced {outcome.baseline_timeout_ms} ms, which is not a baseline timeout"
-        if outcome.baseline_batch_limit not in self._batch_limits:
-            yield f"traced {outcome.baseline_batch_limit}, which is not a baseline batch limit"
+        for field in NUMBER_FIELDS:
+            if (value := getattr(outcome, field.baseline_name)) not in self._baselines[field.name]:
+                yield f"traced {value}, which is not a baseline {field.noun}"
         if not observation.is_leader_advised and observation.leader != (
             protocol.get_baseline_leader(protocol.get_view(observation.round))
         ):
@@ -50,21 +59,26 @@ def _find_hint_problems(case: Case) -> Iterator[str]:
         yield "traced rule names that contradict a hint's verdict"
     if outcome.window_bytes != outcome.baseline_window_bytes and "batch_limit" not in hint:
         yield "has a window_bytes other than the baseline's without an advised batch_limit"
-    is_extension_shortened = "cost-budget" in outcome.limits and (
-        outcome.baseline_timeout_ms < outcome.timeout_ms < hint.get("timeout_ms", 0)
-    )
-    is_from_hint = {
-        "timeout_ms": outcome.timeout_ms == hint.get("timeout_ms") or is_extension_shortened,
-        "batch_limit": outcome.batch_limit == hint.get("batch_limit"),
-        "leader_order": outcome.nominee in hint.get("leader_order", ()),
-        "peers": bool(outcome.peers) and set(outcome.peers).issubset(hint.get("peers", ())),
-    }
-    for name in list_advised_fields(outcome):
-        if not is_from_hint[name]:
+    is_unlimited = not outcome.limits and any(item.verdict == "applied" for item in outcome.hints)
+    for field in HINT_FIELDS:
+        name, advised = field.name, hint.get(field.name)
+        if advised is not None and _is_in_force(outcome, field, advised):
+            continue
+        if getattr(outcome, field.parameter) != outcome.get_baseline_value(field):
             yield f"has a value for {name} that is neither the baseline nor an applied hint's"
-    if not outcome.limits and any(record.verdict == "applied" for record in outcome.hints):
         # The current leader is never nominated.
-        is_from_hint["leader_order"] |= {*hint.get("leader_order", ())} == {case.observation.leader}
-        for name, is_in_force in is_from_hint.items():
-            if hint.get(name) and not is_in_force:
-                yield f"applied a hint, but withheld its {name} without a traced limit"
+        is_void = field is LEADER_ORDER and {*(advised or ())} == {case.observation.leader}
+        if is_unlimited and advised not in (None, []) and not is_void:
+            yield f"applied a hint, but withheld its {name} without a traced limit"
+
+
+def _is_in_force(outcome: RecordedOutcome, field: AnyHintField, advised: Any) -> bool:
+    if not isinstance(field, NumberField):
+        nodes = outcome.get_nodes(field)
+        return bool(nodes) and set(nodes).issubset(advised)
+    is_extension_shortened = (
+        field is TIMEOUT
+        and "cost-budget" in outcome.limits
+        and outcome.baseline_timeout_ms < outcome.timeout_ms < advised
+    )
+    return bool(getattr(outcome, field.name) == advised or is_extension_shortened)

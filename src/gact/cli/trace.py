@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from gact.cli.options import ExperimentArgument
+from gact.core.hint_fields import NUMBER_FIELDS
 from gact.errors import InputError
 
 TraceFormat = StrEnum("TraceFormat", "table jsonl parquet")
@@ -23,8 +24,7 @@ _TABLE_COLUMNS = (
     "rules",
     "mode",
     "mode_reason",
-    "timeout_ms",
-    "batch_limit",
+    *(field.name for field in NUMBER_FIELDS),
     "leader",
     "nominee",
     "excess_count",

@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec import Struct
 
+from gact.core.structs import add_hint_attributes, list_trace_attributes
 from gact.core.waits import WaitCounts
 
 UNLIMITED_BYTES = 1 << 40
@@ -77,6 +78,7 @@ class NodeObservation(Struct, frozen=True, array_like=True, gc=False):
     recent_voters: bytes = b""  # the signers of the known QCs of the last VOTER_ROUND_COUNT rounds
 
 
+@add_hint_attributes(lambda field: list_trace_attributes(field)[:1])
 class Parameters(Struct, frozen=True, gc=False):
     """The values in force until the next evaluation. Only the guard constructs them.
 

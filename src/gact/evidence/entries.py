@@ -10,6 +10,9 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct, msgpack
 
+from gact.core.hint_fields import HINT_FIELDS, AnyHintField, NumberField
+from gact.core.structs import add_hint_attributes, list_trace_attributes
+
 Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 HintStatus = Literal["applied", "rejected", "shadow_accepted", "superseded"]
 NO_WINDOW_BYTES = 1 << 40
@@ -65,6 +68,7 @@ class HintRecord(Stored, frozen=True):
     rules: tuple[str, ...]
 
 
+@add_hint_attributes(lambda field: list_trace_attributes(field, Integer))
 class RecordedOutcome(Stored, frozen=True, tag=3):
     """What an evaluation decided. Value: the observation's `previous_round_us`."""
 
@@ -89,6 +93,24 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     def get_expiry_ms(self) -> int:
         """Return the time after which the node gives up the view by itself."""
         return max(self.timeout_ms, self.binding_timeout_ms)
+
+    def get_baseline_value(self, field: AnyHintField) -> object:
+        return (
+            getattr(self, field.baseline_name) if isinstance(field, NumberField) else field.baseline
+        )
+
+    def get_nodes(self, field: AnyHintField) -> tuple[int, ...]:
+        """Return the nodes of a list field that are in force."""
+        value = getattr(self, field.parameter)
+        return () if value == field.baseline else value if isinstance(value, tuple) else (value,)
+
+    def list_advised_fields(self) -> list[AnyHintField]:
+        """Return the hint fields whose parameter in force differs from the baseline."""
+        return [
+            field
+            for field in HINT_FIELDS
+            if getattr(self, field.parameter) != self.get_baseline_value(field)
+        ]
 
 
 class BlockHeader(Stored, frozen=True):

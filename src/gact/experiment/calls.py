@@ -16,10 +16,12 @@ from gact.advisors.observation_log import get_log_path, read_observations
 from gact.arrays import FloatArray, IntArray
 from gact.checks.guard.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
 from gact.checks.metrics.latency import Latencies
+from gact.core.hint import Hint
+from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
 from gact.evidence.manifest import Manifest
 from gact.experiment.reward import compute_default_reward
 from gact.guard.hint_compaction import compact_hint
-from gact.guard.hints import Hint, decode_hint
+from gact.guard.hints import decode_hint
 from gact.load.outcomes import read_request_outcomes
 from gact.transport.client_status import ClientStatus
 
@@ -51,14 +53,15 @@ _OBSERVATION_SCHEMA: dict[str, Any] = {
 _ANSWER_SCHEMA: dict[str, Any] = {
     "hints": _TEXTS,
     **dict.fromkeys(("hint_count", "answer_latency_us"), pl.Int64),
-    **dict.fromkeys(("hint_timeout_ms", "hint_batch_limit"), pl.Int64),
-    **dict.fromkeys(("hint_leader_order", "hint_peers"), _INTEGERS),
+    **{f"hint_{field.name}": pl.Int64 for field in NUMBER_FIELDS},
+    **{f"hint_{field.name}": _INTEGERS for field in NODE_LIST_FIELDS},
 }
 _VERDICTS = ("applied", "rejected", "shadow_accepted", "superseded")
+_APPLIED_COLUMNS = [f"applied_{field.name}" for field in NUMBER_FIELDS]
 _GUARD_SCHEMA: dict[str, Any] = {
     **{f"{verdict}_count": pl.Int64 for verdict in _VERDICTS},
     **dict.fromkeys(("rejection_rules", "limits"), _TEXTS),
-    **dict.fromkeys(("applied_timeout_ms", "applied_batch_limit"), pl.Int64),
+    **dict.fromkeys(_APPLIED_COLUMNS, pl.Int64),
 }
 
 
@@ -159,7 +162,7 @@ def _list_decisions(
         for hint in set(map(identify_hint, set(answer.lines))):
             calls_by_hint[hint].append(index)
     verdicts, rules, limits = ([Counter[str]() for _ in answers] for _ in range(3))
-    parameters = [Counter[tuple[int, int]]() for _ in answers]
+    parameters = [Counter[tuple[int, ...]]() for _ in answers]
     for group in iterate_evaluation_groups(run_directory, manifest, arrival_bounds_us=times_us):
         outcome = group.outcome
         latest_index = int(times_us.searchsorted(group.arrival_us, "right")) - 1
@@ -170,17 +173,17 @@ def _list_decisions(
             rules[index].update(record.rules)
             if record.verdict == "applied":
                 limits[index].update(outcome.limits)
-                parameters[index][outcome.timeout_ms, outcome.batch_limit] += len(group.nodes)
+                values = tuple([getattr(outcome, field.name) for field in NUMBER_FIELDS])
+                parameters[index][values] += len(group.nodes)
     rows = []
     for index, counts in enumerate(parameters):
-        timeout_ms, batch_limit = counts.most_common(1)[0][0] if counts else (None, None)
+        values = counts.most_common(1)[0][0] if counts else ()
         rows.append(
             {
                 **{f"{verdict}_count": verdicts[index][verdict] for verdict in _VERDICTS},
                 "rejection_rules": sorted(rules[index]),
                 "limits": sorted(limits[index]),
-                "applied_timeout_ms": timeout_ms,
-                "applied_batch_limit": batch_limit,
+                **dict(zip(_APPLIED_COLUMNS, values, strict=False)),
             }
         )
     return rows

@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 
 from gact.checks.guard.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
-from gact.checks.scanning.decisions import list_advised_fields
+from gact.core.hint_fields import NumberField
 from gact.evidence.manifest import read_manifest
 from gact.explain.masks import HintSet
 from gact.explain.results import View
@@ -73,14 +73,14 @@ class Activity:
         nodes = group.nodes[self._is_selected[group.nodes]]
         if not len(nodes):
             return
-        values = {
-            "timeout_ms": (outcome.timeout_ms, outcome.baseline_timeout_ms),
-            "batch_limit": (outcome.batch_limit, outcome.baseline_batch_limit),
-            "leader_order": (outcome.nominee, 0),
-            "peers": (next(iter(outcome.peers), 0), 0),
-        }
-        for name in self.value_counts.keys() & list_advised_fields(outcome):
-            self.value_counts[name][values[name]] += len(nodes)
+        for field in outcome.list_advised_fields():
+            if (counts := self.value_counts.get(field.name)) is None:
+                continue
+            if isinstance(field, NumberField):
+                pair = getattr(outcome, field.name), getattr(outcome, field.baseline_name)
+            else:
+                pair = outcome.get_nodes(field)[0], 0
+            counts[pair] += len(nodes)
         for rule in {*outcome.limits, *(rule for hint in outcome.hints for rule in hint.rules)}:
             self.rule_counts[rule] += len(nodes)
         if outcome.mode == "baseline" and (switched := nodes[self._was_advised[nodes]].tolist()):

@@ -1,23 +1,21 @@
 """Removes hints by field, node and time."""
 
 from collections import defaultdict
-from typing import NamedTuple, get_args
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.core.parameters import Parameters
-from gact.guard.hints import Hint, ReceivedHint, decode_hint
-from gact.guard.policy import build_policy
-from gact.guard.records import Bounds
-from gact.guard.rules import match_builtin_rules
+from gact.core.hint import Hint
+from gact.core.hint_fields import HINT_FIELD_NAMES
+from gact.guard.envelopes import build_envelopes, match_envelopes
+from gact.guard.hints import decode_hint
 from gact.spec.advisor import HintField
-from gact.spec.experiment import ExperimentSpec, build_cluster_config
-from gact.spec.guard import FIXED_RULES
+from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 
-FIELDS: tuple[HintField, ...] = get_args(HintField)
+FIELDS: tuple[HintField, ...] = HINT_FIELD_NAMES
 
 
 class HintSet(Struct, frozen=True):
@@ -41,12 +39,12 @@ class HintFilter:
     """Applies a mask to answers, and records which parts of its set the advisor used.
 
     A hint that has lost all its fields is still sent. Its nodes then have the baseline's values and
-    stay in advised mode, so a later hint does not have to earn the success streak again.
+    stay in advised mode, so a later hint does not have to complete the success streak again.
     """
 
     def __init__(self, spec: ExperimentSpec, mask: Mask) -> None:
         self._spec = spec
-        self._policy = build_policy(spec.guard, build_cluster_config(spec))
+        self._envelopes = build_envelopes(spec.guard, spec.cluster.node_count)
         self._set, self._keeps_set = mask
         self._used_fields: set[HintField] = set()
         self._used_seconds: set[int] = set()
@@ -78,8 +76,7 @@ class HintFilter:
         return sorted(map(frozenset, groups.values()), key=len, reverse=True)
 
     def _filter_line(self, time_us: int, line: bytes) -> list[bytes]:
-        received = decode_hint(line)
-        if (hint := received.hint) is None or self._violates_envelope(received):
+        if (hint := decode_hint(line).hint) is None or match_envelopes(self._envelopes, hint):
             return [line]  # with fewer fields, the guards might accept it
         if not (targets := self._resolve_targets(hint)):
             return [line]
@@ -101,10 +98,6 @@ class HintFilter:
                     masked = replace(masked, nodes=format_node_set(nodes))
                 lines.append(line if masked == hint else msgspec.json.encode(masked))
         return lines
-
-    def _violates_envelope(self, received: ReceivedHint) -> bool:
-        rules = match_builtin_rules(self._policy, received, Parameters(0, 0, 0, ()), Bounds(0, 0))
-        return any(name in FIXED_RULES for name in rules)
 
     def _resolve_targets(self, hint: Hint) -> frozenset[int]:
         """Return no node if `hint.nodes` is invalid."""

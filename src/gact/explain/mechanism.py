@@ -4,6 +4,13 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from statistics import fmean, median
 
+from gact.core.hint_fields import (
+    HINT_FIELDS,
+    LEADER_ORDER,
+    NUMBER_FIELDS,
+    AnyHintField,
+    NumberField,
+)
 from gact.explain.activity import Activity
 from gact.explain.results import Mechanism, View
 from gact.spec.experiment import ExperimentSpec
@@ -19,20 +26,18 @@ _ALARMS = (
     "session-omitted",
     "pending-too-old",
 )
-_RULES_BY_USE = {
-    "longer timeout": ("timeout-envelope", "cost-budget", "timeout-hold"),
+_RULES_BY_USE = {  # other than the envelope
+    "longer timeout": ("cost-budget", "timeout-hold"),
     "shorter timeout": (
-        "timeout-envelope",
         "timeout-near-round-time",
         "timeout-short-for-batch",
         "early-timeout-quorum",
         "cost-budget",
         "premature-timeout",
     ),
-    "larger batch limit": ("batch-envelope", "timeout-short-for-batch", "congestion-window"),
-    "smaller batch limit": ("batch-envelope", "batch-below-load", "cost-budget", "pending-too-old"),
+    "larger batch limit": ("timeout-short-for-batch", "congestion-window"),
+    "smaller batch limit": ("batch-below-load", "cost-budget", "pending-too-old"),
     "leader": (
-        "leader-order-envelope",
         "recent-leader",
         "advised-leader-timeout",
         "cost-budget",
@@ -40,7 +45,7 @@ _RULES_BY_USE = {
         "advised-leader-slow",
         "session-omitted",
     ),
-    "peer": ("peers-envelope", "peer-slots", "cost-budget"),
+    "peer": ("peer-slots", "cost-budget"),
 }
 
 
@@ -49,9 +54,11 @@ def build_mechanism(spec: ExperimentSpec, advised: Activity, control: Activity) 
         limit_ms = _SLOW_FACTOR * median(usual_ms)
         for view in (*advised.views, *control.views):
             view.is_slow = not view.has_failed and view.duration_ms > limit_ms
-    uses = dict(_describe_uses(advised))
+    uses = [(field, *use) for field in HINT_FIELDS for use in _describe_uses(advised, field)]
     rules = {
-        name: _describe_rule(spec, advised, name) for use in uses for name in _RULES_BY_USE[use]
+        name: _describe_rule(spec, advised, name)
+        for field, use, _ in uses
+        for name in (field.rule, *_RULES_BY_USE.get(use, ()))
     }
     affected = [view for view in advised.views if view.has_failed or view.is_slow]
     longest = sorted(affected, key=lambda view: view.duration_ms)[-_MAX_VIEW_COUNT:]
@@ -59,7 +66,7 @@ def build_mechanism(spec: ExperimentSpec, advised: Activity, control: Activity) 
         views=tuple(sorted(longest, key=lambda view: view.view)),
         rules=rules,
         description=(
-            *uses.values(),
+            *(sentence for _, _, sentence in uses),
             f"In the advised run, {_describe_progress(advised)}.",
             f"In the control, {_describe_progress(control)}.",
             *_describe_advised_leaders(spec, advised),
@@ -68,29 +75,24 @@ def build_mechanism(spec: ExperimentSpec, advised: Activity, control: Activity) 
     )
 
 
-def _describe_uses(activity: Activity) -> Iterator[tuple[str, str]]:
-    """Yield each key of `_RULES_BY_USE` that took effect, with its commonest values."""
-    for name, counts in activity.value_counts.items():
-        if name in ("leader_order", "peers"):
-            use, role = (
-                ("leader", "nominees") if name == "leader_order" else ("peer", "first peers")
+def _describe_uses(activity: Activity, field: AnyHintField) -> Iterator[tuple[str, str]]:
+    """Yield each use of `field` that took effect, with its commonest values."""
+    counts = activity.value_counts.get(field.name, Counter())
+    if not isinstance(field, NumberField):
+        role = "nominees" if field is LEADER_ORDER else f"first {field.noun}s"
+        if nodes := ", ".join(str(node) for (node, _), _ in counts.most_common(5)):
+            yield field.noun, f"The commonest advised {role} were the nodes {nodes}."
+        return
+    unit = "ms" if field.unit == "milliseconds" else field.unit
+    for is_higher, comparative in enumerate(field.comparatives):
+        use = f"{comparative} {field.noun}"
+        pairs = Counter({pair: counts[pair] for pair in counts if (pair[0] > pair[1]) == is_higher})
+        for (value, baseline), _ in pairs.most_common(1):
+            yield (
+                use,
+                f"A {use} was in force in {pairs.total():,} evaluations, most often "
+                f"{value:,} {unit} against the baseline's {baseline:,}.",
             )
-            if nodes := ", ".join(str(node) for (node, _), _ in counts.most_common(5)):
-                yield use, f"The commonest advised {role} were the nodes {nodes}."
-            continue
-        unit, uses = " ms", ("shorter timeout", "longer timeout")
-        if name == "batch_limit":
-            unit, uses = " commands", ("smaller batch limit", "larger batch limit")
-        for is_higher, use in enumerate(uses):
-            pairs = Counter(
-                {pair: counts[pair] for pair in counts if (pair[0] > pair[1]) == is_higher}
-            )
-            for (value, baseline), _ in pairs.most_common(1):
-                yield (
-                    use,
-                    f"A {use} was in force in {pairs.total():,} evaluations, most often "
-                    f"{value:,}{unit} against the baseline's {baseline:,}.",
-                )
 
 
 def _describe_rule(spec: ExperimentSpec, activity: Activity, name: str) -> str:
@@ -104,10 +106,7 @@ def _describe_rule(spec: ExperimentSpec, activity: Activity, name: str) -> str:
         return f"made {count} of the nodes fall back" if count else "raised no alarm"
     if count := activity.rule_counts[name]:
         return f"rejected or limited hints in {count:,} evaluations, and let the others through"
-    bounds = {
-        "timeout-envelope": guard.timeout_envelope_ms,
-        "batch-envelope": guard.batch_limit_envelope,
-    }
+    bounds = {field.rule: getattr(guard, field.envelope_key) for field in NUMBER_FIELDS}
     return "let every hint through" + (f": {list(bounds[name])}" if name in bounds else "")
 
 

@@ -9,14 +9,12 @@ from bisect import bisect_left
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.core.config import NO_NODE
+from gact.core.facts import Facts, RoundSample
 from gact.core.parameters import Parameters
 from gact.core.views import VIEW_ROUND_COUNT
-from gact.guard.facts import Facts
-from gact.guard.policy import Policy
 from gact.guard.window import (
     OCTAVE_STEP_COUNT,
-    RoundSample,
+    WindowLimits,
     WindowState,
     advance_window,
     compute_window_bytes,
@@ -48,63 +46,98 @@ class BaselineState(Struct, frozen=True, gc=False):
     delay_exponent: int = 0  # a lower bound for `timeout_exponent`, until the next fast round
 
 
-def advance_baseline(
-    policy: Policy, state: BaselineState, facts: Facts, has_committed: bool
-) -> BaselineState:
-    """Back off per failed view, not per timer expiry: an outage without a quorum adds nothing."""
-    exponent, window = state.timeout_exponent, state.window
-    if facts.round_sample is not None:
-        timeout_ms = _get_timeout_ms(policy, state)
-        window = advance_window(policy.window, window, facts.round_sample, timeout_ms)
-    age = state.window_age if window is state.window else 0
-    is_first_round = facts.round % VIEW_ROUND_COUNT == 1
-    view, failure_count, delay_exponent = ViewProgress(), state.failure_count, state.delay_exponent
-    if has_committed and facts.trigger != "tc" and _has_slack(policy, exponent, window, facts):
-        exponent -= 1
-    if facts.trigger == "tc":
-        age = min(age + 1, _MAX_WINDOW_AGE)
-        if age == _MAX_WINDOW_AGE:
-            window = WindowState(window.step)
-        max_exponent, step_count = len(policy.baseline_timeouts_ms) - 1, 1
-        if state.view.expiry_count == _LONG_VIEW_EXPIRY_COUNT and facts.failed_view_count > 1:
-            step_count = max_exponent
-        elif _is_timeout_too_short(state, facts):
-            step_count, delay_exponent = _SLOW_VIEW_STEP_COUNT, max_exponent
-        exponent = min(max(exponent + step_count, facts.failed_view_count), max_exponent)
-        failure_count = min(failure_count + 1, VIEW_ROUND_COUNT)
-    elif facts.trigger == "qc" and is_first_round:
-        failure_count, delay_exponent = 0, delay_exponent + _DELAY_STEP_COUNT
-        exponent = _revoke_backoff(policy, window.samples, exponent)
-    else:
-        view = _advance_view(policy, state.view, facts)
-    # Rounds that are slow at any block size lengthen the timeout before a view fails.
-    delay_ms = estimate_delay_ms(policy.window, window.samples)
-    delay_exponent = _limit_exponent(policy, delay_ms, delay_exponent)
-    return BaselineState(exponent, window, is_first_round, age, view, failure_count, delay_exponent)
+class BuiltinBaseline(Struct, frozen=True):
+    timeouts_ms: tuple[int, ...]  # by backoff exponent
+    window: WindowLimits
+    initial_state = BaselineState()
 
+    def advance_state(self, state: BaselineState, facts: Facts) -> BaselineState:
+        """Back off per failed view, not per expiry: an outage without a quorum adds nothing."""
+        exponent, window = state.timeout_exponent, state.window
+        if facts.round_sample is not None:
+            timeout_ms = self._get_timeout_ms(state)
+            window = advance_window(self.window, window, facts.round_sample, timeout_ms)
+        age = state.window_age if window is state.window else 0
+        is_first_round = facts.round % VIEW_ROUND_COUNT == 1
+        view, failure_count, delay_exponent = (
+            ViewProgress(),
+            state.failure_count,
+            state.delay_exponent,
+        )
+        if (
+            facts.has_committed
+            and facts.trigger != "tc"
+            and self._has_slack(exponent, window, facts)
+        ):
+            exponent -= 1
+        if facts.trigger == "tc":
+            age = min(age + 1, _MAX_WINDOW_AGE)
+            if age == _MAX_WINDOW_AGE:
+                window = WindowState(window.step)
+            max_exponent, step_count = len(self.timeouts_ms) - 1, 1
+            if state.view.expiry_count == _LONG_VIEW_EXPIRY_COUNT and facts.failed_view_count > 1:
+                step_count = max_exponent
+            elif _is_timeout_too_short(state, facts):
+                step_count, delay_exponent = _SLOW_VIEW_STEP_COUNT, max_exponent
+            exponent = min(max(exponent + step_count, facts.failed_view_count), max_exponent)
+            failure_count = min(failure_count + 1, VIEW_ROUND_COUNT)
+        elif facts.trigger == "qc" and is_first_round:
+            failure_count, delay_exponent = 0, delay_exponent + _DELAY_STEP_COUNT
+            exponent = self._revoke_backoff(window.samples, exponent)
+        else:
+            view = self._advance_view(state.view, facts)
+        # Rounds that are slow at any block size lengthen the timeout before a view fails.
+        delay_ms = estimate_delay_ms(self.window, window.samples)
+        delay_exponent = self._limit_exponent(delay_ms, delay_exponent)
+        return BaselineState(
+            exponent, window, is_first_round, age, view, failure_count, delay_exponent
+        )
 
-def get_baseline_parameters(policy: Policy, state: BaselineState) -> Parameters:
-    return Parameters(
-        timeout_ms=_get_timeout_ms(policy, state),
-        batch_limit=policy.baseline_batch_limit,
-        nominee=NO_NODE,
-        peers=(),
-        window_bytes=compute_window_bytes(policy.window, state.window, state.is_first_round),
-    )
+    def get_parameters(self, state: BaselineState, default: Parameters) -> dict[str, int]:
+        return {
+            "timeout_ms": self._get_timeout_ms(state),
+            "window_bytes": compute_window_bytes(self.window, state.window, state.is_first_round),
+        }
 
+    def _get_timeout_ms(self, state: BaselineState) -> int:
+        return self.timeouts_ms[max(state.timeout_exponent, state.delay_exponent)]
 
-def _get_timeout_ms(policy: Policy, state: BaselineState) -> int:
-    return policy.baseline_timeouts_ms[max(state.timeout_exponent, state.delay_exponent)]
+    def _advance_view(self, view: ViewProgress, facts: Facts) -> ViewProgress:
+        if facts.trigger == "timeout" or view.expiry_count:
+            count = min(view.expiry_count + (facts.trigger == "timeout"), _LONG_VIEW_EXPIRY_COUNT)
+            return replace(view, expiry_count=count, is_late=view.expiry_count > 0)
+        sample = facts.round_sample
+        if sample is not None and sample.duration_ms > self.window.fast_round_ms:
+            return ViewProgress(view.slow_round_count + 1)
+        return view
 
+    def _revoke_backoff(self, samples: tuple[RoundSample, ...], exponent: int) -> int:
+        """The last view refutes longer rounds before it, if its blocks were about as large."""
+        latest = samples[-VIEW_ROUND_COUNT:]
+        round_ms = max([sample.duration_ms for sample in latest], default=0)
+        steps = [sample.size_step for sample in samples if sample.duration_ms > round_ms]
+        if steps and max(steps) <= max(sample.size_step for sample in latest) + OCTAVE_STEP_COUNT:
+            return self._limit_exponent(round_ms, exponent)
+        return exponent
 
-def _advance_view(policy: Policy, view: ViewProgress, facts: Facts) -> ViewProgress:
-    if facts.trigger == "timeout" or view.expiry_count:
-        count = min(view.expiry_count + (facts.trigger == "timeout"), _LONG_VIEW_EXPIRY_COUNT)
-        return replace(view, expiry_count=count, is_late=view.expiry_count > 0)
-    sample = facts.round_sample
-    if sample is not None and sample.duration_ms > policy.window.fast_round_ms:
-        return ViewProgress(view.slow_round_count + 1)
-    return view
+    def _has_slack(self, exponent: int, window: WindowState, facts: Facts) -> bool:
+        """Whether recent rounds fit into two thirds of the next lower timeout.
+
+        Empty blocks between large ones commit quickly, so one fast round shows nothing.
+        """
+        if exponent == 0:
+            return False
+        round_ms = max([facts.slow_round_ms, *(sample.duration_ms for sample in window.samples)])
+        is_fast = round_ms <= self.window.fast_round_ms
+        return is_fast or 3 * round_ms <= 2 * self.timeouts_ms[exponent - 1]
+
+    def _limit_exponent(self, round_ms: int, exponent: int) -> int:
+        """Return `exponent`, or a lower one that suffices for rounds of `round_ms`."""
+        if round_ms <= self.window.fast_round_ms:
+            return 0
+        timeouts_ms = self.timeouts_ms
+        max_exponent = min(exponent, len(timeouts_ms) - 1)
+        return bisect_left(timeouts_ms, _TIMEOUT_ROUND_COUNT * round_ms, hi=max_exponent)
 
 
 def _is_timeout_too_short(state: BaselineState, facts: Facts) -> bool:
@@ -120,34 +153,3 @@ def _is_timeout_too_short(state: BaselineState, facts: Facts) -> bool:
     )
     confirmation_count = state.failure_count + (state.view.is_late or is_large)
     return facts.has_failed_view_block and confirmation_count > state.view.slow_round_count
-
-
-def _revoke_backoff(policy: Policy, samples: tuple[RoundSample, ...], exponent: int) -> int:
-    """The last view refutes longer rounds before it, if it had a block about as large as theirs."""
-    latest = samples[-VIEW_ROUND_COUNT:]
-    round_ms = max([sample.duration_ms for sample in latest], default=0)
-    steps = [sample.size_step for sample in samples if sample.duration_ms > round_ms]
-    if steps and max(steps) <= max(sample.size_step for sample in latest) + OCTAVE_STEP_COUNT:
-        return _limit_exponent(policy, round_ms, exponent)
-    return exponent
-
-
-def _has_slack(policy: Policy, exponent: int, window: WindowState, facts: Facts) -> bool:
-    """Whether recent rounds fit into two thirds of the next lower timeout.
-
-    Empty blocks between large ones commit quickly, so one fast round shows nothing.
-    """
-    if exponent == 0:
-        return False
-    round_ms = max([facts.slow_round_ms, *(sample.duration_ms for sample in window.samples)])
-    is_fast = round_ms <= policy.window.fast_round_ms
-    return is_fast or 3 * round_ms <= 2 * policy.baseline_timeouts_ms[exponent - 1]
-
-
-def _limit_exponent(policy: Policy, round_ms: int, exponent: int) -> int:
-    """Return `exponent`, or a lower one that suffices for rounds of `round_ms`."""
-    if round_ms <= policy.window.fast_round_ms:
-        return 0
-    timeouts_ms = policy.baseline_timeouts_ms
-    max_exponent = min(exponent, len(timeouts_ms) - 1)
-    return bisect_left(timeouts_ms, _TIMEOUT_ROUND_COUNT * round_ms, hi=max_exponent)

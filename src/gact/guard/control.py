@@ -1,19 +1,19 @@
 """The time-independent part of an evaluation: verdicts, mode and parameters from the facts."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from gact.core.facts import Facts
 from gact.core.parameters import Parameters
 from gact.core.views import get_view
-from gact.guard.baseline import BaselineState
-from gact.guard.facts import Facts
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockHistory
 from gact.guard.intervals import Usage
+from gact.guard.measurements import Measurement
 from gact.guard.mode import ModeState, advance_mode
 from gact.guard.monitor import detect_alarm
-from gact.guard.plugins import PluginStates
 from gact.guard.policy import Policy
 from gact.guard.records import HintDecision, HintStatus, Mode
 
@@ -25,13 +25,14 @@ _UNGUARDED = ModeState("advised", "guard-off")
 
 class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
     mode: ModeState = ModeState()
-    baseline: BaselineState = BaselineState()
+    # Those of `Policy.baselines` and of `Policy.rules`; empty before the first evaluation.
+    baseline_states: tuple[Hashable, ...] = ()
+    rule_states: tuple[Hashable, ...] = ()
     applied: ReceivedHint | None = None  # the hint in force
     observed_round: int = 0  # the highest among each evaluation's last accepted hint
     usage: Usage = Usage()
     history: BlockHistory = BlockHistory()
     is_timeout_held: bool = False  # a view timed out, and no block has committed since
-    plugins: PluginStates = ()
 
 
 class Review(Struct, frozen=True, gc=False):
@@ -42,6 +43,18 @@ class Review(Struct, frozen=True, gc=False):
     accepted_index: int  # of the last accepted hint, or -1
     observed_round: int  # of that hint, or 0
     has_rejection: bool
+
+
+def advance_baselines(
+    policy: Policy, states: tuple[Hashable, ...], facts: Facts
+) -> tuple[tuple[Hashable, ...], Parameters]:
+    """Each controller gets the result of the one before it as its default."""
+    parameters, next_states = policy.default_parameters, []
+    for index, baseline in enumerate(policy.baselines):
+        state = baseline.advance_state(states[index] if states else baseline.initial_state, facts)
+        parameters = replace(parameters, **baseline.get_parameters(state, parameters))
+        next_states.append(state)
+    return tuple(next_states), parameters
 
 
 def review_hints(
@@ -64,17 +77,19 @@ def review_hints(
     return Review(hints, rules, index, observed_round, any(rules) or bool(rate_rules))
 
 
-def is_successful(review: Review, facts: Facts) -> bool:
-    return not review.has_rejection and (review.accepted_index >= 0 or facts.has_recent_hint)
+def is_successful(review: Review, measurement: Measurement) -> bool:
+    return not review.has_rejection and (review.accepted_index >= 0 or measurement.has_recent_hint)
 
 
-def select_mode(policy: Policy, state: ControlState, review: Review, facts: Facts) -> ModeState:
+def select_mode(
+    policy: Policy, state: ControlState, review: Review, measurement: Measurement
+) -> ModeState:
     if policy.spec.level == "off":
         return _UNGUARDED if review.accepted_index >= 0 else state.mode
     was_timeout_shortened = state.usage.timeout_ms < state.usage.baseline_timeout_ms
-    alarm = detect_alarm(policy, facts, was_timeout_shortened)
-    is_counted = facts.trigger == "qc" and review.observed_round > state.observed_round
-    is_success = is_successful(review, facts)
+    alarm = detect_alarm(policy, measurement, was_timeout_shortened)
+    is_counted = measurement.facts.trigger == "qc" and review.observed_round > state.observed_round
+    is_success = is_successful(review, measurement)
     return advance_mode(policy.mode_limits, state.mode, is_success, is_counted, alarm)
 
 

@@ -3,6 +3,7 @@
 import msgspec
 from msgspec.structs import replace
 
+from gact.core.hint_fields import NODE_LIST_FIELDS
 from gact.guard.hints import TRACED_PREFIX_BYTES, ReceivedHint, decode_hint
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
@@ -26,12 +27,12 @@ def compact_hint(spec: ExperimentSpec, received: ReceivedHint) -> ReceivedHint:
         ranges = format_node_set(spec.resolve_nodes(hint.nodes))
         hint = replace(hint, nodes=min(hint.nodes, ranges, key=len))
     if spec.guard.level != "off":
-        guard, node_count = spec.guard, spec.cluster.node_count
-        leader_order = _truncate_ordering(
-            hint.leader_order, node_count, guard.max_leader_order_length
-        )
-        peers = _truncate_ordering(hint.peers, node_count, guard.max_peer_count)
-        hint = replace(hint, leader_order=leader_order, peers=peers)
+        for field in NODE_LIST_FIELDS:
+            max_length = getattr(spec.guard, field.envelope_key)
+            nodes = _truncate_ordering(
+                getattr(hint, field.name), spec.cluster.node_count, max_length
+            )
+            hint = replace(hint, **{field.name: nodes})
     return decode_hint(msgspec.json.encode(hint))
 
 

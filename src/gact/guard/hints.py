@@ -1,28 +1,16 @@
-"""The hint format and its decoder, which accepts any bytes."""
+"""The decoder of hints, which accepts any bytes."""
 
 import re
-from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 from msgspec.structs import replace
+
+from gact.core.hint import Hint
 
 MAX_HINT_BYTES = 16_384
 """Fits a list of 2,000 node ids in `nodes`, with both orderings at their default length."""
 TRACED_PREFIX_BYTES = 256
-
-_Integer = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
-
-
-class Hint(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    observed_round: _Integer
-    nodes: str | _Integer | tuple[_Integer, ...] = "all"
-    timeout_ms: _Integer | None = None
-    batch_limit: _Integer | None = None
-    leader_order: tuple[_Integer, ...] | None = None
-    peers: tuple[_Integer, ...] | None = None
-    # From the first report of `observed_round` to the advisor's call. Only the host sets it.
-    call_delay_ms: Annotated[int, Meta(ge=0, le=2**31 - 1)] = 0
 
 
 class ReceivedHint(Struct, frozen=True, cache_hash=True, array_like=True):

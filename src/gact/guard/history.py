@@ -12,7 +12,6 @@ from gact.guard.waits import Source, WaitHistory, WaitSums, add_block_waits
 
 
 class BlockHistory(Struct, frozen=True, gc=False):
-    command_counts: tuple[int, ...] = (0,)  # of the latest blocks, newest first
     sessions: SessionActivity = SessionActivity()
     waits: WaitHistory = WaitHistory()
 
@@ -30,11 +29,10 @@ def advance_history(
     policy: Policy, history: BlockHistory, usage: Usage, observation: NodeObservation
 ) -> tuple[BlockHistory, BlockEvents]:
     """`usage` describes the previous evaluation."""
-    counts, sessions, waits = history.command_counts, history.sessions, history.waits
+    sessions, waits = history.sessions, history.waits
     has_committed = observation.committed_height > usage.committed_height
     omitted_block_count, is_session_omitted, wait_sums = 0, False, None
     if has_committed:
-        counts = (observation.block_command_count, *counts[: VIEW_ROUND_COUNT - 1])
         sessions = add_block(sessions, observation.block_session_counts)
         omitted_block_count = count_omitted_blocks(sessions)
         waits = add_block_waits(waits, observation, _classify_block(policy, usage, observation))
@@ -43,7 +41,7 @@ def advance_history(
     if observation.was_previous_leader_advised and observation.round % VIEW_ROUND_COUNT == 1:
         sessions, is_session_omitted = take_omission(sessions)
     events = BlockEvents(has_committed, is_session_omitted, omitted_block_count, wait_sums)
-    return BlockHistory(counts, sessions, waits), events
+    return BlockHistory(sessions, waits), events
 
 
 def _classify_block(policy: Policy, usage: Usage, observation: NodeObservation) -> Source:

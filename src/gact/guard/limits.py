@@ -1,15 +1,19 @@
 """Derives the parameters from an accepted hint. A limit is traced, and is never a miss."""
 
 from collections.abc import Callable
+from typing import Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.core.config import NO_NODE
+from gact.core.facts import Facts
+from gact.core.hint import Hint
+from gact.core.hint_fields import BATCH_LIMIT, HINT_FIELDS, LEADER_ORDER, PEERS, TIMEOUT
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.core.views import get_view, is_reserved_view
+from gact.crypto.bitmaps import has_node
 from gact.guard.budgets import Balances, limit_extension_ms
-from gact.guard.facts import Facts
-from gact.guard.hints import Hint
 from gact.guard.policy import Policy
 from gact.spec.guard import OptionalRule
 
@@ -18,6 +22,7 @@ class Allowance(Struct, frozen=True):
     """The node's exact values. A limit reads one only if the hint needs it."""
 
     balances_us: Balances
+    recent_voters: bytes  # a bitmap
     has_failed_recently: Callable[[int], bool]  # of a nominee
 
 
@@ -35,24 +40,24 @@ def apply_hint(
     is_timeout_held: bool,
     allowance: Allowance,
 ) -> LimitedHint:
-    limiter = _Limiter(policy, facts, baseline, allowance, set(), [])
-    timeout_ms, binding_timeout_ms = limiter.limit_timeout(hint.timeout_ms, is_timeout_held)
-    batch_limit, window_bytes = limiter.limit_batch(hint.batch_limit)
-    nominee = limiter.select_nominee(hint.leader_order or ())
-    peers = limiter.limit_peers(hint.peers or ())
+    limiter = _Limiter(policy, facts, baseline, is_timeout_held, allowance, set(), [])
+    values: dict[str, Any] = {}
+    for field in HINT_FIELDS:
+        if (value := getattr(hint, field.name)) is not None:
+            limit_value = _LIMIT_METHODS.get(field.name)
+            values |= limit_value(limiter, value) if limit_value else {field.parameter: value}
     return LimitedHint(
-        Parameters(timeout_ms, batch_limit, nominee, peers, window_bytes, binding_timeout_ms),
-        tuple(sorted(limiter.limits)),
-        tuple(limiter.silent_nodes),
+        replace(baseline, **values), tuple(sorted(limiter.limits)), tuple(limiter.silent_nodes)
     )
 
 
 class _Limiter(Struct):
-    """Has a method for each field of a hint, and collects the limits that bind."""
+    """Turns advised values into parameters, by name, and collects the limits that bind."""
 
     policy: Policy
     facts: Facts
     baseline: Parameters
+    is_timeout_held: bool
     allowance: Allowance
     limits: set[str]
     silent_nodes: list[int]
@@ -66,11 +71,10 @@ class _Limiter(Struct):
     def check_budget(self, balance_us: int) -> bool:
         return self.check_limit("cost-budget", balance_us <= 0)
 
-    def limit_timeout(self, timeout_ms: int | None, is_held: bool) -> tuple[int, int]:
-        """Return the timeout and the binding timeout."""
+    def limit_timeout(self, timeout_ms: int) -> dict[str, int]:
         policy, baseline_ms = self.policy, self.baseline.timeout_ms
         balances_us = self.allowance.balances_us
-        if timeout_ms in (None, baseline_ms) or self.check_limit("timeout-hold", is_held):
+        if timeout_ms == baseline_ms or self.check_limit("timeout-hold", self.is_timeout_held):
             timeout_ms = baseline_ms
         elif timeout_ms < baseline_ms:
             if self.check_budget(balances_us.shorter_timeout):
@@ -83,22 +87,23 @@ class _Limiter(Struct):
             self.check_limit("cost-budget", allowed_ms < extension_ms)
             timeout_ms = baseline_ms + allowed_ms
         if timeout_ms == baseline_ms:
-            return timeout_ms, self.baseline.binding_timeout_ms
+            return {}
         needs_quorum = "early-timeout-quorum" in policy.enabled_rules
-        return timeout_ms, max(timeout_ms, baseline_ms) if needs_quorum else timeout_ms
+        binding_ms = max(timeout_ms, baseline_ms) if needs_quorum else timeout_ms
+        return {"timeout_ms": timeout_ms, "binding_timeout_ms": binding_ms}
 
-    def limit_batch(self, batch_limit: int | None) -> tuple[int, int]:
-        """Return the batch limit and the window."""
+    def limit_batch(self, batch_limit: int) -> dict[str, int]:
         baseline_limit, window_bytes = self.baseline.batch_limit, self.baseline.window_bytes
-        if batch_limit is None:
-            return baseline_limit, window_bytes
         if batch_limit < baseline_limit and self.check_budget(self.allowance.balances_us.batch):
             batch_limit = baseline_limit
         if "congestion-window" not in self.policy.enabled_rules:
-            return batch_limit, UNLIMITED_BYTES
+            return {"batch_limit": batch_limit, "window_bytes": UNLIMITED_BYTES}
         if self.facts.was_previous_block_full and window_bytes < self.policy.window.max_bytes:
             self.limits.add("congestion-window")
-        return batch_limit, window_bytes
+        return {"batch_limit": batch_limit}
+
+    def limit_leader_order(self, leader_order: tuple[int, ...]) -> dict[str, int]:
+        return {"nominee": self.select_nominee(leader_order)}
 
     def select_nominee(self, leader_order: tuple[int, ...]) -> int:
         leader = self.facts.leader
@@ -118,7 +123,7 @@ class _Limiter(Struct):
         """Return whether a limit withholds `node`."""
         if self.check_limit("recent-leader", node in self.facts.recent_leaders):
             return True
-        if self.check_limit("silent-nominee", not self.facts.recent_voters >> node & 1):
+        if self.check_limit("silent-nominee", not has_node(self.allowance.recent_voters, node)):
             self.silent_nodes.append(node)
             return True
         # Without the envelope, `node` may be no member.
@@ -126,9 +131,18 @@ class _Limiter(Struct):
             "failed-nominee", self.allowance.has_failed_recently(node)
         )
 
-    def limit_peers(self, peers: tuple[int, ...]) -> tuple[int, ...]:
+    def limit_peers(self, peers: tuple[int, ...]) -> dict[str, tuple[int, ...]]:
         if not peers or self.check_budget(self.allowance.balances_us.peers):
-            return ()
+            return {}
         slot_count = (min(self.policy.spec.max_peer_count, self.policy.node_count - 1) + 1) // 2
         is_too_long = self.check_limit("peer-slots", len(peers) > slot_count)
-        return peers[:slot_count] if is_too_long else peers
+        return {"peers": peers[:slot_count] if is_too_long else peers}
+
+
+_LIMIT_METHODS: dict[str, Callable[[_Limiter, Any], dict[str, Any]]] = {
+    TIMEOUT.name: _Limiter.limit_timeout,
+    BATCH_LIMIT.name: _Limiter.limit_batch,
+    LEADER_ORDER.name: _Limiter.limit_leader_order,
+    PEERS.name: _Limiter.limit_peers,
+}
+"""The value of any other field takes effect as advised."""

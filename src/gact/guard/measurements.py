@@ -10,17 +10,19 @@ from msgspec import Struct
 
 from gact.core.effects import Counters
 from gact.core.environment import Environment, Register, RoutineResult
+from gact.core.facts import Facts
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
 from gact.guard import accounting, budgets, hint_ages, waits
 from gact.guard.accounting import BalanceChanges
 from gact.guard.budgets import Balances
-from gact.guard.facts import ROUND_TIME_STEP_MS, Facts
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockEvents
 from gact.guard.intervals import METER, Interval, Readings, Usage, describe_interval
 from gact.guard.policy import Policy
 from gact.guard.window import measure_round
+
+ROUND_TIME_STEP_MS = 50
 
 # Registers of METER.
 _EVALUATION_TIME = Register("evaluation_us")
@@ -40,11 +42,13 @@ class _CoarseValues(Struct, frozen=True, gc=False):
 
 class Measurement(Struct, frozen=True):
     facts: Facts
+    is_pending_too_old: bool
+    is_session_omitted: bool
+    has_recent_hint: bool  # an earlier evaluation accepted a hint of the last round interval
     changes: BalanceChanges
     # These are local integers.
     balances_us: Balances
     previous_time_us: int  # of the previous evaluation
-    longest_round_ms: int  # among recent certified rounds; at least the round interval
 
 
 def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
@@ -82,20 +86,27 @@ def measure_interval(
         was_previous_leader_advised=observation.was_previous_leader_advised,
         was_previous_leader_seen=observation.was_previous_leader_seen,
         failed_view_count=observation.failed_view_count,
-        committed_height=observation.committed_height,
-        is_block_full=observation.is_block_full,
-        backlog_count=int(backlog_count),
-        recent_leaders=observation.recent_leaders,
-        slow_round_ms=coarse.slow_round_ms,
-        is_pending_too_old=coarse.is_pending_too_old,
-        has_recent_hint=not has_hints and observation.time_us <= environment[_RECENT_HINT_END],
         has_failed_view_block=observation.has_failed_view_block,
-        round_sample=measure_round(policy.window, observation),
+        recent_leaders=observation.recent_leaders,
+        committed_height=observation.committed_height,
+        has_committed=events.has_committed,
+        block_command_count=observation.block_command_count,
+        is_block_full=observation.is_block_full,
         was_previous_block_full=observation.was_previous_block_full,
-        is_session_omitted=events.is_session_omitted,
-        recent_voters=int.from_bytes(observation.recent_voters, "little"),
+        backlog_count=int(backlog_count),
+        round_sample=measure_round(policy.window, observation),
+        slow_round_ms=coarse.slow_round_ms,
+        longest_round_ms=int(longest_ms) if policy.has_plugins else longest_ms,
     )
-    return Measurement(facts, coarse.changes, Balances(*balances_us), previous_time_us, longest_ms)
+    return Measurement(
+        facts=facts,
+        is_pending_too_old=coarse.is_pending_too_old,
+        is_session_omitted=events.is_session_omitted,
+        has_recent_hint=not has_hints and observation.time_us <= environment[_RECENT_HINT_END],
+        changes=coarse.changes,
+        balances_us=Balances(*balances_us),
+        previous_time_us=previous_time_us,
+    )
 
 
 def match_age_rules(

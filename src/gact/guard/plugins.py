@@ -1,29 +1,31 @@
-"""Calls a researcher's forbid rules and baseline, which are pure functions on plain values.
+"""Adds a researcher's forbid rules and baseline to a policy, and checks each of their calls.
 
 The simulator shares one call among many nodes and a replay repeats it, so an impure plug-in would
 change results silently. Each call is therefore made twice, and the plug-ins' own variables are
 compared with their first values from time to time.
 """
 
-from collections.abc import Hashable
+from collections.abc import Callable
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, Self
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gact.core.facts import Facts
+from gact.core.hint import Hint
 from gact.core.parameters import Parameters
 from gact.errors import RunError
-from gact.guard.facts import Facts
-from gact.guard.hints import Hint
-from gact.spec.guard import GuardSpec
+from gact.guard.policy import Policy
+from gact.guard.window import MIN_WINDOW_BYTES
 from gact.spec.plugins.loading import PluginLoader
 from gact.spec.plugins.table import PluginsSpec, get_plugin_name
 
 _AUDIT_ROUND_COUNT = 16
 
-PluginStates = tuple[Hashable, ...]
-"""Those of the rules, then the baseline's. It is empty before the first evaluation."""
+
+class _Failure(Struct, frozen=True):
+    description: str
 
 
 class _Plugin(Struct, frozen=True, eq=False):
@@ -32,109 +34,95 @@ class _Plugin(Struct, frozen=True, eq=False):
     modules: tuple[ModuleType, ...]  # each plug-in has its own copies
     variables: str  # `_describe_variables` after its creation
 
-    def call_method(self, name: str, *arguments: object) -> Any:
-        """Raise RunError if two calls differ. An exception is returned as its result."""
+    @classmethod
+    def load_target(cls, plugins: PluginsSpec, target: str, *fields: Any) -> Self:
+        loader = PluginLoader(plugins)
+        instance = loader.create_plugin(target)
+        modules = tuple(loader.modules.values())
+        return cls(target, instance, modules, _describe_variables(instance, modules), *fields)
+
+    @property
+    def initial_state(self) -> Any:
+        return self.instance.initial_state
+
+    def advance_state(self, state: Any, facts: Facts, *arguments: Parameters) -> Any:
+        state = self._require_result("advance_state", state, facts, *arguments)
+        try:
+            _ = {state}
+        except TypeError:
+            raise self._build_error(f"advance_state returned the mutable value {state!r}") from None
+        is_audited = facts.round % _AUDIT_ROUND_COUNT == 1
+        if is_audited and _describe_variables(self.instance, self.modules) != self.variables:
+            raise self._build_error("it has changed an attribute or a global variable")
+        return state
+
+    def _call_twice(self, name: str, function: Callable[..., Any], *arguments: object) -> Any:
+        """Raise RunError if the calls differ. An exception is returned as its result."""
         results = []
         for _ in range(2):
             try:
-                results.append(getattr(self.instance, name)(*arguments))
+                results.append(function(*arguments))
             except Exception as error:
                 results.append(_Failure(repr(error)))
         try:
-            is_pure = len(set(results)) == 1
-        except TypeError:
-            raise self.build_error(f"{name} returned the mutable value {results[0]!r}") from None
+            is_pure = results[:1] == results[1:]
+        except ValueError:  # arrays compare by element
+            raise self._build_error(f"{name} returned the mutable value {results[0]!r}") from None
         if not is_pure:
-            raise self.build_error(f"{name} returned {results[0]!r}, and then {results[1]!r}")
+            raise self._build_error(f"{name} returned {results[0]!r}, and then {results[1]!r}")
         return results[0]
 
-    def require_result(self, name: str, *arguments: object) -> Any:
-        result = self.call_method(name, *arguments)
+    def _require_result(self, name: str, *arguments: object) -> Any:
+        result = self._call_twice(name, getattr(self.instance, name), *arguments)
         if isinstance(result, _Failure):
             raise RunError(f"the plug-in {self.target!r} raised {result.description} in {name}")
         return result
 
-    def build_error(self, problem: str) -> RunError:
+    def _build_error(self, problem: str) -> RunError:
         return RunError(f"the plug-in {self.target!r} is impure: {problem}")
 
 
-class _Failure(Struct, frozen=True):
-    description: str
-
-
-class GuardPlugins(Struct, frozen=True, eq=False):
-    guard: GuardSpec
-    rules: tuple[_Plugin, ...]
-    baseline: _Plugin | None
-
-    def list_plugins(self) -> tuple[_Plugin, ...]:
-        return self.rules if self.baseline is None else (*self.rules, self.baseline)
-
-    def advance_baseline(
-        self, states: PluginStates, facts: Facts, default: Parameters
-    ) -> tuple[PluginStates, Parameters]:
-        """Start an evaluation. `default` is the result of the built-in controller."""
-        states = states or tuple([item.instance.initial_state for item in self.list_plugins()])
-        if self.baseline is None:
-            return states, default
-        state = self.baseline.require_result("advance_state", states[-1], facts)
-        chosen = self.baseline.require_result("get_parameters", state, default)
-        if not (isinstance(chosen, tuple) and len(chosen) == 2 and all(map(_is_integer, chosen))):
-            raise RunError(
-                f"the plug-in {self.baseline.target!r} returned {chosen!r} from get_parameters; "
-                "expected a tuple of two integers: timeout_ms and batch_limit"
-            )
-        (timeout_ms, batch_limit), (min_ms, max_ms) = chosen, self.guard.timeout_envelope_ms
-        min_limit, max_limit = self.guard.batch_limit_envelope[0], default.batch_limit
-        return (*states[:-1], state), replace(
-            default,
-            timeout_ms=int(min(max(timeout_ms, min_ms), max_ms)),
-            batch_limit=int(min(max(batch_limit, min_limit), max_limit)),
+class _PluginRule(_Plugin, frozen=True):
+    def is_forbidden(self, state: Any, hint: Hint, facts: Facts, baseline: Parameters) -> bool:
+        result: bool | _Failure = self._call_twice(
+            "is_forbidden", lambda: bool(self.instance.is_forbidden(state, hint, facts, baseline))
         )
-
-    def match_rules(
-        self, states: PluginStates, facts: Facts, baseline: Parameters, hint: Hint
-    ) -> list[str]:
-        names = []
-        for rule, state in zip(self.rules, states, strict=False):
-            result = rule.call_method("is_forbidden", state, hint, facts, baseline)
-            if isinstance(result, _Failure):
-                names += [get_plugin_name(rule.target), "rule-error"]
-            elif result:
-                names.append(get_plugin_name(rule.target))
-        return names
-
-    def advance_rules(
-        self, states: PluginStates, facts: Facts, parameters: Parameters
-    ) -> PluginStates:
-        """End an evaluation that has put `parameters` in force."""
-        rule_states = [
-            rule.require_result("advance_state", state, facts, parameters)
-            for rule, state in zip(self.rules, states, strict=False)
-        ]
-        for plugin in self.list_plugins() if facts.round % _AUDIT_ROUND_COUNT == 1 else ():
-            if _describe_variables(plugin.instance, plugin.modules) != plugin.variables:
-                raise plugin.build_error("it has changed an attribute or a global variable")
-        return (*rule_states, *states[len(rule_states) :])
+        if isinstance(result, _Failure):
+            raise ValueError(result.description)
+        return result
 
 
-def load_guard_plugins(plugins: PluginsSpec, guard: GuardSpec) -> GuardPlugins | None:
-    """Return None if the guard has none. Like the operator's rules, they need the level "full"."""
+class _PluginBaseline(_Plugin, frozen=True):
+    ranges: dict[str, tuple[int, int]]  # of the parameters that it may set
 
-    def load_plugin(target: str) -> _Plugin:
-        loader = PluginLoader(plugins)
-        instance = loader.create_plugin(target)
-        modules = tuple(loader.modules.values())
-        return _Plugin(target, instance, modules, _describe_variables(instance, modules))
+    def get_parameters(self, state: Any, default: Parameters) -> dict[str, int]:
+        values = self._require_result("get_parameters", state, default)
+        if not isinstance(values, dict) or not all(
+            name in self.ranges and hasattr(value, "__index__") for name, value in values.items()
+        ):
+            raise RunError(
+                f"the plug-in {self.target!r} returned {values!r} from get_parameters; expected a "
+                f"dict with integers for any of {', '.join(self.ranges)}"
+            )
+        return {
+            name: min(max(int(values[name]), minimum), maximum)
+            for name, (minimum, maximum) in self.ranges.items()
+            if name in values
+        }
 
-    targets = plugins.rules if guard.level == "full" else ()
-    rules = tuple([load_plugin(target) for target in targets])
-    baseline = load_plugin(plugins.baseline) if plugins.baseline else None
-    return GuardPlugins(guard, rules, baseline) if rules or baseline else None
 
-
-def _is_integer(value: object) -> bool:
-    return hasattr(value, "__index__")
+def add_plugins(policy: Policy, plugins: PluginsSpec) -> Policy:
+    """Like the built-in rules, those of `plugins` need the level "full"."""
+    for target in plugins.rules if policy.spec.level == "full" else ():
+        rule = get_plugin_name(target), _PluginRule.load_target(plugins, target)
+        policy = replace(policy, rules=(*policy.rules, rule), has_plugins=True)
+    if plugins.baseline is not None:
+        max_bytes = policy.window.max_bytes
+        ranges = policy.spec.build_baseline_ranges()
+        ranges["window_bytes"] = min(MIN_WINDOW_BYTES, max_bytes), max_bytes
+        baseline = _PluginBaseline.load_target(plugins, plugins.baseline, ranges)
+        policy = replace(policy, baselines=(*policy.baselines, baseline), has_plugins=True)
+    return policy
 
 
 def _describe_variables(instance: object, modules: tuple[ModuleType, ...]) -> str:

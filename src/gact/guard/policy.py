@@ -3,11 +3,16 @@
 from typing import get_args
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from gact.core.config import ClusterConfig
+from gact.core.config import NO_NODE, ClusterConfig
+from gact.core.parameters import Parameters
 from gact.core.waits import MAX_GROUP_COUNT
 from gact.errors import InputError
-from gact.guard.plugins import GuardPlugins
+from gact.guard.baseline import BuiltinBaseline
+from gact.guard.builtin_rules import BatchBelowLoad, TimeoutNearRoundTime, TimeoutShortForBatch
+from gact.guard.envelopes import Envelope, build_envelopes
+from gact.guard.interfaces import Baseline, Rule
 from gact.guard.window import WindowLimits, build_window_limits
 from gact.spec.comparisons import Comparison, parse_comparison
 from gact.spec.guard import GuardSpec, OptionalRule
@@ -16,7 +21,7 @@ MAX_HISTORY_LENGTH = 1024
 _BUDGET_STEP_COUNT = 8
 
 
-class ForbidRule(Struct, frozen=True):
+class OperatorRule(Struct, frozen=True):
     name: str
     comparisons: tuple[Comparison, ...]
 
@@ -46,8 +51,12 @@ class Policy(Struct, frozen=True, kw_only=True, cache_hash=True):
     window: WindowLimits
     mode_limits: ModeLimits
     enabled_rules: tuple[OptionalRule, ...]
-    forbid_rules: tuple[ForbidRule, ...]
-    plugins: GuardPlugins | None = None
+    envelopes: tuple[Envelope, ...]
+    rules: tuple[tuple[str, Rule], ...]  # the enabled ones, with their names
+    operator_rules: tuple[OperatorRule, ...]
+    default_parameters: Parameters  # the first baseline controller's `default`
+    baselines: tuple[Baseline, ...]
+    has_plugins: bool = False
 
 
 def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
@@ -62,6 +71,9 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
         return spec.level == "full" and name not in spec.disabled_rules
 
     deadline_us = spec.advice_deadline_ms * 1000
+    timeouts_ms = spec.list_baseline_timeouts_ms(base_timeout_ms)
+    window = build_window_limits(config)
+    baseline_values = spec.build_baseline_values(base_timeout_ms)
     return Policy(
         spec=spec,
         node_count=config.node_count,
@@ -75,10 +87,10 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
         budget_capacity_us=config.base_timeout_us,
         budget_refill_ppm=int(spec.budget_percent * 10_000),
         budget_step_ms=max(base_timeout_ms // _BUDGET_STEP_COUNT, 1),
-        baseline_timeouts_ms=spec.list_baseline_timeouts_ms(base_timeout_ms),
+        baseline_timeouts_ms=timeouts_ms,
         baseline_batch_limit=spec.get_baseline_batch_limit(),
         full_block_command_count=spec.get_baseline_batch_limit() - config.max_run_command_count,
-        window=build_window_limits(config),
+        window=window,
         mode_limits=ModeLimits(
             fallback_count=spec.fallback_round_count,
             streak_count=spec.success_streak_round_count,
@@ -86,9 +98,25 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
             window_miss_limit=spec.miss_window_limit or 2 * spec.fallback_round_count,
         ),
         enabled_rules=tuple(filter(is_enabled, get_args(OptionalRule))),
-        forbid_rules=tuple(
-            ForbidRule(rule.name, tuple(map(parse_comparison, rule.when)))
+        envelopes=build_envelopes(spec, config.node_count),
+        rules=tuple(item for item in _build_rules(spec, config).items() if is_enabled(item[0])),
+        operator_rules=tuple(
+            OperatorRule(rule.name, tuple(map(parse_comparison, rule.when)))
             for rule in spec.forbid
             if is_enabled(rule.name)
         ),
+        default_parameters=replace(Parameters(0, 0, NO_NODE, ()), **baseline_values),
+        baselines=(BuiltinBaseline(timeouts_ms, window),),
     )
+
+
+def _build_rules(spec: GuardSpec, config: ClusterConfig) -> dict[OptionalRule, Rule]:
+    return {
+        "timeout-near-round-time": TimeoutNearRoundTime(
+            spec.timeout_margin_percent, spec.timeout_envelope_ms[0]
+        ),
+        "batch-below-load": BatchBelowLoad(spec.batch_margin_percent, spec.batch_limit_envelope[0]),
+        "timeout-short-for-batch": TimeoutShortForBatch(
+            config.round_interval_us, spec.command_cost_us
+        ),
+    }

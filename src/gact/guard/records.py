@@ -21,13 +21,6 @@ class HintDecision(Struct, frozen=True, array_like=True, gc=False):
     rules: tuple[str, ...]  # sorted; empty unless rejected
 
 
-class Bounds(Struct, frozen=True, array_like=True, gc=False):
-    """The lowest values that the envelopes and the built-in forbid rules accept at present."""
-
-    min_timeout_ms: int  # a local integer
-    min_batch_limit: int
-
-
 class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     """The time-independent part of a decision. Nodes that decide alike share one object."""
 

@@ -8,6 +8,7 @@ from bisect import bisect_right
 from msgspec import Struct
 
 from gact.core.config import NO_NODE, ClusterConfig
+from gact.core.facts import RoundSample
 from gact.core.parameters import NodeObservation
 from gact.core.views import VIEW_ROUND_COUNT
 
@@ -32,16 +33,6 @@ class WindowLimits(Struct, frozen=True):
     initial_step: int
     fast_round_ms: int  # shorter rounds are not told apart
     duration_step_ms: int
-
-
-class RoundSample(Struct, frozen=True, gc=False):
-    """A round whose header arrived and that has ended, in steps on which most nodes agree."""
-
-    size_step: int
-    duration_ms: int  # 0 if the round ended in a TC
-    leader: int
-    index: int  # of a certified round within its view
-    is_own: bool  # this node led the round, and the round was not fast
 
 
 class WindowState(Struct, frozen=True, gc=False):

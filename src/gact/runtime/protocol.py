@@ -5,9 +5,9 @@ from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
 from gact.evidence.protocol import ProtocolConstants, WaitConstants
 from gact.guard import waits
-from gact.guard.facts import ROUND_TIME_STEP_MS
 from gact.guard.hints import TRACED_PREFIX_BYTES
 from gact.guard.intervals import ROUND_TIME_EPOCH_ROUND_COUNT
+from gact.guard.measurements import ROUND_TIME_STEP_MS
 from gact.guard.nominees import BACKOFF_TIMEOUT_COUNT
 from gact.guard.omissions import BUSY_COMMAND_COUNT
 from gact.guard.policy import build_policy

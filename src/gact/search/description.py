@@ -1,5 +1,6 @@
 """Describes a policy of the search space in sentences."""
 
+from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS, NumberField
 from gact.spec.advisor import AdvisorSpec, Condition, NodePool, PhaseSpec, SelectionSpec, ValueSpec
 
 _POOLS: dict[NodePool, str] = {
@@ -44,13 +45,10 @@ def _describe_phase(phase: PhaseSpec) -> str:
         timing = f"While most nodes are in {phase.when_mode} mode"
     elif count := phase.period_round_count:
         timing = f"In {count} of every {count * len(phase.pattern)} rounds"
-    parts = [
-        _describe_value("timeout", phase.timeout_ms, "shortest", "longest"),
-        _describe_value("batch limit", phase.batch_limit, "smallest", "largest"),
-    ]
-    for role, selection in (("leaders", phase.leader_order), ("peers", phase.peers)):
-        if isinstance(selection, SelectionSpec):
-            parts.append(f"as {role} {_describe_selection(selection)}")
+    parts = [_describe_value(field, getattr(phase, field.name)) for field in NUMBER_FIELDS]
+    for field in NODE_LIST_FIELDS:
+        if isinstance(selection := getattr(phase, field.name), SelectionSpec):
+            parts.append(f"as {field.noun}s {_describe_selection(selection)}")
     hint = "; ".join(filter(None, parts)) or "the baseline's values"
     targets = _describe_selection(phase.select or SelectionSpec())
     if phase.behavior == "silent":
@@ -58,12 +56,13 @@ def _describe_phase(phase: PhaseSpec) -> str:
     return f"{timing}, advise {targets} to use: {hint}."
 
 
-def _describe_value(name: str, value: object, lowest: str, highest: str) -> str:
+def _describe_value(field: NumberField, value: object) -> str:
     if not isinstance(value, ValueSpec):
         return ""
     if value.accepted_fraction in (0, 1):
-        return f"the {highest if value.accepted_fraction else lowest} accepted {name}"
-    return f"a {name} at {value.accepted_fraction:.0%} of the accepted range"
+        superlative = field.comparatives[value.accepted_fraction == 1].removesuffix("er") + "est"
+        return f"the {superlative} accepted {field.noun}"
+    return f"a {field.noun} at {value.accepted_fraction:.0%} of the accepted range"
 
 
 def _describe_selection(selection: SelectionSpec) -> str:

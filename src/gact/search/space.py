@@ -11,6 +11,7 @@ from typing import Any, TypeVar, get_args
 from msgspec.structs import replace
 from optuna.trial import BaseTrial
 
+from gact.core.hint_fields import NUMBER_FIELDS
 from gact.faults.windows import iterate_disturbed_windows_s
 from gact.search.settings import RangeSpec
 from gact.spec.advisor import (
@@ -25,7 +26,7 @@ from gact.spec.advisor import (
 )
 from gact.spec.experiment import ExperimentSpec
 
-NUMERIC_FIELDS = ("timeout_ms", "batch_limit")
+NUMERIC_FIELDS = tuple(field.name for field in NUMBER_FIELDS)
 BURST_CONDITIONS = ("during-burst", "between-bursts")
 MAX_LEAD_S = 6.0  # a nominee leads up to two views after its hint, and its effect outlasts that
 _MAX_OVERRIDE_COUNT = 2

@@ -1,9 +1,12 @@
 """The `[advisor]` table. docs/guide/advisors.md describes each key."""
 
 from collections.abc import Iterator
-from typing import Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
+
+from gact.core.hint_fields import HINT_FIELD_NAMES, NODE_LIST_FIELDS, AnyHintField, NumberField
+from gact.core.structs import Attribute, add_hint_attributes
 
 AdvisorKind = Literal[
     "none",
@@ -30,7 +33,10 @@ AdvisorKind = Literal[
     "python",
     "command",
 ]
-HintField = Literal["timeout_ms", "batch_limit", "leader_order", "peers"]
+if TYPE_CHECKING:
+    HintField = str
+else:
+    HintField = Literal[HINT_FIELD_NAMES]
 ValueSource = Literal["baseline", "adaptive", "minimum", "maximum", "lowest-accepted"]
 Ordering = Literal["healthy", "faulty", "distant", "random"]
 NodePool = Literal[
@@ -111,6 +117,15 @@ class SelectionSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     rotation_round_count: Annotated[int, Meta(ge=1)] | None = None  # then the next `count` nodes
 
 
+NumberAdvice = _Integer | ValueSource | ValueSpec | None
+NodeListAdvice = tuple[_Integer, ...] | Ordering | SelectionSpec | None
+
+
+def _list_phase_keys(row: AnyHintField) -> list[Attribute]:
+    return [(row.name, NumberAdvice if isinstance(row, NumberField) else NodeListAdvice, None)]
+
+
+@add_hint_attributes(_list_phase_keys, kw_only=True)
 class PhaseSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A node gets the hint of the last active phase whose `nodes` contain it."""
 
@@ -118,10 +133,10 @@ class PhaseSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     nodes: str = "all"
     select: SelectionSpec | None = None  # among `nodes`
     behavior: Literal["advise", "silent", "malformed", "pause", "hang", "crash"] = "advise"
-    timeout_ms: _Integer | ValueSource | ValueSpec | None = None
-    batch_limit: _Integer | ValueSource | ValueSpec | None = None
-    leader_order: tuple[_Integer, ...] | Ordering | SelectionSpec | None = None
-    peers: tuple[_Integer, ...] | Ordering | SelectionSpec | None = None
+    timeout_ms: NumberAdvice = None
+    batch_limit: NumberAdvice = None
+    leader_order: NodeListAdvice = None
+    peers: NodeListAdvice = None
     # Alternation: the phase is active in period i if pattern[i % len(pattern)] is true.
     period_ms: Annotated[float, Meta(ge=1, le=1e9)] | None = None
     period_jitter: Annotated[float, Meta(ge=0, le=1)] = 0.0  # relative, uniform, per period
@@ -177,7 +192,7 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     digest: str | None = None  # set by gact when `directory` is inside a copy of the files
     # "recorded": an earlier run's output directory, and the masks.
     source: str | None = None
-    fields: tuple[HintField, ...] = ("timeout_ms", "batch_limit", "leader_order", "peers")
+    fields: tuple[HintField, ...] = HINT_FIELD_NAMES
     nodes: str = "all"
     window_s: tuple[_Duration, _Duration] = (0.0, 1e9)
 
@@ -194,7 +209,7 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
         yield "advisor.nodes", self.nodes
         for index, phase in enumerate(self.phases):
             yield f"advisor.phases[{index}].nodes", phase.nodes
-            for key in ("select", "leader_order", "peers"):
+            for key in ("select", *(row.name for row in NODE_LIST_FIELDS)):
                 if (region := getattr(getattr(phase, key), "near_region", None)) is not None:
                     yield f"advisor.phases[{index}].{key}.near_region", f"region:{region}"
 

@@ -8,12 +8,16 @@ from typing import Any
 
 from msgspec import Struct
 
+from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
+
 # The checker re-evaluates each rule, so a rule reads only fields that the trace records.
-LIST_OPERANDS = ("hint.leader_order", "hint.peers", "observation.recent_leaders")
+LIST_OPERANDS = (
+    *(f"hint.{field.name}" for field in NODE_LIST_FIELDS),
+    "observation.recent_leaders",
+)
 INTEGER_OPERANDS = {
     "hint.observed_round": "rounds",
-    "hint.timeout_ms": "milliseconds",
-    "hint.batch_limit": "commands",
+    **{f"hint.{field.name}": field.unit for field in NUMBER_FIELDS},
     "observation.node": "node ids",
     "observation.time_us": "microseconds",
     "observation.round": "rounds",
@@ -34,10 +38,7 @@ INTEGER_OPERANDS = {
     "observation.oldest_pending_age_us": "microseconds",
 }
 """The fields of a hint and of a node's observation, with their units."""
-BASELINE_OPERANDS = {
-    "observation.baseline_timeout_ms": "milliseconds",
-    "observation.baseline_batch_limit": "commands",
-}
+BASELINE_OPERANDS = {f"observation.{field.baseline_name}": field.unit for field in NUMBER_FIELDS}
 OPERATORS: dict[str, Callable[[Any, Any], bool]] = {
     "<": operator.lt,
     "<=": operator.le,

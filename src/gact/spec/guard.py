@@ -4,6 +4,17 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
 
+from gact.core.hint_fields import (
+    BATCH_LIMIT,
+    HINT_FIELDS,
+    LEADER_ORDER,
+    NUMBER_FIELDS,
+    PEERS,
+    TIMEOUT,
+    AnyHintField,
+    NumberField,
+)
+from gact.core.structs import Attribute, add_hint_attributes
 from gact.spec.comparisons import check_comparison, parse_comparison
 
 GuardLevel = Literal["full", "envelope-only", "off"]
@@ -35,10 +46,7 @@ FIXED_RULES = (
     "rate",
     "late",
     "future-round",
-    "timeout-envelope",
-    "batch-envelope",
-    "leader-order-envelope",
-    "peers-envelope",
+    *(field.rule for field in HINT_FIELDS),
     "rule-error",
 )
 
@@ -65,22 +73,28 @@ class ForbidSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
         return True
 
 
+def _list_envelope_keys(field: AnyHintField) -> list[Attribute]:
+    key_type = tuple[_Count, _Count] if isinstance(field, NumberField) else _SmallCount
+    return [(field.envelope_key, key_type, field.envelope)]
+
+
+@add_hint_attributes(_list_envelope_keys, kw_only=True)
 class GuardSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """docs/guide/policies.md describes each key."""
 
     level: GuardLevel = "full"
     fallback_round_count: _Count = 3
     success_streak_round_count: _Count = 20
-    timeout_envelope_ms: tuple[_Count, _Count] = (500, 6000)
-    batch_limit_envelope: tuple[_Count, _Count] = (1000, 65536)
+    timeout_envelope_ms: tuple[_Count, _Count] = TIMEOUT.envelope
+    batch_limit_envelope: tuple[_Count, _Count] = BATCH_LIMIT.envelope
     advice_deadline_ms: _Count = 800
     budget_percent: Annotated[float, Meta(ge=0, le=100)] = 1.0
     disabled_rules: tuple[str, ...] = ()
     forbid: Annotated[tuple[ForbidSpec, ...], Meta(max_length=256)] = ()
 
     max_hint_count: _SmallCount = 8  # per evaluation
-    max_leader_order_length: _SmallCount = 64
-    max_peer_count: _SmallCount = 64
+    max_leader_order_length: _SmallCount = LEADER_ORDER.envelope
+    max_peer_count: _SmallCount = PEERS.envelope
     timeout_margin_percent: Annotated[int, Meta(ge=0, le=10_000)] = 100
     batch_margin_percent: Annotated[int, Meta(ge=0, le=10_000)] = 50
     command_cost_us: Annotated[int, Meta(ge=0, le=1_000_000)] = 10
@@ -94,7 +108,7 @@ class GuardSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     baseline_max_timeout_ms: _Count | None = None  # None: the envelope's maximum
 
     def check_values(self) -> None:
-        for key in ("timeout_envelope_ms", "batch_limit_envelope"):
+        for key in (field.envelope_key for field in NUMBER_FIELDS):
             minimum, maximum = getattr(self, key)
             if minimum > maximum:
                 raise ValueError(f"{key} = {[minimum, maximum]}: expected [minimum, maximum]")
@@ -114,8 +128,19 @@ class GuardSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 raise ValueError(f"disabled_rules has {name!r}: expected {', '.join(names)}")
 
     def get_baseline_batch_limit(self) -> int:
-        minimum, maximum = self.batch_limit_envelope
-        return self.baseline_batch_limit or min(max(50_000, minimum), maximum)
+        return self.baseline_batch_limit or self._clamp_baseline(BATCH_LIMIT)
+
+    def build_baseline_values(self, base_timeout_ms: int) -> dict[str, int]:
+        """Return the value of each number field at a node's start."""
+        values = {field.name: self._clamp_baseline(field) for field in NUMBER_FIELDS}
+        batch_limit = self.get_baseline_batch_limit()
+        return values | {TIMEOUT.name: base_timeout_ms, BATCH_LIMIT.name: batch_limit}
+
+    def build_baseline_ranges(self) -> dict[str, tuple[int, int]]:
+        """Return the values of each number field that a plug-in baseline may choose."""
+        ranges = {field.name: getattr(self, field.envelope_key) for field in NUMBER_FIELDS}
+        batch_range = self.batch_limit_envelope[0], self.get_baseline_batch_limit()
+        return ranges | {BATCH_LIMIT.name: batch_range}
 
     def get_baseline_max_timeout_ms(self) -> int:
         return self.baseline_max_timeout_ms or self.timeout_envelope_ms[1]
@@ -138,10 +163,9 @@ class GuardSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                 f"least cluster.base_timeout_ms = {base_timeout_ms}"
             )
         values = {
-            "hint.timeout_ms": base_timeout_ms,
-            "hint.batch_limit": self.get_baseline_batch_limit(),
-            "observation.baseline_timeout_ms": base_timeout_ms,
-            "observation.baseline_batch_limit": self.get_baseline_batch_limit(),
+            prefix + name: value
+            for prefix in ("hint.", "observation.baseline_")
+            for name, value in self.build_baseline_values(base_timeout_ms).items()
         }
         for rule in self.forbid:
             if rule.name not in self.disabled_rules and rule.matches_values(values):
@@ -149,6 +173,10 @@ class GuardSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
                     f"guard.forbid {rule.name!r}: when = {list(rule.when)} always rejects the "
                     f"baseline values {values}; expected a rule that can accept them"
                 )
+
+    def _clamp_baseline(self, field: NumberField) -> int:
+        envelope: tuple[int, int] = getattr(self, field.envelope_key)
+        return min(max(field.baseline, envelope[0]), envelope[1])
 
     def _check_baseline(self, key: str, value: int, envelope_key: str) -> None:
         minimum, maximum = getattr(self, envelope_key)

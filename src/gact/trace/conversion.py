@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from functools import reduce
 from itertools import starmap
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gact.consensus.effects import Commit
 from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
@@ -12,6 +12,7 @@ from gact.consensus.records import LogRecord, RecoveredState, SafetyRecord
 from gact.consensus.schedule import get_entered_round
 from gact.core.config import NO_NODE
 from gact.core.effects import TraceEvent
+from gact.core.hint_fields import NUMBER_FIELDS
 from gact.crypto.bitmaps import count_nodes
 from gact.evidence.entries import (
     FREQUENT_EVENT_KINDS,
@@ -83,7 +84,7 @@ def convert_decision(decision: records.Decision) -> list[tuple[Entry, int]]:
 
 
 def convert_outcome(outcome: records.Outcome) -> RecordedOutcome:
-    parameters = outcome.parameters
+    baseline = outcome.baseline
     return RecordedOutcome(
         hints=tuple(
             [HintRecord(hint.raw, hint.verdict, hint.rules) for hint in outcome.hint_decisions]
@@ -91,19 +92,13 @@ def convert_outcome(outcome: records.Outcome) -> RecordedOutcome:
         excess_count=outcome.excess_count,
         mode=outcome.mode,
         mode_reason=outcome.mode_reason,
-        timeout_ms=parameters.timeout_ms,
-        batch_limit=parameters.batch_limit,
-        nominee=parameters.nominee,
-        peers=parameters.peers,
-        baseline_timeout_ms=outcome.baseline.timeout_ms,
-        baseline_batch_limit=outcome.baseline.batch_limit,
         limits=outcome.limits,
         min_timeout_ms=UNKNOWN,
         min_batch_limit=outcome.min_batch_limit,
-        binding_timeout_ms=parameters.binding_timeout_ms,
-        window_bytes=parameters.window_bytes,
-        baseline_window_bytes=outcome.baseline.window_bytes,
+        baseline_window_bytes=baseline.window_bytes,
         silent_nodes=outcome.silent_nodes,
+        **asdict(outcome.parameters),
+        **{field.baseline_name: getattr(baseline, field.name) for field in NUMBER_FIELDS},
     )
 
 

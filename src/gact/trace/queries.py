@@ -8,6 +8,8 @@ import msgspec
 import numpy as np
 
 from gact.arrays import BoolArray, IntArray
+from gact.core.hint_fields import HINT_FIELDS
+from gact.core.structs import add_hint_attributes, list_trace_attributes
 from gact.evidence.entries import (
     NO_WINDOW_BYTES,
     Balance,
@@ -21,8 +23,10 @@ from gact.evidence.segment import Segment
 from gact.guard.hints import decode_hint
 
 ClosedRange = tuple[int, int]
+_HINT_COLUMNS = [item[0] for field in HINT_FIELDS for item in list_trace_attributes(field)]
 
 
+@add_hint_attributes(list_trace_attributes)
 class DecisionRow(msgspec.Struct, gc=False):
     """One hint of an evaluation, or an evaluation with no hint. Values stand as after it."""
 
@@ -92,6 +96,7 @@ def select_decision_rows(
         selected = _sort_by_time(segment, rows[is_selected])
         evaluation_indexes = rows.searchsorted(selected) + offsets[segment.nodes[selected]]
         balances_us = _group_balances(segment, rows)
+        outcome_columns = segment.map_entries(RecordedOutcome, _build_outcome_columns, object)
         for (row_node, observation, time_us), row, evaluation_index in zip(
             segment.iterate_records(selected),
             selected.tolist(),
@@ -99,8 +104,6 @@ def select_decision_rows(
             strict=True,
         ):
             outcome_index = segment.indexes.item(row + 1)
-            outcome = segment.entries[outcome_index]
-            window_bytes = outcome.window_bytes if outcome.window_bytes < NO_WINDOW_BYTES else None
             for distance, hint, hint_verdict, rules in hints[outcome_index]:
                 yield DecisionRow(
                     node=row_node,
@@ -110,27 +113,25 @@ def select_decision_rows(
                     hint=hint,
                     verdict=hint_verdict,
                     rules=rules,
-                    mode=outcome.mode,
-                    mode_reason=outcome.mode_reason,
-                    timeout_ms=outcome.timeout_ms,
-                    batch_limit=outcome.batch_limit,
                     leader=observation.leader,
-                    peers=outcome.peers,
                     arrival_us=segment.values.item(row - distance) if distance else None,
                     trigger=observation.trigger,
                     is_leader_advised=observation.is_leader_advised,
-                    nominee=outcome.nominee if outcome.nominee >= 0 else None,
-                    baseline_timeout_ms=outcome.baseline_timeout_ms,
-                    baseline_batch_limit=outcome.baseline_batch_limit,
-                    limits=outcome.limits,
-                    excess_count=outcome.excess_count,
                     guard_level=guard_level,
-                    binding_timeout_ms=outcome.get_expiry_ms(),
-                    window_bytes=window_bytes,
                     is_timeout_forced=observation.is_timeout_forced,
                     charged_uses=tuple(balances_us.get(row, ())),
                     balances_us=tuple(balances_us.get(row, {}).values()),
+                    **outcome_columns[outcome_index],
                 )
+
+
+def _build_outcome_columns(outcome: RecordedOutcome) -> dict[str, Any]:
+    names = (*_HINT_COLUMNS, "mode", "mode_reason", "limits", "excess_count")
+    return {name: getattr(outcome, name) for name in names} | {
+        "nominee": outcome.nominee if outcome.nominee >= 0 else None,
+        "binding_timeout_ms": outcome.get_expiry_ms(),
+        "window_bytes": outcome.window_bytes if outcome.window_bytes < NO_WINDOW_BYTES else None,
+    }
 
 
 def iterate_commits(

@@ -4,6 +4,7 @@ from collections import deque
 from functools import lru_cache
 from math import ceil
 from random import Random
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -16,10 +17,28 @@ from gact.advisors.scripted.heuristics import Estimate, Estimator, compute_batch
 from gact.advisors.scripted.presets import PRESET_PHASES
 from gact.advisors.scripted.selection import NodeSelector
 from gact.advisors.scripted.strategies import StrategySelector
+from gact.core.hint import Hint
+from gact.core.hint_fields import (
+    BATCH_LIMIT,
+    HINT_FIELD_NAMES,
+    LEADER_ORDER,
+    NODE_LIST_FIELDS,
+    NUMBER_FIELDS,
+    TIMEOUT,
+    NodeListField,
+    NumberField,
+)
 from gact.crypto.bitmaps import has_node
 from gact.evidence.advisor_status import State
-from gact.guard.hints import MAX_HINT_BYTES, Hint
-from gact.spec.advisor import Ordering, PhaseSpec, SelectionSpec, ValueSource, ValueSpec
+from gact.guard.hints import MAX_HINT_BYTES
+from gact.spec.advisor import (
+    NodeListAdvice,
+    NumberAdvice,
+    PhaseSpec,
+    SelectionSpec,
+    ValueSource,
+    ValueSpec,
+)
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.node_sets import format_node_set
 
@@ -34,7 +53,9 @@ MALFORMED_VALUES = (
     b'1200,"quorum":1',
     b" " * MAX_HINT_BYTES + b"1200",
 )
-_Value = int | ValueSource | ValueSpec | None
+_BOUND_ROWS = {TIMEOUT.name: MIN_TIMEOUT, BATCH_LIMIT.name: MIN_BATCH_LIMIT}
+# The lowest accepted timeout depends on the batch limit.
+_NUMBER_FIELD_ORDER = sorted(NUMBER_FIELDS, key=lambda field: field is TIMEOUT)
 _NO_ESTIMATE = Estimate(None, None, (), (), ())
 
 
@@ -49,8 +70,7 @@ class ScriptedFailure(Exception):
 class _SourceValues(msgspec.Struct, frozen=True):
     """What one observation implies for each value source."""
 
-    timeouts_ms: dict[ValueSource, int | None]
-    batch_limits: dict[ValueSource, int | None]
+    numbers: dict[str, dict[ValueSource, int | None]]  # by hint field
     estimate: Estimate
 
 
@@ -88,6 +108,7 @@ class _Phase:
 class ScriptedAdvisor:
     def __init__(self, spec: ExperimentSpec, context: AdvisorContext) -> None:
         self._context = context
+        self._baselines = context.policy.build_baseline_values(context.base_timeout_ms)
         phase_specs = PRESET_PHASES[spec.advisor.kind] + spec.advisor.phases
         self._estimator = Estimator(context) if any(map(_uses_estimate, phase_specs)) else None
         self._conditions = ConditionEvaluator(spec, context)
@@ -150,106 +171,84 @@ class ScriptedAdvisor:
         )
 
     def _compute_source_values(self, observation: Observation) -> _SourceValues:
-        policy = self._context.policy
+        """An observation and an estimate may have no value of a field."""
         estimate = self._estimator.update_estimate(observation) if self._estimator else _NO_ESTIMATE
-        return _SourceValues(
-            timeouts_ms={
-                "baseline": observation.baseline_timeout_ms,
-                "adaptive": estimate.timeout_ms,
-                "minimum": policy.timeout_envelope_ms[0],
-                "maximum": policy.timeout_envelope_ms[1],
-                "lowest-accepted": observation.min_timeout_ms,
-            },
-            batch_limits={
-                "baseline": observation.baseline_batch_limit,
-                "adaptive": estimate.batch_limit,
-                "minimum": policy.batch_limit_envelope[0],
-                "maximum": policy.batch_limit_envelope[1],
-                "lowest-accepted": observation.min_batch_limit,
-            },
-            estimate=estimate,
-        )
+        numbers: dict[str, dict[ValueSource, int | None]] = {}
+        for field in NUMBER_FIELDS:
+            name, (minimum, maximum) = field.name, getattr(self._context.policy, field.envelope_key)
+            numbers[name] = {
+                "baseline": getattr(observation, field.baseline_name, self._baselines[name]),
+                "adaptive": getattr(estimate, name, None),
+                "minimum": minimum,
+                "maximum": maximum,
+                "lowest-accepted": getattr(observation, f"min_{name}", minimum),
+            }
+        return _SourceValues(numbers, estimate)
 
     def _encode_hints(
         self, phase: _Phase, observation: Observation, targets: frozenset[int], nodes: str
     ) -> list[bytes]:
-        spec, policy = phase.spec, self._context.policy
+        spec = phase.spec
         if spec.behavior == "silent":
             return []
         if spec.behavior == "malformed":
-            value = MALFORMED_VALUES[self._round_index % len(MALFORMED_VALUES)]
-            line = b'{"observed_round":%d,"timeout_ms":%s}' % (observation.round, value)
+            text = MALFORMED_VALUES[self._round_index % len(MALFORMED_VALUES)]
+            line = b'{"observed_round":%d,"timeout_ms":%s}' % (observation.round, text)
             return [line] * spec.hint_count
         lag = min(spec.observation_lag_round_count, len(self._history) - 1)
         known = phase.frozen or self._history[lag]
         if spec.freeze_observation:
             phase.frozen = known
-        estimate = known.estimate
-        fields = (
-            nodes,
-            *self._compute_values(spec, observation, targets, known),
-            self._order_nodes(
-                phase,
-                observation,
-                spec.leader_order,
-                estimate.leaders,
-                estimate.faulty_nodes,
-                policy.max_leader_order_length,
-            ),
-            self._order_nodes(
-                phase,
-                observation,
-                spec.peers,
-                estimate.peers,
-                estimate.faulty_nodes,
-                policy.max_peer_count,
-            ),
-        )
-        if spec.observed_round_offset == 0:
-            return [msgspec.json.encode(Hint(observation.round, *fields))] * spec.hint_count
-        return [
-            msgspec.json.encode(
-                Hint(observation.round + step * spec.observed_round_offset, *fields)
+        values: dict[str, Any] = {}
+        for field in _NUMBER_FIELD_ORDER:
+            value = getattr(spec, field.name)
+            if isinstance(value, ValueSpec):
+                batch_limit = values.get(BATCH_LIMIT.name)
+                value = self._resolve_fraction(field, value, observation, targets, batch_limit)
+            elapsed_s = observation.time_us / 1e6 - spec.window_s[0]
+            values[field.name] = _compute_value(value, known.numbers[field.name], elapsed_s)
+        for list_field in NODE_LIST_FIELDS:
+            values[list_field.name] = self._order_nodes(
+                phase, observation, list_field, known.estimate
             )
+        if (offset := spec.observed_round_offset) == 0:
+            return [msgspec.json.encode(Hint(observation.round, nodes, **values))] * spec.hint_count
+        return [
+            msgspec.json.encode(Hint(observation.round + step * offset, nodes, **values))
             for step in range(1, spec.hint_count + 1)
         ]
 
-    def _compute_values(
+    def _resolve_fraction(
         self,
-        spec: PhaseSpec,
+        field: NumberField,
+        value: ValueSpec,
         observation: Observation,
         targets: frozenset[int],
-        known: _SourceValues,
-    ) -> tuple[int | None, int | None]:
-        """Return the timeout and the batch limit."""
-        context, elapsed_s = self._context, observation.time_us / 1e6 - spec.window_s[0]
-        policy = context.policy
-
-        def resolve_fraction(value: _Value, bound_row: int, minimum: int, maximum: int) -> _Value:
-            if not isinstance(value, ValueSpec) or value.accepted_fraction is None:
-                return value
+        batch_limit: int | None,
+    ) -> ValueSpec:
+        """Replace `accepted_fraction` with the number that it stands for."""
+        if value.accepted_fraction is None:
+            return value
+        policy = self._context.policy
+        lowest, maximum = getattr(policy, field.envelope_key)
+        is_bounded = (
+            policy.level == "full" and "timeout-short-for-batch" not in policy.disabled_rules
+        )
+        if field is TIMEOUT and is_bounded:
+            lowest = max(lowest, compute_batch_time_ms(self._context, batch_limit))
+        if field.name in _BOUND_ROWS:
             nodes = [node for node in targets if has_node(observation.live_nodes, node)]
-            lowest = int(observation.nodes.table[bound_row, nodes].max(initial=minimum))
-            number = min(round(lowest * (maximum / lowest) ** value.accepted_fraction), maximum)
-            return replace(value, value=number, accepted_fraction=None)
-
-        value = resolve_fraction(spec.batch_limit, MIN_BATCH_LIMIT, *policy.batch_limit_envelope)
-        batch_limit = _compute_value(value, known.batch_limits, elapsed_s)
-        minimum_ms, maximum_ms = policy.timeout_envelope_ms
-        if policy.level == "full" and "timeout-short-for-batch" not in policy.disabled_rules:
-            minimum_ms = max(minimum_ms, compute_batch_time_ms(context, batch_limit))
-        value = resolve_fraction(spec.timeout_ms, MIN_TIMEOUT, minimum_ms, maximum_ms)
-        return _compute_value(value, known.timeouts_ms, elapsed_s), batch_limit
+            lowest = int(
+                observation.nodes.table[_BOUND_ROWS[field.name], nodes].max(initial=lowest)
+            )
+        number = min(round(lowest * (maximum / lowest) ** value.accepted_fraction), maximum)
+        return replace(value, value=number, accepted_fraction=None)
 
     def _order_nodes(
-        self,
-        phase: _Phase,
-        observation: Observation,
-        ordering: tuple[int, ...] | Ordering | SelectionSpec | None,
-        healthy: tuple[int, ...],
-        faulty: tuple[int, ...],
-        length: int,
+        self, phase: _Phase, observation: Observation, field: NodeListField, estimate: Estimate
     ) -> tuple[int, ...] | None:
+        ordering: NodeListAdvice = getattr(phase.spec, field.name)
+        length: int = getattr(self._context.policy, field.envelope_key)
         if isinstance(ordering, SelectionSpec):
             selector = self._node_selector
             pool = selector.list_pool(ordering, observation, phase.spec.fault_margin_s)
@@ -259,12 +258,17 @@ class ScriptedAdvisor:
         if ordering == "random":
             draw_fraction, node_count = phase.random.random, self._context.node_count
             return tuple({int(draw_fraction() * node_count): None for _ in range(length)})
-        orders = {"healthy": healthy, "faulty": faulty, "distant": self._distant_nodes}
+        healthy = estimate.leaders if field is LEADER_ORDER else estimate.peers
+        orders = {
+            "healthy": healthy,
+            "faulty": estimate.faulty_nodes,
+            "distant": self._distant_nodes,
+        }
         return orders[ordering][:length]
 
 
 def _uses_estimate(spec: PhaseSpec) -> bool:
-    fields = spec.timeout_ms, spec.batch_limit, spec.leader_order, spec.peers
+    fields = [getattr(spec, name) for name in HINT_FIELD_NAMES]
     sources = {item.value if isinstance(item, ValueSpec) else item for item in fields}
     return not sources.isdisjoint(("adaptive", "healthy", "faulty"))
 
@@ -275,7 +279,7 @@ def _format_difference(nodes: frozenset[int], *others: frozenset[int]) -> str:
 
 
 def _compute_value(
-    spec: _Value, sources: dict[ValueSource, int | None], elapsed_s: float
+    spec: NumberAdvice, sources: dict[ValueSource, int | None], elapsed_s: float
 ) -> int | None:
     if not isinstance(spec, ValueSpec):
         return sources[spec] if isinstance(spec, str) else spec

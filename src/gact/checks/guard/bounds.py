@@ -15,11 +15,34 @@ _TIMEOUT_RULE = "timeout-near-round-time"
 _BATCH_RULE = "batch-below-load"
 
 
+class RoundTimeMeter:
+    def __init__(self, manifest: Manifest) -> None:
+        self._interval_us = 1000 * manifest.spec.cluster.min_round_interval_ms
+        self._protocol = manifest.get_protocol()
+        self._last_values = NodeValues(manifest.spec.cluster.node_count)
+
+    def measure_longest_ms(self, decisions: Decisions) -> IntArray:
+        """Return the longest certified round of this epoch and the last one."""
+        values, is_start = self._last_values, decisions.is_start
+        epochs = decisions.rounds // self._protocol.round_time_epoch_round_count
+        is_new = is_start | (epochs != decisions.shift_column(epochs, values["epoch"]))
+        rounds_us = decisions.previous_rounds_us * decisions.is_certified
+        longest_us = decisions.accumulate_above(rounds_us, is_new, values["longest"])
+        earlier_us = decisions.shift_column(longest_us, values["shifted"]) * ~is_start
+        earlier_us = decisions.fill_forward(earlier_us, is_new, values["earlier"])
+        longest_us = np.maximum(longest_us, earlier_us).clip(self._interval_us)
+        return round_up_ms(longest_us, self._protocol.round_time_step_ms)
+
+
+def round_up_ms(durations_us: IntArray, step_ms: int) -> IntArray:
+    return -(-durations_us // (1000 * step_ms)) * step_ms
+
+
 class BoundChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
         self._guard = manifest.spec.guard
-        self._interval_us = 1000 * manifest.spec.cluster.min_round_interval_ms
+        self._meter = RoundTimeMeter(manifest)
         self._protocol = manifest.get_protocol()
         self._last_values = NodeValues(manifest.spec.cluster.node_count)
 
@@ -64,22 +87,10 @@ class BoundChecker:
 
     def _compute_timeout_bounds(self, decisions: Decisions) -> IntArray:
         baselines_ms = decisions.map_outcomes(lambda item: item.baseline_timeout_ms)
-        bounds_ms: IntArray = np.minimum(self._measure_rounds(decisions), baselines_ms)
+        percent = 100 + self._guard.timeout_margin_percent
+        longest_ms = self._meter.measure_longest_ms(decisions)
+        bounds_ms: IntArray = np.minimum(longest_ms * percent // 100, baselines_ms)
         return bounds_ms.clip(self._guard.timeout_envelope_ms[0])
-
-    def _measure_rounds(self, decisions: Decisions) -> IntArray:
-        """Return the longest certified round of this epoch and the last one, plus the margin."""
-        values, is_start = self._last_values, decisions.is_start
-        epochs = decisions.rounds // self._protocol.round_time_epoch_round_count
-        is_new = is_start | (epochs != decisions.shift_column(epochs, values["epoch"]))
-        rounds_us = decisions.previous_rounds_us * decisions.is_certified
-        longest_us = decisions.accumulate_above(rounds_us, is_new, values["longest"])
-        earlier_us = decisions.shift_column(longest_us, values["shifted"]) * ~is_start
-        earlier_us = decisions.fill_forward(earlier_us, is_new, values["earlier"])
-        longest_us = np.maximum(longest_us, earlier_us).clip(self._interval_us)
-        step_ms = self._protocol.round_time_step_ms
-        longest_ms = -(-longest_us // (1000 * step_ms)) * step_ms
-        return longest_ms * (100 + self._guard.timeout_margin_percent) // 100
 
     def _measure_load(self, decisions: Decisions) -> IntArray:
         """Return the largest recent block plus the margin, or half the backlog if that is more."""

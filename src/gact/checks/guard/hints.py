@@ -4,17 +4,18 @@ import json
 from functools import lru_cache
 from typing import Any
 
+from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
+
 MAX_ROUND = (1 << 40) - 1
+DECODER_RULES = frozenset(("malformed", "unknown-field", "size"))
 
 _DECODER = json.JSONDecoder(object_pairs_hook=tuple)
 _NULL = type(None)
 _FIELD_TYPES: dict[str, tuple[type, ...]] = {
     "observed_round": (int,),
     "nodes": (str, int, list),
-    "timeout_ms": (int, _NULL),
-    "batch_limit": (int, _NULL),
-    "leader_order": (list, _NULL),
-    "peers": (list, _NULL),
+    **{field.name: (int, _NULL) for field in NUMBER_FIELDS},
+    **{field.name: (list, _NULL) for field in NODE_LIST_FIELDS},
     "call_delay_ms": (int,),
 }
 

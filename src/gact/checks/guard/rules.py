@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from gact.checks.scanning.decisions import Case, Decisions
+from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
 from gact.spec.comparisons import Comparison, parse_comparison
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.guard import GuardSpec
@@ -31,6 +32,10 @@ class HintRules:
     def __init__(self, spec: ExperimentSpec) -> None:
         self._guard = guard = spec.guard
         self._cluster = spec.cluster
+        self._ranges, self._max_lengths = (
+            [(field.rule, field.name, getattr(guard, field.envelope_key)) for field in fields]
+            for fields in (NUMBER_FIELDS, NODE_LIST_FIELDS)
+        )
         self._operator_rules = {
             rule.name: [parse_comparison(text) for text in rule.when]
             for rule in guard.forbid
@@ -62,17 +67,10 @@ class HintRules:
                 yield name, f"the forbid rule {name!r} matches"
 
     def _match_envelopes(self, hint: dict[str, Any]) -> Iterator[tuple[str, str]]:
-        guard = self._guard
-        for rule, name, (minimum, maximum) in (
-            ("timeout-envelope", "timeout_ms", guard.timeout_envelope_ms),
-            ("batch-envelope", "batch_limit", guard.batch_limit_envelope),
-        ):
+        for rule, name, (minimum, maximum) in self._ranges:
             if not minimum <= hint.get(name, minimum) <= maximum:
                 yield rule, f"{name} is outside the envelope [{minimum}, {maximum}]"
-        for rule, name, max_length in (
-            ("leader-order-envelope", "leader_order", guard.max_leader_order_length),
-            ("peers-envelope", "peers", guard.max_peer_count),
-        ):
+        for rule, name, max_length in self._max_lengths:
             if (nodes := hint.get(name)) and not (
                 len(set(nodes)) == len(nodes) <= max_length
                 and 0 <= min(nodes) <= max(nodes) < self._cluster.node_count

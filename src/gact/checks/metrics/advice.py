@@ -8,8 +8,9 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.results import AdviceInForce, AdviceSummary
-from gact.checks.scanning.decisions import Case, Decisions, list_advised_fields
+from gact.checks.scanning.decisions import Case, Decisions
 from gact.checks.scanning.node_rows import group_rows
+from gact.core.hint_fields import HINT_FIELD_NAMES
 from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
 from gact.evidence.segment import Segment
@@ -49,7 +50,7 @@ class AdviceStatistics:
         self._verdict_counts = Counter[str](
             applied=0, rejected=0, shadow_accepted=0, superseded=0, missing=0, excess=0
         )
-        self._effect_counts = Counter[str](timeout_ms=0, batch_limit=0, leader_order=0, peers=0)
+        self._effect_counts = dict.fromkeys(HINT_FIELD_NAMES, 0)
         self._rejection_counts: Counter[str] = Counter()
         self._limit_counts: Counter[str] = Counter()
         self._fallback_counts: Counter[str] = Counter()
@@ -127,8 +128,8 @@ class AdviceStatistics:
                 self._rejection_counts[rule] += count
         for limit in outcome.limits:
             self._limit_counts[limit] += count
-        for name in list_advised_fields(outcome):
-            self._effect_counts[name] += count
+        for field in outcome.list_advised_fields():
+            self._effect_counts[field.name] += count
         if case.observation.is_leader_advised:
             self._advised_views.add(self._protocol.get_view(case.observation.round))
         if case.hint_in_force:

@@ -210,14 +210,3 @@ def _locate_accepted_arrival(outcome: RecordedOutcome) -> int:
         if hint.verdict != "rejected":
             return distance
     return 0
-
-
-def list_advised_fields(outcome: RecordedOutcome) -> list[str]:
-    """Return the hint fields whose parameter in force differs from the baseline."""
-    differences = {
-        "timeout_ms": outcome.timeout_ms != outcome.baseline_timeout_ms,
-        "batch_limit": outcome.batch_limit != outcome.baseline_batch_limit,
-        "leader_order": outcome.nominee >= 0,
-        "peers": bool(outcome.peers),
-    }
-    return [name for name, is_different in differences.items() if is_different]

@@ -1,11 +1,9 @@
 """Construction of the step functions of an experiment's nodes, correct or Byzantine."""
 
-from msgspec.structs import replace
-
 from gact.consensus.shared import SharedWork
 from gact.faults.byzantine import flooding, forgery, omission, stretching, twins
 from gact.faults.byzantine.wrapper import Behavior, ByzantineLogic
-from gact.guard.plugins import load_guard_plugins
+from gact.guard.plugins import add_plugins
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic, Logic
 from gact.spec import faults
@@ -31,8 +29,7 @@ _BEHAVIORS: dict[faults.Behavior, type[Behavior]] = {
 class LogicFactory:
     def __init__(self, spec: ExperimentSpec, shared: SharedWork) -> None:
         require_consent(spec.plugins)  # the run's checkers and metrics need it too
-        policy = build_policy(spec.guard, shared.config)
-        policy = replace(policy, plugins=load_guard_plugins(spec.plugins, spec.guard))
+        policy = add_plugins(build_policy(spec.guard, shared.config), spec.plugins)
         correct = CorrectLogic(shared, policy)
         behaviors = [
             _BEHAVIORS[entry.behavior](correct, index, entry, spec.resolve_nodes)

@@ -48,6 +48,9 @@ class PluginsSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     def list_targets(self) -> list[str]:
         return [target for target, _ in self.list_interfaces()]
 
+    def list_metric_names(self) -> list[str]:
+        return list(map(get_plugin_name, self.metrics))
+
     def compute_digest(self) -> str:
         return hash_fields("plugins", self.sources).hex()
 

@@ -1,0 +1,181 @@
+"""Evaluates a plug-in's forbid rules again, on facts that it rebuilds from the trace."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from gact.checks.findings import Findings
+from gact.checks.guard.bounds import RoundTimeMeter, round_up_ms
+from gact.checks.guard.hints import (
+    DECODER_RULES,
+    describe_illegal_hint,
+    describe_wrong_rejection,
+    parse_hint,
+)
+from gact.checks.scanning.decisions import NO_NODE, Decisions
+from gact.core.facts import Facts, RoundSample
+from gact.core.hint import Hint
+from gact.core.hint_fields import NUMBER_FIELDS
+from gact.core.parameters import Parameters
+from gact.evidence.entries import Observation, RecordedOutcome
+from gact.evidence.manifest import Manifest
+from gact.spec.plugins.loading import PluginLoader
+from gact.spec.plugins.table import get_plugin_name
+
+_STEP_BYTES = [(64 << octave) * factor for octave in range(20) for factor in (32, 38, 45, 54)]
+_OBSERVED_FACT_NAMES = [
+    name for name in Facts.__struct_fields__ if name in Observation.__struct_fields__
+]
+
+
+class _Inputs(NamedTuple):
+    """Those of one evaluation, as integers."""
+
+    observation_index: int
+    outcome_index: int
+    has_committed: int
+    backlog_count: int
+    duration_ms: int  # of the previous round; 0 if it is unknown or was not certified
+    was_own_slow_round: int
+    slow_round_ms: int
+    longest_round_ms: int
+
+
+class _NodeState(NamedTuple):
+    rule_states: tuple[Any, ...]
+    held_hint: bytes = b""
+
+
+class PluginRuleChecker:
+    """Raises InputError unless the user has consented to the plug-ins."""
+
+    def __init__(self, manifest: Manifest, findings: Findings) -> None:
+        self._spec, self._protocol = manifest.spec, manifest.get_protocol()
+        self._findings = findings
+        plugins, cluster = self._spec.plugins, self._spec.cluster
+        self._rules = {
+            get_plugin_name(target): PluginLoader(plugins).create_plugin(target)
+            for target in plugins.rules
+        }
+        self._initial_state = _NodeState(tuple(rule.initial_state for rule in self._rules.values()))
+        self._states = [self._initial_state] * cluster.node_count
+        self._meter = RoundTimeMeter(manifest)
+        self._fast_round_ms = (
+            max(cluster.base_timeout_ms, 5 * cluster.min_round_interval_ms, 4) // 4
+        )
+
+    def check_decisions(self, decisions: Decisions) -> None:
+        """Evaluations with equal states and inputs share one call of each rule."""
+        states, entries = self._states, decisions.segment.entries
+        # Within a segment, equal states are one object, so its id is a cheap key.
+        distinct_states = {state: state for state in states}
+        states[:] = map(distinct_states.__getitem__, states)
+        transitions: dict[tuple[int, tuple[int, ...]], _NodeState] = {}
+        for row, (node, values) in enumerate(
+            zip(decisions.nodes.tolist(), self._iterate_inputs(decisions), strict=True)
+        ):
+            key = id(states[node]), values
+            if key not in transitions:
+                inputs, state = _Inputs(*values), states[node]
+                facts = self._build_facts(entries[inputs.observation_index], inputs)
+                try:
+                    state, problems = self._evaluate_rules(
+                        node, state, facts, entries[inputs.outcome_index]
+                    )
+                    state = distinct_states.setdefault(state, state)
+                except Exception as error:
+                    problems = [f"a plug-in's rule cannot be evaluated again: {error!r}"]
+                for problem in problems:
+                    self._findings.add_violation(problem, decisions.times_us[row])
+                transitions[key] = state
+            states[node] = transitions[key]
+
+    def _evaluate_rules(
+        self, node: int, state: _NodeState, facts: Facts, outcome: RecordedOutcome
+    ) -> tuple[_NodeState, list[str]]:
+        rule_states, held_hint = self._initial_state if facts.trigger == "start" else state
+        rules = list(zip(self._rules.items(), rule_states, strict=True))
+        parameters, baseline = _build_parameters(outcome)
+        traced_rules = {record.raw: set(record.rules) for record in outcome.hints}
+        applied = [record.raw for record in outcome.hints if record.verdict == "applied"]
+        if applied or outcome.mode == "baseline" or "held-hint-forbidden" in outcome.limits:
+            held_hint = applied[0] if applied else b""
+        else:
+            traced_rules.setdefault(held_hint, set())
+        problems = []
+        for raw, names in traced_rules.items():
+            if names & DECODER_RULES or not (table := parse_hint(raw)):
+                continue
+            hint = msgspec.convert(table, Hint)
+            for (name, rule), rule_state in rules:
+                is_forbidden = _match_rule(rule, rule_state, hint, facts, baseline)
+                if is_forbidden and (not names or raw == held_hint):
+                    problem = f"the forbid rule {name!r} matches"
+                    problems.append(describe_illegal_hint(node, raw, problem))
+                elif name in names and not is_forbidden:
+                    problems.append(describe_wrong_rejection(node, raw, name))
+        next_states = [rule.advance_state(item, facts, parameters) for (_, rule), item in rules]
+        return _NodeState(tuple(next_states), held_hint), problems
+
+    def _iterate_inputs(self, decisions: Decisions) -> Iterator[tuple[int, ...]]:
+        """Yield the values of `_Inputs` for each evaluation."""
+        guard, protocol = self._spec.guard, self._protocol
+        rounds_us = decisions.previous_rounds_us * decisions.is_certified
+        step_ms = max(self._spec.cluster.base_timeout_ms // 16, 1)
+        is_slow = rounds_us > 1000 * self._fast_round_ms
+        previous_leaders = decisions.map_observations(lambda item: item.previous_leader)
+        columns = (
+            decisions.observation_indexes,
+            decisions.indexes,
+            decisions.has_committed,
+            decisions.varying_fields["backlog_count"].clip(
+                2 * guard.batch_limit_envelope[0], 2 * guard.get_baseline_batch_limit()
+            ),
+            np.where(
+                is_slow, round_up_ms(rounds_us, step_ms), self._fast_round_ms * (rounds_us > 0)
+            ),
+            is_slow & (previous_leaders == decisions.nodes),
+            round_up_ms(rounds_us, protocol.round_time_step_ms)
+            * (rounds_us > protocol.slow_round_us),
+            self._meter.measure_longest_ms(decisions),
+        )
+        return zip(*(column.tolist() for column in columns), strict=True)
+
+    def _build_facts(self, observation: Observation, inputs: _Inputs) -> Facts:
+        sample, size_bytes = None, observation.previous_block_bytes
+        if size_bytes >= 0 and (inputs.duration_ms or observation.trigger == "tc"):
+            index = (observation.round - 2) % self._protocol.view_round_count
+            sample = RoundSample(
+                size_step=max(bisect_right(_STEP_BYTES, size_bytes) - 1, 0),
+                duration_ms=inputs.duration_ms,
+                leader=observation.previous_leader,
+                index=index if inputs.duration_ms else 0,
+                is_own=bool(inputs.was_own_slow_round),
+            )
+        return Facts(
+            **{name: getattr(observation, name) for name in _OBSERVED_FACT_NAMES},
+            has_committed=bool(inputs.has_committed),
+            backlog_count=inputs.backlog_count,
+            round_sample=sample,
+            slow_round_ms=inputs.slow_round_ms,
+            longest_round_ms=inputs.longest_round_ms,
+        )
+
+
+def _build_parameters(outcome: RecordedOutcome) -> tuple[Parameters, Parameters]:
+    """Return those in force, and the baseline's."""
+    parameters = Parameters(*(getattr(outcome, name) for name in Parameters.__struct_fields__))
+    values = {field.name: getattr(outcome, field.baseline_name) for field in NUMBER_FIELDS}
+    baseline = Parameters(0, 0, NO_NODE, (), outcome.baseline_window_bytes)
+    return parameters, replace(baseline, **values)
+
+
+def _match_rule(rule: Any, *arguments: object) -> bool:
+    try:
+        return bool(rule.is_forbidden(*arguments))
+    except Exception:
+        return True

@@ -1,0 +1,40 @@
+"""What a forbid rule and a baseline controller read. The trace determines every value."""
+
+from msgspec import Struct
+
+from gact.core.parameters import Trigger
+
+
+class RoundSample(Struct, frozen=True, gc=False):
+    """A round whose header arrived and that has ended, in steps on which most nodes agree."""
+
+    size_step: int  # of the block, in quarter octaves from 2 KiB
+    duration_ms: int  # 0 if the round ended in a TC
+    leader: int
+    index: int  # of a certified round within its view
+    is_own: bool  # this node led the round, and the round was not fast
+
+
+class Facts(Struct, frozen=True, kw_only=True, gc=False):
+    """Durations are rounded up to a step, so most nodes have equal facts."""
+
+    trigger: Trigger
+    round: int
+    leader: int
+    is_leader_advised: bool
+    was_previous_leader_advised: bool
+    was_previous_leader_seen: bool
+    failed_view_count: int
+    has_failed_view_block: bool
+    recent_leaders: tuple[int, ...]
+    committed_height: int
+    has_committed: bool  # since the previous evaluation
+    block_command_count: int  # of the last committed block
+    is_block_full: bool
+    was_previous_block_full: bool
+    backlog_count: int  # from twice the lowest batch limit to twice the policy's baseline one
+    round_sample: RoundSample | None
+    slow_round_ms: int  # the previous round if it was certified and slow, else 0
+    # Among recent certified rounds, and at least the round interval. It differs between regions,
+    # so it stays a local integer unless the guard has a plug-in. Every other value is plain.
+    longest_round_ms: int
