@@ -1,8 +1,42 @@
+import importlib
+from contextlib import suppress
+
+import pytest
+from blake3 import blake3
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
+from gact.crypto import bls
 from gact.crypto.bls import AggregateVerifier, ShareSigner, aggregate_shares, verify_possession
 
 FIRST, SECOND = ShareSigner(b"first"), ShareSigner(b"second")
+
+
+@pytest.fixture(autouse=True, params=["blst", "arkworks"])
+def select_curve(request, monkeypatch):
+    if request.param == "blst":
+        pytest.importorskip("pyblst")
+    monkeypatch.setattr(bls, "curve", importlib.import_module(f"gact.crypto.curve_{request.param}"))
+    bls._hash_message.cache_clear()
+    yield
+    bls._hash_message.cache_clear()
+
+
+def test_signature_has_the_bytes_that_stored_certificates_have():
+    assert (
+        blake3(FIRST.sign(b"a") + FIRST.prove_possession()).hexdigest(16)
+        == "3df64787892a673107f804fb7ae5a9e9"
+    )
+
+
+def test_public_key_outside_the_subgroup_is_refused():
+    candidates = (b"\x80" + bytes(94) + bytes([x]) for x in range(1, 20))
+    outside = []
+    for compressed in candidates:
+        with suppress(ValueError):  # about half of the x values are not on the curve
+            outside.append(G2Point.from_compressed_bytes_unchecked(compressed))
+    assert not outside[0].is_in_subgroup()
+    with pytest.raises(ValueError):
+        AggregateVerifier([outside[0].to_xy_bytes_be()])
 
 
 def test_key_derived_from_another_key_has_no_proof_of_possession():

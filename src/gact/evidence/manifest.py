@@ -26,7 +26,6 @@ _DEPENDENCIES = (
     "msgspec",
     "numpy",
     "py_arkworks_bls12381",
-    "pyblst",
     "PyNaCl",
     "zstandard",
 )
