@@ -8,7 +8,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from gact.cli.options import RayOption, ResultsArgument, SetOption
+from gact.cli.options import RayOption, ResultsArgument, SetOption, WorkersOption
 from gact.errors import InputError, RunError
 from gact.report.formatting import escape_controls
 from gact.spec.experiment import Runtime
@@ -20,10 +20,7 @@ def run_campaign_file(
         Path | None,
         typer.Option("--output", "-o", metavar="DIR", help="Required, except for a dry run."),
     ] = None,
-    worker_count: Annotated[
-        int | None,
-        typer.Option("--workers", min=1, metavar="N", help="Concurrent jobs. Default: all cores."),
-    ] = None,
+    worker_count: WorkersOption = None,
     ray_address: RayOption = None,
     dry_run: Annotated[
         bool,

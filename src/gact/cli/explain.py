@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
-from gact.cli.options import RayOption, ResultsArgument
+from gact.cli.options import RayOption, ResultsArgument, WorkersOption
 from gact.errors import InputError, RunError
 from gact.report.formatting import escape_controls, format_number
 
@@ -34,10 +34,7 @@ def explain_experiment(
         int | None,
         typer.Option(min=1, metavar="N", help="Of a campaign's worst cases. Default: all."),
     ] = None,
-    worker_count: Annotated[
-        int | None,
-        typer.Option("--workers", min=1, metavar="N", help="Concurrent jobs. Default: all cores."),
-    ] = None,
+    worker_count: WorkersOption = None,
     ray_address: RayOption = None,
 ) -> None:
     """Find which hints caused the worst harm.

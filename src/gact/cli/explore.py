@@ -7,15 +7,11 @@ from typing import Annotated
 
 import typer
 
-from gact.cli.options import ExperimentArgument, OutputOption, SetOption
+from gact.cli.options import ExperimentArgument, OutputOption, SetOption, WorkersOption
 from gact.errors import InputError
 from gact.report.formatting import escape_controls
 from gact.spec.experiment import Runtime
 from gact.system import count_available_cores
-
-WorkersOption = Annotated[
-    int | None, typer.Option("--workers", min=1, help="The default is one per core.")
-]
 
 
 def explore_schedules(

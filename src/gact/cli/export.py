@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from gact.cli.options import ResultsArgument
+from gact.cli.options import ResultsArgument, WorkersOption
 from gact.report.formatting import escape_controls, format_count
 
 
@@ -14,10 +14,7 @@ def export_results(
     output_path: Annotated[
         Path, typer.Option("--output", "-o", metavar="FILE.parquet", help="The file to write.")
     ],
-    worker_count: Annotated[
-        int | None,
-        typer.Option("--workers", min=1, metavar="N", help="Processes. Default: all cores."),
-    ] = None,
+    worker_count: WorkersOption = None,
 ) -> None:
     """Write one row per advisor call, for offline learning.
 

@@ -28,6 +28,10 @@ SetOption = Annotated[
 RayOption = Annotated[
     str | None, typer.Option("--ray", metavar="ADDRESS", help="Use the hosts of this Ray cluster.")
 ]
+WorkersOption = Annotated[
+    int | None,
+    typer.Option("--workers", min=1, metavar="N", help="Concurrent jobs. Default: all cores."),
+]
 ResultsArgument = Annotated[
     Path, typer.Argument(help="The output directory of a run or of a campaign.")
 ]

@@ -7,7 +7,7 @@ from typing import Annotated, Any, cast
 
 import typer
 
-from gact.cli.options import OutputOption, RayOption, SetOption
+from gact.cli.options import OutputOption, RayOption, SetOption, WorkersOption
 from gact.report.formatting import escape_controls
 
 
@@ -23,10 +23,7 @@ def search_advice(
     seed: Annotated[
         int, typer.Option(metavar="N", help="Seeds the optimizer and the fresh seeds.")
     ] = 1,
-    worker_count: Annotated[
-        int | None,
-        typer.Option("--workers", min=1, metavar="N", help="Concurrent jobs. Default: all cores."),
-    ] = None,
+    worker_count: WorkersOption = None,
     ray_address: RayOption = None,
     assignments: SetOption = None,
 ) -> None:
