@@ -14,7 +14,6 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from gact.advisors.context import AdvisorContext
-from gact.advisors.hosting import json_kernels
 from gact.advisors.hosting.command import build_command
 from gact.advisors.hosting.copies import AdvisorCopier, describe_program, get_copy_root
 from gact.advisors.hosting.encoding import encode_observation
@@ -27,7 +26,6 @@ from gact.errors import InputError
 from gact.evidence.advisor_status import PACKAGES_FILE, AdvisorPackages, State
 from gact.evidence.documents import write_document
 from gact.guard.hints import MAX_HINT_BYTES
-from gact.native.loader import load_kernels
 from gact.pinning.checks import InPlaceCheck
 from gact.pinning.copies import read_index
 from gact.pinning.packages import list_package_versions
@@ -59,7 +57,6 @@ class ExternalAdvisor:
         self._early_lines: list[bytes] = []  # written before the first observation
         tracker.status.is_sandboxed = spec.sandbox
         mechanisms = tracker.status.sandbox_mechanisms = select_mechanisms() if spec.sandbox else ()
-        load_kernels(json_kernels.__name__)  # a compilation must not count as response time
         with ExitStack() as resources:
             directory = ""
             if not ("namespaces" in mechanisms and get_copy_root(spec)):
