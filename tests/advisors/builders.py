@@ -7,8 +7,10 @@ from collections import deque
 from msgspec.structs import replace
 
 from gact.advisors.calls.reports import encode_report
+from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.advisors.hosting.sim import open_sim_advisor
 from gact.guard.policy import build_policy
+from gact.runtime.launcher.advisor_host import AdvisorHost
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
 from tests.guard.builders import OBSERVATION, Guard
@@ -28,6 +30,18 @@ def write_files(directory, contents_by_name):
     for name, content in contents_by_name.items():
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / name).write_text(content)
+
+
+def start_advisor_host(spec, directory, is_recorded=True):
+    return AdvisorHost(
+        AdvisorLaunch(
+            spec=spec,
+            config=build_cluster_config(spec),
+            cluster_directory=str(directory),
+            run_directory=str(directory),
+            is_recorded=is_recorded,
+        )
+    )
 
 
 def read_status(directory):

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from functools import partial
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -13,16 +14,21 @@ import pytest
 from msgspec.structs import replace
 
 from gact.advisors.answers import read_answers
-from gact.advisors.hosting.live.launch import start_advisor_host
 from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.status import AdvisorStartError
 from gact.guard.hints import decode_hint
-from gact.spec.experiment import build_cluster_config
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
-from tests.advisors.builders import NODES, create_command, create_spec, read_status
+from tests.advisors.builders import (
+    NODES,
+    create_command,
+    create_spec,
+    read_status,
+    start_advisor_host,
+)
 from tests.guard.builders import GuardDriver
+from tests.runtime.launcher.processes import has_exited, wait_until
 
 ECHO_COMMAND = """
 import json, sys
@@ -35,7 +41,7 @@ for line in sys.stdin:
 def start_host(tmp_path, request):
     def start_process(**advisor):
         spec = create_spec(tmp_path, **advisor)
-        host = start_advisor_host(spec, build_cluster_config(spec), tmp_path, tmp_path)
+        host = start_advisor_host(spec, tmp_path)
         request.addfinalizer(host.stop)
         return host
 
@@ -149,7 +155,7 @@ def test_link_reads_a_bounded_number_of_frames_per_evaluation(tmp_path):
             link.send_decision(GuardDriver().decision)
             for _ in range(10):
                 await queue.get()
-            await asyncio.sleep(0.05)
+            assert not link._has_evaluated.is_set()  # the link reads no more until it is set
             assert queue.empty()
         link.close()
         server.close()
@@ -171,15 +177,21 @@ def test_connection_with_a_wrong_secret_is_closed(tmp_path, start_host):
     asyncio.run(send_wrong_hello())
 
 
-def test_killed_parent_leaves_no_descendant():
-    source = """
-from gact.advisors.hosting.supervised import SupervisedProcess
-process = SupervisedProcess(["/bin/sh", "-c", "sleep 600 & echo started; wait"])
-process.child.wait()
+def test_killed_parent_leaves_no_descendant(tmp_path):
+    source = f"""
+from pathlib import Path
+from tests.advisors.builders import create_command, create_spec, start_advisor_host
+directory = Path({str(tmp_path)!r})
+advisor = create_command("import time; input(); time.sleep(600)")
+host = start_advisor_host(create_spec(directory, **advisor), directory)
+print(host.pid, flush=True)
+input()
 """
-    with subprocess.Popen([sys.executable, "-c", source], stdout=subprocess.PIPE) as parent:
-        parent.stdout.readline()
-        assert len(psutil.Process(parent.pid).children(recursive=True)) == 3
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    root = Path(__file__).parents[3]
+    with subprocess.Popen([sys.executable, "-c", source], cwd=root, **pipes) as parent:
+        host = psutil.Process(int(parent.stdout.readline()))
+        assert host.children()
+        descendants = psutil.Process(parent.pid).children(recursive=True)
         parent.kill()
-        # The shell and its child inherited the pipe, so its end proves that both have exited.
-        assert parent.communicate(timeout=60)[0] == b""
+    wait_until(lambda: all(map(has_exited, descendants)))

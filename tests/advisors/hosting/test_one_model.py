@@ -14,13 +14,17 @@ from msgspec.structs import replace
 import gact
 from gact.advisors.answers import read_answers
 from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
-from gact.advisors.hosting.live.launch import start_advisor_host
 from gact.campaign.backends.archives import pack_entries, unpack_entries
 from gact.errors import InputError
 from gact.pinning.copies import read_index
-from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import format_experiment
-from tests.advisors.builders import GuardGroup, create_spec, read_status, write_files
+from tests.advisors.builders import (
+    GuardGroup,
+    create_spec,
+    read_status,
+    start_advisor_host,
+    write_files,
+)
 from tests.advisors.hosting.test_host import exchange_rounds
 from tests.runtime.launcher.processes import wait_until
 
@@ -177,8 +181,7 @@ def test_listed_file_inside_read_paths_is_read_from_the_copy_or_refused(tmp_path
 def test_change_in_place_is_noticed_live(tmp_path, is_standing):
     write_files(tmp_path, {"project/weights": "1", "run/.keep": ""})
     spec, directory = pin_advisor(tmp_path, 1000, read_paths=["../project"]), tmp_path / "run"
-    config = build_cluster_config(spec)
-    host = start_advisor_host(spec, config, directory, directory, is_recorded=not is_standing)
+    host = start_advisor_host(spec, directory, is_recorded=not is_standing)
     try:
         asyncio.run(exchange_rounds(directory, 1))
         (tmp_path / "project/weights").write_text("22")

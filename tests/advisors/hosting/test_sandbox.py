@@ -20,15 +20,14 @@ import pytest
 import gact
 from gact.advisors.answers import read_answers
 from gact.advisors.hosting import facilities, supervisor
-from gact.advisors.hosting.live.launch import start_advisor_host
 from gact.advisors.status import AdvisorStartError
 from gact.errors import InputError
-from gact.spec.experiment import build_cluster_config
 from tests.advisors.builders import (
     GuardGroup,
     create_command,
     create_spec,
     read_status,
+    start_advisor_host,
     write_files,
 )
 from tests.advisors.hosting.test_host import exchange_rounds
@@ -114,7 +113,7 @@ def test_advisor_can_use_only_what_is_allowed(tmp_path, probe_keys, mechanisms, 
 
 def test_live_advisor_is_confined(tmp_path, probe_keys):
     spec = create_spec(tmp_path, **probe_keys)
-    host = start_advisor_host(spec, build_cluster_config(spec), tmp_path, tmp_path)
+    host = start_advisor_host(spec, tmp_path)
     try:
         asyncio.run(exchange_rounds(tmp_path, 2))
     finally:

@@ -8,10 +8,11 @@ from pathlib import Path
 
 from msgspec import msgpack
 
-from gact.advisors.hosting.live.launch import start_advisor_host
+from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.evidence.documents import Document, write_document
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.runtime.drain import get_stop_time_us
+from gact.runtime.launcher.advisor_host import AdvisorHost
 from gact.runtime.launcher.host_agent import HostAgent
 from gact.runtime.launcher.hosts import HostReport, Hosts
 from gact.runtime.launcher.jobs import LoadJob
@@ -61,10 +62,17 @@ def run_live(
         )
         load = start_process_group(cluster.path, run_directory / LOG_DIRECTORY)
         stack.callback(load.close)
-        advisor = start_advisor_host(
-            spec, cluster.config, cluster.path, run_directory, local_address
-        )
-        if advisor is not None:
+        advisor = None
+        if spec.advisor.kind != "none":
+            advisor = AdvisorHost(
+                AdvisorLaunch(
+                    spec=spec,
+                    config=cluster.config,
+                    cluster_directory=str(cluster.path),
+                    run_directory=str(run_directory),
+                    bind_host=local_address,
+                )
+            )
             stack.callback(advisor.stop)
         load_job = LoadJob(spec, str(cluster.path), str(run_directory), get_stop_time_us(spec))
         load.spawn_process(LOAD_PROCESS, msgpack.encode(load_job))

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct, msgpack
 
+from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.runtime.launcher.fork_server import JobRunner, WaitForStart
 from gact.runtime.launcher.process_locks import (
     ADVISOR_PROCESS,
@@ -49,34 +50,16 @@ class LoadJob(Struct, frozen=True, tag=True):
 
 
 class AdvisorJob(Struct, frozen=True, tag=True):
-    """Owns a standing cluster's advisor host."""
-
-    spec: ExperimentSpec
-    cluster_directory: str
-    local_node_count: int
+    launch: AdvisorLaunch
 
     def prepare_runner(self) -> JobRunner:
         return self._run_job
 
     def _run_job(self, wait_for_start: WaitForStart) -> None:
-        from gact.advisors.hosting.live.launch import start_advisor_host
+        from gact.advisors.hosting.live.host import serve_advisor
 
-        cluster = ClusterDirectory(self.cluster_directory)
-        with hold_process_lock(cluster.path, ADVISOR_PROCESS):
-            host = start_advisor_host(
-                self.spec,
-                cluster.config,
-                cluster.path,
-                cluster.path,
-                is_recorded=False,
-                reporter_count=self.local_node_count,
-            )
-            if host is not None:
-                wait_for_start()
-                host.start_clock()
-                signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-                signal.sigwait([signal.SIGTERM])
-                host.stop()
+        with hold_process_lock(Path(self.launch.cluster_directory), ADVISOR_PROCESS):
+            serve_advisor(self.launch, wait_for_start)
 
 
 class MetricsJob(Struct, frozen=True, tag=True):

@@ -63,6 +63,11 @@ class ProcessGroup:
             )
         self.server_pid = self._server.pid
 
+    @property
+    def is_ready(self) -> bool:
+        """Whether every process waits for time zero, or has exited."""
+        return not self._starting
+
     def spawn_process(
         self, name: str, job: bytes, dies_with_server: bool = True, descriptors: Sequence[int] = ()
     ) -> int:
@@ -86,7 +91,7 @@ class ProcessGroup:
 
     def wait_until_ready(self, timeout_s: float) -> None:
         """Return when every process waits for time zero. Raise if one has failed."""
-        self.wait_until(lambda: not self._starting or bool(self.exits), timeout_s)
+        self.wait_until(lambda: self.is_ready or bool(self.exits), timeout_s)
         self.raise_on_failure()
         if self._starting:
             raise RunError(

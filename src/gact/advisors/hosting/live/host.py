@@ -1,14 +1,13 @@
-"""The advisor host process: `python -m gact.advisors.hosting.live.host`, started by `launch`.
-
-Standard input has the job on one line, an empty line at time zero, and its end at the stop.
-"""
+"""The advisor host process, which serves one advisor to live nodes until SIGTERM."""
 
 import asyncio
 import os
 import signal
 import socket
 import sys
+import threading
 import time
+from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -23,13 +22,13 @@ from gact.advisors.hosting.builtin import create_builtin_advisor
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.live.callers import BuiltinCaller, ExternalCaller, LiveCaller
-from gact.advisors.hosting.live.launch import HostJob
+from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.observation_log import ObservationWriter
 from gact.advisors.scripted.advisor import ScriptedFailure
-from gact.advisors.status import StatusTracker
+from gact.advisors.status import STDERR_FILE, StatusTracker
 from gact.crypto.hashing import DIGEST_BYTES
 from gact.durable_files import write_durably
 from gact.errors import GactError, InputError
@@ -39,60 +38,86 @@ _CHECK_INTERVAL_S = 2.0
 _CHECK_TIME_FRACTION = 0.01
 
 
-async def run_host(job: HostJob, resources: ExitStack) -> None:
-    spec, run_directory = job.spec, Path(job.run_directory)
+def serve_advisor(launch: AdvisorLaunch, wait_for_start: Callable[[], int]) -> None:
+    """`wait_for_start` is called once the link file is written.
+
+    If the advisor of a recorded run never starts, return at once. Its status has the cause.
+    """
+    with suppress(InputError), ExitStack() as resources:  # the status has a change's message
+        uvloop.run(_run_host(launch, wait_for_start, resources))
+
+
+async def _run_host(
+    launch: AdvisorLaunch, wait_for_start: Callable[[], int], resources: ExitStack
+) -> None:
+    spec, run_directory = launch.spec, Path(launch.run_directory)
     tracker = StatusTracker(spec.advisor.kind, run_directory)
+    with (tracker.directory / STDERR_FILE).open("ab") as log_file:
+        os.dup2(log_file.fileno(), sys.stderr.fileno())
+    link_path = Path(launch.cluster_directory, LINK_FILE)
+    link_path.unlink(missing_ok=True)
     tracker.write_status()
     resources.callback(tracker.write_status)
     writers = None
-    if job.is_recorded:
+    if launch.is_recorded:
         writers = (
             resources.enter_context(closing(AnswerWriter(run_directory))),
             resources.enter_context(closing(ObservationWriter(run_directory))),
         )
     secret = os.urandom(DIGEST_BYTES)
-    scheduler = CallScheduler(spec, job.config, tracker, job.reporter_count)
+    scheduler = CallScheduler(spec, launch.config, tracker, launch.reporter_count)
     # A restarted node may connect too late to report its start.
-    link_server = LinkServer(secret, job.config.node_count, scheduler.latest.clear_history)
-    router = HintRouter(scheduler, link_server, tracker, writers, Path(job.cluster_path))
+    link_server = LinkServer(secret, launch.config.node_count, scheduler.latest.clear_history)
+    router = HintRouter(scheduler, link_server, tracker, writers, Path(launch.cluster_directory))
     try:
-        caller = _create_caller(job, router, tracker, resources)
+        caller = _create_caller(launch, router, tracker, resources)
     except GactError as error:
         tracker.status.state, tracker.status.message = "not_started", str(error)
-        if not job.is_recorded:
+        if not launch.is_recorded:  # the nodes of a standing cluster start regardless
             tracker.write_status()
-            print("ready", flush=True)
+            await _wait_for_stop(wait_for_start, router)
         return
     server = await asyncio.start_server(
         partial(link_server.serve_connection, caller.handle_decision),
-        job.bind_host,
+        launch.bind_host,
         0,
         backlog=socket.SOMAXCONN,
     )
     settings = LinkSettings(
-        host=job.bind_host,
+        host=launch.bind_host,
         port=server.sockets[0].getsockname()[1],
         secret=secret,
         max_frame_count=8 * spec.guard.max_hint_count,
     )
-    write_durably(Path(job.cluster_path, LINK_FILE), msgspec.json.encode(settings), mode=0o600)
-    print("ready", flush=True)
-    while await asyncio.to_thread(sys.stdin.buffer.readline):
-        router.start_clock()
+    write_durably(link_path, msgspec.json.encode(settings), mode=0o600)
+    await _wait_for_stop(wait_for_start, router)
     server.close()
 
 
+async def _wait_for_stop(wait_for_start: Callable[[], int], router: HintRouter) -> None:
+    """The nodes connect before time zero, so a thread waits for it."""
+
+    def start_clock() -> None:
+        wait_for_start()
+        router.start_clock()
+
+    is_stopped = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
+    threading.Thread(target=start_clock, daemon=True).start()
+    await is_stopped.wait()
+
+
 def _create_caller(
-    job: HostJob, router: HintRouter, tracker: StatusTracker, resources: ExitStack
+    launch: AdvisorLaunch, router: HintRouter, tracker: StatusTracker, resources: ExitStack
 ) -> LiveCaller:
-    spec, context = job.spec, build_context(job.spec, job.config)
+    spec, context = launch.spec, build_context(launch.spec, launch.config)
     if spec.advisor.is_external:
         advisor = resources.enter_context(closing(ExternalAdvisor(spec.advisor, context, tracker)))
         caller = ExternalCaller(router, advisor, LatencyModel(spec.advisor, context.seed), context)
         resources.callback(caller.record_last_answer)
         timeout_s = spec.advisor.response_timeout_s or _RESPONSE_TIMEOUT_S
         resources.callback(advisor.check_responsiveness, timeout_s)
-        if not job.is_recorded:
+        if not launch.is_recorded:
             resources.callback(asyncio.create_task(_watch_in_place_files(advisor)).cancel)
         return caller
 
@@ -115,8 +140,3 @@ async def _watch_in_place_files(advisor: ExternalAdvisor) -> None:
             )
     except InputError as error:
         advisor.report_change(error)
-
-
-if __name__ == "__main__":
-    with suppress(InputError), ExitStack() as stack:  # the status has a change's message
-        uvloop.run(run_host(msgspec.json.decode(sys.stdin.buffer.readline(), type=HostJob), stack))

@@ -10,6 +10,7 @@ from signal import SIGCONT, SIGKILL, SIGTERM
 
 from msgspec import Struct, msgpack
 
+from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.errors import InputError, RunError
 from gact.runtime.launcher.inspection import inspect_nodes
 from gact.runtime.launcher.jobs import AdvisorJob, MetricsJob, NodeJob
@@ -156,7 +157,15 @@ def _build_service_jobs(
 ) -> dict[str, Struct]:
     jobs: dict[str, Struct] = {}
     if spec.advisor.kind != "none":
-        jobs[ADVISOR_PROCESS] = AdvisorJob(spec, str(cluster.path), len(nodes))
+        launch = AdvisorLaunch(
+            spec=spec,
+            config=cluster.config,
+            cluster_directory=str(cluster.path),
+            run_directory=str(cluster.path),
+            is_recorded=False,
+            reporter_count=len(nodes),
+        )
+        jobs[ADVISOR_PROCESS] = AdvisorJob(launch)
     if spec.live.metrics_port is not None:
         endpoint = Endpoint(cluster.membership.endpoints[nodes[0]].host, spec.live.metrics_port)
         jobs[METRICS_PROCESS] = MetricsJob(str(cluster.path), tuple(nodes), endpoint)
@@ -204,8 +213,13 @@ def _wait_until_ready(group: ProcessGroup, timeout_s: float) -> list[str]:
 
 
 def _take_failures(group: ProcessGroup) -> list[str]:
+    """The nodes need no advisor, whose process also ends if its script says so."""
     exits, group.exits = group.exits, []
-    return [event.describe_failure() for event in exits if event.status]
+    return [
+        event.describe_failure()
+        for event in exits
+        if event.status and event.name != ADVISOR_PROCESS
+    ]
 
 
 def _wait_for_commits(

@@ -1,0 +1,85 @@
+"""Starts and stops the advisor host process of a live experiment."""
+
+import time
+from contextlib import closing, suppress
+from math import inf
+from pathlib import Path
+from signal import SIGTERM
+
+import psutil
+from msgspec import msgpack
+
+from gact.advisors.hosting.live.launch import AdvisorLaunch
+from gact.advisors.status import STDERR_FILE, AdvisorStartError, describe_exit
+from gact.errors import InputError, RunError
+from gact.evidence.advisor_status import ADVISOR_DIRECTORY, HOST_NAME, STATUS_FILE, AdvisorStatus
+from gact.evidence.documents import read_document, write_document
+from gact.runtime.launcher.jobs import AdvisorJob
+from gact.runtime.launcher.process_group import start_process_group
+from gact.runtime.launcher.process_locks import ADVISOR_PROCESS
+from gact.runtime.launcher.provisioning import LOG_DIRECTORY
+
+_STOP_TIMEOUT_S = 20.0
+
+
+class AdvisorHost:
+    """The process, and the advisor's own, also end when the caller's process does."""
+
+    def __init__(self, launch: AdvisorLaunch) -> None:
+        """Return after the advisor's setup, or raise AdvisorStartError."""
+        self._directory = Path(launch.run_directory, ADVISOR_DIRECTORY)
+        self._is_recorded = launch.is_recorded
+        self._is_stopped = False
+        self._group = group = start_process_group(
+            Path(launch.cluster_directory), Path(launch.run_directory, LOG_DIRECTORY)
+        )
+        try:
+            self.pid = group.spawn_process(ADVISOR_PROCESS, msgpack.encode(AdvisorJob(launch)))
+            group.wait_until(lambda: group.is_ready, inf)  # the host limits the advisor's setup
+            for event in group.exits:
+                if event.status:
+                    raise RunError(self._describe_exit(event.status))
+                raise AdvisorStartError(self._read_status().message)
+        except BaseException:
+            group.close()
+            raise
+
+    def start_clock(self) -> None:
+        self._group.release_processes(time.time_ns())
+
+    def get_cpu_s(self) -> float:
+        """Return the CPU time of the host and the advisor. Call it before `stop`."""
+        cpu_s = 0.0
+        with suppress(psutil.Error):
+            server = psutil.Process(self._group.server_pid)
+            for process in (server, *server.children(recursive=True)):
+                cpu_s += sum(process.cpu_times()[:4])
+        return cpu_s
+
+    def stop(self) -> None:
+        """Raise InputError if the advisor of a recorded run was changed meanwhile."""
+        if self._is_stopped:
+            return
+        self._is_stopped = True
+        with closing(self._group) as group:
+            group.poll_events()
+            # An exited process stays a zombie until the next request, so the pid is valid.
+            if group.running and psutil.Process(self.pid).status() != psutil.STATUS_STOPPED:
+                group.send_signal([ADVISOR_PROCESS], SIGTERM)
+                group.wait_until(lambda: not group.running, _STOP_TIMEOUT_S)
+        exit_status, status = next((item.status for item in group.exits), None), self._read_status()
+        if status.state == "changed" and self._is_recorded:
+            raise InputError(status.message)
+        if exit_status == 0 or status.state != "ok":
+            return
+        if exit_status is None:
+            status.state, status.message = "unresponsive", f"{HOST_NAME} stopped responding"
+        else:
+            status.state, status.message = "crashed", self._describe_exit(exit_status)
+        write_document(self._directory / STATUS_FILE, status)
+
+    def _read_status(self) -> AdvisorStatus:
+        return read_document(self._directory / STATUS_FILE, AdvisorStatus)
+
+    def _describe_exit(self, exit_status: int) -> str:
+        return f"{HOST_NAME} {describe_exit(exit_status, self._directory / STDERR_FILE)}"
