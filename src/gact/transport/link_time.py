@@ -1,6 +1,11 @@
-"""A message's time on a link. Live shaping calls these functions; the simulator compiles them.
+"""The link model. Live shaping calls these functions; the simulator compiles them.
 
-So they use only numbers and indexing, and this module imports nothing of the package.
+So they use only numbers, indexing and attributes, and this module imports nothing of the package.
+Each runtime keeps its own messages, timers and random numbers.
+
+`egress` is the state of a sender's own link, on which bulk messages use only the idle time:
+`busy_until_us` ends the last other message, `bulk_end_us` ends the first queued bulk message, and
+`bulk_queued_us` is the link time of all queued ones.
 """
 
 from typing import Any
@@ -23,6 +28,33 @@ def compute_link_us(throttles: Any, bytes_per_us: float, start_us: float, size_b
     return duration_us + remaining_bytes / bytes_per_us
 
 
+def is_bulk_message(is_bulk_type: bool, size_bytes: int, is_bulk_queued: bool) -> bool:
+    """A small message of a bulk type waits only to keep its order among the others."""
+    return is_bulk_type and (size_bytes >= MIN_BULK_BYTES or is_bulk_queued)
+
+
+def is_egress_full(egress: Any, now_us: int, is_bulk: bool, max_queue_us: int) -> bool:
+    queued_us = max(egress.busy_until_us - now_us, egress.bulk_queued_us if is_bulk else 0)
+    return bool(queued_us > max_queue_us)
+
+
+def send_priority_message(egress: Any, start_us: float, duration_us: float) -> None:
+    """It leaves at the new `busy_until_us`, and interrupts the first bulk message."""
+    egress.busy_until_us = start_us + duration_us
+    egress.bulk_end_us += duration_us
+
+
+def queue_bulk_message(egress: Any, start_us: float, duration_us: float, is_first: bool) -> None:
+    egress.bulk_queued_us += duration_us
+    if is_first:
+        egress.bulk_end_us = start_us + duration_us
+
+
+def start_next_bulk_message(egress: Any, start_us: float, duration_us: float) -> None:
+    """The arguments are those with which it was queued."""
+    egress.bulk_end_us = max(egress.bulk_end_us, start_us) + duration_us
+
+
 def pass_link(
     cursors: Any,
     throttles: Any,
@@ -38,7 +70,7 @@ def pass_link(
     `cursors` is the link's state: CURSOR_COUNT integers, initially 0. The message reaches the link
     between `first_byte_us` and `last_byte_us`. A bulk message delays only other bulk messages.
     """
-    is_bulk = is_bulk_type and (size_bytes >= MIN_BULK_BYTES or cursors[_BULK_END] > last_byte_us)
+    is_bulk = is_bulk_message(is_bulk_type, size_bytes, cursors[_BULK_END] > last_byte_us)
     start_us = max(first_byte_us, cursors[_TOTAL_END if is_bulk else _PRIORITY_END])
     if start_us - last_byte_us > max_queue_us:
         return DROPPED

@@ -13,12 +13,12 @@ from gact.crypto.hashing import hash_fields
 from gact.faults.conditions import LinkFault
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.network import MAX_EGRESS_DELAY_US, PRESETS
+from gact.transport import link_time
 from gact.transport.clock import Clock
 from gact.transport.connection import get_frame_bytes, get_queue_limit_bytes
-from gact.transport.egress import BulkQueue
+from gact.transport.egress import BULK_TYPES, EgressLink
 from gact.transport.fault_tracker import FaultTracker
 from gact.transport.ingress import IngressLink, has_ingress_limit
-from gact.transport.link_time import compute_link_us
 from gact.transport.packets import Packet
 from gact.units import BYTES_PER_MEGABIT
 
@@ -41,8 +41,7 @@ class LinkShaper:
         self._regions = spec.list_address_regions()
         self._random = random.Random(hash_fields("shaping", spec.compute_timing_seed(), address))
         self._max_body_bytes = build_cluster_config(spec).max_message_bytes
-        self._egress_free_us = 0.0
-        self._bulk: BulkQueue[tuple[float, int, Packet, _Transmit]] = BulkQueue()
+        self._egress: EgressLink[tuple[float, int, Packet, _Transmit]] = EgressLink()
         self._last_release_us: dict[int, float] = {}
         self._held_bytes: Counter[int] = Counter()
         self._held: list[tuple[float, int, int, Packet, _Transmit]] = []
@@ -52,7 +51,7 @@ class LinkShaper:
 
     @property
     def has_held_packets(self) -> bool:
-        return bool(self._held or self._bulk.items)
+        return bool(self._held or self._egress.bulk_items)
 
     def wrap_receiver(self, on_packet: _Transmit) -> _Transmit:
         if not has_ingress_limit(self._spec):
@@ -63,7 +62,7 @@ class LinkShaper:
     def schedule_packet(self, destination: int, packet: Packet, transmit: _Transmit) -> None:
         now_us = self._clock.get_time_us()
         conditions = self._faults.get_conditions(now_us)
-        if self._is_lan and not conditions.faults and not self._held and not self._bulk.items:
+        if self._is_lan and not conditions.faults and not self.has_held_packets:
             transmit(destination, packet)
             return
         fault = conditions.get_link_fault(self._address, destination)
@@ -71,20 +70,23 @@ class LinkShaper:
         if fault.is_blocked or self._held_bytes[destination] > limit_bytes:
             return
         delay_us = self._draw_delay_us(destination, fault)
-        if delay_us is None or self._egress_free_us - now_us > MAX_EGRESS_DELAY_US:
+        egress, size_bytes = self._egress, get_frame_bytes(packet)
+        is_bulk = link_time.is_bulk_message(
+            type(packet.message) in BULK_TYPES, size_bytes, bool(egress.bulk_items)
+        )
+        is_full = link_time.is_egress_full(egress, now_us, is_bulk, MAX_EGRESS_DELAY_US)
+        if delay_us is None or is_full:
             return
-        size_bytes = get_frame_bytes(packet)
-        start_us = max(self._egress_free_us, now_us)
+        start_us = max(egress.busy_until_us, now_us)
         bytes_per_us = self._settings.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
         throttles = conditions.list_throttles("egress", self._address)
-        duration_us = compute_link_us(throttles, bytes_per_us, start_us, size_bytes)
+        duration_us = link_time.compute_link_us(throttles, bytes_per_us, start_us, size_bytes)
         copy = (delay_us, destination, packet, transmit)
-        if not self._bulk.is_bulk(packet.message, size_bytes):
-            self._egress_free_us = start_us + duration_us
-            self._bulk.end_us += round(duration_us)
-            self._hold_packet(self._egress_free_us, *copy)
-        elif not self._bulk.add_item(round(start_us), round(duration_us), copy):
-            return
+        if is_bulk:
+            egress.queue_bulk_item(start_us, duration_us, copy)
+        else:
+            link_time.send_priority_message(egress, start_us, duration_us)
+            self._hold_packet(egress.busy_until_us, *copy)
         self._held_bytes[destination] += size_bytes
         if self._get_next_event_us() < self._timer_us:
             self._release_packets()
@@ -105,7 +107,7 @@ class LinkShaper:
 
     def _get_next_event_us(self) -> float:
         release_us = self._held[0][0] if self._held else inf
-        return min(release_us, self._bulk.end_us) if self._bulk.items else release_us
+        return min(release_us, self._egress.bulk_end_us) if self._egress.bulk_items else release_us
 
     def _release_packets(self) -> None:
         """Transmit the packets that are due, and set a timer for the next one."""
@@ -113,7 +115,7 @@ class LinkShaper:
             self._timer.cancel()
         now_us, held = self._clock.get_time_us(), self._held
         due_us = now_us + _TIMER_RESOLUTION_US // 2
-        for departure_us, copy in self._bulk.pop_sent_items(due_us):
+        for departure_us, copy in self._egress.pop_departed_items(due_us):
             self._hold_packet(departure_us, *copy)
         while held and held[0][0] < due_us:
             _, _, destination, packet, transmit = heapq.heappop(held)

@@ -8,7 +8,8 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.events import create_event, free_event, push_event
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.propagation import draw_arrival_us, draw_delay_us
-from gact.transport.link_time import DROPPED, MIN_BULK_BYTES, compute_link_us, pass_link
+from gact.transport import link_time
+from gact.transport.link_time import DROPPED, compute_link_us, pass_link
 
 
 def _compute_egress_us(arrays: Arrays, source: int, start_us: int, size_bytes: int) -> int:
@@ -28,10 +29,8 @@ def send_copy(
     run, process, costs = arrays.run[0], arrays.processes[source], arrays.objects[message]
     start_us = max(time_us, process.busy_until_us)
     delay_us = draw_delay_us(arrays, source, destination)
-    # A small message of a bulk type waits only to keep its order among the others.
-    is_bulk = costs.is_bulk and (costs.size_bytes >= MIN_BULK_BYTES or process.bulk_first != NONE)
-    queued_us = process.bulk_queued_us if is_bulk else 0
-    if delay_us == NONE or max(start_us - time_us, queued_us) > run.max_queue_us:
+    is_bulk = link_time.is_bulk_message(costs.is_bulk, costs.size_bytes, process.bulk_first != NONE)
+    if delay_us == NONE or link_time.is_egress_full(process, time_us, is_bulk, run.max_queue_us):
         return
     duration_us = _compute_egress_us(arrays, source, start_us, costs.size_bytes)
     index = create_event(arrays, layout.MESSAGE, destination)
@@ -43,8 +42,8 @@ def send_copy(
         event.departure_us = start_us
         _queue_bulk_copy(arrays, source, index)
     else:
-        event.departure_us = process.busy_until_us = start_us + duration_us
-        process.bulk_end_us += duration_us
+        link_time.send_priority_message(process, start_us, duration_us)
+        event.departure_us = process.busy_until_us
         _schedule_departure(arrays, index, delay_us)
 
 
@@ -63,9 +62,10 @@ def _queue_bulk_copy(arrays: Arrays, source: int, index: int) -> None:
         arrays.transits[index].duration_us,
     )
     event.kind = layout.LISTED
-    process.bulk_queued_us += duration_us
-    if process.bulk_first == NONE:
-        process.bulk_first, process.bulk_end_us = index, event.departure_us + duration_us
+    is_first = process.bulk_first == NONE
+    link_time.queue_bulk_message(process, event.departure_us, duration_us, is_first)
+    if is_first:
+        process.bulk_first = index
         push_event(arrays, process.bulk_end_us, create_event(arrays, layout.BULK_END, source))
     else:
         arrays.events[process.bulk_last].next = index
@@ -81,8 +81,11 @@ def finish_bulk_copies(arrays: Arrays, source: int, now_us: int) -> None:
         process.bulk_queued_us -= arrays.transits[index].duration_us
         process.bulk_first = event.next
         if event.next != NONE:
-            start_us = max(process.bulk_end_us, arrays.events[event.next].departure_us)
-            process.bulk_end_us = start_us + arrays.transits[event.next].duration_us
+            link_time.start_next_bulk_message(
+                process,
+                arrays.events[event.next].departure_us,
+                arrays.transits[event.next].duration_us,
+            )
         _schedule_departure(arrays, index, arrays.transits[index].delay_us)
     if process.bulk_first != NONE:
         push_event(arrays, process.bulk_end_us, create_event(arrays, layout.BULK_END, source))
