@@ -10,6 +10,7 @@ from gact.consensus.effects import Commit
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint
 from gact.core.config import NO_NODE, ClusterConfig
+from gact.core.record_cache import RecordCache
 from gact.core.views import get_last_round, get_view
 from gact.core.waits import WaitCounts
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
@@ -26,6 +27,8 @@ from gact.state.requests import RequestTable
 _MAX_RECENT_LEADER_COUNT = 8
 MAX_UNCOMMITTED_DEPTH = 8
 MAX_FAILED_VIEW_COUNT = 8
+_PAYLOADS = RecordCache[tuple[RequestTable, bytes]]("payload")
+_VERIFYING_SCHEMES = RecordCache[object]("verifying_scheme")
 
 
 class Block(Struct, frozen=True, eq=False, weakref=True):
@@ -95,10 +98,10 @@ class BlockValidator:
 
     def tabulate_payload(self, proposal: Proposal) -> tuple[RequestTable, bytes]:
         """Return the requests and their digest. The result is cached on the proposal."""
-        payload: tuple[RequestTable, bytes] | None = proposal.__dict__.get("payload")
-        if payload is None:
+        if (payload := _PAYLOADS.get_value(proposal)) is None:
             requests = self.content.tabulate_requests(proposal.requests)
-            payload = proposal.__dict__["payload"] = requests, self.content.hash_payload(requests)
+            payload = requests, self.content.hash_payload(requests)
+            _PAYLOADS.store_value(proposal, payload)
         return payload
 
     def has_matching_payload(self, proposal: Proposal) -> bool:
@@ -134,14 +137,14 @@ class BlockValidator:
 
     def is_signed_request(self, request: Request) -> bool:
         """The result is cached on the request: each leader that is sent it checks it twice."""
-        if request.__dict__.get("verifying_scheme") is not self._scheme:
+        if _VERIFYING_SCHEMES.get_value(request) is not self._scheme:
             config = self._config
             statement = build_request_statement(config.cluster_id, request.digest)
             if not self._scheme.verify(
                 config.node_count + request.session, statement, request.signature
             ):
                 return False
-            request.__dict__["verifying_scheme"] = self._scheme
+            _VERIFYING_SCHEMES.store_value(request, self._scheme)
         return True
 
     def validate_block(self, proposal: Proposal, parent: Block) -> Block | None:

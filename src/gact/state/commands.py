@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
-from typing import ClassVar
 
 from msgspec import Struct
 
@@ -35,15 +34,15 @@ class Request(Struct, frozen=True, array_like=True, dict=True):
     signature: bytes  # over build_request_statement(cluster_id, digest)
     stamp: int = NO_STAMP  # when the client made it; see gact.core.stamps
 
-    # Derived attributes of each instance. ClassVar excludes them from the encoded fields.
-    command_count: ClassVar[int]
-    size_bytes: ClassVar[int]  # the approximate encoded size
+    @property
+    def command_count(self) -> int:
+        return len(self.commands.key_lengths) >> 1
 
-    def __post_init__(self) -> None:
-        commands, attributes = self.commands, self.__dict__
-        command_count = attributes["command_count"] = len(commands.key_lengths) >> 1
-        overhead_bytes = REQUEST_OVERHEAD_BYTES + COMMAND_OVERHEAD_BYTES * command_count
-        attributes["size_bytes"] = overhead_bytes + len(commands.keys) + len(commands.values)
+    @property
+    def size_bytes(self) -> int:
+        """The approximate encoded size."""
+        overhead_bytes = REQUEST_OVERHEAD_BYTES + COMMAND_OVERHEAD_BYTES * self.command_count
+        return overhead_bytes + len(self.commands.keys) + len(self.commands.values)
 
     @cached_property
     def digest(self) -> bytes:

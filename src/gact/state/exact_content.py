@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from gact.arrays import IntArray
 from gact.core.environment import Signer
+from gact.core.record_cache import RecordCache
 from gact.crypto.hashing import DIGEST_BYTES, hash_fields
 from gact.crypto.merkle import MerkleTree, compute_root
 from gact.state import head_row, request_row, result_row
@@ -21,6 +22,8 @@ from gact.state.commands import (
 from gact.state.heads import iterate_heads
 from gact.state.requests import RequestTable, describe_requests, read_columns
 from gact.state.results import ResultTable, iterate_entries
+
+_DIGESTS = RecordCache[bytes]("digest")  # fills `Request.digest`
 
 
 class ExactContent:
@@ -52,7 +55,7 @@ class ExactContent:
             if get_signer is not None:
                 statement = build_request_statement(self._cluster_id, digest)
                 signed.append(Request(*fields, get_signer(session).sign(statement), stamp))
-                signed[-1].__dict__["digest"] = digest  # fills the cached property
+                _DIGESTS.store_value(signed[-1], digest)
         for session, (sequence, digest) in links.items():
             tails[session, head_row.SEQUENCE :] = sequence, *struct.unpack("4q", digest)
         if get_signer is None:

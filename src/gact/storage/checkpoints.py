@@ -6,11 +6,14 @@ from msgspec import Meta, Struct, msgpack
 
 from gact.consensus.messages import SnapshotOffer
 from gact.consensus.records import Checkpoint, RecoveredState, SafetyRecord
+from gact.core.record_cache import RecordCache
 from gact.state.digests import Snapshot
 from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame
 
 CHECKPOINT_NAME = "checkpoint"
+# Simulated nodes share a checkpoint. Its extents refer to its chunks, without a copy.
+CHECKPOINT_EXTENTS = RecordCache[tuple[Extent, ...]]("extents")
 
 _Count = Annotated[int, Meta(ge=0)]
 
@@ -33,9 +36,10 @@ _MANIFEST_DECODER = msgpack.Decoder(_Manifest)
 
 
 def write_checkpoint(directory: Directory, stored: StoredCheckpoint) -> None:
-    # Simulated nodes share the checkpoint. The cached extents refer to its chunks, without a copy.
-    cache = stored.checkpoint.__dict__
-    extents = cache.get("extents") or cache.setdefault("extents", _encode_shared(stored.checkpoint))
+    checkpoint = stored.checkpoint
+    extents = CHECKPOINT_EXTENTS.get_value(checkpoint) or CHECKPOINT_EXTENTS.store_value(
+        checkpoint, _encode_shared(checkpoint)
+    )
     node_frame = encode_frame((stored.safety, stored.first_segment))
     replace_file(directory, CHECKPOINT_NAME, [node_frame, *extents])
 

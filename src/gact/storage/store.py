@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from gact.consensus.records import Checkpoint, LogRecord, RecoveredState, SafetyRecord
 from gact.core.effects import Counters
+from gact.core.record_cache import RecordCache
 from gact.errors import InputError
 from gact.storage.checkpoints import (
     CHECKPOINT_NAME,
@@ -31,6 +32,7 @@ from gact.storage.signing import MemoryRegister, SignedRounds, SigningRecord, Si
 
 SEGMENT_BYTES = 4 << 20
 _CHECKPOINT_STAGGER_S = 4.0
+_LOG_FRAMES = RecordCache[tuple[Extent, int, int]]("log_frame")
 
 
 def compute_checkpoint_delay_s(node_id: int, node_count: int) -> float:
@@ -169,12 +171,11 @@ class NodeStore:
 
     def append(self, record: LogRecord, known_frame: Extent | None = None) -> None:
         """`known_frame` is the frame of a proposal that the caller has already encoded."""
-        try:
-            frame, size_bytes, height = record.__dict__["log_frame"]
-        except KeyError:
-            frame, size_bytes, height = encoded = encode_record(record, known_frame)
+        if (encoded := _LOG_FRAMES.get_value(record)) is None:
+            encoded = encode_record(record, known_frame)
             if self._directory.retains_extents:
-                record.__dict__["log_frame"] = encoded
+                _LOG_FRAMES.store_value(record, encoded)
+        frame, size_bytes, height = encoded
         try:
             self._file.append(frame)
         except StorageError as error:

@@ -17,6 +17,7 @@ from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.records import Checkpoint
 from gact.deferred import defer_bytes
 from gact.node.step import NodeState
+from gact.storage.checkpoints import CHECKPOINT_EXTENTS
 
 MIN_RESIDENT_SNAPSHOT_COUNT = 2
 MAX_RESIDENT_BYTES = 128 << 20
@@ -90,7 +91,7 @@ class Spiller:
         for checkpoint in checkpoints:
             snapshot = checkpoint.snapshot
             if snapshot.height < min_height:
-                vars(checkpoint).pop("extents", None)
+                CHECKPOINT_EXTENTS.discard_value(checkpoint)
                 if type(snapshot.chunks) is tuple:
                     chunks = SpilledChunks(map(self._store_bytes, snapshot.chunks))
                     force_setattr(snapshot, "chunks", chunks)
