@@ -26,7 +26,7 @@ def prepare_advisors(
     copied_jobs, failed_jobs, failures = [], [], {}
     copy_failures: dict[bytes, JobFailure] = {}  # a large copy is attempted only once
     for job in jobs:
-        if (key := get_trial_key(job.spec)) not in copy_failures:
+        if (key := get_trial_key(job.spec.advisor)) not in copy_failures:
             try:
                 advisor = copier.copy_files(job.spec.advisor, directory)
                 copied_jobs.append(replace(job, spec=replace(job.spec, advisor=advisor)))
@@ -47,7 +47,7 @@ def try_advisors(
 
     Return `jobs` with their advisors' memory, and the failure of each run that would fail, by id.
     """
-    keys = {job.id: get_trial_key(job.spec) for job in jobs if job.spec.advisor.is_external}
+    keys = {job.id: get_trial_key(job.spec.advisor) for job in jobs if job.spec.advisor.is_external}
     runs = [job for job in jobs if job.kind == "run" and job.id in keys]
     specs = {keys[job.id]: job.spec for job in reversed(runs)}
     count = min(worker_count or count_available_cores(), _MAX_CONCURRENT_TRIAL_COUNT)

@@ -43,7 +43,7 @@ def build_chart_data(
         "step_s": step_s,
         "end_s": end_s,
         "arms": {
-            arm: _aggregate_seconds(table, getattr(verdict, arm), spec, step_s)
+            arm: _aggregate_seconds(table, getattr(verdict, arm), spec.load.timeout_ms, step_s)
             for (arm,), table in seconds.partition_by("arm", as_dict=True).items()
         },
         "modes": _build_heat_map(modes, spec.cluster.node_count, end_s),
@@ -82,11 +82,11 @@ def _list_harm_windows(
 
 
 def _aggregate_seconds(
-    seconds: pl.DataFrame, metrics: RunMetrics, spec: ExperimentSpec, step_s: int
+    seconds: pl.DataFrame, metrics: RunMetrics, timeout_ms: int, step_s: int
 ) -> dict[str, list[Any]]:
     """A point has the latency of its worst second, so that no peak disappears."""
     # An unacknowledged command counts until the run's last second, or until it expires.
-    bound_ms = (1000 * (seconds.height - 2 - pl.col("time_s"))).clip(None, spec.load.timeout_ms)
+    bound_ms = (1000 * (seconds.height - 2 - pl.col("time_s"))).clip(None, timeout_ms)
     is_open = (pl.col(_LATENCY_COLUMNS) >= bound_ms) & is_lower_bound(metrics, "latency_mean_ms")
     points = seconds.group_by(pl.col("time_s") // step_s * step_s, maintain_order=True).agg(
         pl.mean("offered_count", "acknowledged_count").round_sig_figs(3),

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from math import inf
 
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.network import MAX_EGRESS_DELAY_US
+from gact.spec.network import MAX_EGRESS_DELAY_US, NetworkSpec
 from gact.transport.clock import Clock
 from gact.transport.connection import get_frame_bytes
 from gact.transport.egress import BULK_TYPES
@@ -27,13 +27,13 @@ class IngressLink:
 
     def __init__(
         self,
-        spec: ExperimentSpec,
+        network: NetworkSpec,
         address: int,
         faults: FaultTracker,
         clock: Clock,
         on_packet: Callable[[int, Packet], None],
     ) -> None:
-        settings = spec.network.resolve_settings()
+        settings = network.resolve_settings()
         self._bytes_per_us = settings.ingress_mbit_per_s * BYTES_PER_MEGABIT / 1e6
         self._sender_bytes_per_us = settings.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
         self._address = address

@@ -56,7 +56,7 @@ class LinkShaper:
     def wrap_receiver(self, on_packet: _Transmit) -> _Transmit:
         if not has_ingress_limit(self._spec):
             return on_packet
-        link = IngressLink(self._spec, self._address, self._faults, self._clock, on_packet)
+        link = IngressLink(self._spec.network, self._address, self._faults, self._clock, on_packet)
         return link.receive_packet
 
     def schedule_packet(self, destination: int, packet: Packet, transmit: _Transmit) -> None:

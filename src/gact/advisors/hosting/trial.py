@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gact.advisors.context import build_context
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.status import LOG_REFERENCE, STDERR_FILE, AdvisorStartError, StatusTracker
+from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 
 _QUOTED_LINE_COUNT = 20
@@ -32,7 +33,7 @@ def try_advisor(spec: ExperimentSpec) -> int:
             raise AdvisorStartError(message + "".join(quoted if len(quoted) > 1 else ())) from None
 
 
-def get_trial_key(spec: ExperimentSpec) -> bytes:
+def get_trial_key(advisor: AdvisorSpec) -> bytes:
     """Return a value that is equal for the experiments that share one trial."""
-    advisor = replace(spec.advisor, seed=None, latency=None)
+    advisor = replace(advisor, seed=None, latency=None)
     return msgspec.json.encode(advisor, order="deterministic")

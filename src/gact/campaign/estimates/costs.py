@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import LEADER
+from gact.spec.load import LoadSpec
 from gact.trace.archive import compute_segment_decision_count
 
 _RETAINED_ROUND_COUNT = 25  # whose payloads are in memory at once
@@ -157,13 +158,12 @@ def count_quantities(spec: ExperimentSpec) -> CostTerms:
         command_bytes=commands * size_bytes,
         buffered_command_bytes=commands * size_bytes * min(1, _RETAINED_ROUND_COUNT / rounds),
         node_commands=node_count * commands * max(1, size_bytes / 128),
-        state_bytes=_estimate_key_count(spec, commands) * (size_bytes + 40),
+        state_bytes=_estimate_key_count(load, commands) * (size_bytes + 40),
     )
 
 
-def _estimate_key_count(spec: ExperimentSpec, command_count: float) -> float:
+def _estimate_key_count(load: LoadSpec, command_count: float) -> float:
     """Sum the probability that a key is written, over geometric ranges of Zipf ranks."""
-    load = spec.load
     if load.preload_keys:
         return load.key_count
     ranks = np.geomspace(0.5, load.key_count + 0.5, 100)

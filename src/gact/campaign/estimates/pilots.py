@@ -63,7 +63,7 @@ def _estimate_advisor_times_s(
     jobs: Sequence[Job], slowdown: float, worker_count: int
 ) -> dict[str, float]:
     """A pilot of one round gives the advisor's setup time, and a longer one that of its calls."""
-    keys = {job.id: (get_trial_key(job.spec), job.spec.cluster.node_count) for job in jobs}
+    keys = {job.id: (get_trial_key(job.spec.advisor), job.spec.cluster.node_count) for job in jobs}
     specs = {keys[job.id]: job.spec for job in sorted(jobs, key=lambda job: job.spec.duration_s)}
     pilots = {
         (key, round_count): _shorten_run(spec, round_count)

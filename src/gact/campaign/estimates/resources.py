@@ -1,6 +1,5 @@
 """What a job is estimated to need, and what this machine has."""
 
-import os
 from math import ceil
 
 import psutil
@@ -89,7 +88,7 @@ def estimate_replay(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     run = estimate_run(spec, "sim")
     model = costs.SIM_CPU_S if runtime == "sim" else costs.LIVE_CPU_S
     group_count = spec.cluster.node_count // _LIVE_REPLAY_NODES_PER_CORE
-    core_count = max(1, min(group_count, os.cpu_count() or 1)) if runtime == "live" else 1
+    core_count = max(1, min(group_count, count_available_cores())) if runtime == "live" else 1
     return Estimate(
         wall_s=model.compute_cost(costs.count_quantities(spec)) / core_count,
         core_count=core_count,

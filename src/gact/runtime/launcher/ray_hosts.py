@@ -33,7 +33,7 @@ class RayHosts:
         self.local_address: str = ray.util.get_node_ip_address()  # type: ignore[no-untyped-call]
         self._spec = spec
         self._run_directory = run_directory
-        cpu_counts = _select_hosts(spec)
+        cpu_counts = _select_hosts(spec.live.host_count)
         # The `node:` resource ties a bundle to an address, so a lost bundle waits for its disks.
         bundles = [
             {"CPU": count, f"node:{address}": 0.001} for address, count in cpu_counts.items()
@@ -132,10 +132,10 @@ class RayHosts:
             raise RunError(f"a Ray host failed before time zero: {error}") from error
 
 
-def _select_hosts(spec: ExperimentSpec) -> dict[str, float]:
+def _select_hosts(host_count: int | None) -> dict[str, float]:
     """Return the CPU counts of the largest hosts, by address."""
     cpu_counts = _list_cpu_counts()
-    host_count = spec.live.host_count or max(1, len(cpu_counts))
+    host_count = host_count or max(1, len(cpu_counts))
     if host_count > len(cpu_counts):
         raise RunError(f"live.host_count = {host_count}, but {len(cpu_counts)} Ray hosts have CPUs")
     return dict(sorted(cpu_counts.items(), key=lambda item: (-item[1], item[0]))[:host_count])
