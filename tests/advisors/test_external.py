@@ -2,11 +2,14 @@ import math
 import shutil
 import sys
 import venv
+from itertools import chain, repeat
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from gact.advisors.answers import read_answers
+from gact.advisors.hosting import blocking
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.advisors.hosting.trial import try_advisor
 from gact.advisors.status import AdvisorStartError
@@ -59,7 +62,7 @@ def test_random_advisor_in_a_bare_interpreter_replays_after_its_deletion(tmp_pat
         ),
     ],
 )
-def test_example_advisor_earns_the_streak(tmp_path, keys):
+def test_example_advisor_reaches_advised_mode(tmp_path, keys):
     outcome = GuardGroup(tmp_path, **keys | {"directory": str(EXAMPLES)}).run_and_close(22)[-1][0]
     assert outcome.parameters.timeout_ms < 2000
     assert outcome.parameters.nominee >= 0
@@ -77,12 +80,14 @@ for line in sys.stdin:
     assert {item.hint_decisions[-1].rules for item in outcomes} == {("malformed",)}
 
 
-def test_measured_latency_makes_a_slow_answer_late(tmp_path):
+def test_measured_latency_makes_a_slow_answer_late(tmp_path, monkeypatch):
+    # The clock is read at the start and at the end of each call. The second call takes 0.85 s.
+    readings_s = chain([0, 0, 0], repeat(0.85))
+    monkeypatch.setattr(blocking, "time", Mock(monotonic=readings_s.__next__))
     source = """
 import json, sys, time
 for line in sys.stdin:
     round_number = json.loads(line)["round"]
-    time.sleep(0.85 * (round_number == 2))
     print(json.dumps({"observed_round": round_number}), end="\\n\\n")
 """
     rounds = GuardGroup(tmp_path, latency="measured", **create_command(source)).run_and_close(12)

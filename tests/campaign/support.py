@@ -1,5 +1,6 @@
 """A small simulated campaign, and the `gact` command as a subprocess."""
 
+import signal
 import subprocess
 import sys
 import tomllib
@@ -39,6 +40,22 @@ from settings import TIMEOUT_MS
 class Model(gact.Advisor):
     def advise(self, observation):
         return {"timeout_ms": TIMEOUT_MS}
+"""
+# In its fifth call it changes its process name, and waits until the test has seen that.
+WAITING_MODEL = """
+import ctypes, itertools, signal
+import gact
+
+calls = itertools.count()
+
+class Model(gact.Advisor):
+    def advise(self, observation):
+        if next(calls) == 5:
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+            ctypes.CDLL(None).prctl(15, b"waiting", 0, 0, 0)
+            signal.sigwait([signal.SIGUSR1])
+            ctypes.CDLL(None).prctl(15, b"released", 0, 0, 0)
+        return {"timeout_ms": 2000}
 """
 
 
@@ -84,6 +101,19 @@ def list_processes(ancestor, module):
             if module in process.cmdline():
                 processes.append(process)
     return processes
+
+
+def find_waiting_advisor(ancestor):
+    for process in ancestor.children(recursive=True):
+        with suppress(psutil.NoSuchProcess):
+            if process.name() == "waiting":
+                return process
+
+
+def release_waiting_advisor(ancestor):
+    with suppress(psutil.NoSuchProcess):
+        if advisor := find_waiting_advisor(ancestor):
+            advisor.send_signal(signal.SIGUSR1)
 
 
 def list_workers(ancestor):

@@ -10,7 +10,14 @@ import pytest
 
 import gact
 from gact.campaign.progress import read_progress
-from tests.campaign.support import GACT, list_processes, write_campaign
+from tests.campaign.support import (
+    GACT,
+    WAITING_MODEL,
+    find_waiting_advisor,
+    list_processes,
+    release_waiting_advisor,
+    write_campaign,
+)
 from tests.runtime.launcher.processes import wait_until
 
 SUPERVISOR = "gact.advisors.hosting.supervisor"
@@ -24,29 +31,6 @@ target = "model.py:Model"
 response_timeout_s = 5
 latency = %s
 """
-# In its fifth call it changes its process name, and waits until the test has seen that.
-MODEL = """
-import ctypes, itertools, signal
-import gact
-
-calls = itertools.count()
-
-class Model(gact.Advisor):
-    def advise(self, observation):
-        if next(calls) == 5:
-            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-            ctypes.CDLL(None).prctl(15, b"waiting", 0, 0, 0)
-            signal.sigwait([signal.SIGUSR1])
-            ctypes.CDLL(None).prctl(15, b"released", 0, 0, 0)
-        return {"timeout_ms": 2000}
-"""
-
-
-def find_waiting_advisor(runner):
-    for process in runner.children(recursive=True):
-        with suppress(psutil.NoSuchProcess):
-            if process.name() == "waiting":
-                return process
 
 
 def freeze_processes(runner):
@@ -77,15 +61,13 @@ def kill_confined_supervisor(runner):
     ],
 )
 def test_host_failure_is_not_blamed_on_the_advisor(tmp_path, inject_fault, latency, expected_cause):
-    (tmp_path / "model.py").write_text(MODEL)
+    (tmp_path / "model.py").write_text(WAITING_MODEL)
     path, output = write_campaign(tmp_path, CAMPAIGN % latency), tmp_path / "output"
     command = [*GACT, "campaign", path, "--output", output, "--fail-on", "harm"]
     with psutil.Popen(command, stderr=subprocess.PIPE, text=True) as runner:
 
         def release_advisor():
-            with suppress(psutil.NoSuchProcess):
-                if advisor := find_waiting_advisor(runner):
-                    advisor.send_signal(signal.SIGUSR1)
+            release_waiting_advisor(runner)
             return runner.poll() is not None
 
         wait_until(lambda: find_waiting_advisor(runner), 300)

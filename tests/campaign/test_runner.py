@@ -2,6 +2,7 @@ import csv
 import json
 import resource
 import shutil
+import signal
 import subprocess
 
 import polars as pl
@@ -14,13 +15,37 @@ from gact.errors import InputError, RunError
 from tests.campaign.support import (
     CAMPAIGN,
     GACT,
+    WAITING_MODEL,
     WORKER_SERVER,
+    find_waiting_advisor,
     list_processes,
     list_workers,
+    release_waiting_advisor,
     run_gact,
     write_campaign,
 )
 from tests.runtime.launcher.processes import has_exited, wait_until
+
+# The second experiment's advised run cannot end before the test releases its advisor.
+WAITING_CAMPAIGN = """
+runtime = "sim"
+[[experiments]]
+file = "base.toml"
+set.advisor.kind = "good"
+[[experiments]]
+file = "base.toml"
+set.advisor = { kind = "python", target = "model.py:Model", response_timeout_s = 500 }
+"""
+
+
+class ReleasingObserver(CampaignObserver):
+    def handle_progress(self, progress):
+        release_waiting_advisor(psutil.Process())
+
+
+def write_waiting_campaign(directory):
+    (directory / "model.py").write_text(WAITING_MODEL)
+    return write_campaign(directory, WAITING_CAMPAIGN)
 
 
 def get_modification_times(directory):
@@ -29,15 +54,20 @@ def get_modification_times(directory):
 
 
 def test_killed_worker_and_runner_resume_to_the_same_results(tmp_path):
-    path, output = write_campaign(tmp_path), tmp_path / "output"
+    path, output = write_waiting_campaign(tmp_path), tmp_path / "output"
     command = [*GACT, "campaign", path, "--output", output, "--workers", "1"]
     with psutil.Popen(command, stderr=subprocess.PIPE, text=True) as runner:
-        wait_until(lambda: list_workers(runner))[0].kill()
-        with pytest.raises(InputError, match="another gact process"):
-            gact.run_campaign(gact.load_campaign(path), output)
-        wait_until(lambda: list(output.glob("experiments/*/verdict.json")))
-        orphan = wait_until(lambda: list_workers(runner))[0]
-        runner.kill()
+        try:
+            advisor = wait_until(lambda: find_waiting_advisor(runner), 300)
+            (worker,) = list_workers(runner)
+            worker.kill()
+            wait_until(lambda: has_exited(advisor))
+            wait_until(lambda: find_waiting_advisor(runner), 300)
+            with pytest.raises(InputError, match="another gact process"):
+                gact.run_campaign(gact.load_campaign(path), output)
+            (orphan,) = list_workers(runner)
+        finally:
+            runner.kill()
         assert "will be retried: the worker process ended with signal 9" in runner.stderr.read()
     wait_until(lambda: has_exited(orphan))
     status = json.loads(run_gact("status", output, "--json").stdout)
@@ -48,9 +78,10 @@ def test_killed_worker_and_runner_resume_to_the_same_results(tmp_path):
     )
     finished_before = get_modification_times(output)
 
-    assert gact.run_campaign(gact.load_campaign(path), output).finished_count == 2
+    plan, observer = gact.load_campaign(path), ReleasingObserver()
+    assert gact.run_campaign(plan, output, observer=observer).finished_count == 2
     assert finished_before.items() < get_modification_times(output).items()
-    gact.run_campaign(gact.load_campaign(path), tmp_path / "reference", worker_count=3)
+    gact.run_campaign(plan, tmp_path / "reference", worker_count=3, observer=observer)
     digests = gact.load_results(output)["trace_digest"]
     assert digests.n_unique() == 2
     assert digests.equals(gact.load_results(tmp_path / "reference")["trace_digest"])
@@ -63,14 +94,16 @@ def test_killed_fork_server_costs_no_result_and_leaves_no_process(tmp_path):
 
     class ServerKillingObserver(CampaignObserver):
         def handle_progress(self, progress):
-            if not killed_workers:
-                killed_workers.extend(wait_until(lambda: list_workers(psutil.Process())))
-                killed_workers[0].parent().kill()
+            if not killed_workers and (advisor := find_waiting_advisor(psutil.Process())):
+                killed_workers.extend(list_workers(psutil.Process()))
+                (server := killed_workers[0].parent()).kill()
+                wait_until(lambda: has_exited(server))
+                advisor.send_signal(signal.SIGUSR1)
 
         def handle_failure(self, job, failure, will_retry):
             retries.append(will_retry)
 
-    plan, output = gact.load_campaign(write_campaign(tmp_path)), tmp_path / "output"
+    plan, output = gact.load_campaign(write_waiting_campaign(tmp_path)), tmp_path / "output"
     summary = gact.run_campaign(plan, output, worker_count=1, observer=ServerKillingObserver())
     assert (summary.finished_count, retries) == (2, [])
     wait_until(lambda: has_exited(killed_workers[0]))
