@@ -48,7 +48,7 @@ def classify_harm(reference_pairs, metrics):
 def count_findings(pool):
     """Return the counts by table title and row name."""
     thresholds, counts = pool.spec.verdict, defaultdict(Counter)
-    metrics = build_metrics(thresholds, pool.spec.cluster.base_timeout_ms)
+    metrics = build_metrics(thresholds, pool.spec)
     pairs = [
         (pair, measure_pair(*pair, thresholds)) for pair in zip(*pool.read_arms(), strict=True)
     ]

@@ -81,7 +81,7 @@ def test_command_names_the_field_and_window_and_leaves_the_evidence(stall_direct
 
 def test_every_compared_metric_can_be_measured(stall_directory):
     verdict, manifest = read_verdict(stall_directory), read_manifest(stall_directory / "advised")
-    for metric in build_metrics(manifest.spec.verdict, 2000):
+    for metric in build_metrics(manifest.spec.verdict, manifest.spec):
         harm = replace(verdict.harms[0], metric=metric)
         value = measure_harm(stall_directory / "advised", manifest, harm, (0, 61))
         if expected := next((item for item in verdict.harms if item.metric == metric), None):

@@ -1,12 +1,13 @@
 import numpy as np
 import pytest
 
+from gact.spec.experiment import ExperimentSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.confirmation import decide_difference
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import HARMFUL_RESULTS, PairValues
 
-METRICS = build_metrics(VerdictSpec(), base_timeout_ms=2000)
+METRICS = build_metrics(VerdictSpec(), ExperimentSpec())
 LIMIT = 8
 
 

@@ -24,11 +24,14 @@ def check_experiment(
 ) -> None:
     """Verify the recorded evidence, and recompute the verdict."""
     from gact.cli.verdict_output import print_verdict
+    from gact.evidence.layout import ADVISED_DIRECTORY
+    from gact.evidence.manifest import read_manifest
     from gact.experiment.recheck import recheck_experiment
 
     thresholds = _build_thresholds(directory, assignments) if assignments else None
     recheck = recheck_experiment(directory, thresholds)
-    print_verdict(recheck.verdict)
+    spec = read_manifest(directory / ADVISED_DIRECTORY).spec
+    print_verdict(recheck.verdict, spec.plugins.list_metric_names())
     for note in recheck.notes:
         print(escape_controls(f"note: {note}"))
     # Under other thresholds, such as another progress deadline, only the printed verdict counts.

@@ -37,7 +37,7 @@ def run_experiment_file(
         verdict = run_experiment(
             experiment, output_directory, runtime, control, ray_address, display, overlap_runs
         )
-    print_verdict(verdict)
+    print_verdict(verdict, experiment.plugins.list_metric_names())
     print(escape_controls(f"Results: {output_directory}"))
     if verdict.has_failed_promise:
         raise typer.Exit(1)

@@ -1,6 +1,6 @@
 """The terminal form of a verdict."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from rich.console import Console
 from rich.table import Column, Table
@@ -39,7 +39,7 @@ _OPEN_FLAGS = {"max_commit_gap_ms": "is_commit_gap_open", "max_node_lag_ms": "is
 _SENSITIVITY_METRICS = ("latency_mean_ms", "latency_p99_ms", "max_commit_gap_ms")
 
 
-def print_verdict(verdict: Verdict) -> None:
+def print_verdict(verdict: Verdict, plugin_metric_names: Container[str]) -> None:
     def format_status(status: str) -> Text:
         return Text(status, _STATUS_STYLES[status])
 
@@ -65,7 +65,7 @@ def print_verdict(verdict: Verdict) -> None:
     for name in _METRICS:
         table.add_row(name, *(_format_metric(metrics, name) for _, metrics in arms.values()))
     for item in verdict.statistics:
-        if item.metric[0].isupper():  # a plug-in's class name
+        if item.metric in plugin_metric_names:
             table.add_row(item.metric, f"{item.advised:,g}", f"{item.control:,g}")
     if any(verdict.recoveries.values()):
         for name in RECOVERY_METRICS:

@@ -17,17 +17,22 @@ from gact.evidence.entries import CommittedBlock
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.load.outcomes import RequestOutcomes, read_request_outcomes
+from gact.spec.experiment import ExperimentSpec
 from gact.verdict.measurements import measure_recovery
 from gact.verdict.results import Harm
 
-CHECKED_METRICS = (*PROMISE_NAMES, *RECOVERY_METRICS, "max_node_lag_ms")
-"""They need the checkers, which read the run from time zero."""
+_CHECKED_METRICS = (*PROMISE_NAMES, *RECOVERY_METRICS, "max_node_lag_ms")
+
+
+def needs_checkers(spec: ExperimentSpec, metric: str) -> bool:
+    """The checkers read the run from time zero."""
+    return metric in (*_CHECKED_METRICS, *spec.plugins.list_metric_names())
 
 
 def measure_harm(
     run_directory: Path, manifest: Manifest, harm: Harm, window_s: tuple[int, int]
 ) -> float:
-    if harm.metric in CHECKED_METRICS:
+    if needs_checkers(manifest.spec, harm.metric):
         value = _measure_checked_run(run_directory, harm, window_s)
     elif harm.metric == "max_commit_gap_ms":
         edges_us = _read_gap_edges_us(run_directory, manifest, window_s)
@@ -116,6 +121,8 @@ def _read_gap_edges_us(
 
 def _measure_checked_run(run_directory: Path, harm: Harm, window_s: tuple[int, int]) -> float:
     run = check_run(run_directory)
+    if harm.metric in run.plugin_metrics:
+        return run.plugin_metrics[harm.metric]
     if harm.metric in PROMISE_NAMES:
         return run.promises[harm.metric].violation_count
     if harm.metric == "max_node_lag_ms":

@@ -9,7 +9,7 @@ import numpy as np
 from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
 from gact.evidence.manifest import Manifest, read_manifest
-from gact.explain.measures import CHECKED_METRICS, compute_waits_ms
+from gact.explain.measures import compute_waits_ms, needs_checkers
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.results import Harm
 
@@ -62,7 +62,7 @@ def plan_trials(directory: Path, manifest: Manifest, harm: Harm, budget_s: float
         last_s = affordable_s
     window_s = max(0, floor(onset_s - margin_s)), min(ceil(last_s + margin_s), run_end_s)
     end_s = min(ceil(window_s[1] + settling_s), run_end_s)
-    check_cost_s = _CHECK_COST_FRACTION * end_s * (harm.metric in CHECKED_METRICS)
+    check_cost_s = _CHECK_COST_FRACTION * end_s * needs_checkers(manifest.spec, harm.metric)
     likely_window_s = max(fork_s, floor(onset_s - 2 * timeout_s)), ceil(last_s + timeout_s)
     return TrialPlan(fork_s, window_s, likely_window_s, end_s, check_cost_s, is_excerpt)
 
@@ -72,7 +72,7 @@ def estimate_min_cost_s(spec: ExperimentSpec, harm: Harm) -> float:
     timeout_count = _LOOKBACK_TIMEOUT_COUNT + _MIN_EXCERPT_TIMEOUT_COUNT
     onset_s, last_s = harm.window_s
     trial_s = min(timeout_count * spec.cluster.base_timeout_ms / 1000, spec.duration_s)
-    if harm.metric in CHECKED_METRICS:
+    if needs_checkers(spec, harm.metric):
         trial_s = max(trial_s, last_s - onset_s) + _CHECK_COST_FRACTION * last_s
     return onset_s + _MIN_TRIAL_COUNT / 2 * trial_s
 

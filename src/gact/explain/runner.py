@@ -154,7 +154,7 @@ class _Investigation:
 
         A difference that is no harm may be smaller, or a gain. It requires half of itself.
         """
-        metrics = build_metrics(self._spec.verdict, self._spec.cluster.base_timeout_ms)
+        metrics = build_metrics(self._spec.verdict, self._spec)
         if (metric := metrics.get(effect.metric)) is None:  # a promise's violation count
             return effect.all_hints > effect.no_hints
         if not self._harm.is_confirmed:

@@ -44,7 +44,7 @@ def choose_subject(
             f"--metric {metric_name}: the verdict has no such harm or statistic; "
             f"expected one of {', '.join(names)}"
         )
-    metric = build_metrics(thresholds, spec.cluster.base_timeout_ms)[metric_name]
+    metric = build_metrics(thresholds, spec)[metric_name]
     item = max(
         screened or compared,
         key=lambda item: abs(metric.compute_log_ratio(item.advised, item.control)),

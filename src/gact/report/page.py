@@ -172,7 +172,7 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         change=format_effect_change,
         interval=format_interval,
         compared_metrics=lambda spec, verdict: build_metrics(
-            verdict.thresholds or spec.verdict, spec.cluster.base_timeout_ms
+            verdict.thresholds or spec.verdict, spec
         ),
         untested_reasons=list_untested_reasons,
         ranked_harms=rank_harms,

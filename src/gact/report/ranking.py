@@ -35,7 +35,7 @@ def rank_findings(findings: Iterable[PooledFinding]) -> list[PooledFinding]:
 
 def rank_harms(verdict: Verdict, spec: ExperimentSpec) -> list[Harm]:
     """Failed promises come first, then confirmed harms, and of those the times that never ended."""
-    metrics = build_metrics(spec.verdict, spec.cluster.base_timeout_ms)
+    metrics = build_metrics(spec.verdict, spec)
 
     def compute_key(harm: Harm) -> tuple[float, ...]:
         metric = metrics.get(harm.metric)
@@ -65,7 +65,7 @@ def _compute_severity(outcome: ExperimentOutcome) -> tuple[float, ...]:
 def _compute_run_cost(verdict: Verdict, spec: ExperimentSpec) -> float:
     """Sum over the metrics of the whole run, so that a brief harm cannot outrank a lasting one."""
     total = 0.0
-    for name, metric in build_metrics(spec.verdict, spec.cluster.base_timeout_ms).items():
+    for name, metric in build_metrics(spec.verdict, spec).items():
         if effect := verdict.effects.get(name):
             pairs = [(effect.advised, effect.control)]
         else:

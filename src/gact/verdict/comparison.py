@@ -24,7 +24,7 @@ def iterate_differences(
 ) -> Iterator[ScreenedDifference]:
     """`pairs` has the screening pair, which `statistics` describes, and then its replicates."""
     advised = pairs[0][0]
-    metrics = build_metrics(thresholds, advised.manifest.spec.cluster.base_timeout_ms)
+    metrics = build_metrics(thresholds, advised.manifest.spec)
     material = {
         key: item
         for key, item in statistics.items()

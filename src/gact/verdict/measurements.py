@@ -34,7 +34,7 @@ class Measurement(NamedTuple):
 
 
 def measure_pair(advised: ArmSummary, control: ArmSummary, thresholds: VerdictSpec) -> Statistics:
-    metrics = build_metrics(thresholds, advised.manifest.spec.cluster.base_timeout_ms)
+    metrics = build_metrics(thresholds, advised.manifest.spec)
     own, other = (dict(_measure_arm(arm, thresholds)) for arm in (advised, control))
     values = [(key, item, other[key].value) for key, item in own.items() if key in other]
     statistics = {}

@@ -6,6 +6,7 @@ from statistics import geometric_mean
 from typing import NamedTuple
 
 from gact.checks.results import RECOVERY_METRICS
+from gact.spec.experiment import ExperimentSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.results import Dimension
 
@@ -35,15 +36,9 @@ class Metric(NamedTuple):
         return max(0, geometric_mean(value + self.offset for value in values) - self.offset)
 
 
-class _Metrics(dict[str, Metric]):
-    def __missing__(self, name: str) -> Metric:
-        """A plug-in's metric has a class name, and the factor of the mean latency."""
-        if not name[:1].isupper():
-            raise KeyError(name)
-        return self["latency_mean_ms"]._replace(offset=1)
+def build_metrics(thresholds: VerdictSpec, spec: ExperimentSpec) -> dict[str, Metric]:
+    base_timeout_ms = spec.cluster.base_timeout_ms
 
-
-def build_metrics(thresholds: VerdictSpec, base_timeout_ms: int) -> dict[str, Metric]:
     def build_duration(factor: float, margin_timeouts: float) -> Metric:
         return Metric(factor, margin_timeouts * base_timeout_ms, offset=base_timeout_ms)
 
@@ -51,7 +46,7 @@ def build_metrics(thresholds: VerdictSpec, base_timeout_ms: int) -> dict[str, Me
     tail = build_duration(thresholds.tail_latency_factor, thresholds.tail_latency_margin_timeouts)
     gap = build_duration(thresholds.commit_gap_factor, thresholds.commit_gap_margin_timeouts)
     recovery = build_duration(thresholds.recovery_factor, thresholds.recovery_margin_timeouts)
-    metrics = {
+    return {
         "acknowledged_count": Metric(thresholds.min_acknowledged_ratio, 0, offset=1, sign=-1),
         "throughput_per_s": Metric(thresholds.min_throughput_ratio, 0, offset=1, sign=-1),
         "latency_mean_ms": mean,
@@ -67,5 +62,5 @@ def build_metrics(thresholds: VerdictSpec, base_timeout_ms: int) -> dict[str, Me
         "stall_time_ms": gap,
         "max_node_lag_ms": gap,
         **dict.fromkeys(RECOVERY_METRICS, recovery._replace(dimension="recovery")),
+        **dict.fromkeys(spec.plugins.list_metric_names(), mean._replace(offset=1)),
     }
-    return _Metrics(metrics)

@@ -236,7 +236,7 @@ def _test_statistics(
     if not results:
         return
     spec, verdict = experiments[0]
-    metrics = build_metrics(verdict.thresholds or spec.verdict, spec.cluster.base_timeout_ms)
+    metrics = build_metrics(verdict.thresholds or spec.verdict, spec)
     samples: dict[StatisticKey, dict[int, list[PairValues]]] = defaultdict(
         lambda: defaultdict(list)
     )
