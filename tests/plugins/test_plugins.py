@@ -1,3 +1,4 @@
+import json
 import re
 import shutil
 from pathlib import Path
@@ -252,6 +253,19 @@ def test_checker_adds_a_promise_and_metric_can_show_a_harm(tmp_path):
         "harmed",
         ["AdvisedCount"],
     )
+
+
+def test_harm_in_a_metric_is_explained(tmp_path):
+    code = """
+    class ShortTimeoutCount:
+        def measure_run(self, evidence):
+            return sum(item.outcome.timeout_ms < 2000 for item in evidence.iterate_decisions())
+    """
+    advisor = {"kind": "scripted", "phases": [{"timeout_ms": 1500, "peers": [1]}]}
+    spec = build_spec(tmp_path, code, {"metrics": ["lab.py:ShortTimeoutCount"]}, advisor=advisor)
+    gact.run_experiment(spec, tmp_path / "output", runtime="sim")
+    explanation = json.loads(run_gact("explain", tmp_path / "output", "--json").stdout)
+    assert explanation["fields"] == ["timeout_ms"]
 
 
 def test_campaign_reports_a_harm_in_a_metric(tmp_path):
