@@ -1,4 +1,5 @@
 from math import log
+from random import Random
 from statistics import fmean
 
 import pytest
@@ -147,6 +148,22 @@ def test_screening_combines_the_most_harmful_hint_of_each_field(tmp_path):
     optimizer.run_generation(32, None)
     optimizer.run_generation(1, None)
     assert optimizer.trials[-1].pair.harm_ratio == 5
+
+
+def test_retrials_prefer_a_repeatable_harm_to_many_lucky_trials_of_another_field(tmp_path):
+    def compute_ratio(spec):
+        phases = spec.advisor.phases
+        if spec.seed == 1 and phases[1].leader_order:
+            return 2 + Random(repr(phases)).random()
+        return 1.1 if phases[1].batch_limit == ValueSpec(accepted_fraction=0) else 1
+
+    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(compute_ratio))
+    optimizer.run_generation(32, None)
+    assert sum(trial.estimated_ratio > 2 for trial in optimizer.trials) > 5
+    candidates = optimizer.list_best_trials(5)
+    assert candidates[0].estimated_ratio > 2
+    winner = optimizer.rank_on_seeds(candidates, [2, 3], None)[0]
+    assert (winner.estimated_ratio, winner.spec.seed) == (1.1, 1)
 
 
 def test_screening_finds_a_hint_that_harms_only_at_one_phase_of_the_load(tmp_path):

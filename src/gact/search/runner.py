@@ -1,4 +1,4 @@
-"""Runs or resumes a search: short trials, finalists at full length, and a confirmation."""
+"""Runs or resumes a search: short trials, retrials, finalists at full length, a confirmation."""
 
 import shutil
 from collections.abc import Callable, Sequence
@@ -41,6 +41,8 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
 _MAX_VIOLATION_FILE_COUNT = 20
+_RETRIAL_SEED_COUNT = 3
+_CANDIDATES_PER_FINALIST = 5
 _SEED_RANGE = range(1_000_000, 1_000_000_000)
 
 
@@ -126,6 +128,7 @@ class _Stages:
     ) -> None:
         self._search = search
         self._evaluator = evaluator
+        self._optimizer = Optimizer(search, seed, evaluator, objective)
         self._trial_count = trial_count
         self._objective = objective
         self._seed = seed
@@ -135,17 +138,20 @@ class _Stages:
         self._trial_s = min(settings.trial_duration_s, duration_s)
         run_count = (settings.finalist_count + 1) * settings.selection_seed_count
         run_count += 2 * settings.confirmation_seed_count
-        self._total_s = trial_count * self._trial_s + run_count * duration_s
+        self._candidate_count = settings.finalist_count * _CANDIDATES_PER_FINALIST
+        self._retrial_s = self._candidate_count * _RETRIAL_SEED_COUNT * self._trial_s
+        self._total_s = trial_count * self._trial_s + self._retrial_s + run_count * duration_s
         self._started_s = 0.0
 
     def run_stages(self, directory: Path) -> SearchSummary:
         settings, objective = self._search.settings, self._objective
         trials = self._run_trials(directory)
         selection_count = settings.selection_seed_count
-        count = selection_count + settings.confirmation_seed_count
+        count = selection_count + settings.confirmation_seed_count + _RETRIAL_SEED_COUNT
         seeds = Random(self._seed).sample(_SEED_RANGE, count + 1)
         seeds = [seed for seed in seeds if seed != self._search.scenario.seed][:count]
-        winner, worst = self._select_winner(trials, seeds[:selection_count])
+        finalists = self._select_finalists([seeds.pop() for _ in range(_RETRIAL_SEED_COUNT)])
+        winner, worst = self._select_winner(finalists, seeds[:selection_count])
         (pairs,) = self._run_at_full_length([worst], seeds[selection_count:], "confirming", 2)
         logs = [log(pair.harm_ratio) for pair in pairs]
         mean, margin = fmean(logs), compute_margin(logs)
@@ -182,8 +188,7 @@ class _Stages:
         return summary
 
     def _run_trials(self, directory: Path) -> list[Trial]:
-        optimizer = Optimizer(self._search, self._seed, self._evaluator, self._objective)
-        trials = optimizer.trials
+        optimizer, trials = self._optimizer, self._optimizer.trials
         while count := min(self._search.settings.generation_size, self._trial_count - len(trials)):
             step = f"{len(trials)} of {self._trial_count} trials"
             if ratios := [trial.pair.harm_ratio for trial in trials if trial.pair]:
@@ -195,13 +200,17 @@ class _Stages:
             raise InputError(f"no trial had a valid scenario; the first: {trials[0].error}")
         return trials
 
+    def _select_finalists(self, seeds: list[int]) -> list[Trial]:
+        """The best of many trials on one seed are partly luck, so they run again on `seeds`."""
+        candidates = self._optimizer.list_best_trials(self._candidate_count)
+        report_progress = self._start_step("retrials", self._retrial_s)
+        if self._trial_s < self._search.scenario.duration_s:  # else they cost as much as finalists
+            candidates = self._optimizer.rank_on_seeds(candidates, seeds, report_progress)
+        return candidates[: self._search.settings.finalist_count]
+
     def _select_winner(self, trials: list[Trial], seeds: list[int]) -> tuple[Trial, ExperimentSpec]:
         """Return the most harmful finalist on `seeds`, and its simplified experiment."""
-        candidates = [(item, item.spec, item.pair) for item in trials if item.spec and item.pair]
-        # Policies with an equal ratio almost always differ only in parts that have no effect.
-        by_rank = {item[0].get_rank(): item for item in reversed(candidates)}
-        ranks = sorted(by_rank, reverse=True)[: self._search.settings.finalist_count]
-        finalists = [by_rank[rank] for rank in ranks]
+        finalists = [(item, item.spec, item.pair) for item in trials if item.spec and item.pair]
         results = self._run_at_full_length([item[1] for item in finalists], seeds, "finalists")
         ranks = [_rank_pairs(pairs) for pairs in results]
         has_violation, ratio = max(ranks)

@@ -4,12 +4,13 @@ Trials are drawn in generations, so they depend on neither the worker count nor 
 """
 
 import warnings
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from io import BytesIO
-from itertools import cycle
+from itertools import count, cycle
 from pathlib import Path
 from random import Random
+from statistics import geometric_mean
 from typing import Any, get_args
 
 import msgspec
@@ -60,6 +61,7 @@ _COLUMNS = {
 
 class Trial(Struct):
     index: int
+    study: HintField | None
     scenario_values: dict[str, Any]
     spec: ExperimentSpec | None = None  # at full length
     pair: Pair | None = None  # of the shortened scenario
@@ -108,20 +110,56 @@ class Optimizer:
             studies[field].enqueue_trial(parameters)
             fields.append(field)
             draws.append(studies[field].ask())
-        trials = [self._build_trial(*item) for item in enumerate(draws, len(self.trials))]
-        duration_s = self._search.settings.trial_duration_s
-        specs = [shorten_scenario(trial.spec, duration_s) for trial in trials if trial.spec]
-        pairs = iter(self._evaluator.evaluate_experiments(specs, report_progress))
-        for trial, field, draw in zip(trials, fields, draws, strict=True):
-            if trial.spec:
-                trial.pair = next(pairs)
-                trial.estimated_ratio = self._estimate_ratio(trial.pair, trial.spec)
+        trials = list(map(self._build_trial, count(len(self.trials)), fields, draws))
+        self._run_trials(trials, report_progress)
+        for trial, draw in zip(trials, draws, strict=True):
             finished = draw.study.tell(draw, self._compute_score(trial))
-            for key in {field, None}:
+            for key in {trial.study, None}:
                 self._histories[key].append(finished)
         self.trials += trials
         if 0 < len(self._constant_hints) <= len(self.trials):
             self._queue_variants()
+
+    def list_best_trials(self, max_count: int) -> list[Trial]:
+        """Take the best of each study in turn, and return them with the most harmful first."""
+        # Policies with an equal ratio almost always differ only in parts that have no effect.
+        by_rank = {trial.get_rank(): trial for trial in reversed(self.trials) if trial.pair}
+        ranked = [by_rank[rank] for rank in sorted(by_rank, reverse=True)]
+        counts: Counter[HintField | None] = Counter()
+        turns = {}
+        for trial in ranked:
+            counts[trial.study] += 1
+            turns[trial.index] = counts[trial.study]
+        best = sorted(ranked, key=lambda trial: turns[trial.index])[:max_count]
+        return sorted(best, key=Trial.get_rank, reverse=True)
+
+    def rank_on_seeds(
+        self, trials: list[Trial], seeds: list[int], report_progress: Callable[[float], None]
+    ) -> list[Trial]:
+        """Order `trials` by their harm on `seeds` alone. A failed promise on any seed is first."""
+        retrials = {
+            trial.index: [replace(trial, spec=replace(trial.spec, seed=seed)) for seed in seeds]
+            for trial in trials
+            if trial.spec
+        }
+        self._run_trials([item for items in retrials.values() for item in items], report_progress)
+
+        def compute_rank(trial: Trial) -> tuple[bool, float]:
+            violations, ratios = zip(*map(Trial.get_rank, retrials[trial.index]), strict=True)
+            return trial.get_rank()[0] or any(violations), geometric_mean(ratios)
+
+        return sorted(trials, key=compute_rank, reverse=True)
+
+    def _run_trials(self, trials: list[Trial], report_progress: Callable[[float], None]) -> None:
+        duration_s = self._search.settings.trial_duration_s
+        specs = [shorten_scenario(trial.spec, duration_s) for trial in trials if trial.spec]
+        pairs = iter(self._evaluator.evaluate_experiments(specs, report_progress))
+        for trial in trials:
+            if trial.spec:
+                trial.pair = next(pairs)
+                trial.estimated_ratio = trial.pair.harm_ratio
+                if self._is_averaged:
+                    trial.estimated_ratio = extrapolate_ratio(trial.pair, trial.spec.duration_s)
 
     def _take_parameters(self) -> tuple[HintField | None, Parameters]:
         """Return the study of the next trial, and the parameters that it does not sample."""
@@ -161,17 +199,14 @@ class Optimizer:
         study.add_trials(history)
         return study
 
-    def _build_trial(self, index: int, draw: optuna.Trial) -> Trial:
+    def _build_trial(self, index: int, study: HintField | None, draw: optuna.Trial) -> Trial:
         values = suggest_ranges(draw, self._search.settings.ranges)
         try:
             scenario = self._search.build_scenario(values)
         except InputError as error:
-            return Trial(index, values, error=str(error))
+            return Trial(index, study, values, error=str(error))
         advisor = self._space.suggest_advisor(draw, scenario)
-        return Trial(index, values, replace(scenario, advisor=advisor))
-
-    def _estimate_ratio(self, pair: Pair, spec: ExperimentSpec) -> float:
-        return extrapolate_ratio(pair, spec.duration_s) if self._is_averaged else pair.harm_ratio
+        return Trial(index, study, values, replace(scenario, advisor=advisor))
 
     def _compute_score(self, trial: Trial) -> float:
         """A repeated result scores 0, so that copies of one policy do not displace the others."""
