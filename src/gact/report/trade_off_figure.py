@@ -21,10 +21,10 @@ _PLOT_SIZE = 300, 240  # in pixels, as are all coordinates
 _COLORS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#1b2430")
 _LINEAR_RANGE = 0.05  # of the logarithm of a ratio; beyond it, an axis is compressed
 _AXIS_MARGIN = 0.07
-_MIN_TICK_DISTANCE = 38
+_MIN_TICK_FRACTION = 0.11  # of an axis, between two ticks
 _MIN_LABEL_DISTANCE = 12
 # An earlier ratio displaces a later one that is too near.
-_TICK_RATIOS = (1, 1.1, 0.9, 2, 0.5, 10, 0.1, 100, 0.01, 1.5, 0.8, 1.05, 0.95, 1.2, 0.7, 1.02, 0.98)
+_TICK_RATIOS = (1, 1.1, 0.9, 2, 0.5, 10, 0.1, 1000, 1.3, 0.75, 1.05, 0.95, 1.02, 0.98, 1.01, 0.99)
 _SCHEMA: dict[str, Any] = {
     **dict.fromkeys(("policy", "metric", "advice", "advisor", "scenario", "runtime"), str),
     **dict.fromkeys(("ratio", "interval_low", "interval_high", "advised", "control"), float),
@@ -52,7 +52,8 @@ class _Axis:
         ticks: dict[float, str] = {}
         for ratio in _TICK_RATIOS:
             position = self.locate_ratio(ratio)
-            is_clear = all(abs(position - other) >= _MIN_TICK_DISTANCE for other in ticks)
+            min_distance = _MIN_TICK_FRACTION * self._length
+            is_clear = all(abs(position - other) >= min_distance for other in ticks)
             if is_clear and 0 <= position <= self._length:
                 ticks[position] = format_ratio(ratio).replace(".0%", "%")
         return ticks
