@@ -3,7 +3,9 @@ BIN := .venv/bin
 INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-compile --no-deps
 LOCK := $(BIN)/uv pip compile pyproject.toml --quiet --universal --python-version 3.11 \
 	--no-annotate --custom-compile-command "make lock"
-LIVE_WORKER_COUNT := $(shell echo $$(( $$(nproc) / 4 )))
+# Expanded in the recipe, once gact is installed. Unlike nproc, it respects a container's quota.
+CORE_COUNT = $(shell $(BIN)/python -c 'import gact.system as s; print(s.count_available_cores())')
+PYTEST := $(BIN)/pytest --quiet
 DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 
 .PHONY: demo test lint install lock docs
@@ -13,10 +15,10 @@ demo: .venv/runtime.stamp
 
 # Each live test gets four cores, because a saturated host makes its verdict inconclusive.
 test: lint
-	$(BIN)/pytest --quiet --numprocesses auto --maxprocesses 24 --dist loadfile -m "not live" \
+	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 24 --dist loadfile -m "not live" \
 		--ignore tests/verification
-	$(BIN)/pytest --quiet --numprocesses auto --maxprocesses 24 tests/verification
-	$(BIN)/pytest --quiet --numprocesses $(LIVE_WORKER_COUNT) --maxprocesses 8 --dist loadfile -m live
+	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 24 tests/verification
+	$(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 4 )) --maxprocesses 8 --dist loadfile -m live
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check

@@ -10,14 +10,16 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from gact.cgroups import list_core_limits
+
 _LOG_TAIL_BYTES = 2048
 _MAX_STEP_S = 0.25
 _logger = logging.getLogger(__name__)
 
 
 def count_available_cores() -> int:
-    """Respect the CPU affinity, which Slurm sets."""
-    return len(os.sched_getaffinity(0))
+    """Respect the CPU affinity, which Slurm sets, and a container's quota."""
+    return min([len(os.sched_getaffinity(0)), *list_core_limits()])
 
 
 def get_cache_directory() -> Path:

@@ -37,8 +37,7 @@ def run_on_ray(directory):
 @pytest.mark.skipif(find_spec("ray") is None, reason="Ray is not installed")
 def test_search_on_ray_equals_the_local_one(tmp_path):
     command = [sys.executable, "-m", "tests.search.test_live", tmp_path]
-    kernel_cache = {"XDG_CACHE_HOME": str(Path.home() / ".cache")}
-    environment = kernel_cache | build_ray_environment(tmp_path)
+    environment = build_ray_environment(tmp_path)
     subprocess.run(command, env=environment, cwd=Path(__file__).parents[2], check=True)
     run_short_search(tmp_path, "local")
     remote, local = tmp_path / "ray", tmp_path / "local"

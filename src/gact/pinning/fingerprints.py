@@ -18,6 +18,7 @@ from blake3 import blake3
 
 from gact.durable_files import write_durably
 from gact.pinning.outputs import LOCK_FILE, is_output_directory
+from gact.system import get_cache_directory
 
 IGNORED_NAMES = (".git", "__pycache__", LOCK_FILE)
 _KERNEL_DIRECTORIES = ("/proc", "/sys")  # their files have no stored content
@@ -45,8 +46,7 @@ class MetadataSnapshot:
     def compute_digest(self) -> str:
         """The digest covers names and content only, so it is equal on every host."""
         key = _hash_value((os.uname().nodename, self.path, list(self._statuses.items())))
-        cache_directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
-        cache_path = Path(cache_directory, "gact", "fingerprints", key)
+        cache_path = get_cache_directory() / "fingerprints" / key
         with suppress(OSError, ValueError):
             if len(digest := cache_path.read_text()) == len(key):
                 return digest

@@ -7,8 +7,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.campaign.estimates import costs
-from gact.campaign.estimates.cgroups import list_available_memory_bytes, list_core_limits
 from gact.campaign.estimates.spill import estimate_spill
+from gact.cgroups import list_available_memory_bytes
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores
 
@@ -36,7 +36,7 @@ class Estimate(Struct, frozen=True, kw_only=True):
 def measure_local_capacity() -> Capacity:
     """Respect the CPU affinity, and the limits of a container or of a Slurm job."""
     return Capacity(
-        min([count_available_cores(), *list_core_limits()]),
+        count_available_cores(),
         min([psutil.virtual_memory().available, *list_available_memory_bytes()]),
     )
 

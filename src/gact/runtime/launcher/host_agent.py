@@ -1,5 +1,6 @@
 """Runs one host's nodes of an experiment, and injects the faults that need signals or files."""
 
+import os
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack
@@ -40,7 +41,6 @@ from gact.runtime.live.status import read_status
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import LEADER
 from gact.spec.node_sets import format_node_set
-from gact.system import count_available_cores
 from gact.transport.clock import Clock
 from gact.transport.fault_targets import publish_fault_target
 from gact.transport.membership import ClusterDirectory, Endpoint, is_cluster_directory
@@ -59,7 +59,7 @@ class HostAgent:
         self._node_by_name = {get_node_name(node): node for node in nodes}
         self._correct_nodes = set(nodes).difference(spec.list_byzantine_nodes())
         self._report = HostReport(
-            address=address, nodes=format_node_set(nodes), core_count=count_available_cores()
+            address=address, nodes=format_node_set(nodes), core_count=len(os.sched_getaffinity(0))
         )
         self._conditions = FaultConditions()
         self._stopped_nodes = set(nodes)  # to be started as soon as no fault forbids it

@@ -1,6 +1,7 @@
 import pytest
 
-from gact.campaign.estimates.cgroups import list_available_memory_bytes, list_core_limits
+from gact import system
+from gact.cgroups import list_available_memory_bytes, list_core_limits
 
 VERSION_2 = {
     "slurm/memory.max": "max",
@@ -37,3 +38,9 @@ def test_the_lowest_limit_of_any_ancestor_applies(tmp_path, membership, files):
         (tmp_path / name).write_text(text + "\n")
     assert min(list_available_memory_bytes(tmp_path)) == 7000
     assert min(list_core_limits(tmp_path)) == 3
+
+
+def test_default_worker_count_respects_a_quota(monkeypatch):
+    monkeypatch.setattr(system.os, "sched_getaffinity", lambda pid: range(64))
+    monkeypatch.setattr(system, "list_core_limits", lambda: iter([8, 2]))
+    assert system.count_available_cores() == 2
