@@ -22,7 +22,7 @@ TARGETS = {  # glob patterns of the modules below src/gact, and of their fast te
         "guard/test_baseline guard/test_budgets guard/test_charges guard/test_guard "
         "guard/test_hint* guard/test_measurements guard/test_mode guard/test_policy "
         "guard/test_nominees guard/test_rules guard/test_waits guard/test_window "
-        "guard/test_window_steps",
+        "guard/test_window_steps plugins/test_calls",
     ),
 }
 

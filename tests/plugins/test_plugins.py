@@ -44,11 +44,6 @@ def list_rows(spec, run_directory):
     return list(iterate_decision_rows(run_directory, read_manifest(run_directory), node=0))
 
 
-def run_rule(directory, result, state="state", header=""):
-    code = header + RULE.format(result=result, state=state)
-    return list_rows(build_spec(directory, code, {"rules": ["lab.py:Rule"]}), directory / "run")
-
-
 @pytest.mark.parametrize("runtime", ["sim", pytest.param("live", marks=pytest.mark.live)])
 def test_example_passes_every_promise_and_replays_without_its_files(tmp_path, runtime):
     directory = shutil.copytree(EXAMPLE_DIRECTORY, tmp_path / "my lab")
@@ -77,55 +72,27 @@ def test_memoization_does_not_change_the_example(tmp_path):
     assert len(digests) == 1
 
 
-def test_rule_keeps_its_state_and_rejects_under_its_class_name(tmp_path):
-    rows = run_rule(tmp_path, "state >= 30", state="state + 1")
-    assert {row.rules for row in rows if row.evaluation_index < 30} == {()}
-    assert {row.rules for row in rows if row.evaluation_index >= 30 and row.hint} == {("Rule",)}
-    assert (rows[-1].mode, "advised" in {row.mode for row in rows}) == ("baseline", True)
+def test_impure_rule_ends_the_run(tmp_path):
+    code = "import random" + RULE.format(result="random.random() < 0.5", state=0)
+    spec = build_spec(tmp_path, code, {"rules": ["lab.py:Rule"]})
+    with pytest.raises(RunError, match=r"'lab\.py:Rule' is impure"):
+        run_sim(spec, tmp_path / "run")
 
 
-def test_rule_that_raises_rejects(tmp_path):
-    rows = run_rule(tmp_path, "1 // 0")
-    assert {row.rules for row in rows if row.hint} == {("Rule", "rule-error")}
-
-
-@pytest.mark.parametrize(
-    ("header", "result", "state", "message"),
-    [
-        ("import random", "random.random() < 0.5", "state", "is impure: is_forbidden returned"),
-        ("SEEN = []", "SEEN.append(hint)", "state", "is impure: it has changed"),
-        ("", "setattr(self, 'last', hint)", "state", "is impure: it has changed"),
-        ("", "False", "[state]", "is impure: advance_state returned the mutable"),
-        ("", "False", "1 // 0", "raised ZeroDivisionError"),
-    ],
-)
-def test_faulty_rule_is_named(tmp_path, header, result, state, message):
-    with pytest.raises(RunError, match=f"'lab.py:Rule' {message}"):
-        run_rule(tmp_path, result, state, header)
-
-
-@pytest.mark.parametrize(
-    ("chosen", "expected"), [(1, (500, 1000, 2048)), (9**9, (6000, 50000, 8 << 20))]
-)
-def test_baseline_stays_inside_the_envelope(tmp_path, chosen, expected):
-    code = f"""
+def test_rule_that_raises_and_extreme_baseline_keep_every_promise(tmp_path):
+    code = RULE.format(result="1 // 0", state=0) + dedent("""
     class Baseline:
         initial_state = None
         def advance_state(self, state, facts): pass
         def get_parameters(self, state, default):
-            return dict.fromkeys(["timeout_ms", "batch_limit", "window_bytes"], {chosen})
-    """
-    rows = list_rows(build_spec(tmp_path, code, {"baseline": "lab.py:Baseline"}), tmp_path / "run")
-    values = {(row.baseline_timeout_ms, row.baseline_batch_limit, row.window_bytes) for row in rows}
-    assert values == {expected}
-
-
-@pytest.mark.parametrize("result", ["(1000, 5000)", "{'nominee': 1}", "{'timeout_ms': 999.5}"])
-def test_baseline_with_an_invalid_result_is_named(tmp_path, result):
-    code = RULE.format(state=0, result=0).replace(", parameters", "")
-    code += f"    def get_parameters(self, state, default): return {result}"
-    with pytest.raises(RunError, match=r"'lab\.py:Rule' returned .* expected a dict with integers"):
-        run_sim(build_spec(tmp_path, code, {"baseline": "lab.py:Rule"}), tmp_path / "run")
+            return dict(timeout_ms=1, batch_limit=1, window_bytes=1)
+    """)
+    plugins = {"rules": ["lab.py:Rule"], "baseline": "lab.py:Baseline"}
+    rows = list_rows(build_spec(tmp_path, code, plugins), tmp_path / "run")
+    assert all({"Rule", "rule-error"} <= set(row.rules) for row in rows if row.hint)
+    assert {(row.timeout_ms, row.batch_limit, row.window_bytes) for row in rows} == {
+        (500, 1000, 2048)
+    }
 
 
 DISTURBED_TABLES = {
