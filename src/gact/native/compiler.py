@@ -4,7 +4,9 @@ Each public function of the module is a kernel, and returns an integer. Its priv
 inlined. A kernel cannot allocate or raise, because it runs without Numba's runtime.
 """
 
+import gc
 import inspect
+import os
 import sys
 from importlib import import_module
 from typing import Annotated, Any, get_args, get_origin
@@ -13,15 +15,21 @@ import numba
 import numpy as np
 from llvmlite import binding as llvm
 from msgspec import msgpack
+from numba.core import codegen
 
 from gact.native.loader import ObjectCode, create_target_machine
+from gact.native.memory import INLINED_OPTIONS
 from gact.native.wrapper import ParameterKind, build_wrapper
 
 _numba: Any = numba  # its annotations are incomplete
-_OPTIONS = {"error_model": "numpy", "forceinline": True}
+_codegen: Any = codegen
+_RUNTIME_PREFIXES = ("numba_", "NRT_", "Py")
 
 
-def compile_module(module_name: str) -> list[ObjectCode]:
+def compile_module(module_name: str) -> ObjectCode:
+    machine, code = create_target_machine(), llvm.parse_assembly("")
+    code.triple, code.data_layout = machine.triple, str(machine.target_data)
+    _redirect_libraries(code)
     module = import_module(module_name)
     functions = {
         name: function
@@ -29,23 +37,63 @@ def compile_module(module_name: str) -> list[ObjectCode]:
         if function.__module__ == module_name
     }
     for name, function in functions.items():
-        setattr(module, name, _numba.njit(function, no_cpython_wrapper=True, **_OPTIONS))
-    return [_compile_kernel(item) for name, item in functions.items() if not name.startswith("_")]
+        setattr(module, name, _numba.njit(function, no_cpython_wrapper=True, **INLINED_OPTIONS))
+    entries = {
+        name: _translate_kernel(function)
+        for name, function in functions.items()
+        if not name.startswith("_")
+    }
+    # Some error paths are unreachable only after the first pass has simplified a loop.
+    for _ in range(2):
+        _optimize_code(code, machine, {symbol for symbol, _ in entries.values()})
+        declared = (item.name for item in code.functions if item.is_declaration)
+        if not (callees := [name for name in declared if name.startswith(_RUNTIME_PREFIXES)]):
+            break
+    else:
+        raise TypeError(f"a kernel of {module_name} allocates or raises: calls {callees[0]}")
+    symbols = {name: f"python.{symbol}" for name, (symbol, _) in entries.items()}
+    for name, entry in entries.items():
+        wrapper = llvm.parse_assembly(build_wrapper(symbols[name], *entry))
+        wrapper.triple, wrapper.data_layout = code.triple, code.data_layout
+        code.link_in(wrapper)
+    return ObjectCode(symbols, machine.emit_object(code))
 
 
-def _compile_kernel(function: Any) -> ObjectCode:
+def _redirect_libraries(code: Any) -> None:
+    """Make Numba only link each function's IR into `code`.
+
+    It would optimize each function and emit its machine code, and again for each of its callers.
+    """
+
+    class Library(_codegen.JITCodeLibrary):  # type: ignore[misc, name-defined]
+        def add_ir_module(self, module: Any) -> None:
+            code.link_in(llvm.parse_assembly(str(module).replace(" noinline", " alwaysinline")))
+
+        def finalize(self) -> None:
+            pass
+
+        def get_pointer_to_function(self, name: str) -> int:
+            return 0
+
+    _codegen.JITCPUCodegen._library_class = Library
+    _codegen.JITCPUCodegen.set_env = lambda *_: None
+
+
+def _translate_kernel(function: Any) -> tuple[str, tuple[ParameterKind, ...]]:
+    """Return the symbol of its C function, and the kinds of its parameters."""
     parameters = inspect.signature(function).parameters.values()
     kinds, types = zip(*[_convert_annotation(item.annotation) for item in parameters], strict=True)
-    compiled = _numba.cfunc(_numba.int64(*types), **_OPTIONS)(function)
-    module = llvm.parse_assembly(compiled.inspect_llvm())
-    for callee in module.functions:
-        if callee.is_declaration and callee.name.startswith(("numba_", "NRT_", "Py")):
-            raise TypeError(f"kernel {function.__name__} allocates or raises: calls {callee.name}")
-    symbol = f"python.{compiled.native_name}"
-    wrapper = llvm.parse_assembly(build_wrapper(symbol, compiled.native_name, kinds))
-    wrapper.triple, wrapper.data_layout = module.triple, module.data_layout
-    module.link_in(wrapper)
-    return ObjectCode(function.__name__, symbol, create_target_machine().emit_object(module))
+    return _numba.cfunc(_numba.int64(*types), error_model="numpy")(function).native_name, kinds
+
+
+def _optimize_code(code: Any, machine: Any, entry_symbols: set[str]) -> None:
+    for item in (*code.functions, *code.global_variables):
+        if not item.is_declaration and item.name not in entry_symbols:
+            item.linkage = llvm.Linkage.internal
+    options = llvm.create_pipeline_tuning_options(speed_level=3)
+    options.loop_vectorization = True
+    builder = llvm.create_pass_builder(machine, options)
+    builder.getModulePassManager().run(code, builder)
 
 
 def _convert_annotation(annotation: Any) -> tuple[ParameterKind, Any]:
@@ -65,5 +113,7 @@ def _convert_annotation(annotation: Any) -> tuple[ParameterKind, Any]:
 
 
 if __name__ == "__main__":
+    gc.disable()
     with open(int(sys.argv[2]), "wb") as output:
         output.write(msgpack.encode(compile_module(sys.argv[1])))
+    os._exit(0)

@@ -32,8 +32,7 @@ _loaded_code: list[object] = []  # a built-in function refers to these without o
 
 
 class ObjectCode(Struct, frozen=True):
-    name: str
-    symbol: str
+    symbols: dict[str, str]  # by kernel name
     code: bytes
 
 
@@ -79,16 +78,15 @@ def load_kernels(module_name: str) -> dict[str, Any]:
     from llvmlite import binding as llvm
 
     engine = llvm.create_mcjit_compiler(llvm.parse_assembly(""), create_target_machine())
-    items = msgpack.decode(_read_or_compile(module_name), type=list[ObjectCode])
-    for item in items:
-        engine.add_object_file(llvm.ObjectFileRef.from_data(item.code))
+    compiled = msgpack.decode(_read_or_compile(module_name), type=ObjectCode)
+    engine.add_object_file(llvm.ObjectFileRef.from_data(compiled.code))
     engine.finalize_object()
     kernels = {}
-    for item in items:
-        address = engine.get_function_address(item.symbol)
-        definition = _MethodDefinition(item.name.encode(), address, _METH_FASTCALL)
+    for name, symbol in compiled.symbols.items():
+        address = engine.get_function_address(symbol)
+        definition = _MethodDefinition(name.encode(), address, _METH_FASTCALL)
         _loaded_code.append((engine, definition))
-        kernels[item.name] = _create_function(ctypes.addressof(definition), None, None)
+        kernels[name] = _create_function(ctypes.addressof(definition), None, None)
     return kernels
 
 

@@ -18,6 +18,9 @@ UInt16Column = Annotated[bytes, np.uint16]
 UInt32Column = Annotated[bytes, np.uint32]
 Int64Column = Annotated[bytes, np.int64]
 
+INLINED_OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cfunc_wrapper": True}
+"""Those of a function that only kernels call."""
+
 _BYTE_POINTER = ir.IntType(8).as_pointer()
 _WORD_POINTER = ir.IntType(64).as_pointer()
 

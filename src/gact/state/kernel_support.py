@@ -7,6 +7,7 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic, register_jitable
 
+from gact.native.memory import INLINED_OPTIONS
 from gact.state import head_row, request_row
 
 _Function = TypeVar("_Function")
@@ -32,7 +33,7 @@ load_uint8, load_uint16, load_uint32, load_int64 = map(_define_load, (8, 16, 32,
 
 
 def _inline_function(function: _Function) -> _Function:
-    return cast(_Function, _register_jitable(forceinline=True, error_model="numpy")(function))
+    return cast(_Function, _register_jitable(**INLINED_OPTIONS)(function))
 
 
 @_inline_function

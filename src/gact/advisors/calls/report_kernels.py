@@ -176,7 +176,9 @@ def aggregate_reports(
             trimmed_count = 0
         results[field] = _compute_trimmed_maximum(scratch, live_count, trimmed_count)
 
-    for field in (LEADERS, VOTERS, ENTRY_TRIGGER, VIEWS):
+    for field in range(VIEWS + 1):
+        if field not in (LEADERS, VOTERS, ENTRY_TRIGGER, VIEWS):
+            continue
         width = 2 * VIEW_COUNT if field == VIEWS else 1
         node, count = _find_mode(table, node_count, field, width, selected, current_count, scratch)
         if count <= faulty_count:  # they can be most of those that have entered the round so far

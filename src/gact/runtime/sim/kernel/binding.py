@@ -10,7 +10,7 @@ import numba.np.arrayobj
 from llvmlite import ir
 
 from gact.faults import links as fault_links
-from gact.native.memory import prefetch_memory
+from gact.native.memory import INLINED_OPTIONS, prefetch_memory
 from gact.runtime.sim.kernel import (
     disks,
     effects,
@@ -34,7 +34,7 @@ _numba: Any = numba  # its annotations are incomplete
 _types, _extending = _numba.types, _numba.extending
 _cgutils, _arrayobj = _numba.core.cgutils, _numba.np.arrayobj
 # The kernel allocates nothing, so it needs no reference counts on its arrays.
-_OPTIONS = {"_nrt": False, "error_model": "numpy", "forceinline": True}
+_OPTIONS = {"_nrt": False, **INLINED_OPTIONS}
 _MODULES = (
     disks,
     effects,
@@ -62,6 +62,14 @@ _VARIABLE_WIDTHS = (
     "closed_connections",
 )
 _TEMPLATE = layout.create_arrays(1, 1, 1)
+_WORD = ir.IntType(64)
+
+
+class _Table(_types.Type):  # type: ignore[name-defined, misc]
+    """Stands for `Arrays`: the address of four words per field, which are its address and shape.
+
+    As a tuple, `Arrays` would be 250 parameters of each function, which compile slowly.
+    """
 
 
 class _UncheckedArray(_types.Array):  # type: ignore[name-defined, misc]
@@ -69,6 +77,45 @@ class _UncheckedArray(_types.Array):  # type: ignore[name-defined, misc]
 
     def __init__(self, dtype: Any, ndim: int) -> None:
         super().__init__(dtype, ndim, "C", name=f"unchecked({dtype}, {ndim})")
+
+
+_TABLE = _Table("Arrays")
+
+
+@_extending.infer_getattr
+class _TableAttributes(_numba.core.typing.templates.AttributeTemplate):  # type: ignore[name-defined, misc]
+    key = _TABLE
+
+    def generic_resolve(self, _: Any, name: str) -> Any:
+        return _get_array_type(name)
+
+
+def _get_array_type(name: str) -> Any:
+    template = getattr(_TEMPLATE, name)
+    return _UncheckedArray(numba.from_dtype(template.dtype), template.ndim)
+
+
+@_extending.lower_getattr_generic(_Table)  # type: ignore[untyped-decorator]
+def _lower_get_array(context: Any, builder: Any, _: Any, table: Any, name: str) -> Any:
+    template, start = getattr(_TEMPLATE, name), 4 * _TEMPLATE._fields.index(name)
+    words = builder.bitcast(table, _WORD.as_pointer())
+    address, *shape = loads = [
+        builder.load(builder.gep(words, [_WORD(start + index)]))
+        for index in range(template.ndim + 1)
+    ]
+    for load in loads:
+        load.set_metadata("invariant.load", builder.module.add_metadata([]))
+    if template.ndim > 1 and name not in _VARIABLE_WIDTHS:
+        shape[-1] = _WORD(template.shape[-1])
+    strides = [_WORD(template.itemsize)]
+    for length in shape[:0:-1]:
+        strides.insert(0, builder.mul(strides[0], length))
+    array = context.make_array(_get_array_type(name))(context, builder)
+    data = builder.inttoptr(address, array.data.type)
+    context.populate_array(
+        array, data=data, shape=shape, strides=strides, itemsize=strides[-1], meminfo=None
+    )
+    return array._getvalue()
 
 
 def _get_pointer(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
@@ -97,32 +144,11 @@ def _lower_set_item(context: Any, builder: Any, signature: Any, arguments: Any) 
     _arrayobj.store_item(context, builder, array_type, value, pointer)
 
 
-def _type_arrays(_: Any, table: Any) -> Any:
-    """`table` has four words per field of `Arrays`: its address and its shape."""
-    types = [_UncheckedArray(numba.from_dtype(item.dtype), item.ndim) for item in _TEMPLATE]
-    result_type = _types.NamedTuple(types, layout.Arrays)
-
+def _type_table(_: Any, table: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        constant, arrays = ir.IntType(64), []
-        for index, (name, template) in enumerate(_TEMPLATE._asdict().items()):
-            address, *shape = (
-                builder.load(builder.gep(arguments[0], [constant(4 * index + word)]))
-                for word in range(template.ndim + 1)
-            )
-            if template.ndim > 1 and name not in _VARIABLE_WIDTHS:
-                shape[-1] = constant(template.shape[-1])
-            strides = [constant(template.itemsize)]
-            for length in shape[:0:-1]:
-                strides.insert(0, builder.mul(strides[0], length))
-            array = context.make_array(types[index])(context, builder)
-            data = builder.inttoptr(address, array.data.type)
-            context.populate_array(
-                array, data=data, shape=shape, strides=strides, itemsize=strides[-1], meminfo=None
-            )
-            arrays.append(array._getvalue())
-        return context.make_tuple(builder, result_type, arrays)
+        return builder.bitcast(arguments[0], context.get_value_type(_TABLE))
 
-    return result_type(table), generate_code
+    return _TABLE(table), generate_code
 
 
 def _select_prefetch(array: Any, flat_index: int, size_bytes: int) -> Any:
@@ -133,7 +159,8 @@ def _select_prefetch(array: Any, flat_index: int, size_bytes: int) -> Any:
     return prefetch_bytes
 
 
-bind_arrays: Any = _extending.intrinsic(_type_arrays)
+bind_arrays: Any = _extending.intrinsic(_type_table)
+_extending.register_model(_Table)(_extending.models.OpaqueModel)
 _extending.register_model(_UncheckedArray)(_extending.models.ArrayModel)
 for _index_type in (_types.Integer, _types.BaseTuple):
     _extending.lower_builtin(operator.getitem, _UncheckedArray, _index_type)(_lower_get_item)
