@@ -1,7 +1,8 @@
 """`python -m gact.native.compiler MODULE DESCRIPTOR` writes the module's `ObjectCode` to a file.
 
 Each public function of the module is a kernel, and returns an integer. Its private functions are
-inlined. A kernel cannot allocate or raise, because it runs without Numba's runtime.
+inlined. A kernel cannot allocate or raise, because it runs without Numba's runtime. A loop over
+a tuple may raise. A module that sets HAS_LONG_LOOPS to false gets no vectorized or unrolled loops.
 """
 
 import gc
@@ -43,14 +44,11 @@ def compile_module(module_name: str) -> ObjectCode:
         for name, function in functions.items()
         if not name.startswith("_")
     }
-    # Some error paths are unreachable only after the first pass has simplified a loop.
-    for _ in range(2):
-        _optimize_code(code, machine, {symbol for symbol, _ in entries.values()})
-        declared = (item.name for item in code.functions if item.is_declaration)
-        if not (callees := [name for name in declared if name.startswith(_RUNTIME_PREFIXES)]):
-            break
-    else:
-        raise TypeError(f"a kernel of {module_name} allocates or raises: calls {callees[0]}")
+    has_long_loops = getattr(module, "HAS_LONG_LOOPS", True)
+    _optimize_code(code, machine, {symbol for symbol, _ in entries.values()}, has_long_loops)
+    for callee in code.functions:
+        if callee.is_declaration and callee.name.startswith(_RUNTIME_PREFIXES):
+            raise TypeError(f"a kernel of {module_name} allocates or raises: calls {callee.name}")
     symbols = {name: f"python.{symbol}" for name, (symbol, _) in entries.items()}
     for name, entry in entries.items():
         wrapper = llvm.parse_assembly(build_wrapper(symbols[name], *entry))
@@ -65,7 +63,7 @@ def _redirect_libraries(code: Any) -> None:
     It would optimize each function and emit its machine code, and again for each of its callers.
     """
 
-    class Library(_codegen.JITCodeLibrary):  # type: ignore[misc, name-defined]
+    class Library(_codegen.JITCodeLibrary):  # type: ignore[misc]
         def add_ir_module(self, module: Any) -> None:
             code.link_in(llvm.parse_assembly(str(module).replace(" noinline", " alwaysinline")))
 
@@ -86,12 +84,12 @@ def _translate_kernel(function: Any) -> tuple[str, tuple[ParameterKind, ...]]:
     return _numba.cfunc(_numba.int64(*types), error_model="numpy")(function).native_name, kinds
 
 
-def _optimize_code(code: Any, machine: Any, entry_symbols: set[str]) -> None:
+def _optimize_code(code: Any, machine: Any, entry_symbols: set[str], has_long_loops: bool) -> None:
     for item in (*code.functions, *code.global_variables):
         if not item.is_declaration and item.name not in entry_symbols:
             item.linkage = llvm.Linkage.internal
     options = llvm.create_pipeline_tuning_options(speed_level=3)
-    options.loop_vectorization = True
+    options.loop_vectorization = options.loop_unrolling = has_long_loops
     builder = llvm.create_pass_builder(machine, options)
     builder.getModulePassManager().run(code, builder)
 
@@ -114,6 +112,7 @@ def _convert_annotation(annotation: Any) -> tuple[ParameterKind, Any]:
 
 if __name__ == "__main__":
     gc.disable()
+    sys.modules["scipy"] = None  # type: ignore[assignment]  # Numba would import its BLAS
     with open(int(sys.argv[2]), "wb") as output:
         output.write(msgpack.encode(compile_module(sys.argv[1])))
-    os._exit(0)
+    os._exit(0)  # freeing its objects would take a tenth of the time

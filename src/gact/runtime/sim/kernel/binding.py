@@ -16,10 +16,11 @@ from gact.runtime.sim.kernel import (
     effects,
     events,
     frames,
+    instructions,
+    intrinsics,
     layout,
     links,
     loop,
-    prefetch,
     processes,
     programs,
     propagation,
@@ -40,12 +41,12 @@ _MODULES = (
     effects,
     events,
     frames,
+    instructions,
     processes,
     links,
     link_time,
     fault_links,
     loop,
-    prefetch,
     programs,
     propagation,
     randomness,
@@ -75,15 +76,15 @@ class _Table(_types.Type):  # type: ignore[name-defined, misc]
 class _UncheckedArray(_types.Array):  # type: ignore[name-defined, misc]
     """An array whose indexes are never negative, which saves three instructions per index."""
 
-    def __init__(self, dtype: Any, ndim: int) -> None:
-        super().__init__(dtype, ndim, "C", name=f"unchecked({dtype}, {ndim})")
+    def __init__(self, dtype: Any, ndim: int, order: str) -> None:
+        super().__init__(dtype, ndim, order, name=f"unchecked({dtype}, {ndim}, {order})")
 
 
 _TABLE = _Table("Arrays")
 
 
 @_extending.infer_getattr
-class _TableAttributes(_numba.core.typing.templates.AttributeTemplate):  # type: ignore[name-defined, misc]
+class _TableAttributes(_numba.core.typing.templates.AttributeTemplate):  # type: ignore[misc]
     key = _TABLE
 
     def generic_resolve(self, _: Any, name: str) -> Any:
@@ -92,7 +93,7 @@ class _TableAttributes(_numba.core.typing.templates.AttributeTemplate):  # type:
 
 def _get_array_type(name: str) -> Any:
     template = getattr(_TEMPLATE, name)
-    return _UncheckedArray(numba.from_dtype(template.dtype), template.ndim)
+    return _UncheckedArray(numba.from_dtype(template.dtype), template.ndim, layout.get_order(name))
 
 
 @_extending.lower_getattr_generic(_Table)  # type: ignore[untyped-decorator]
@@ -107,13 +108,13 @@ def _lower_get_array(context: Any, builder: Any, _: Any, table: Any, name: str) 
         load.set_metadata("invariant.load", builder.module.add_metadata([]))
     if template.ndim > 1 and name not in _VARIABLE_WIDTHS:
         shape[-1] = _WORD(template.shape[-1])
-    strides = [_WORD(template.itemsize)]
-    for length in shape[:0:-1]:
-        strides.insert(0, builder.mul(strides[0], length))
+    step, strides = 1 if layout.get_order(name) == "F" else -1, [_WORD(template.itemsize)]
+    for length in shape[::step][:-1]:
+        strides.append(builder.mul(strides[-1], length))
     array = context.make_array(_get_array_type(name))(context, builder)
     data = builder.inttoptr(address, array.data.type)
     context.populate_array(
-        array, data=data, shape=shape, strides=strides, itemsize=strides[-1], meminfo=None
+        array, data=data, shape=shape, strides=strides[::step], itemsize=strides[0], meminfo=None
     )
     return array._getvalue()
 
@@ -151,12 +152,28 @@ def _type_table(_: Any, table: Any) -> Any:
     return _TABLE(table), generate_code
 
 
-def _select_prefetch(array: Any, flat_index: int, size_bytes: int) -> Any:
-    def prefetch_bytes(array: Any, flat_index: int, size_bytes: int) -> Any:
-        for offset in range(0, size_bytes, 64):
-            prefetch_memory(int(array.ctypes.data) + flat_index * array.itemsize + offset)
+def _select_prefetch(array: Any, flat_index: int) -> Any:
+    size_bytes = _numba.np.numpy_support.as_dtype(array.dtype).itemsize
 
-    return prefetch_bytes
+    def prefetch_item(array: Any, flat_index: int) -> Any:
+        for offset in range(0, size_bytes, 64):
+            prefetch_memory(int(array.ctypes.data) + flat_index * size_bytes + offset)
+
+    return prefetch_item
+
+
+def _bind_instruction(function: Any, result_type: Any, build_instruction: Any) -> None:
+    """Compile calls of `function`, whose parameters are integers, to one LLVM instruction."""
+    types = [_types.int64] * len(inspect.signature(function).parameters)
+
+    class Template(_numba.core.typing.templates.ConcreteTemplate):  # type: ignore[misc]
+        cases = (result_type(*types),)
+
+    def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return build_instruction(builder, *arguments)
+
+    _numba.core.typing.templates.infer_global(function)(Template)
+    _extending.lower_builtin(function, *types)(generate_code)
 
 
 bind_arrays: Any = _extending.intrinsic(_type_table)
@@ -167,8 +184,19 @@ for _index_type in (_types.Integer, _types.BaseTuple):
     _extending.lower_builtin(operator.setitem, _UncheckedArray, _index_type, _types.Any)(
         _lower_set_item
     )
-_extending.overload(prefetch.prefetch_bytes, _OPTIONS)(_select_prefetch)
+_extending.overload(intrinsics.prefetch_item, _OPTIONS)(_select_prefetch)
+_bind_instruction(
+    intrinsics.count_trailing_zeros,
+    _types.int64,
+    lambda builder, word: builder.cttz(word, _cgutils.true_bit),
+)
+for _function, _build in (
+    (intrinsics.add_checked, ir.IRBuilder.sadd_with_overflow),
+    (intrinsics.subtract_checked, ir.IRBuilder.ssub_with_overflow),
+    (intrinsics.multiply_checked, ir.IRBuilder.smul_with_overflow),
+):
+    _bind_instruction(_function, _types.Tuple((_types.int64, _types.boolean)), _build)
 for _module in _MODULES:
     for _, _function in inspect.getmembers(_module, inspect.isfunction):
-        if _function.__module__ == _module.__name__ and _function is not prefetch.prefetch_bytes:
+        if _function.__module__ == _module.__name__:
             _extending.register_jitable(**_OPTIONS)(_function)

@@ -7,6 +7,7 @@ from gact.runtime.sim.kernel.events import create_event, push_event
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
 from gact.runtime.sim.kernel.links import send_copy
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
+from gact.runtime.sim.kernel.tables import load_register
 
 
 def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, stop: int) -> None:
@@ -29,6 +30,8 @@ def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, s
         first, second, third = effects[row, 1], effects[row, 2], effects[row, 3]
         if code == layout.SET_TIMER:
             arrays.registers[node, first], has_set_timer = second, True
+        elif code == layout.UPDATE_DEADLINE:
+            has_set_timer = True
         elif code == layout.PERFORM_CALL:
             for call_row in range(first, second):
                 _perform_record(arrays, arrays.call_effects, call_row)
@@ -80,7 +83,7 @@ def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, s
     if has_set_timer:
         deadline_us = NEVER
         for index in range(run.timer_count):
-            deadline_us = min(deadline_us, arrays.registers[node, arrays.columns[index].timer])
+            deadline_us = min(deadline_us, load_register(arrays, node, arrays.columns[index].timer))
         process.deadline_us = deadline_us
     processes.arm_timer(arrays, node)
 

@@ -6,6 +6,8 @@ from numpy.typing import NDArray
 from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.binding import bind_arrays
 
+HAS_LONG_LOOPS = False
+
 
 def call_kernel(
     table: NDArray[np.int64], command: int, time_us: int, first: int, second: int

@@ -1,9 +1,11 @@
 """The event queue: a timing wheel, ordered by time and then by insertion.
 
-The current bucket of about a millisecond has one list per microsecond. Each later bucket has one
-list, which it shares with the buckets that are whole turns of the wheel away.
+The current bucket of about a millisecond has one linked list per microsecond. Each later bucket has
+one list of pages, which it shares with the buckets that are whole turns of the wheel away. Its
+events have left the cache when it opens, and a page lets them load in parallel.
 """
 
+from gact.runtime.sim.kernel.intrinsics import count_trailing_zeros, prefetch_item
 from gact.runtime.sim.kernel.layout import (
     BUCKET_BITS,
     BUCKET_COUNT,
@@ -11,50 +13,63 @@ from gact.runtime.sim.kernel.layout import (
     FREE,
     NO_OBJECT,
     NONE,
-    SLOT_COUNT,
+    PAGE_LINK,
     WORD_COUNT,
     Arrays,
 )
-from gact.runtime.sim.kernel.prefetch import prefetch_bytes, prefetch_event
 
 
 def create_event(arrays: Arrays, kind: int, destination: int) -> int:
     run = arrays.run[0]
-    index: int = run.free_event
-    event = arrays.events[index]
-    run.free_event = event.next
     run.free_event_count -= 1
+    index: int = arrays.free_events[run.free_event_count]
+    event = arrays.events[index]
     event.kind, event.destination, event.message, event.next = kind, destination, NO_OBJECT, NONE
     event.stage = DELIVERED
-    prefetch_bytes(arrays.events, run.free_event, 48)
+    prefetch_item(arrays.events, arrays.free_events[max(run.free_event_count - 8, 0)])
     return index
 
 
 def free_event(arrays: Arrays, index: int) -> None:
-    run, event = arrays.run[0], arrays.events[index]
-    event.kind, event.next = FREE, run.free_event
-    run.free_event = index
+    run = arrays.run[0]
+    arrays.events[index].kind, arrays.free_events[run.free_event_count] = FREE, index
     run.free_event_count += 1
 
 
 def push_event(arrays: Arrays, time_us: int, index: int) -> None:
     event = arrays.events[index]
     event.time_us, event.next = time_us, NONE
-    row = _select_list(arrays, time_us)
-    if arrays.wheel[row, 0] == NONE:
-        arrays.wheel[row, 0] = index
+    if time_us >> BUCKET_BITS > arrays.run[0].bucket:
+        _append_to_bucket(arrays, time_us >> BUCKET_BITS & (BUCKET_COUNT - 1), index)
+        return
+    row = _occupy_slot(arrays, time_us)
+    if arrays.slots[row, 0] == NONE:
+        arrays.slots[row, 0] = index
     else:
-        arrays.events[arrays.wheel[row, 1]].next = index
-    arrays.wheel[row, 1] = index
+        arrays.events[arrays.slots[row, 1]].next = index
+    arrays.slots[row, 1] = index
+
+
+def _append_to_bucket(arrays: Arrays, row: int, index: int) -> None:
+    run, position = arrays.run[0], arrays.buckets[row, 1]
+    if position == NONE or position & PAGE_LINK == PAGE_LINK:
+        page = run.free_page
+        run.free_page = arrays.pages[page + PAGE_LINK]
+        if position == NONE:
+            arrays.buckets[row, 0] = page
+        else:
+            arrays.pages[position] = page
+        position = page
+    arrays.pages[position], arrays.buckets[row, 1] = index, position + 1
 
 
 def push_events_first(arrays: Arrays, now_us: int, first: int, last: int) -> None:
     """Put a list of events ahead of the others at the current time."""
-    row = _select_list(arrays, now_us)
-    arrays.events[last].next = arrays.wheel[row, 0]
-    if arrays.wheel[row, 0] == NONE:
-        arrays.wheel[row, 1] = last
-    arrays.wheel[row, 0] = first
+    row = _occupy_slot(arrays, now_us)
+    arrays.events[last].next = arrays.slots[row, 0]
+    if arrays.slots[row, 0] == NONE:
+        arrays.slots[row, 1] = last
+    arrays.slots[row, 0] = first
 
 
 def pop_event(arrays: Arrays, end_us: int) -> int:
@@ -68,13 +83,13 @@ def pop_event(arrays: Arrays, end_us: int) -> int:
         else:
             _open_next_bucket(arrays)
     bits = arrays.occupancy[run.word]
-    row = run.word << 5 | _count_trailing_zeros(bits)
+    row = run.word << 5 | count_trailing_zeros(bits)
     if run.bucket << BUCKET_BITS | row >= end_us:
         return NONE
-    index: int = arrays.wheel[row, 0]
-    run.time_us, arrays.wheel[row, 0] = run.bucket << BUCKET_BITS | row, arrays.events[index].next
+    index: int = arrays.slots[row, 0]
+    run.time_us, arrays.slots[row, 0] = run.bucket << BUCKET_BITS | row, arrays.events[index].next
     run.event_us = run.time_us
-    if arrays.wheel[row, 0] == NONE:
+    if arrays.slots[row, 0] == NONE:
         arrays.occupancy[run.word] = bits & (bits - 1)
     _prefetch_next_event(arrays)
     return index
@@ -87,14 +102,14 @@ def _prefetch_next_event(arrays: Arrays) -> None:
         word += 1
     arrays.run[0].word = word
     if word < WORD_COUNT:
-        row = word << 5 | _count_trailing_zeros(arrays.occupancy[word])
-        prefetch_event(arrays, arrays.wheel[row, 0])
+        row = word << 5 | count_trailing_zeros(arrays.occupancy[word])
+        node = arrays.events[arrays.slots[row, 0]].destination
+        prefetch_item(arrays.processes, node)
+        prefetch_item(arrays.mailboxes, node * 2 * arrays.mailboxes.shape[1])
 
 
-def _select_list(arrays: Arrays, time_us: int) -> int:
+def _occupy_slot(arrays: Arrays, time_us: int) -> int:
     run = arrays.run[0]
-    if time_us >> BUCKET_BITS > run.bucket:
-        return SLOT_COUNT + (time_us >> BUCKET_BITS & (BUCKET_COUNT - 1))
     run.has_failed |= time_us < run.event_us
     row: int = max(time_us - (run.bucket << BUCKET_BITS), 0)
     arrays.occupancy[row >> 5] |= 1 << (row & 31)
@@ -105,18 +120,17 @@ def _select_list(arrays: Arrays, time_us: int) -> int:
 def _open_next_bucket(arrays: Arrays) -> None:
     run = arrays.run[0]
     run.bucket += 1
-    row = SLOT_COUNT + (run.bucket & (BUCKET_COUNT - 1))
-    index, arrays.wheel[row, 0] = arrays.wheel[row, 0], NONE
-    while index != NONE:
-        following = arrays.events[index].next
-        push_event(arrays, arrays.events[index].time_us, index)
-        index = following
+    row, pages = run.bucket & (BUCKET_COUNT - 1), arrays.pages
+    page, end, arrays.buckets[row, 1] = arrays.buckets[row, 0], arrays.buckets[row, 1], NONE
+    stop = NONE
+    while stop != end:
+        stop = end if page == end & ~PAGE_LINK else page + PAGE_LINK
+        following = pages[page + PAGE_LINK]
+        prefetch_item(pages, following)
+        for position in range(page, stop):
+            prefetch_item(arrays.events, pages[position])
+        for position in range(page, stop):
+            push_event(arrays, arrays.events[pages[position]].time_us, pages[position])
+        pages[page + PAGE_LINK], run.free_page = run.free_page, page
+        page = following
     _prefetch_next_event(arrays)
-
-
-def _count_trailing_zeros(word: int) -> int:
-    """Count the bits below the lowest set one of a 32-bit word."""
-    bits = (word & -word) - 1
-    bits -= bits >> 1 & 0x55555555
-    bits = (bits & 0x33333333) + (bits >> 2 & 0x33333333)
-    return ((bits + (bits >> 4)) & 0x0F0F0F0F) * 0x01010101 >> 24 & 31

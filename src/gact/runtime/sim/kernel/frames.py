@@ -7,6 +7,7 @@ in Python. So each frame logs the results of its calls, and no call is executed 
 from gact.arrays import IntArray
 from gact.runtime.sim.kernel import layout, processes
 from gact.runtime.sim.kernel.layout import NO_OBJECT, Arrays
+from gact.runtime.sim.kernel.tables import load_register
 
 
 def begin_step(arrays: Arrays, is_unique: bool) -> None:
@@ -27,7 +28,7 @@ def push_frame(arrays: Arrays, call: int, is_unique: int) -> None:
     run = arrays.run[0]
     run.depth += 1
     frame = arrays.frames[run.depth]
-    frame.state = arrays.registers[run.node, arrays.objects[call].offset]
+    frame.state = load_register(arrays, run.node, arrays.objects[call].offset)
     frame.input, frame.is_unique = call, is_unique
     frame.position, frame.logged_count = layout.AT_START, 0
     for index in range(layout.FIRST_VALUE):

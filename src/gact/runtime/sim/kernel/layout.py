@@ -1,6 +1,8 @@
 """The kernel's arrays, and the codes that are stored in them."""
 
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from math import prod
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +20,7 @@ BUCKET_BITS = 10
 SLOT_COUNT = 1 << BUCKET_BITS
 BUCKET_COUNT = 1 << 12
 WORD_COUNT = SLOT_COUNT >> 5
+PAGE_LINK = 15  # a page has this many events, and then the position of the next page
 
 # Events. The `tag` of a CHECKPOINT_END is the node's incarnation, and that of a REPORT_ARRIVAL is
 # its row in `pending_reports`.
@@ -62,11 +65,13 @@ QUERY, IMMEDIATE = 32, 64
     CALL,  # target: the first of the values that get its log row; left: a `Call` in `objects`
     SPECIFIC,  # Python executes this step for each node
     RETURN,  # target: the next state; then `left` effects, and `right` rows of (position, value)
-) = range(18)
+    OPERATION_COUNT,
+) = range(19)
 HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
 # A query's code is QUERY with the accepted results of comparing `left` to `right`. After any other
 # result, the program continues at the instruction `target`.
 LESS, EQUAL, GREATER = 1, 2, 4
+COMPARE = 24  # with accepted results, as in a query: `target` becomes 1 for those, and otherwise 0
 
 # Effects are rows of a code and three arguments.
 WAITS_FOR_SYNC = 32
@@ -76,6 +81,7 @@ WAITS_FOR_SYNC = 32
     STORE_TABLE,  # column, index, value
     CLEAR_TABLE,  # column
     TAKE_HINTS,  # count, excess count
+    UPDATE_DEADLINE,  # a timer's register may have changed
     TRACE,  # entry, value
     TRACE_TIME,  # entry or NO_OBJECT, the granularity of the event's time
     WORK,  # microseconds
@@ -84,7 +90,7 @@ WAITS_FOR_SYNC = 32
     SAVE_COUNTERS,  # disk operation
     PERFORM_CALL,  # the start and the stop of a routine's rows in `call_effects`
     RETURN_VALUES,  # a routine's `CallOutcome` in `objects`, and then its results
-) = range(13)
+) = range(14)
 # These wait for the node's earlier syncs. Their first argument is an object id or NO_OBJECT.
 (
     SELECT_MESSAGE,  # message, its signer or NONE for the node itself
@@ -105,6 +111,7 @@ WAITS_FOR_SYNC = 32
 
 # A frame executes the step function, at depth 0, or a routine that the frame before it has called.
 MAX_DEPTH = 4
+FIRST_IMMEDIATE = MAX_DEPTH * VALUE_COUNT  # in `values`; see `instructions`
 AT_START, IN_PYTHON = -1, -2  # a frame's positions outside a program
 # A row of `call_log` has these columns, and then the routine's results.
 CALL_START, CALL_STOP, CALL_OUTCOME, CALL_FIRST_RESULT = range(4)
@@ -139,7 +146,8 @@ NEXT_REPORT = REPORT_WIDTH
     HAS_REPLY,
     HAS_HELD_EFFECTS,
     HAS_FAILED,  # an event is in the past
-) = range(12)
+    REASON_COUNT,
+) = range(13)
 
 JITTER_STREAM, LINK_FAULT_STREAM, FSYNC_STREAM = range(3)
 
@@ -154,7 +162,7 @@ RUN = _create_dtype(
     # The event that is being handled, and how far its program got.
     "is_pending node time_us sender message signer depth call_effect_count "
     "bucket word event_us has_failed "
-    "free_event free_event_count free_report free_report_count row_count report_count memo_count "
+    "free_page free_event_count free_report free_report_count row_count report_count memo_count "
     "max_disk_count arena_count column_count timer_count "
     "margin disk_margin arena_margin held_count "
     # The advisor: the kernel returns only for a report that can make a call due.
@@ -185,7 +193,8 @@ TRANSIT = _create_dtype("delay_us duration_us")
 SERVER = _create_dtype("free_us node")
 # A hint's `size_bytes` is its omitted count. A `Call` has its routine's column as its `offset`, and
 # its `CallOutcome` has the length of its log row. A routine's state has a `holder_count`. A `Call`
-# has the position of its `program` for the initial state, or 0.
+# has the position of its `program` for the initial state, or 0. A message has a `holder_count` of 1
+# if many nodes send it to one, which then repeats the step.
 OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked holder_count program")
 FRAME = _create_dtype(
     # An `is_unique` frame has an input that no other node gets, or a caller that is not recorded.
@@ -201,7 +210,10 @@ class Arrays(NamedTuple):
     processes: NDArray[Any]  # a PROCESS per address
     events: NDArray[Any]
     transits: NDArray[Any]  # a TRANSIT per event, set only if the message is bulk or has stages
-    wheel: NDArray[np.int64]  # rows of (first event, last event)
+    free_events: NDArray[np.int32]  # a stack
+    slots: NDArray[np.int32]  # rows of (first event, last event)
+    buckets: NDArray[np.int32]  # rows of (first, next) positions in `pages`
+    pages: NDArray[np.int32]
     occupancy: NDArray[np.int64]  # 32 bits each: the current bucket's lists that have events
     objects: NDArray[Any]  # an OBJECT per id
     columns: NDArray[Any]  # a COLUMN per register, table or routine; `timer` lists the timers
@@ -237,21 +249,35 @@ class Arrays(NamedTuple):
     exit: NDArray[np.int64]  # see `machine.Exit`
 
 
+def get_order(name: str) -> Literal["C", "F"]:
+    """A step uses few of a node's registers, and the next node's step uses the same ones."""
+    return "F" if name == "registers" else "C"
+
+
+def allocate_array(shape: Sequence[int], dtype: np.dtype[Any], name: str = "") -> NDArray[Any]:
+    """Return zeros that start a cache line."""
+    buffer = np.zeros(prod(shape) * dtype.itemsize + 64, np.uint8)
+    return np.ndarray(shape, dtype, buffer, -buffer.ctypes.data % 64, order=get_order(name))
+
+
 def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> Arrays:
     def create_integers(*shape: int) -> NDArray[np.int64]:
-        return np.zeros(shape, np.int64)
+        return allocate_array(shape, np.dtype(np.int64))
 
     session_count = address_count - node_count
     return Arrays(
         run=np.zeros(1, RUN),
-        processes=np.zeros(address_count, PROCESS),
+        processes=allocate_array([address_count], PROCESS),
         events=np.zeros(0, EVENT),
         transits=np.zeros(0, TRANSIT),
-        wheel=np.full((SLOT_COUNT + BUCKET_COUNT, 2), NONE),
+        free_events=np.zeros(0, np.int32),
+        slots=np.full((SLOT_COUNT, 2), NONE, np.int32),
+        buckets=np.full((BUCKET_COUNT, 2), NONE, np.int32),
+        pages=np.zeros(0, np.int32),
         occupancy=create_integers(WORD_COUNT),
         objects=np.zeros(1 << 10, OBJECT),
         columns=np.zeros(96, COLUMN),
-        registers=create_integers(node_count, 96),
+        registers=allocate_array((node_count, 96), np.dtype(np.int64), "registers"),
         arena=create_integers(1),
         constants=create_integers(1 << 10),
         mailboxes=create_integers(node_count, max_hint_count, 2),
@@ -259,7 +285,7 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         holder_counts=create_integers(1 << 10),
         code=create_integers(1, 4),
         frames=np.zeros(MAX_DEPTH, FRAME),
-        values=create_integers(MAX_DEPTH * VALUE_COUNT),
+        values=create_integers(FIRST_IMMEDIATE),
         call_log=create_integers(MAX_DEPTH, 4, CALL_WIDTH),
         call_effects=create_integers(1, 4),
         effects=create_integers(1 << 8, 4),

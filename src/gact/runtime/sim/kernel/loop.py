@@ -5,8 +5,8 @@ from gact.core.environment import NEVER
 from gact.runtime.sim.kernel import disks, frames, layout, links, processes, reports
 from gact.runtime.sim.kernel.effects import perform_effects
 from gact.runtime.sim.kernel.events import free_event, pop_event
+from gact.runtime.sim.kernel.intrinsics import prefetch_item
 from gact.runtime.sim.kernel.layout import NONE, Arrays
-from gact.runtime.sim.kernel.prefetch import prefetch_bytes
 from gact.runtime.sim.kernel.programs import link_program, read_mailbox, run_frame
 from gact.runtime.sim.kernel.propagation import find_spare_row
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
@@ -35,7 +35,7 @@ MAX_INPUT_DELAY_US = 10_000_000
 def execute_command(arrays: Arrays, command: int, time_us: int, first: int, second: int) -> int:
     """Return why the kernel has stopped."""
     run = arrays.run[0]
-    if lacks_space(arrays):
+    if lacks_space(arrays) or len(arrays.values) < layout.FIRST_IMMEDIATE + len(arrays.code):
         return layout.NEEDS_SPACE
     if command in (ADD_PROGRAM, LINK_PROGRAM):
         link_program(arrays, position=first)
@@ -153,10 +153,6 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
         free_event(arrays, index)
         return False
     process = arrays.processes[node]
-    prefetch_bytes(
-        arrays.disk_logs, 3 * (node * arrays.disk_logs.shape[1] + process.disk_count), 65
-    )
-    prefetch_bytes(arrays.rows, 2 * run.row_count + 64, 128)
     run.node, run.sender, run.signer, run.message = node, event.sender, event.signer, event.message
     is_handled = False
     if is_input:
@@ -166,6 +162,8 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
             cost_us = arrays.objects[event.message].cost_us + reopen_connection(
                 arrays, node, event.sender
             )
+            row = node * arrays.disk_logs.shape[1] + process.disk_count
+            prefetch_item(arrays.disk_logs, 3 * row + 9)
             previous_us, process.clock_us = process.clock_us, max(time_us, process.clock_us)
             if process.clock_us < process.hold_us:
                 charge_cpu(arrays, node, cost_us)

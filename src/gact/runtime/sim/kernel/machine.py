@@ -44,7 +44,7 @@ class Kernel:
         self.arrays = arrays = layout.create_arrays(node_count, address_count, max_hint_count)
         self.rebind_arrays()
         self.run["node_count"] = node_count
-        self.run["free_event"] = self.run["spare_arrival_row"] = NONE
+        self.run["spare_arrival_row"] = NONE
         for name in (
             "state",
             "bulk_first",
@@ -153,7 +153,7 @@ class Kernel:
             return array
         shape = list(array.shape)
         shape[axis] = max(length, 2 * shape[axis])
-        grown = np.zeros(shape, array.dtype)
+        grown = layout.allocate_array(shape, array.dtype, name)
         grown[tuple(map(slice, array.shape))] = array
         self.replace_array(name, grown)
         return grown
@@ -187,6 +187,7 @@ class Kernel:
 
     def _grow_arrays(self) -> None:
         run, margin = self.run, self.run["margin"]
+        self.grow_array("values", layout.FIRST_IMMEDIATE + len(self.arrays.code))
         self.grow_array("rows", run["row_count"] + margin)
         self.grow_array("arena", run["arena_count"] + run["arena_margin"])
         self.grow_array("disk_logs", run["max_disk_count"] + run["disk_margin"], axis=1)
@@ -202,15 +203,24 @@ class Kernel:
                 raise RunError(f"more than {count} simulated messages are in flight at once")
             events = self.grow_array("events", count + margin)
             self.grow_array("transits", len(events))
-            self._extend_free_list("free_event", events["next"], count)
+            self._add_free_events(count, len(events))
         if run["free_report_count"] < margin:
             count = len(self.arrays.pending_reports)
             reports = self.grow_array("pending_reports", count + margin)
-            self._extend_free_list("free_report", reports[:, layout.NEXT_REPORT], count)
+            links = reports[count:, layout.NEXT_REPORT]
+            links[:] = np.arange(count + 1, len(reports) + 1)
+            links[-1], run["free_report"] = run["free_report"], count
+            run["free_report_count"] += len(links)
         self.grow_array("reports", run["report_count"] + len(self.arrays.pending_reports))
 
-    def _extend_free_list(self, name: str, links: NDArray[Any], start: int) -> None:
-        """Add the items from `start` on to the list whose head is the field `name` of `run`."""
-        links[start:] = np.arange(start + 1, len(links) + 1)
-        links[-1], self.run[name] = self.run[name], start
-        self.run[f"{name}_count"] += len(links) - start
+    def _add_free_events(self, start: int, stop: int) -> None:
+        """Also add pages, so that they suffice even if each bucket has an incomplete one."""
+        run, width, end = self.run, layout.PAGE_LINK + 1, len(self.arrays.pages)
+        stack = self.grow_array("free_events", stop)[run["free_event_count"] :]
+        stack[: stop - start] = np.arange(start, stop)[::-1]
+        run["free_event_count"] += stop - start
+        page_count = min(stop, layout.BUCKET_COUNT) + stop // layout.PAGE_LINK + 2
+        pages = self.grow_array("pages", width * page_count)
+        if len(pages) > end:
+            pages[end + layout.PAGE_LINK :: width] = np.arange(end, len(pages), width) + width
+            pages[-1], run["free_page"] = run["free_page"], end

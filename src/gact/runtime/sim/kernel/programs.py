@@ -6,14 +6,27 @@ An instruction whose result is undefined or exceeds 64 bits leaves the step to P
 writes nothing before its last such instruction, but the routines that it calls do.
 """
 
-from gact.core.local import MAX_INTEGER, MIN_INTEGER
+from gact.core.local import MIN_INTEGER
 from gact.runtime.sim.kernel import frames, layout
+from gact.runtime.sim.kernel.instructions import (
+    OPERATION_MASK,
+    QUERY_COUNT_SHIFT,
+    SHIFT_RIGHT,
+    resolve_operands,
+)
+from gact.runtime.sim.kernel.intrinsics import (
+    add_checked,
+    multiply_checked,
+    subtract_checked,
+)
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
-from gact.runtime.sim.kernel.tables import load_table
+from gact.runtime.sim.kernel.tables import load_register, load_table
 
 SEEN_ONCE = -2
-_HAS_CALLED = layout.HAS_FAILED + 1
-_MAX_PRODUCT = 2.0**63 - 2.0**13  # leaves room for the rounding error of a product of floats
+_HAS_CALLED = layout.REASON_COUNT
+_IS_LESS, _IS_GREATER = layout.QUERY | layout.LESS, layout.QUERY | layout.GREATER
+_IS_EQUAL, _IS_DIFFERENT = layout.QUERY | layout.EQUAL, _IS_LESS | _IS_GREATER
+_IS_AT_MOST, _IS_AT_LEAST = _IS_LESS | _IS_EQUAL, _IS_GREATER | _IS_EQUAL
 
 
 def find_memo_row(arrays: Arrays, state: int, message: int) -> int:
@@ -31,6 +44,7 @@ def find_memo_row(arrays: Arrays, state: int, message: int) -> int:
 
 def link_program(arrays: Arrays, position: int) -> None:
     """Add the branch that the current frame lacked."""
+    resolve_operands(arrays, position)
     frame = arrays.frames[arrays.run[0].depth]
     if frame.failed_query != NONE:
         arrays.code[frame.failed_query, 1] = position
@@ -60,9 +74,9 @@ def run_frame(arrays: Arrays) -> int:
         if position >= 0:
             position = _find_leaf(arrays, position)
     if position >= 0:
-        first, base = position + 1 + code[position, 2], run.depth * layout.VALUE_COUNT
+        first = position + 1 + code[position, 2]
         for index in range(first, first + code[position, 3]):
-            word, value = code[index, 0], arrays.values[base + code[index, 1]]
+            word, value = code[index, 0], arrays.values[code[index, 1]]
             code[position + 1 + (word >> 2), word & 3] = value
     return position
 
@@ -83,7 +97,9 @@ def _find_program(arrays: Arrays) -> int:
     if run.depth:
         is_shared = arrays.objects[frame.state].holder_count > 1 and not frame.is_unique
     else:
-        is_shared = arrays.holder_counts[frame.state] > 1
+        is_shared = (
+            arrays.holder_counts[frame.state] > 1 or arrays.objects[frame.input].holder_count > 0
+        )
     if is_shared or position == SEEN_ONCE:
         return -layout.NEEDS_RECORDED_STEP
     arrays.memo[row, 1] = SEEN_ONCE  # recording costs more than executing, and may gain nothing
@@ -93,87 +109,93 @@ def _find_program(arrays: Arrays) -> int:
 def _find_leaf(arrays: Arrays, position: int) -> int:
     """Return the position of the current frame's leaf, or the negated reason to stop."""
     run, code, values = arrays.run[0], arrays.code, arrays.values
-    node, frame, base = run.node, arrays.frames[run.depth], run.depth * layout.VALUE_COUNT
-    query_count = frame.query_count
+    node, frame = run.node, arrays.frames[run.depth]
+    position -= 1
     while True:
-        operation, target = code[position, 0], code[position, 1]
-        source, right = code[position, 2], code[position, 3]
         position += 1
-        if not operation & layout.IMMEDIATE:
-            right = values[base + right]
-        operation &= layout.IMMEDIATE - 1
-        if operation & layout.QUERY:
-            left = values[base + source]
-            result = layout.LESS if left < right else layout.GREATER
-            if operation & (layout.EQUAL if left == right else result):
-                query_count += 1
-            elif target >= 0:
-                position = target
-            elif target == NONE and frame.is_unique and frame.state != NO_OBJECT:
-                code[position - 1, 1] = SEEN_ONCE
-                return -layout.NEEDS_STEP
-            else:
-                frame.failed_query, frame.query_count = position - 1, query_count
-                return -layout.NEEDS_RECORDED_STEP
-        elif operation == layout.LOAD_REGISTER:
-            values[base + target] = arrays.registers[node, source]
+        operation, target = code[position, 0] & OPERATION_MASK, code[position, 1]
+        source, right = code[position, 2], values[code[position, 3]]
+        is_inexact, is_expected = False, True
+        if operation == layout.LOAD_REGISTER:
+            values[target] = load_register(arrays, node, source)
         elif operation == layout.STORE_REGISTER:
             arrays.registers[node, target] = right
+        elif operation == layout.ADD:
+            values[target], is_inexact = add_checked(values[source], right)
+        elif operation == layout.SUBTRACT:
+            values[target], is_inexact = subtract_checked(values[source], right)
+        elif operation == layout.SUBTRACT_FROM:
+            values[target], is_inexact = subtract_checked(right, values[source])
+        elif operation == layout.MULTIPLY:
+            values[target], is_inexact = multiply_checked(values[source], right)
+        elif operation == layout.MINIMUM:
+            values[target] = min(values[source], right)
+        elif operation == layout.MAXIMUM:
+            values[target] = max(values[source], right)
+        elif operation == SHIFT_RIGHT:
+            values[target] = values[source] >> right
+        elif operation == layout.PASS_ARGUMENT:
+            values[target] = right
+        elif operation == _IS_LESS:
+            is_expected = values[source] < right
+        elif operation == _IS_AT_MOST:
+            is_expected = values[source] <= right
+        elif operation == _IS_EQUAL:
+            is_expected = values[source] == right
+        elif operation == _IS_DIFFERENT:
+            is_expected = values[source] != right
+        elif operation == _IS_AT_LEAST:
+            is_expected = values[source] >= right
+        elif operation == _IS_GREATER:
+            is_expected = values[source] > right
+        elif operation == layout.DIVIDE:
+            is_inexact = right == 0 or values[source] == MIN_INTEGER
+            values[target] = 0 if is_inexact else values[source] // right
+        elif operation == layout.MODULO:
+            is_inexact = right == 0 or values[source] == MIN_INTEGER
+            values[target] = 0 if is_inexact else values[source] % right
         elif operation == layout.CHECK_INDEX:
-            if not 0 <= right < source:
-                return -layout.NEEDS_STEP
+            is_inexact = not 0 <= right < source
         elif operation == layout.LOAD_TABLE:
-            values[base + target] = load_table(arrays, node, source, right)
+            values[target] = load_table(arrays, node, source, right)
         elif operation == layout.LOOK_UP:
-            values[base + target] = arrays.constants[source + right]
+            values[target] = arrays.constants[source + right]
         elif operation == layout.LOAD_MAILBOX:
             if arrays.processes[node].has_report:
-                frame.position, frame.query_count = position - 1, query_count
+                frame.position = position
                 return -layout.NEEDS_ADVISOR
-            now_us = values[layout.NOW_VALUE]
-            values[base + target] = read_mailbox(arrays, node, source, right, now_us)
-        elif operation == layout.PASS_ARGUMENT:
-            values[base + layout.VALUE_COUNT + layout.FIRST_VALUE + target] = right
+            values[target] = read_mailbox(arrays, node, source, right, values[layout.NOW_VALUE])
         elif operation == layout.CALL:
             if frame.call_count == frame.logged_count:
-                frame.position, frame.query_count = position - 1, query_count
+                frame.position = position
                 frames.push_frame(arrays, source, frame.is_unique)
                 return -_HAS_CALLED
-            frames.load_results(arrays, base + target)
+            frames.load_results(arrays, target)
         elif operation == layout.RETURN:
-            return position - 1
-        else:
-            left = values[base + source]
-            is_exact, values[base + target] = _compute_result(operation, left, right)
-            if not is_exact:
-                return -layout.NEEDS_STEP
+            return position
+        elif operation == layout.SPECIFIC:
+            return -layout.NEEDS_STEP
+        else:  # a COMPARE
+            result = layout.LESS if values[source] < right else layout.GREATER
+            values[target] = min(
+                operation & (layout.EQUAL if values[source] == right else result), 1
+            )
+        if is_inexact:
+            return -layout.NEEDS_STEP
+        if not is_expected:
+            if target < 0:
+                return _request_branch(arrays, position)
+            position = target - 1
 
 
-def _compute_result(operation: int, left: int, right: int) -> tuple[bool, int]:
-    """Return whether the kernel can compute what Python does, and then that result."""
-    if operation == layout.ADD:
-        if left <= MAX_INTEGER - max(right, 0) and left >= MIN_INTEGER - min(right, 0):
-            return True, left + right
-    elif operation == layout.SUBTRACT:
-        return _subtract_exactly(left, right)
-    elif operation == layout.SUBTRACT_FROM:
-        return _subtract_exactly(right, left)
-    elif operation == layout.MINIMUM:
-        return True, min(left, right)
-    elif operation == layout.MAXIMUM:
-        return True, max(left, right)
-    elif operation == layout.MULTIPLY:
-        if abs(float(left) * float(right)) < _MAX_PRODUCT:
-            return True, left * right
-    elif operation in (layout.DIVIDE, layout.MODULO) and right != 0 and left != MIN_INTEGER:
-        return True, left // right if operation == layout.DIVIDE else left % right
-    return False, 0
-
-
-def _subtract_exactly(left: int, right: int) -> tuple[bool, int]:
-    if left <= MAX_INTEGER + min(right, 0) and left >= MIN_INTEGER + max(right, 0):
-        return True, left - right
-    return False, 0
+def _request_branch(arrays: Arrays, position: int) -> int:
+    """The query at `position` has a new result. Return the negated reason to stop."""
+    frame = arrays.frames[arrays.run[0].depth]
+    if arrays.code[position, 1] == NONE and frame.is_unique and frame.state != NO_OBJECT:
+        arrays.code[position, 1] = SEEN_ONCE
+        return -layout.NEEDS_STEP
+    frame.failed_query, frame.query_count = position, arrays.code[position, 0] >> QUERY_COUNT_SHIFT
+    return -layout.NEEDS_RECORDED_STEP
 
 
 def read_mailbox(arrays: Arrays, node: int, field: int, index: int, now_us: int) -> int:
