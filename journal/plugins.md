@@ -29,7 +29,28 @@ One arm with the four example plug-ins, against one without, side by side at 0.1
 1.15 in `withheld-data` at 450 nodes, and 0.95 in `bursts` at 1,000. These are single runs on a busy machine. The example baseline
 keeps eight samples instead of a moving mean, so that nodes' states merge again.
 
-## Not done
+## The built-in rules and baseline
 
-The built-in rules do not use the plug-ins' interface. They compare local integers, and on plain values each would split the
-nodes into classes again, as `guard-step.md` shows for the bound on the timeout.
+At first they had interfaces of their own, because the rule on the timeout compares a local integer, and a plain value would split
+the nodes into classes (`guard-step.md`). They are now classes with the plug-ins' methods, in the same tuples of the policy, and a
+plug-in differs only by a wrapper that checks its calls. A test loads them as plug-ins, and every row of the trace is equal.
+
+| Option for the longest recent round | Result |
+|---|---|
+| A method of `Facts` that compares it | Not built. `Facts` would hold a symbol for plug-ins too, and a rule could not keep its facts as state. |
+| The guard passes it as the rule's state | Not built. The signature would be equal, but no plug-in could do the same. |
+| A fact that is plain only if the policy has a plug-in | Chosen. Runs without plug-ins keep their speed, and the others pay for the classes. |
+
+A baseline returned a tuple of the timeout and the batch limit. It now returns a dict, so it can set the congestion window as the
+built-in one does, and a new hint field does not break it.
+
+## Judging a rule's decisions
+
+`envelope` ignored a plug-in's rules, so a guard that never called them passed. `Facts` now has only what the trace determines, and
+the checker rebuilds it with its own arithmetic and calls the rules again, with consent. To find any difference in an argument, a
+test's rule decides by a checksum of all that it has been given. A baseline cannot be judged so: its `default` is not traced.
+
+## A metric's name
+
+Results told a plug-in's metric by its capital letter, in a dict's `__missing__`. `dict.get` does not call that, so the ranking and
+`gact explain` took such a metric for a promise, and `explain` could not measure it. The names now come from the specification.

@@ -91,7 +91,7 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     silent_nodes: tuple[int, ...] = ()  # skipped nominees that had signed no recent QC
 
     def get_expiry_ms(self) -> int:
-        """Return the time after which the node gives up the view by itself."""
+        """Return the time after which the node abandons the view by itself."""
         return max(self.timeout_ms, self.binding_timeout_ms)
 
     def get_baseline_value(self, field: AnyHintField) -> object:

@@ -73,6 +73,6 @@ class LimitChecker:
             )
         if self._has_signals and outcome.get_expiry_ms() < outcome.baseline_timeout_ms:
             yield (
-                f"gives up the view after {outcome.get_expiry_ms()} ms without a quorum's signals, "
+                f"abandons the view after {outcome.get_expiry_ms()} ms without a quorum's signals, "
                 f"but the baseline timeout is {outcome.baseline_timeout_ms} ms"
             )
