@@ -1,13 +1,16 @@
 """Evaluates a plug-in's forbid rules again, on facts that it rebuilds from the trace."""
 
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from gact.arrays import IntArray
 from gact.checks.findings import Findings
 from gact.checks.guard.bounds import RoundTimeMeter, round_up_ms
 from gact.checks.guard.hints import (
@@ -70,29 +73,36 @@ class PluginRuleChecker:
 
     def check_decisions(self, decisions: Decisions) -> None:
         """Evaluations with equal states and inputs share one call of each rule."""
-        states, entries = self._states, decisions.segment.entries
-        # Within a segment, equal states are one object, so its id is a cheap key.
-        distinct_states = {state: state for state in states}
-        states[:] = map(distinct_states.__getitem__, states)
-        transitions: dict[tuple[int, tuple[int, ...]], _NodeState] = {}
-        for row, (node, values) in enumerate(
-            zip(decisions.nodes.tolist(), self._iterate_inputs(decisions), strict=True)
-        ):
-            key = id(states[node]), values
-            if key not in transitions:
-                inputs, state = _Inputs(*values), states[node]
-                facts = self._build_facts(entries[inputs.observation_index], inputs)
-                try:
-                    state, problems = self._evaluate_rules(
-                        node, state, facts, entries[inputs.outcome_index]
-                    )
-                    state = distinct_states.setdefault(state, state)
-                except Exception as error:
-                    problems = [f"a plug-in's rule cannot be evaluated again: {error!r}"]
-                for problem in problems:
-                    self._findings.add_violation(problem, decisions.times_us[row])
-                transitions[key] = state
-            states[node] = transitions[key]
+        columns = self._list_input_columns(decisions)
+        keys, bounds = _combine_columns(columns).tolist(), decisions.bounds.tolist()
+        states = list(dict.fromkeys(self._states))
+        state_indexes = {state: index for index, state in enumerate(states)}
+        next_indexes: dict[int, dict[int, int]] = defaultdict(dict)  # by state index and key
+        for node, state in enumerate(self._states):
+            index = state_indexes[state]
+            for row in range(bounds[node], bounds[node + 1]):
+                if (next_index := next_indexes[index].get(keys[row])) is None:
+                    inputs = _Inputs(*(column.item(row) for column in columns))
+                    next_state = self._check_evaluation(decisions, row, states[index], inputs)
+                    next_index = state_indexes.setdefault(next_state, len(states))
+                    next_indexes[index][keys[row]] = next_index
+                    if next_index == len(states):
+                        states.append(next_state)
+                index = next_index
+            self._states[node] = states[index]
+
+    def _check_evaluation(
+        self, decisions: Decisions, row: int, state: _NodeState, inputs: _Inputs
+    ) -> _NodeState:
+        facts = self._build_facts(decisions.segment.entries[inputs.observation_index], inputs)
+        node, outcome = decisions.nodes.item(row), decisions.get_outcome(row)
+        try:
+            state, problems = self._evaluate_rules(node, state, facts, outcome)
+        except Exception as error:
+            problems = [f"a plug-in's rule cannot be evaluated again: {error!r}"]
+        for problem in problems:
+            self._findings.add_violation(problem, decisions.times_us[row])
+        return state
 
     def _evaluate_rules(
         self, node: int, state: _NodeState, facts: Facts, outcome: RecordedOutcome
@@ -121,14 +131,14 @@ class PluginRuleChecker:
         next_states = [rule.advance_state(item, facts, parameters) for (_, rule), item in rules]
         return _NodeState(tuple(next_states), held_hint), problems
 
-    def _iterate_inputs(self, decisions: Decisions) -> Iterator[tuple[int, ...]]:
-        """Yield the values of `_Inputs` for each evaluation."""
+    def _list_input_columns(self, decisions: Decisions) -> Sequence[NDArray[Any]]:
+        """Return a column for each field of `_Inputs`."""
         guard, protocol = self._spec.guard, self._protocol
         rounds_us = decisions.previous_rounds_us * decisions.is_certified
         step_ms = max(self._spec.cluster.base_timeout_ms // 16, 1)
         is_slow = rounds_us > 1000 * self._fast_round_ms
         previous_leaders = decisions.map_observations(lambda item: item.previous_leader)
-        columns = (
+        return (
             decisions.observation_indexes,
             decisions.indexes,
             decisions.has_committed,
@@ -143,7 +153,6 @@ class PluginRuleChecker:
             * (rounds_us > protocol.slow_round_us),
             self._meter.measure_longest_ms(decisions),
         )
-        return zip(*(column.tolist() for column in columns), strict=True)
 
     def _build_facts(self, observation: Observation, inputs: _Inputs) -> Facts:
         sample, size_bytes = None, observation.previous_block_bytes
@@ -164,6 +173,17 @@ class PluginRuleChecker:
             slow_round_ms=inputs.slow_round_ms,
             longest_round_ms=inputs.longest_round_ms,
         )
+
+
+def _combine_columns(columns: Sequence[NDArray[Any]]) -> IntArray:
+    """Return keys that are equal exactly for equal rows. No value is negative."""
+    keys = np.zeros(len(columns[0]), np.int64)
+    for column in columns:
+        radix = int(column.max(initial=0)) + 1
+        if int(keys.max(initial=0)) * radix >= 1 << 62:
+            keys = np.unique(keys, return_inverse=True)[1]
+        keys = keys * radix + column
+    return keys
 
 
 def _build_parameters(outcome: RecordedOutcome) -> tuple[Parameters, Parameters]:
