@@ -1,4 +1,4 @@
-"""The documents' links resolve, and the tutorial does what it says."""
+"""The documents' links resolve, and their commands do what they say."""
 
 import os
 import re
@@ -77,3 +77,13 @@ def test_tutorial_commands_give_the_described_results(tmp_path):
     assert read_json("harmed/verdict.json")["liveness"] == "harmed"
     assert read_json("harmed/verdict.json")["promises"]["replay"]["status"] == "pass"
     assert read_json("harmed/explanation.json")["fields"] == ["batch_limit"]
+
+
+def test_study_scripts_print_a_table(tmp_path):
+    directory = ROOT / "examples/studies"
+    options = ["--study", "two-bad-one-good", "--node-count", "4", "--duration-s", "20"]
+    subprocess.run([sys.executable, directory / "run_studies.py", tmp_path, *options], check=True)
+    table = subprocess.check_output(
+        [sys.executable, directory / "tabulate.py", tmp_path], text=True
+    )
+    assert re.search(r"^\| two bad, one good \| 20, 3 \|.* unharmed \|$", table, re.MULTILINE)

@@ -9,7 +9,7 @@ import polars as pl
 import typer
 
 from gact.campaign.outcomes import read_outcomes
-from gact.campaign.results import list_failed_promises, list_statuses
+from gact.campaign.results import list_statuses
 from gact.verdict.results import DIMENSIONS
 
 
@@ -18,7 +18,7 @@ def describe_verdict(verdict):
     parts = [
         f"{name} {status}" for name, status in statuses if status not in ("unharmed", "not_checked")
     ]
-    parts += [f"`{name}` fails" for name in list_failed_promises(verdict)]
+    parts += [f"`{name}` fails" for name in verdict.list_failed_promises()]
     return ", ".join(parts) or "unharmed"
 
 
@@ -79,7 +79,7 @@ def build_rows(study, outcomes):
             {
                 "Seeds": len(verdicts),
                 "Harmed": sum("harmed" in list_statuses(item) for item in verdicts),
-                "With a failed promise": sum(bool(list_failed_promises(item)) for item in verdicts),
+                "With a failed promise": sum(item.has_failed_promise() for item in verdicts),
                 "Advised mode": f"{advised_fraction:.0%}",
             }
         ]
