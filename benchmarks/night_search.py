@@ -18,7 +18,7 @@ import typer
 
 import gact
 from gact.campaign.analysis.effects import compute_margin
-from gact.campaign.backend import LocalBackend
+from gact.campaign.backends.backend import LocalBackend
 from gact.evidence.manifest import get_versions
 from gact.report.search import write_search_report
 from gact.search.description import describe_advisor
