@@ -31,7 +31,7 @@ NIGHT_FILES = sorted((Path(__file__).parents[1] / "examples/night").glob("*.toml
 # `confirm` takes the place of each search's own confirmation.
 SETTINGS = {
     "search.trial_duration_s": 60,
-    "search.finalist_count": 5,
+    "search.finalist_count": 3,
     "search.selection_seed_count": 1,
     "search.confirmation_seed_count": 2,
 }

@@ -150,7 +150,7 @@ class _Stages:
         count = selection_count + settings.confirmation_seed_count + _RETRIAL_SEED_COUNT
         seeds = Random(self._seed).sample(_SEED_RANGE, count + 1)
         seeds = [seed for seed in seeds if seed != self._search.scenario.seed][:count]
-        finalists = self._select_finalists([seeds.pop() for _ in range(_RETRIAL_SEED_COUNT)])
+        finalists = self._select_finalists([seeds.pop(0) for _ in range(_RETRIAL_SEED_COUNT)])
         winner, worst = self._select_winner(finalists, seeds[:selection_count])
         (pairs,) = self._run_at_full_length([worst], seeds[selection_count:], "confirming", 2)
         logs = [log(pair.harm_ratio) for pair in pairs]
