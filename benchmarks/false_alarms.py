@@ -27,24 +27,33 @@ from gact.verdict.assessment import assess_arms
 SCENARIO_FILE = Path(__file__).parent / "verdict" / "false-alarms.toml"
 PAIR_COUNT = 9  # the screening pair and the most that can follow it
 TIMEOUT_MULTIPLIERS = (0.995, 1.005, 1.004)
+TITLES = ("Drawn controls", "Drawn controls, as suspect advice", "Timeouts within 0.5%")
 
 
-def mark_as_advised(control):
-    """Bypass the rule that advice which moved no parameter did no harm."""
-    return replace(control, advice=replace(control.advice, effect_counts={"timeout_ms": 1}))
+def mark_as_advised(control, is_suspect=False):
+    """Bypass the rule that advice which moved no parameter did no harm.
+
+    With `is_suspect`, also bypass the rule that one extreme value needs suspect advice.
+    """
+    advice = replace(control.advice, effect_counts={"timeout_ms": 1})
+    return replace(
+        control, advice=advice, max_budget_deficit_us=is_suspect * control.manifest.end_us
+    )
 
 
 def count_placebos(draw_count, pool):
-    """Return the counts of the drawn controls, and of the advised runs."""
+    """Return the counts for each of TITLES."""
     advised_runs, controls = pool.read_arms()
-    generator, drawn, advised = random.Random(pool.spec.seed), Counter(), Counter()
+    generator, counts = random.Random(pool.spec.seed), [Counter() for _ in TITLES]
     for _ in range(draw_count):
         sample = generator.sample(controls, 2 * PAIR_COUNT)
-        first, *others = zip(map(mark_as_advised, sample[::2]), sample[1::2], strict=True)
-        drawn += count_outcome(assess_arms(*first, others, pool.spec.verdict))
+        for is_suspect in (False, True):
+            marked = (mark_as_advised(control, is_suspect) for control in sample[::2])
+            first, *others = zip(marked, sample[1::2], strict=True)
+            counts[is_suspect] += count_outcome(assess_arms(*first, others, pool.spec.verdict))
     for first, others in iterate_rotations(list(zip(advised_runs, controls, strict=False))):
-        advised += count_outcome(assess_arms(*first, others, pool.spec.verdict))
-    return drawn, advised
+        counts[-1] += count_outcome(assess_arms(*first, others, pool.spec.verdict))
+    return counts
 
 
 def build_pool(spec, output_directory, control_count, with_advice):
@@ -68,7 +77,7 @@ def main(
     seed_range = range(first_seed, first_seed + seeds)
     specs = load_scenarios(SCENARIO_FILE, scenarios, seed_range, advisor={}, guard={})
     pools = [build_pool(spec, output, control_count, with_advice) for spec in specs]
-    tables = {"Drawn controls": defaultdict(Counter), "Timeouts within 0.5%": defaultdict(Counter)}
+    tables = {title: defaultdict(Counter) for title in TITLES}
     for pool, counts in evaluate_pools(pools, partial(count_placebos, draw_count), workers):
         for rows, row in zip(tables.values(), counts, strict=True):
             rows[pool.spec.name] += row

@@ -72,7 +72,7 @@ def test_estimate_has_the_memory_of_the_advisor(tmp_path):
     assert not failures and control.estimate == jobs[0].estimate
     added_bytes = advised.estimate.memory_bytes - jobs[1].estimate.memory_bytes
     assert added_bytes == pytest.approx(500_000_000, rel=0.3)
-    pair = build_pair_jobs(verdict, PairRequest(1, 1), 1)
+    pair = build_pair_jobs(verdict, PairRequest(1, 1, verdict.spec.duration_s), 1)
     assert [job.estimate for job in pair.values()] == [advised.estimate, control.estimate]
 
 

@@ -65,7 +65,7 @@ class MockExecution:
         assert cluster.stored_directories >= {job.control_directory, *job.pair_directories.values()}
         pair_count = len(job.pair_directories) // 2
         if pair_count < count_needed_pairs(job):
-            request = PairRequest(pair_count + 1, MAX_PAIR_COUNT)
+            request = PairRequest(pair_count + 1, MAX_PAIR_COUNT, job.spec.duration_s)
             return JobResult(is_unfinished=True, pair_request=request)
         assert job.replay_id or set(job.dependency_ids) <= set(cluster.stored_ids)
         return JobResult(is_unfinished=job.replay_id is not None)

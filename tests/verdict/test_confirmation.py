@@ -11,15 +11,16 @@ METRICS = build_metrics(VerdictSpec(), ExperimentSpec())
 LIMIT = 8
 
 
-def decide_values(name, screened, pairs, screened_count=1):
-    screened, *pairs = (PairValues(index, *pair) for index, pair in enumerate([screened, *pairs]))
-    return decide_difference(METRICS[name], screened, pairs, screened_count, len(pairs) == LIMIT)
+def decide_values(name, screened, pairs, screened_count=1, suspect_indexes=range(LIMIT + 1)):
+    values = [PairValues(index, *pair) for index, pair in enumerate([screened, *pairs])]
+    is_at_limit = len(pairs) == LIMIT
+    return decide_difference(METRICS[name], values, screened_count, is_at_limit, suspect_indexes)
 
 
-def decide_sequentially(name, screened, *pairs):
+def decide_sequentially(name, screened, *pairs, **options):
     if METRICS[name].compute_excess(*screened) <= 0:
         return "immaterial"
-    results = (decide_values(name, screened, pairs[:count]) for count in range(LIMIT + 1))
+    results = (decide_values(name, screened, pairs[:end], **options) for end in range(LIMIT + 1))
     return next((item for item in results if item not in ("undecided", "outlier")), "open")
 
 
@@ -47,6 +48,14 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
     assert decide_values("max_commit_gap_ms", screened, pairs) == expected
 
 
+@pytest.mark.parametrize("index", [0, 3])
+def test_extreme_value_is_a_harm_only_under_suspect_advice_and_is_never_cleared(index):
+    screened, *pairs = [(30_000 if item == index else 2900, 2900) for item in range(LIMIT + 1)]
+    arguments, others = ("max_commit_gap_ms", screened, pairs), set(range(LIMIT + 1)) - {index}
+    assert decide_values(*arguments, suspect_indexes={index}) == "rare"
+    assert decide_values(*arguments, suspect_indexes=others) == "outlier"
+
+
 def test_lower_count_is_the_worse_one():
     pairs = [(9000, 10_000), (9010, 10_000), (8990, 10_000), (9000, 10_000)]
     assert decide_values("acknowledged_count", pairs[0], pairs) == "confirmed"
@@ -55,8 +64,8 @@ def test_lower_count_is_the_worse_one():
 
 
 def test_recovery_that_met_a_stall_which_the_controls_have_too_is_no_outlier():
-    screened, *pairs = PairValues(0, 3850, 126), PairValues(1, 377, 119), PairValues(2, 318, 368)
-    arguments = METRICS["first_commit_ms"], screened, pairs, 1, False
+    values = PairValues(0, 3850, 126), PairValues(1, 377, 119), PairValues(2, 318, 368)
+    arguments = METRICS["first_commit_ms"], values, 1, False, ()
     assert decide_difference(*arguments, chance_values=[400, 420]) == "outlier"
     assert decide_difference(*arguments, chance_values=[400, 2800]) == "cleared"
 
@@ -88,3 +97,12 @@ def test_equal_arms_are_rarely_harm_and_a_tripled_gap_mostly_is(draw_gaps_ms):
     controls_ms = 2000 + gaps_ms[:300, :, 1]
     advised_ms = 3 * controls_ms * generator.lognormal(0, 0.2, controls_ms.shape)
     assert compute_harmed_share(np.stack((advised_ms, controls_ms), axis=2)) >= 0.95
+
+
+@pytest.mark.parametrize("collapse_probability", [0.02, 0.1, 0.3])
+def test_baseline_that_collapses_by_itself_is_rarely_harm(collapse_probability):
+    generator, shape = np.random.default_rng(1), (3000, LIMIT + 1, 2)
+    factors = np.where(generator.random(shape) < collapse_probability, 20, 1)
+    gaps_ms = (factors * generator.lognormal(8, 0.2, shape)).tolist()
+    results = [decide_sequentially("max_commit_gap_ms", *x, suspect_indexes=()) for x in gaps_ms]
+    assert np.isin(results, HARMFUL_RESULTS).mean() <= 0.005

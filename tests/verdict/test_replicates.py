@@ -15,8 +15,15 @@ from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import assess_arms
-from gact.verdict.experiment import compute_verdict, read_verdict, request_pairs, write_verdict
-from gact.verdict.pairs import PairRequest
+from gact.verdict.document import build_verdict
+from gact.verdict.experiment import (
+    assess_directory,
+    compute_verdict,
+    read_verdict,
+    request_pairs,
+    write_verdict,
+)
+from gact.verdict.pairs import PairRequest, list_pair_runs
 from gact.verdict.summary import load_summary
 from tests.trace.builders import read_records, update_manifest, write_records
 
@@ -57,7 +64,7 @@ def simulate_hidden_fault(run_directory, fault, spec=SPEC):
 
 
 def add_pair(directory, runs, index, fault=None):
-    advised, control = PairRequest.list_runs(SPEC, index)
+    advised, control = list_pair_runs(SPEC, index, SPEC.duration_s)
     shutil.copytree(runs / f"control-{index}", directory / control.path)
     if fault is None:
         shutil.copytree(runs / f"advised-{index}", directory / advised.path)
@@ -91,7 +98,7 @@ def test_replicates_have_the_same_load_and_other_timing(runs):
 def test_no_pair_repeats_the_screening_pair(own, expected):
     spec = replace(SPEC, replicate=own)
     for index, replicate in enumerate(expected, 1):
-        advised, control = PairRequest.list_runs(spec, index)
+        advised, control = list_pair_runs(spec, index, spec.duration_s)
         assert advised.spec == replace(spec, replicate=replicate)
         assert control.spec == build_control_spec(advised.spec)
 
@@ -133,7 +140,7 @@ def test_raised_latency_without_a_stall_is_harm(directory, runs):
 
 def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     simulate_hidden_fault(directory / "advised", SHORT_STALL)
-    assert request_pairs(directory) == PairRequest(2, 8)
+    assert request_pairs(directory) == PairRequest(2, 8, SPEC.duration_s)
     undecided = write_verdict(directory)
     assert undecided.liveness == "inconclusive"
     assert "replicate_count = 0" in undecided.reasons["liveness"]
@@ -150,7 +157,7 @@ def test_outlier_that_no_pair_repeats_is_inconclusive_after_all_pairs(directory,
     assert find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S).result == "outlier"
 
 
-def test_node_that_lags_once_is_a_rare_harm_and_is_named(directory, runs):
+def test_node_that_lags_once_is_named_and_is_a_rare_harm_under_suspect_advice(directory, runs):
     run = shutil.copytree(runs / "advised-0", directory / "advised")
     records = read_records(run)
     for record in records[2]:
@@ -158,9 +165,26 @@ def test_node_that_lags_once_is_a_rare_harm_and_is_named(directory, runs):
             record[1] = 78_000_000
     update_manifest(run, trace=write_records(run, records, 4))
     verdict = complete_verdict(directory, runs)
-    assert [(harm.metric, harm.node) for harm in verdict.harms] == [("max_node_lag_ms", 2)]
     assert verdict.advised.max_node_lag_ms == pytest.approx(38_000, abs=500)
+    assert (verdict.liveness, verdict.harms) == ("inconclusive", ())
+    assert find_difference(verdict, "max_node_lag_ms", QUIET_PHASE_S).result == "outlier"
+
+    def load_suspect_run(path):
+        return replace(load_summary(path), max_budget_deficit_us=30_000_000 * (path == run))
+
+    verdict = build_verdict(assess_directory(directory, load_suspect_run))
+    assert [(harm.metric, harm.node) for harm in verdict.harms] == [("max_node_lag_ms", 2)]
     assert find_difference(verdict, "max_node_lag_ms", QUIET_PHASE_S).result == "rare"
+
+
+def test_collapse_under_advice_that_cost_nothing_needs_pairs_and_is_no_harm(directory, runs):
+    simulate_hidden_fault(directory / "advised", STALL | {"window_s": [40, 70]})
+    verdict = complete_verdict(directory, runs)
+    assert verdict.effects["latency_mean_ms"].ratio > 5
+    assert (verdict.replicate_count, find_difference(verdict, "latency_mean_ms").result) == (
+        8,
+        "outlier",
+    )
 
 
 def test_further_and_incomplete_pairs_do_not_change_the_verdict(directory, runs):

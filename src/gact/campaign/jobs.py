@@ -18,7 +18,7 @@ from gact.campaign.plan import CampaignPlan, PlannedExperiment
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
-from gact.verdict.pairs import PairRequest
+from gact.verdict.pairs import PairRequest, list_pair_runs
 
 JobKind = Literal["run", "replay", "verdict", "forks", "explain"]
 # The default timeout only ends a hung job. Faults can make a run many times slower than estimated.
@@ -116,14 +116,15 @@ def build_jobs(plan: CampaignPlan) -> list[Job]:
 def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[str, Job]:
     """Return the two runs of pair `index`, by the paths of their links in the experiment directory.
 
-    Experiments that share a control get equal jobs for the controls of their pairs.
+    Experiments that share a control get equal jobs for the controls of equally long pairs.
     """
-    jobs = {}
-    for run in request.list_runs(verdict_job.spec, index):
-        name = f"{Path(verdict_job.directory).name}-{index}"
+    jobs, spec = {}, verdict_job.spec
+    suffix = f"-{request.duration_s:.0f}s" if request.duration_s < spec.duration_s else ""
+    directories = verdict_job.directory, verdict_job.control_directory or ""
+    runs = list_pair_runs(spec, index, request.duration_s)
+    for run, directory in zip(runs, directories, strict=True):
+        name = f"{Path(directory).name}-{index}{suffix}"
         estimate = estimate_run(run.spec, verdict_job.runtime, verdict_job.advisor_memory_bytes)
-        if run.shared_suffix is not None:
-            name = f"{Path(verdict_job.control_directory or '').name}-{run.shared_suffix}"
         jobs[run.path] = Job(
             id=f"{name}.replicate",
             kind="run",

@@ -27,8 +27,12 @@ class _Buckets:
 
 
 class BudgetChecker:
+    """If the run's guard had no budgets, it only measures `max_deficit_us`."""
+
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         spec, node_count = manifest.spec, manifest.spec.cluster.node_count
+        self.max_deficit_us = 0  # over all nodes and uses
+        self.is_enforced = not describe_missing_budgets(manifest)
         self._findings = findings
         self._capacity_us = spec.cluster.base_timeout_ms * 1000
         self._refill_fraction = spec.guard.budget_percent / 100
@@ -43,7 +47,7 @@ class BudgetChecker:
         self._is_new_event = np.zeros(node_count, np.bool_)
 
     def check_decisions(self, decisions: Decisions) -> None:
-        self._findings.checked_count += int(decisions.is_advised.sum())
+        self._findings.checked_count += int(decisions.is_advised.sum()) * self.is_enforced
         is_start = decisions.is_start
         is_restart = is_start & decisions.shift_column(np.ones_like(is_start), self._has_started)
         is_debt_lost = self._match_lost_debts(decisions)
@@ -65,7 +69,9 @@ class BudgetChecker:
                 deficits_us = deficits_us + decisions.accumulate_above(
                     floors_us, is_debt_lost, buckets.deficits_us, losses_us - refills_us
                 )
-            self._check_balances(decisions, use, usage, self._capacity_us - deficits_us)
+            self.max_deficit_us = int(deficits_us.max(initial=self.max_deficit_us))
+            if self.is_enforced:
+                self._check_balances(decisions, use, usage, self._capacity_us - deficits_us)
 
     def _match_lost_debts(self, decisions: Decisions) -> BoolArray:
         """Return the starts that follow a loss of synced data, or of trace records."""

@@ -32,6 +32,7 @@ class CheckedRun:
     recoveries: tuple[Recovery, ...]
     node_lags: NodeLags
     byzantine_action_counts: tuple[int, ...]  # per `[[byzantine]]` entry
+    max_budget_deficit_us: int  # the most that one use of advice cost a node, less the refill
     progress_deadline_us: int
     max_untrusted_count: int  # nodes that were Byzantine or rolled back at the same time
     lost_evidence: list[str]

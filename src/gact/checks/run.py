@@ -50,13 +50,13 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
 
     outcomes = read_request_outcomes(run_directory, spec)
     log, commit_times_us = scan.agreement.build_log(), scan.agreement.list_commit_times_us()
-    commit_heights = find_commit_heights(log, outcomes)
+    commit_heights, budget = find_commit_heights(log, outcomes), scan.budget
     if damage is None:
         byzantine_nodes = set(spec.list_byzantine_nodes())
         unobserved_count = len(byzantine_nodes | scan.lost_tail_nodes)
         scan.check_log(log, outcomes)
-        if scan.waits is not None and has_client_evidence:
-            scan.waits.check_log(log, clients.sessions, outcomes, commit_heights)
+        if budget and budget.is_enforced and budget.waits and has_client_evidence:
+            budget.waits.check_log(log, clients.sessions, outcomes, commit_heights)
         scan.durability.check_acknowledgements(len(log), outcomes, commit_heights, unobserved_count)
         scan.progress.check_deadlines(
             commit_times_us,
@@ -87,6 +87,7 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
         recoveries=scan.recovery.list_recoveries(commit_times_us, latencies),
         node_lags=scan.recovery.lag.build_lags(),
         byzantine_action_counts=tuple(action_counts[index] for index in range(len(spec.byzantine))),
+        max_budget_deficit_us=budget.max_deficit_us if budget else 0,
         progress_deadline_us=scan.progress.deadline_us,
         max_untrusted_count=scan.count_untrusted_nodes(),
         lost_evidence=lost_evidence,

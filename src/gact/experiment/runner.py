@@ -29,6 +29,7 @@ from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.schema import validate_table
 from gact.verdict.experiment import request_pairs, write_verdict
+from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import Verdict
 from gact.verdict.summary import load_summary
 
@@ -90,7 +91,8 @@ def run_experiment(
         pair_count = 0
         while request := request_pairs(directory):
             pair_count += 1
-            runs = {directory / run.path: run.spec for run in request.list_runs(spec, pair_count)}
+            pair = list_pair_runs(spec, pair_count, request.duration_s)
+            runs = {directory / run.path: run.spec for run in pair}
             execute_arms(runs, f"replicate pair {pair_count} of at most {request.max_count}: ")
         return write_verdict(directory)
 

@@ -13,6 +13,7 @@ from gact.experiment.identity import compute_input_digest
 from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.experiment import compute_verdict, request_pairs
+from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import DIMENSIONS, Verdict
 
 ERROR = "error"
@@ -52,7 +53,7 @@ def run_for_findings(
             pair_count = 0
             while request := request_pairs(Path(directory)):
                 pair_count += 1
-                advised_run, control_run = request.list_runs(spec, pair_count)
+                advised_run, control_run = list_pair_runs(spec, pair_count, request.duration_s)
                 execute_run(advised_run.spec, Path(directory, advised_run.path), runtime)
                 _link_control(control_run.spec, runtime, cache, Path(directory, control_run.path))
             verdict = compute_verdict(Path(directory))

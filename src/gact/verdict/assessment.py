@@ -8,19 +8,14 @@ from msgspec.structs import replace
 
 from gact.checks.results import SAFETY_PROMISES, PromiseResult
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, get_pair_paths
-from gact.evidence.manifest import Manifest
 from gact.load.capacity import describe_capacity_warning
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.caveats import (
-    describe_advisor_failure,
-    describe_control_overload,
-    describe_idle_schedule,
-)
+from gact.verdict import caveats
 from gact.verdict.comparison import Pair, iterate_differences
 from gact.verdict.confirmation import MIN_PAIR_COUNT
 from gact.verdict.harms import find_measured_harms, find_promise_harms
 from gact.verdict.measurements import measure_pair
-from gact.verdict.pairs import PairRequest
+from gact.verdict.pairs import PairRequest, compute_pair_duration_s
 from gact.verdict.results import (
     DIMENSIONS,
     OPEN_RESULTS,
@@ -69,7 +64,9 @@ class Assessment:
         self.results = {dimension: self._decide_status(dimension) for dimension in DIMENSIONS}
         self.pair_request = None
         if len(pairs) < limit and any(result.is_undecided for result in self.results.values()):
-            self.pair_request = PairRequest(min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit), limit)
+            needed_count = min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit)
+            duration_s = max(compute_pair_duration_s(advised, item) for item in self.differences)
+            self.pair_request = PairRequest(needed_count, limit, duration_s)
 
     def _merge_promises(self, is_advised: bool) -> dict[str, PromiseResult]:
         """A promise that fails in a replicate fails in its arm."""
@@ -104,6 +101,15 @@ class Assessment:
     def _find_arm(self, is_match: Callable[[ArmSummary], object]) -> str | None:
         return next((name for name, arm in self.arms.items() if is_match(arm)), None)
 
+    def _has_other_unscheduled_faults(self, arm: ArmSummary) -> bool:
+        """An operator may inject the same faults into all runs, to within one base timeout."""
+        own, other = _list_unscheduled_faults(self.advised), _list_unscheduled_faults(arm)
+        tolerance_us = 1000 * arm.manifest.spec.cluster.base_timeout_ms
+        return len(own) != len(other) or any(
+            first[0] != second[0] or math.dist(first[1:], second[1:]) > tolerance_us
+            for first, second in zip(own, other, strict=True)
+        )
+
     def _decide_status(self, dimension: Dimension) -> DimensionResult:
         """Apply the rules in the order of the table in docs/reference/verdict.md."""
         arms, has_harm, is_timed = self.arms, bool(self.harms[dimension]), dimension != "safety"
@@ -114,7 +120,7 @@ class Assessment:
             if arm.promises[name].status == "fail"
         }
         has_evidence = self._has_evidence(dimension)
-        overload = describe_control_overload(self.control)
+        overload = caveats.describe_control_overload(self.control)
         if overload and (dimension == "liveness" or (is_timed and has_evidence)):
             failures["control"] = "; ".join(filter(None, (failures.get("control"), overload)))
 
@@ -134,12 +140,9 @@ class Assessment:
                 cause = f"{reason}; {capacity}" if capacity else reason
                 return DimensionResult("baseline_defect", cause)
         # An unscheduled fault can cause a difference in the advised run, and mask one in a control.
-        is_unpaired = is_timed and not all(
-            _have_equal_unscheduled_faults(self.advised.manifest, arm.manifest)
-            for arm in arms.values()
-        )
+        is_unpaired = is_timed and self._find_arm(self._has_other_unscheduled_faults)
         for name, arm in arms.items():
-            if is_unpaired and arm.has_unscheduled_fault and _is_advised(name) == has_harm:
+            if is_unpaired and _list_unscheduled_faults(arm) and _is_advised(name) == has_harm:
                 return DimensionResult("inconclusive", f"the {name} run had an unscheduled fault")
         if has_harm:
             return DimensionResult("harmed")
@@ -152,9 +155,9 @@ class Assessment:
             if item.dimension == dimension and item.result in OPEN_RESULTS:
                 reason = f"{item.description}; replicate_count = {self.pair_count} leaves it open"
                 return DimensionResult("inconclusive", reason, is_undecided=True)
-        reason = describe_advisor_failure(self.arms)
+        reason = caveats.describe_advisor_failure(self.arms)
         if dimension != "safety":
-            reason = reason or describe_idle_schedule(self.arms)
+            reason = reason or caveats.describe_idle_schedule(self.arms)
         if dimension == "liveness" and self.advised.is_progress_undecided:
             reason = reason or self.advised.promises["progress"].note
         return DimensionResult("inconclusive" if reason else "unharmed", reason)
@@ -164,20 +167,11 @@ def _is_advised(run_path: str) -> bool:
     return run_path.endswith(ADVISED_DIRECTORY)
 
 
-def _have_equal_unscheduled_faults(advised: Manifest, control: Manifest) -> bool:
-    """Whether an operator injected the same faults into both runs, to within one base timeout."""
-    tolerance_us = 1000 * advised.spec.cluster.base_timeout_ms
-    advised_faults, control_faults = (
-        sorted(
-            ((fault.kind, fault.nodes), fault.start_us, (fault.end_us or 0) - fault.start_us)
-            for fault in manifest.faults
-            if fault.is_unscheduled
-        )
-        for manifest in (advised, control)
-    )
-    return len(advised_faults) == len(control_faults) and all(
-        first[0] == second[0] and math.dist(first[1:], second[1:]) <= tolerance_us
-        for first, second in zip(advised_faults, control_faults, strict=True)
+def _list_unscheduled_faults(arm: ArmSummary) -> list[tuple[object, int, int]]:
+    return sorted(
+        ((fault.kind, fault.nodes), fault.start_us, (fault.end_us or 0) - fault.start_us)
+        for fault in arm.manifest.faults
+        if fault.is_unscheduled
     )
 
 

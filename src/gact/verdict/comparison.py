@@ -10,6 +10,7 @@ from gact.verdict.confirmation import CERTAIN_RATIO, decide_difference
 from gact.verdict.harms import describe_difference
 from gact.verdict.measurements import Statistics, measure_pair, measure_phase_stall_ms
 from gact.verdict.metrics import build_metrics
+from gact.verdict.pairs import compute_pair_duration_s
 from gact.verdict.results import DifferenceResult, PairValues, ScreenedDifference
 from gact.verdict.summary import ArmSummary
 
@@ -17,6 +18,7 @@ Pair = tuple[ArmSummary, ArmSummary]  # advised, control
 
 # Any stall that happens to meet a recovery, or a block that only some nodes have, sets these.
 _STALL_SAMPLING_METRICS = (*RECOVERY_METRICS, "max_node_lag_ms")
+_SUSPECT_DEFICIT_TIMEOUT_COUNT = 3  # a cost budget holds one
 
 
 def iterate_differences(
@@ -31,30 +33,45 @@ def iterate_differences(
         if metrics[item.metric].is_worse(item.advised, item.threshold)
     }
     mean = material.get(("latency_mean_ms", None, None))
+    suspect_indexes = {index for index, pair in enumerate(pairs) if is_advice_suspect(pair[0])}
     common_result: DifferenceResult | None = None
-    if advised.promises["trace"].status == "pass" and not any(
-        advised.advice.effect_counts.values()
-    ):
+    is_traced = advised.promises["trace"].status == "pass"
+    if is_traced and not any(advised.advice.effect_counts.values()):
         common_result = "not_attributed"
-    elif mean and mean.advised >= CERTAIN_RATIO * mean.control:
+    elif mean and mean.advised >= CERTAIN_RATIO * mean.control and 0 in suspect_indexes:
         common_result = "settled"
     measured = [statistics, *(measure_pair(*pair, thresholds) for pair in pairs[1:])]
     for key, item in material.items():
-        screened, *replicates = (
+        # Pairs that were run for other thresholds may be too short.
+        duration_s = compute_pair_duration_s(advised, item)
+        values = [
             PairValues(index, pair[key].advised, pair[key].control)
             for index, pair in enumerate(measured)
-            if key in pair
-        )
+            if key in pair and pairs[index][0].manifest.spec.duration_s >= duration_s
+        ]
         stalls_ms = [
-            measure_phase_stall_ms(control, item.window_s[0])
-            for _, control in pairs
+            measure_phase_stall_ms(pairs[pair.index][1], item.window_s[0])
+            for pair in values
             if item.metric in _STALL_SAMPLING_METRICS
         ]
-        metric = metrics[item.metric]
+        metric, replicates = metrics[item.metric], tuple(values[1:])
         result = common_result or decide_difference(
-            metric, screened, replicates, len(material), is_at_limit, stalls_ms
+            metric, values, len(material), is_at_limit, suspect_indexes, stalls_ms
         )
         description = describe_difference(item, metric, replicates)
         yield ScreenedDifference(
-            **asdict(item), result=result, pairs=tuple(replicates), description=description
+            **asdict(item), result=result, pairs=replicates, description=description
         )
+
+
+def is_advice_suspect(advised: ArmSummary) -> bool:
+    """Whether the trace shows advice that could cause an extreme value.
+
+    A baseline can also collapse by itself, too rarely for a few controls to show it.
+    """
+    spec = advised.manifest.spec
+    deficit_us = _SUSPECT_DEFICIT_TIMEOUT_COUNT * spec.cluster.base_timeout_ms * 1000
+    # A round that ends almost at once is charged almost nothing.
+    return advised.max_budget_deficit_us > deficit_us or any(
+        item.timeout_ms < spec.guard.timeout_envelope_ms[0] for item in advised.advice_in_force
+    )

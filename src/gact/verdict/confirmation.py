@@ -1,6 +1,6 @@
 """Decides a screened difference from its replicate pairs. journal/replicate-pairs.md has why."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from math import exp, sqrt
 from statistics import fmean, stdev
 
@@ -20,16 +20,18 @@ CERTAIN_RATIO = 5
 
 def decide_difference(
     metric: Metric,
-    screened: PairValues,
-    pairs: Sequence[PairValues],
+    values: Sequence[PairValues],
     screened_count: int,
     is_at_limit: bool,
+    suspect_indexes: Container[int],
     chance_values: Sequence[float] = (),
 ) -> DifferenceResult:
-    """`pairs` excludes the `screened` pair, whose selection would bias every test.
+    """`values` starts with the screening pair, whose selection would bias every t test.
 
-    `chance_values` are further values that the statistic can take without advice.
+    One extreme value is a harm only in a pair of `suspect_indexes`. `chance_values` are further
+    values that the statistic can take without advice.
     """
+    pairs = values[1:]
     if len(pairs) < MIN_PAIR_COUNT:
         return "undecided"
     excesses = [metric.compute_excess(pair.advised, pair.control) for pair in pairs]
@@ -42,17 +44,17 @@ def decide_difference(
         and compute_mean_bounds(log_ratios, probability / screened_count)[0] > 0
     ):
         return "confirmed"
-    control_values = [screened.control, *(pair.control for pair in pairs), *chance_values]
-    outlier_ratios = [
-        exp(min(metric.compute_log_ratio(pair.advised, value) for value in control_values))
-        for pair in (screened, *pairs)
-    ]
-    is_extreme = max(outlier_ratios) >= CERTAIN_RATIO
-    if is_extreme and is_at_limit:
+    control_values = [*(pair.control for pair in values), *chance_values]
+    ratios = {
+        pair.index: exp(min(metric.compute_log_ratio(pair.advised, x) for x in control_values))
+        for pair in values
+    }
+    extreme_indexes = [index for index, ratio in ratios.items() if ratio >= CERTAIN_RATIO]
+    if is_at_limit and any(index in suspect_indexes for index in extreme_indexes):
         return "rare"
     if is_material:
         return "undecided"
-    if is_extreme or outlier_ratios[0] > _OUTLIER_RATIO:
+    if extreme_indexes or ratios[0] > _OUTLIER_RATIO:
         return "outlier"
     is_bounded = compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
     return "cleared" if is_bounded or is_at_limit else "undecided"

@@ -6,13 +6,8 @@ import numpy as np
 from msgspec import json
 
 from gact.checks.results import RunMetrics
+from gact.verdict import caveats
 from gact.verdict.assessment import Assessment
-from gact.verdict.caveats import (
-    describe_advisor_failure,
-    describe_control_overload,
-    describe_idle_schedule,
-    list_warnings,
-)
 from gact.verdict.results import ComparedStatistic, PairedEffect, Verdict
 from gact.verdict.summary import ArmSummary
 
@@ -37,8 +32,9 @@ def build_verdict(assessment: Assessment) -> Verdict:
     runs, results = assessment.arms, assessment.results
     advised, control = assessment.advised, assessment.control
     arms = {"advised": advised} | ({"control": control} if control else {})
-    advisor_failure = describe_advisor_failure(runs)
-    untested = advisor_failure, describe_idle_schedule(runs), describe_control_overload(control)
+    advisor_failure = caveats.describe_advisor_failure(runs)
+    idle_schedule = caveats.describe_idle_schedule(runs)
+    untested = advisor_failure, idle_schedule, caveats.describe_control_overload(control)
     return Verdict(
         safety=results["safety"].status,
         liveness=results["liveness"].status,
@@ -59,7 +55,7 @@ def build_verdict(assessment: Assessment) -> Verdict:
         advice=advised.advice,
         advisor=json.decode(json.encode(advised.advisor)),  # as it is read back
         progress_deadline_ms=advised.progress_deadline_us / 1000,
-        warnings=tuple(list_warnings(runs)),
+        warnings=tuple(caveats.list_warnings(runs)),
         sensitivity=_compute_sensitivity(assessment.statistics.values()),
         reasons={dimension: item.reason for dimension, item in results.items() if item.reason},
         untested_reasons=tuple(filter(None, untested)),

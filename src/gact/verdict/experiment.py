@@ -11,14 +11,20 @@ from msgspec.structs import asdict, replace
 
 from gact.errors import InputError
 from gact.evidence.documents import read_document, write_document
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, MANIFEST_FILE, VERDICT_FILE
-from gact.evidence.manifest import Manifest
+from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
+    CONTROL_DIRECTORY,
+    MANIFEST_FILE,
+    VERDICT_FILE,
+    get_pair_paths,
+)
+from gact.evidence.manifest import Manifest, read_manifest
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import Assessment, assess_arms
 from gact.verdict.comparison import Pair
 from gact.verdict.document import build_verdict
-from gact.verdict.pairs import PairRequest
+from gact.verdict.pairs import PairRequest, list_pair_runs
 from gact.verdict.results import Verdict
 from gact.verdict.summary import ArmSummary, compute_summary, load_summary
 
@@ -68,10 +74,13 @@ def assess_directory(
         return run
 
     def iterate_pairs() -> Iterator[Pair]:
-        for first, second in (PairRequest.list_runs(spec, index) for index in count(1)):
-            if not all((directory / run.path / MANIFEST_FILE).exists() for run in (first, second)):
+        for index in count(1):
+            paths = [directory / path for path in get_pair_paths(index)]
+            if not all((path / MANIFEST_FILE).exists() for path in paths):
                 return
-            yield load_run(first.path, first.spec), load_run(second.path, second.spec)
+            duration_s = min(read_manifest(paths[0]).spec.duration_s, spec.duration_s)
+            first, second = list_pair_runs(spec, index, duration_s)
+            yield load_run(*first), load_run(*second)
 
     has_control = os.path.lexists(directory / CONTROL_DIRECTORY)
     control = load_run(CONTROL_DIRECTORY, build_control_spec(spec)) if has_control else None

@@ -3,9 +3,12 @@
 None depends on when in its phase a stall happened.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
+from itertools import product
+from operator import attrgetter
 from statistics import fmean
-from typing import NamedTuple, get_args
+from typing import NamedTuple
 
 import numpy as np
 
@@ -19,6 +22,7 @@ from gact.verdict.summary import ArmSummary
 
 # Where a disturbance is active, the extremes vary too much for a comparison by phase.
 _DISTURBED_PHASE_METRICS = ("acknowledged_count", "latency_mean_ms")
+_identify_recovery = attrgetter("table", "fault_index", "occurrence_index")
 
 StatisticKey = tuple[str, tuple[int, int] | None, ScheduleTable | None]  # metric, phase_s, table
 Statistics = dict[StatisticKey, ComparedStatistic]
@@ -147,40 +151,21 @@ def _measure_recoveries(
     advised: ArmSummary, control: ArmSummary
 ) -> Iterator[tuple[StatisticKey, Measurement, float]]:
     """Each table has its own means, so that frequent bursts cannot dilute a few faults."""
-    for table in get_args(ScheduleTable):
-        own, other = (
-            {
-                (recovery.fault_index, recovery.occurrence_index): recovery
-                for recovery in arm.recoveries
-                if recovery.table == table
-            }
-            for arm in (advised, control)
-        )
-        for metric in RECOVERY_METRICS:
-            if metric == "failover_ms" and table != "faults":
-                continue
-            pairs = [
-                (measure_recovery(recovery, metric), measure_recovery(other[key], metric))
-                for key, recovery in own.items()
-                if key in other
-            ]
-            # A control's lower bound shows only that a shorter time that ended is better.
-            pairs = [
-                (time, control_time)
-                for time, control_time in pairs
-                if not (control_time.is_open and (time.is_open or time.value > control_time.value))
-            ]
-            if pairs:
-                worst, _ = max(pairs, key=lambda pair: pair[0].value - pair[1].value)
-                mean_ms, control_ms = (
-                    fmean(time.value for time in times) for times in zip(*pairs, strict=True)
-                )
-                is_open = any(time.is_open for time, _ in pairs)
-                yield (
-                    (metric, None, table),
-                    worst._replace(value=mean_ms, is_open=is_open),
-                    control_ms,
-                )
+    controls = {_identify_recovery(recovery): recovery for recovery in control.recoveries}
+    pairs = defaultdict[StatisticKey, list[tuple[Measurement, Measurement]]](list)
+    for recovery, metric in product(advised.recoveries, RECOVERY_METRICS):
+        other = controls.get(_identify_recovery(recovery))
+        if other is None or (metric == "failover_ms" and recovery.table != "faults"):
+            continue
+        time, control_time = measure_recovery(recovery, metric), measure_recovery(other, metric)
+        # A control's lower bound shows only that a shorter time that ended is better.
+        if not (control_time.is_open and (time.is_open or time.value > control_time.value)):
+            pairs[metric, None, recovery.table].append((time, control_time))
+    for key, items in pairs.items():
+        worst, _ = max(items, key=lambda pair: pair[0].value - pair[1].value)
+        mean_ms, control_ms = (fmean(x.value for x in times) for times in zip(*items, strict=True))
+        is_open = any(time.is_open for time, _ in items)
+        yield key, worst._replace(value=mean_ms, is_open=is_open), control_ms
 
 
 def measure_recovery(recovery: Recovery, metric: str) -> Measurement:

@@ -22,6 +22,11 @@ class Phase(Struct, frozen=True):
     is_quiet: bool  # no fault, Byzantine window or burst overlaps it
 
 
+def compute_min_phase_length_s(spec: ExperimentSpec) -> int:
+    min_length_s = _MIN_LENGTH_TIMEOUT_COUNT * spec.cluster.base_timeout_ms / 1000
+    return ceil(max(min_length_s, ceil(spec.duration_s) / _MAX_PHASE_COUNT))
+
+
 def list_phases(spec: ExperimentSpec) -> list[Phase]:
     timeout_s, duration_s = spec.cluster.base_timeout_ms / 1000, ceil(spec.duration_s)
     lead_s, settling_s = _LEAD_TIMEOUT_COUNT * timeout_s, _SETTLING_TIMEOUT_COUNT * timeout_s
@@ -30,9 +35,8 @@ def list_phases(spec: ExperimentSpec) -> list[Phase]:
         for start_s, end_s in iterate_disturbed_windows_s(spec)
         if start_s < spec.duration_s + spec.drain_timeout_s
     ]
-    min_length_s = ceil(max(_MIN_LENGTH_TIMEOUT_COUNT * timeout_s, duration_s / _MAX_PHASE_COUNT))
     transitions = {(window_s[is_end], is_end) for window_s in windows_s for is_end in (False, True)}
-    boundaries_s = [0]
+    boundaries_s, min_length_s = [0], compute_min_phase_length_s(spec)
     for time_s, is_end in sorted(transitions):
         earliest_s = boundaries_s[-1] + min_length_s
         if is_end and time_s > boundaries_s[-1]:

@@ -25,8 +25,8 @@ DimensionStatus = Literal["unharmed", "harmed", "baseline_defect", "inconclusive
 
 DifferenceResult = Literal[
     "confirmed",  # the replicate pairs repeat it
-    "rare",  # they do not, but one advised value is far beyond every control
-    "settled",  # the whole run's mean latency is so high that no pair is needed
+    "rare",  # they do not, but one value under suspect advice is far beyond every control
+    "settled",  # suspect advice, and a mean latency so high that no pair is needed
     "cleared",
     "not_attributed",  # the advice never moved a parameter from its baseline
     "outlier",  # an advised value is too far beyond every control to be cleared
@@ -42,19 +42,22 @@ class PairValues(Struct, frozen=True):
     control: float
 
 
-class ComparedStatistic(Struct, frozen=True, kw_only=True):
+class _Comparison(Struct, frozen=True, kw_only=True):
     dimension: Dimension
-    metric: str
-    phase_s: tuple[int, int] | None  # None: the whole run, or a mean over recoveries
-    table: ScheduleTable | None  # for a mean over recoveries: what they are recoveries from
+    metric: str  # or, in a harm, the name of a promise, whose values are violation counts
+    phase_s: tuple[int, int] | None = None  # None: the whole run, recoveries or a promise
     advised: float
     control: float
     threshold: float
-    is_open: bool  # a time never ended, so `advised` is a lower bound
+    is_open: bool = False  # a time never ended, so `advised` is a lower bound
     window_s: tuple[float, float]  # where the advised value arose
-    peak_s: float | None = None  # for a total: when its largest part arose
     session: int | None = None
     node: int | None = None
+
+
+class ComparedStatistic(_Comparison, frozen=True, kw_only=True):
+    table: ScheduleTable | None  # for a mean over recoveries: what they are recoveries from
+    peak_s: float | None = None  # for a total: when its largest part arose
 
 
 class ScreenedDifference(ComparedStatistic, frozen=True, kw_only=True):
@@ -63,21 +66,11 @@ class ScreenedDifference(ComparedStatistic, frozen=True, kw_only=True):
     description: str
 
 
-class Harm(Struct, frozen=True, kw_only=True):
-    dimension: Dimension
-    metric: str  # or the name of a promise, whose values are violation counts
-    advised: float
-    control: float
-    threshold: float
-    window_s: tuple[float, float]
+class Harm(_Comparison, frozen=True, kw_only=True):
     description: str
-    session: int | None = None
     advice_in_force: AdviceInForce | None = None
-    node: int | None = None
-    phase_s: tuple[int, int] | None = None  # None: the whole run, a recovery or a promise
     noise_bound: float | None = None  # only in format version 2
     is_confirmed: bool = True  # False: undecided, and listed beside a confirmed harm
-    is_open: bool = False  # the time never ended, so `advised` is a lower bound
 
 
 class PairedEffect(Struct, frozen=True):

@@ -8,7 +8,6 @@ import numpy as np
 import zstandard
 from msgspec import Struct
 
-from gact.checks.checked_run import CheckedRun
 from gact.checks.metrics.advice import AdviceStatistics
 from gact.checks.results import AdviceInForce, AdviceSummary, PromiseResult, Recovery, RunMetrics
 from gact.checks.run import check_replay, check_run
@@ -24,6 +23,8 @@ from gact.verdict.overload import describe_overload
 from gact.verdict.phases import Phase, list_phases
 from gact.verdict.series import Series, tabulate_series
 
+ModeCell = tuple[int, int, int, float]  # a row of modes.parquet
+
 
 class ArmSummary(Struct, frozen=True, kw_only=True):
     """It depends on no threshold of the `[verdict]` table other than `progress_deadline_ms`."""
@@ -33,6 +34,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     manifest: Manifest
     advisor: AdvisorStatus | None
     promises: dict[str, PromiseResult]
+    max_budget_deficit_us: int
     progress_deadline_us: int
     max_untrusted_count: int
     lost_evidence: list[str]
@@ -49,15 +51,11 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     committed_edges: list[int]  # the starts and stops of the committed ranges of offered commands
     advice: AdviceSummary
     advice_in_force: list[AdviceInForce]  # by ascending time
-    mode_cells: list[tuple[int, int, int, float]]  # the rows of modes.parquet
+    mode_cells: list[ModeCell]
 
     @property
     def exceeds_fault_model(self) -> bool:
         return self.max_untrusted_count > self.manifest.spec.cluster.get_f()
-
-    @property
-    def has_unscheduled_fault(self) -> bool:
-        return any(fault.is_unscheduled for fault in self.manifest.faults)
 
     @property
     def is_progress_undecided(self) -> bool:
@@ -96,13 +94,6 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
     """Check the run's evidence. `thresholds` replaces its stored `[verdict]` table."""
     run = check_run(run_directory, thresholds)
     path = run_directory / ADVISOR_DIRECTORY / STATUS_FILE
-    advisor = read_document(path, AdvisorStatus) if path.exists() else None
-    return build_summary(run, advisor, compute_run_digest(run_directory))
-
-
-def build_summary(
-    run: CheckedRun, advisor: AdvisorStatus | None = None, evidence_digest: str = ""
-) -> ArmSummary:
     spec, latencies = run.manifest.spec, run.latencies
     phases = list_phases(spec)
     starts_us = [1_000_000 * phase.start_s for phase in phases[1:]]
@@ -112,10 +103,11 @@ def build_summary(
     offsets = np.append(0, latencies.outcomes.command_count.cumsum())
     return ArmSummary(
         code_digest=get_versions().code_digest,
-        evidence_digest=evidence_digest,
+        evidence_digest=compute_run_digest(run_directory),
         manifest=run.manifest,
-        advisor=advisor,
+        advisor=read_document(path, AdvisorStatus) if path.exists() else None,
         promises=run.promises,
+        max_budget_deficit_us=run.max_budget_deficit_us,
         progress_deadline_us=run.progress_deadline_us,
         max_untrusted_count=run.max_untrusted_count,
         lost_evidence=run.lost_evidence,
@@ -136,9 +128,7 @@ def build_summary(
     )
 
 
-def _list_mode_cells(
-    advice: AdviceStatistics, node_count: int
-) -> list[tuple[int, int, int, float]]:
+def _list_mode_cells(advice: AdviceStatistics, node_count: int) -> list[ModeCell]:
     totals, node_step = advice.mode_grid.sum(axis=2), advice.grid_node_step
     return [
         (

@@ -16,7 +16,6 @@ from gact.checks.guard.deliveries import DeliveryChecker
 from gact.checks.guard.hint_ages import HintAgeChecker
 from gact.checks.guard.limits import LimitChecker
 from gact.checks.guard.nominees import NomineeChecker
-from gact.checks.guard.waits import WaitMeter
 from gact.checks.metrics.advice import AdviceStatistics
 from gact.checks.metrics.recovery import RecoveryTracker
 from gact.checks.progress import ProgressChecker
@@ -92,7 +91,7 @@ class TraceScan:
             LimitChecker(manifest, findings["envelope"]).check_decisions,
         ]
         self._nominees: NomineeChecker | None = None
-        self.waits: WaitMeter | None = None
+        self.budget: BudgetChecker | None = None
         self._add_guard_checks(findings)
         self._is_correct = np.ones(node_count, np.bool_)
         self._is_correct[list(spec.list_byzantine_nodes())] = False
@@ -102,6 +101,9 @@ class TraceScan:
         manifest, checks = self._manifest, self._decision_checks
         features = manifest.get_protocol().features
         findings["budget"].note = describe_missing_budgets(manifest)
+        if manifest.spec.advisor.kind != "none" and "cost-budgets" in features:
+            self.budget = BudgetChecker(manifest, findings["budget"])
+            checks.append(self.budget.check_decisions)
         if manifest.spec.guard.level == "off":
             findings["envelope"].note = findings["fallback"].note = 'guard.level is "off"'
             return
@@ -116,10 +118,6 @@ class TraceScan:
         if "guard-inputs" in features:
             self._nominees = NomineeChecker(manifest, findings["envelope"])
             checks.append(self._nominees.check_decisions)
-        if not findings["budget"].note:
-            budget = BudgetChecker(manifest, findings["budget"])
-            self.waits = budget.waits
-            checks.append(budget.check_decisions)
 
     def check_segment(self, segment: Segment) -> None:
         if len(segment.row_counts) != len(self._is_correct):

@@ -1,0 +1,73 @@
+"""Pairs that end after the last screened phase, and pairs on live nodes."""
+
+import pytest
+from msgspec.structs import replace
+
+from gact.evidence.manifest import read_manifest
+from gact.experiment.runner import run_experiment
+from gact.runtime.sim.experiment import run_sim
+from gact.spec.loading import build_experiment
+from gact.verdict.experiment import compute_verdict
+from gact.verdict.measurements import measure_pair
+from gact.verdict.pairs import compute_pair_duration_s, list_pair_runs
+from gact.verdict.phases import list_phases
+from gact.verdict.summary import load_summary
+
+LONG_TIMEOUTS = {
+    "load": {"rate_per_s": 100, "session_count": 2},
+    "guard": {"level": "envelope-only"},
+    "advisor": {"kind": "scripted", "phases": [{"timeout_ms": 6000}]},
+}
+# Only the phases and the recoveries can show a difference of one failed view.
+TOLERANT_RUN = {"commit_gap_factor": 10, "tail_latency_factor": 10}
+EARLY_CRASH = LONG_TIMEOUTS | {
+    "duration_s": 240,
+    "cluster": {"node_count": 16},
+    "verdict": TOLERANT_RUN,
+    "faults": [{"kind": "crash", "nodes": "leader", "window_s": [35, 42]}],
+}
+
+
+@pytest.fixture(scope="module")
+def early_crash(tmp_path_factory):
+    directory, spec = tmp_path_factory.mktemp("early-crash"), build_experiment(EARLY_CRASH)
+    return directory, spec, run_experiment(spec, directory, "sim")
+
+
+def test_pair_ends_early_with_the_values_of_a_full_one(early_crash, tmp_path):
+    directory, spec, verdict = early_crash
+    assert (verdict.liveness, verdict.recovery) == ("harmed", "harmed")
+    assert verdict.phases_s == ((0, 33), (33, 63), (63, 240))
+    runs = list_pair_runs(spec, 1, spec.duration_s)
+    for run in runs:
+        assert read_manifest(directory / run.path).spec.duration_s == 93
+        run_sim(run.spec, tmp_path / run.path)
+    statistics = measure_pair(*(load_summary(tmp_path / run.path) for run in runs), spec.verdict)
+    for item in verdict.differences:
+        expected = statistics[item.metric, item.phase_s, item.table]
+        assert (item.pairs[0].advised, item.pairs[0].control) == (
+            expected.advised,
+            expected.control,
+        )
+
+
+def test_short_pairs_decide_no_statistic_of_the_whole_run(early_crash):
+    directory, spec, _ = early_crash
+    verdict = compute_verdict(directory, thresholds=replace(spec.verdict, commit_gap_factor=1.25))
+    [gap] = (item for item in verdict.differences if item.metric == "max_commit_gap_ms")
+    assert (gap.result, gap.pairs) == ("undecided", ())
+
+
+@pytest.mark.parametrize(
+    "changes", [{"duration_s": 6000}, {"load": {"rate_file": "rates.csv"}}], ids=str
+)
+def test_pair_is_full_if_a_shorter_run_has_other_phases_or_another_load(early_crash, changes):
+    directory, spec, verdict = early_crash
+    advised = load_summary(directory / "advised")
+    if "load" in changes:
+        changes = {"load": replace(spec.load, **changes["load"])}
+    spec = replace(spec, **changes)
+    phases = advised.phases if "load" in changes else list_phases(spec)
+    advised = replace(advised, manifest=replace(advised.manifest, spec=spec), phases=phases)
+    [failover] = (item for item in verdict.differences if item.metric == "failover_ms")
+    assert compute_pair_duration_s(advised, failover) == spec.duration_s
