@@ -86,3 +86,14 @@ def test_equivocator_acts_again_after_its_restart_and_its_actions_are_counted(tm
     assert verdict.byzantine_action_counts == {"advised": (len(times_us),)}
     # The blocks that a node commits again after its restart are no lag.
     assert verdict.advised.max_node_lag_ms < 10_000
+
+
+@pytest.mark.parametrize(("seed", "replicate"), [(200_118, 7), (200_218, 11)])
+def test_baseline_under_full_load_does_not_collapse_on_a_flapping_network(
+    tmp_path, seed, replicate
+):
+    """Full blocks are slow rounds. If they keep a backoff, each later split costs more."""
+    load = {"load.rate_per_s": 20_000, "load.session_count": 16, "load.key_count": 100_000}
+    overrides = load | {"seed": seed, "replicate": replicate, "advisor": {"kind": "none"}}
+    metrics = run_case("flapping-network", tmp_path, overrides, control=False).advised
+    assert metrics.latency_mean_ms < 2500 and metrics.max_commit_gap_ms < 10_000
