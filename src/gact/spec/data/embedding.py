@@ -1,18 +1,21 @@
 """Replaces the paths of an experiment's data files with their content."""
 
+import csv
+import gzip
 import logging
+import zlib
 from collections.abc import Callable, Hashable
 from functools import lru_cache
+from io import TextIOWrapper
+from json import detect_encoding
 from pathlib import Path
-from typing import Any
 
 from blake3 import blake3
-from msgspec import Struct
 
 from gact.errors import InputError
+from gact.spec.data import tables
 from gact.spec.data.rate_file import read_rate_trace
 from gact.spec.data.round_trip_file import RoundTripOptions, read_round_trips
-from gact.spec.data.tables import open_table
 from gact.spec.data.urls import abbreviate_data_url, encode_data_url, is_data_url
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.load import LoadSpec
@@ -22,31 +25,20 @@ _Reader = Callable[..., tuple[object, str]]
 _logger = logging.getLogger(__name__)
 
 
-class _NetworkKeys(RoundTripOptions, frozen=True):
-    """`NetworkSpec` itself is valid only once its file is embedded."""
-
-    round_trip_file: str | None = None
-    round_trip_ms: Any = None
-
-
-class _FileKeys(Struct, frozen=True):
-    network: _NetworkKeys = _NetworkKeys()
-
-
 def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
     """Return a copy of the experiment's `table`. Raise InputError for an invalid data file."""
     table = dict(table)
 
     def embed_file(name: str, key: str, read: _Reader, *options: Hashable) -> None:
         if table[name][key] and not is_data_url(table[name][key]):
-            result = _read_file(base_directory / table[name][key], read, options)
-            if isinstance(result, InputError):
-                raise InputError(f"{source}: {name}.{key}: {result}")
+            result = _read_file(path := base_directory / table[name][key], read, options)
+            if not is_data_url(result):
+                raise InputError(f"{source}: {name}.{key}: {str(path)[:1000]}: {result}")
             table[name] = table[name] | {key: result}
 
     if _has_key(table, "network", "round_trip_file"):
-        network = convert_table(table, _FileKeys, source).network
-        if network.round_trip_file and network.round_trip_ms is not None:
+        network = convert_table(table["network"], RoundTripOptions, f"{source}: network")
+        if network.round_trip_file and "round_trip_ms" in table["network"]:
             raise InputError(
                 f"{source}: network has round_trip_file and round_trip_ms; expected one"
             )
@@ -69,25 +61,24 @@ def _has_key(table: Table, name: str, key: str) -> bool:
     return isinstance(table.get(name), dict) and key in table[name]
 
 
-def _read_file(path: Path, read: _Reader, options: tuple[Hashable, ...]) -> str | InputError:
+def _read_file(path: Path, read: _Reader, options: tuple[Hashable, ...]) -> str:
+    """Return a data URL, or an error message."""
     try:
         if not path.is_file():
-            return InputError(f"{path}: no such file; expected a CSV file")
+            return "no such file; expected a CSV file"
         return _parse_file(path, blake3().update_mmap(path).digest(), read, options)
-    except OSError as error:
-        return InputError(
-            f"{str(path)[:1000]}: {error.strerror or error}; expected a readable CSV file"
-        )
+    except (OSError, EOFError, zlib.error, csv.Error) as error:
+        return f"{getattr(error, 'strerror', None) or error}; expected a readable CSV file"
 
 
 @lru_cache(64)  # the experiments of a campaign share their files, and those files' errors
-def _parse_file(
-    path: Path, content_digest: bytes, read: _Reader, options: tuple[Hashable, ...]
-) -> str | InputError:
-    try:
-        with open_table(path) as table:
-            value, description = read(table, *options)
-        _logger.info("%s: read %s", path, description)
-        return encode_data_url(value)
-    except InputError as error:
-        return InputError(str(error))  # without the traceback, whose frames hold the rows
+def _parse_file(path: Path, digest: bytes, read: _Reader, options: tuple[Hashable, ...]) -> str:
+    with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file:
+        # Only the cells that are used have to be valid text.
+        text = TextIOWrapper(file, detect_encoding(file.peek(4)), errors="replace")
+        try:
+            value, description = read(tables.Table(text), *options)
+        except ValueError as error:
+            return str(error)
+    _logger.info("%s: read %s", path, description)
+    return encode_data_url(value)

@@ -1,7 +1,7 @@
 """The words and units in the names of a data file's columns."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 UNITS_US = {"ns": 1e-3, "us": 1, "ms": 1e3, "s": 1e6, "min": 60e6, "h": 3600e6, "day": 86_400e6}
 UNIT_WORDS = {
@@ -28,6 +28,6 @@ def list_units(words: Iterable[str]) -> set[str]:
     return {UNIT_WORDS[word] for word in words if word in UNIT_WORDS}
 
 
-def match_columns(names: list[str], words: set[str]) -> list[int]:
+def match_columns(names: Mapping[int, str], words: set[str]) -> list[int]:
     """Return the indexes of the names that have one of `words`."""
-    return [index for index, name in enumerate(names) if list_words(name) & words]
+    return [index for index, name in names.items() if list_words(name) & words]
