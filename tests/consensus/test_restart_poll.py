@@ -64,6 +64,14 @@ def test_rolled_back_node_learns_the_view_from_the_result(network):
     assert network.get_replica(node).restart.hold_round == 12
 
 
+def test_late_result_counts_from_the_view_of_its_answers(network):
+    node = network.others[0]
+    result = intercept_result(network, node)
+    network.run_to_round(5)
+    network.deliver(network.collectors[0], node, result)
+    assert network.get_replica(node).restart.hold_round == 8
+
+
 def test_result_for_an_earlier_nonce_does_not_count(network):
     node = network.others[0]
     result = intercept_result(network, node)

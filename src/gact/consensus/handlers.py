@@ -179,7 +179,7 @@ def _handle_poll_result(replica: Replica, result: messages.PollResult) -> None:
     if replica.restart.nonce is not None and admit_query(replica):
         rounds.adopt_certificates(replica, result.certificates)
         if restart_poll.is_valid_result(replica, result, replica.restart.nonce):
-            restart.finish_query(replica)
+            restart.finish_query(replica, max(view for view, _ in result.groups))
 
 
 HANDLERS: dict[type, Callable[[Replica, Any], None]] = {

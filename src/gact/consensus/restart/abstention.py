@@ -71,14 +71,14 @@ def record_answer(replica: Replica, nonce: bytes) -> None:
     environment.store_value(_HAS_ANSWERED, environment.sender, 1)
     environment[_ANSWER_COUNT] += 1
     if environment[_ANSWER_COUNT] >= replica.config.quorum:
-        finish_query(replica)
+        finish_query(replica, replica.entry.view)
 
 
-def finish_query(replica: Replica) -> None:
-    """A quorum has answered, and none of them was in a later view than the replica is now."""
+def finish_query(replica: Replica, max_view: int) -> None:
+    """A quorum has answered, and none of them was in a later view than `max_view`."""
     state = replica.restart
     replica.environment[QUERY_TIMER] = NEVER
-    hold_round = max(state.hold_round, get_last_round(replica.entry.view + 1))
+    hold_round = max(state.hold_round, get_last_round(max_view + 1))
     replica.restart = replace(state, nonce=None, hold_round=hold_round)
     if not state.has_lost_disk:
         replica.safety = safety_rules.resume_after(replica.safety, hold_round)
