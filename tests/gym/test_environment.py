@@ -68,11 +68,11 @@ def test_seed_determines_this_episode_and_the_following_ones():
 
 
 def test_sandboxed_policy_sees_and_achieves_what_it_does_in_an_episode(tmp_path):
-    spec = build_experiment(TABLE | {"seed": 5, "advisor": write_policy(tmp_path)})
+    spec = build_experiment(TABLE | {"seed": 1, "advisor": write_policy(tmp_path)})
     namespace = {}
     exec(POLICY, namespace)
     with create_environment(experiment=spec) as environment:
-        features, rewards, info = run_episode(environment, namespace["Policy"]().select_action, 5)
+        features, rewards, info = run_episode(environment, namespace["Policy"]().select_action, 1)
     verdict = gact.run_experiment(spec, tmp_path / "run", "sim")
     export_calls(tmp_path / "run", tmp_path / "calls.parquet")
     calls = pl.read_parquet(tmp_path / "calls.parquet")

@@ -1,7 +1,7 @@
 """The round timer, the pace of rounds, and the retransmission of this node's timeout.
 
-A round starts at its entry, but no sooner than one round interval after the previous one. The
-leader proposes at that start, and every node's timers count from it. At a shortened timeout
+A round starts at its entry, but no sooner than one round interval after the previous one was due.
+The leader proposes at that start, and every node's timers count from it. At a shortened timeout
 (SIGNAL_TIMER) the node only signals; at ROUND_TIMER it gives up the view.
 """
 
@@ -20,6 +20,8 @@ ROUND_TIMER = Timer("round")
 SIGNAL_TIMER = Timer("signal")
 RESEND_TIMER = Timer("resend")  # of the timeout or, before one, of the entry certificates
 _NEXT_START = Register("next_round_start_us", LONG_AGO)
+_HEADER_DUE = Register("header_due_us", NEVER)
+_MAX_LATENESS_DIVISOR = 16  # of the round interval
 
 
 def start_round(replica: Replica, is_new_view: bool) -> None:
@@ -46,10 +48,16 @@ def skip_interval(replica: Replica) -> None:
 
 
 def record_header(replica: Replica, header: Header) -> None:
-    """Note the first header of the current round."""
+    """Note the first header of the current round.
+
+    A slightly late one does not postpone the next round. Otherwise the delays of timers, syncs and
+    links would accumulate, and the phase of the rounds would depend on the host.
+    """
     environment, config = replica.environment, replica.config
     replica.pacemaker = replace(replica.pacemaker, header=header)
-    environment[_NEXT_START] = environment.now_us + config.round_interval_us
+    earliest_us = environment.now_us - config.round_interval_us // _MAX_LATENESS_DIVISOR
+    due_us = get_minimum(get_maximum(environment[_HEADER_DUE], earliest_us), environment.now_us)
+    environment[_NEXT_START] = environment[_HEADER_DUE] = due_us + config.round_interval_us
     environment[RESEND_TIMER] = NEVER
     if replica.pacemaker.is_stalled:  # the view may be advancing without this node's votes
         environment[RESEND_TIMER] = environment.now_us + config.resend_interval_us
