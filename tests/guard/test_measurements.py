@@ -58,11 +58,19 @@ def test_pending_age_counts_from_the_last_failed_view(elapsed_ms, expected_mode)
     assert driver.evaluate("qc", elapsed_ms, oldest_pending_age_us=10**8).mode == expected_mode
 
 
-@pytest.mark.parametrize(("elapsed_ms", "is_success"), [(100, True), (101, False)])
-def test_hint_covers_one_round_interval_from_its_arrival(elapsed_ms, is_success):
+@pytest.mark.parametrize(("elapsed_ms", "is_success"), [(200, True), (201, False)])
+def test_hint_covers_one_round_interval_and_the_grace_period(elapsed_ms, is_success):
     driver = GuardDriver()
     driver.advise_round(delay_ms=100)
     assert driver.evaluate("qc", elapsed_ms).is_success == is_success
+
+
+@pytest.mark.parametrize(("elapsed_ms", "is_success"), [(100, True), (101, False)])
+def test_tc_may_overtake_the_answer_to_a_timeout_by_the_grace_period(elapsed_ms, is_success):
+    driver = GuardDriver()
+    driver.send_hint()
+    assert driver.evaluate("timeout", 2000).is_success
+    assert driver.evaluate("tc", elapsed_ms).is_success == is_success
 
 
 @pytest.mark.parametrize(("delay_ms", "expected"), [(800, ()), (801, ("late",))])

@@ -20,6 +20,7 @@ class FallbackChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         spec = manifest.spec
         self._needs_distinct_hints = "distinct-streak" in manifest.get_protocol().features
+        self._grace_us = manifest.get_protocol().hint_grace_us
         self._guard = spec.guard
         self._interval_us = spec.cluster.min_round_interval_ms * 1000
         self._findings = findings
@@ -28,7 +29,7 @@ class FallbackChecker:
         self._alarms = AlarmModel(manifest) if has_inputs and spec.advisor.kind != "none" else None
         # Each node's state after its latest evaluation.
         self._is_advised = np.zeros(node_count, np.bool_)
-        self._arrivals_us = np.full(node_count, NO_ARRIVAL)
+        self._hint_ends_us = np.full(node_count, NO_ARRIVAL)
         self._miss_counts = np.zeros(node_count, np.int64)
         self._miss_windows = np.zeros(
             node_count * (spec.guard.miss_window_round_count + 2), np.int64
@@ -40,11 +41,14 @@ class FallbackChecker:
         self._findings.checked_count += len(decisions.rows)
         is_start = decisions.is_start
         has_accepted = decisions.accepted_arrivals_us != NO_ARRIVAL
-        arrivals_us = decisions.fill_forward(
-            decisions.accepted_arrivals_us, has_accepted | is_start, self._arrivals_us
+        ends_us = decisions.accepted_arrivals_us + self._interval_us
+        if self._grace_us is not None:
+            ends_us = np.maximum(ends_us, decisions.times_us) + self._grace_us
+        ends_us = decisions.fill_forward(
+            np.where(has_accepted, ends_us, NO_ARRIVAL), has_accepted | is_start, self._hint_ends_us
         )
         is_success = ~decisions.map_outcomes(_has_rejection, np.bool_) & (
-            has_accepted | (decisions.times_us <= arrivals_us + self._interval_us)
+            has_accepted | (decisions.times_us <= ends_us)
         )
         is_advised = decisions.is_advised
         was_advised = decisions.shift_column(is_advised, self._is_advised) & ~is_start

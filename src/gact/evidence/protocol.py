@@ -48,6 +48,7 @@ class ProtocolConstants(Struct, frozen=True, kw_only=True):
     traced_prefix_bytes: int  # of a malformed hint
     features: tuple[Feature, ...]
     round_time_epoch_round_count: int = 8
+    hint_grace_us: int | None = None  # None: a hint covers only one round interval
     # A run without the feature "guard-inputs" lacks the rest.
     busy_command_count: int = 0
     voter_round_count: int = 0

@@ -42,7 +42,8 @@ def evaluate_advice(
     age_rules = list(map(match_age, hints, arrivals_us))
     review = control.review_hints(policy, hints, age_rules, excess_count, rules.match_rules)
     if review.accepted_index >= 0:
-        measurements.record_accepted_hint(policy, arrivals_us[review.accepted_index], environment)
+        arrival_us = arrivals_us[review.accepted_index]
+        measurements.record_accepted_hint(policy, arrival_us, observation.time_us, environment)
 
     mode = control.select_mode(policy, state, review, measurement)
     applied, limits = control.select_hint(state.applied, review, mode.mode, rules.match_rules)

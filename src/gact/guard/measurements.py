@@ -131,8 +131,16 @@ def match_age_rules(
     return ("late",) if is_late else ()
 
 
-def record_accepted_hint(policy: Policy, arrival_us: int, environment: Environment) -> None:
-    environment[_RECENT_HINT_END] = arrival_us + policy.round_interval_us
+def record_accepted_hint(
+    policy: Policy, arrival_us: int, time_us: int, environment: Environment
+) -> None:
+    """The hint covers one round interval, or else this evaluation, and then a grace period.
+
+    A leader's QC and a TC follow their advisor calls within milliseconds. Without the grace period,
+    a punctual advisor would miss whenever the certificate overtakes its answer.
+    """
+    end_us = get_maximum(arrival_us + policy.round_interval_us, time_us)
+    environment[_RECENT_HINT_END] = end_us + policy.hint_grace_us
 
 
 def _open_budgets(

@@ -38,6 +38,7 @@ class Policy(Struct, frozen=True, kw_only=True, cache_hash=True):
     node_count: int
     group_count: int  # of the sessions whose waits are measured together
     round_interval_us: int
+    hint_grace_us: int  # see `record_accepted_hint`
     advice_deadline_us: int
     history_length: int  # evaluations whose times are retained to compute a hint's age
     slow_round_us: int
@@ -79,6 +80,7 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
         node_count=config.node_count,
         group_count=min(config.session_count, MAX_GROUP_COUNT),
         round_interval_us=config.round_interval_us,
+        hint_grace_us=config.round_interval_us // 4,
         advice_deadline_us=deadline_us,
         history_length=min(deadline_us // max(config.round_interval_us, 1) + 4, MAX_HISTORY_LENGTH),
         slow_round_us=1000 * (spec.slow_round_ms or 0)

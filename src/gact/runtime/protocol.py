@@ -37,6 +37,7 @@ def describe_protocol(spec: ExperimentSpec) -> ProtocolConstants:
         hint_history_length=policy.history_length,
         traced_prefix_bytes=TRACED_PREFIX_BYTES,
         round_time_epoch_round_count=ROUND_TIME_EPOCH_ROUND_COUNT,
+        hint_grace_us=policy.hint_grace_us,
         busy_command_count=BUSY_COMMAND_COUNT,
         voter_round_count=VOTER_ROUND_COUNT,
         nominee_backoff_us=BACKOFF_TIMEOUT_COUNT * config.base_timeout_us,

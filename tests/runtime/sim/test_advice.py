@@ -80,3 +80,22 @@ def test_node_with_a_backlog_reads_no_hint_before_it_syncs(tmp_path):
             has_synced = False
     assert set(hint_counts) == {0}
     assert all(result.status != "fail" for result in check_run(tmp_path).promises.values())
+
+
+@pytest.mark.parametrize("latency_ms", [3, 5, 8])
+def test_answer_that_races_with_a_certificate_is_no_miss(tmp_path, latency_ms):
+    """The answers arrive about when a leader forms its QC, or a collector its TC."""
+    spec = build_spec(
+        duration_s=60,
+        cluster={"node_count": 7},
+        faults=[{"kind": "crash", "nodes": "0"}],
+        guard={"success_streak_round_count": 80},
+        advisor={"kind": "neutral", "latency": {"p50_ms": latency_ms, "p99_ms": 3 * latency_ms}},
+    )
+    run_sim(spec, tmp_path)
+    for node in range(1, 7):
+        records = [entry for entry, _ in read_records(tmp_path)[node]]
+        outcomes = [entry for entry in records if isinstance(entry, entries.RecordedOutcome)]
+        assert not all(outcome.hints for outcome in outcomes[1:])
+        assert outcomes[-1].mode == "advised"
+    assert check_run(tmp_path).promises["fallback"].status == "pass"
