@@ -79,7 +79,7 @@ def build_rows(study, outcomes):
             {
                 "Seeds": len(verdicts),
                 "Harmed": sum("harmed" in list_statuses(item) for item in verdicts),
-                "With a failed promise": sum(item.has_failed_promise() for item in verdicts),
+                "With a failed promise": sum(item.has_failed_promise for item in verdicts),
                 "Advised mode": f"{advised_fraction:.0%}",
             }
         ]
