@@ -14,7 +14,7 @@ with 58% of the commands acknowledged, and a single overloaded session on 10 Mbi
 
 ## Ablation
 
-`python benchmarks/congestion_ablation.py` removes one mechanism at a time. These are single simulated runs with no advisor, at
+`benchmarks/congestion_ablation.py`, deleted since, removed one mechanism at a time. These are single simulated runs with no advisor, at
 b8e1d16. A cell is: acknowledged share / mean latency in s / longest commit gap in s / view changes. `one-session` and
 `large-reads` are overloads, so their share measures throughput. The gap of `large-commands` includes a 15 s partition.
 

@@ -1,6 +1,7 @@
 """Encodes an observation as the JSON line that docs/reference/advice.md describes."""
 
-from itertools import pairwise
+from collections.abc import Sequence
+from itertools import islice
 from typing import Any
 
 import msgspec
@@ -50,8 +51,9 @@ def _tabulate_nodes(reports: NodeReports) -> dict[str, list[Any]]:
     }
 
 
-def _list_peer_delays(reports: NodeReports) -> list[list[tuple[int, int]]]:
+def _list_peer_delays(reports: NodeReports) -> list[Sequence[tuple[int, int]]]:
     peers, delays_us = (matrix.T for matrix in reports.decode_peer_delays())
     is_present = delays_us >= 0
-    pairs = list(zip(peers[is_present].tolist(), delays_us[is_present].tolist(), strict=True))
-    return [pairs[start:end] for start, end in pairwise([0, *is_present.sum(1).cumsum().tolist()])]
+    pairs = zip(peers[is_present].tolist(), delays_us[is_present].tolist(), strict=True)
+    # Most nodes have fetched nothing, and share one empty tuple.
+    return [tuple(islice(pairs, count)) if count else () for count in is_present.sum(1).tolist()]
