@@ -49,7 +49,8 @@ costs 5 µs per line.
 
 ## External advisors, at 1,000 nodes
 
-An observation is about 70 KB of JSON. Kernels write its per-node lists in 0.3 to 0.4 ms.
+An observation is about 70 KB of JSON. Kernels wrote its per-node lists in 0.3 to 0.4 ms; msgspec has since
+replaced them ([design-review.md](design-review.md)).
 
 | 30 minutes at 20,000 commands/s, ms per round | gact | Supervisor | Advisor's process |
 |---|---|---|---|

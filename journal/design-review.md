@@ -1,5 +1,7 @@
 # Design review
 
+There were two reviews. The second is the last section, and supersedes the first where they differ.
+
 The packages were written in parallel, so the likely defects were logic written twice and wrong
 assumptions between packages. The review read all of `src/` at commit 86747ce.
 
@@ -75,3 +77,75 @@ That was too noisy to rule out a slowdown. The simulator's function calls in 30 
 - `runtime.live`, `runtime.replay` and `runtime.cluster` import each other's modules.
 - `gact run` does not sync a simulated trace before its manifest; a campaign does. After a power loss
   the trace is reported as damaged, and the run has to be repeated.
+
+## Second review, at bfa1273
+
+The source had grown from 49,000 to 61,000 lines since 66a7e1c. A reviewer that had not written it read `campaign`, `cli`,
+`experiment`, `explore`, `pinning`, `storage`, `advisors/hosting`, most of `report` and `transport`, and all of `runtime` but the
+simulator. It searched the rest with tools (vulture, a detector of repeated lines, and scripts over the syntax tree), and did
+not read it: `consensus`, `guard`, `checks`, `verdict`, `search`, `spec`, `state`, `trace`, the simulator and most of `client`.
+The pinned digests did not change.
+
+### Bugs
+
+| Input | Before | Now |
+|---|---|---|
+| A container with a quota of 2 cores on a large host | Only a campaign respected it. `explore`, `export`, the report, a live replay and the kernel compiler started a process per core of the host. | `count_available_cores` reads the quota. |
+| `gact status` at the moment at which a campaign starts | Its probe of the lock made the campaign exit with "another gact process is writing there". | The writer waits for a probe. |
+| `examples/studies/tabulate.py` and a benchmark | They imported names that no longer existed. | Fixed. A test resolves every script's imports. |
+| `benchmarks/congestion_ablation.py` | It patched functions that no longer existed. | Deleted; its results name their commit. |
+| Python 3.14 on aarch64, and 3.15 | Installing needed Rust. | See [signature-scheme.md](signature-scheme.md). |
+
+The first two have regression tests.
+
+### Structure
+
+| Finding | Change |
+|---|---|
+| The advisor host had its own supervision: a watchdog shell and a line protocol | It is a job of the fork server. See [worker-processes.md](worker-processes.md). |
+| The sender's link was written in the kernel and in live shaping | `transport/link_time.py` has its rules: the bulk class, the queue bound and the priority. Each runtime keeps its own queue of messages, and its own loop of five lines that draws retransmissions. |
+| The busy-advisor rule was written twice | It was already one class, `CallQueue`. |
+| Kernels wrote an observation's JSON by hand | msgspec writes the same bytes. This has a cost, below. |
+| `Effect`, `Outcome` and `Comparison` were defined several times, as were ten other names | `PooledEffect`, `CounterfactualValues`, `ExperimentOutcome`, `RecordedOutcome`, `ResultComparison` and so on |
+| `Milestone`, `planted`, `send_reminder`, `screen_share`, `date_hints` | `TraceEvent`, `injected`, `resend_view_change`, `check_single_share`, `find_observation_times` |
+| `Send` and `Persist` were inside `consensus` | They are in `core`, so their contents have the type `Any`. `Commit`, `SaveCheckpoint` and `Resend` need other types, and stay. |
+| `consensus/state.py` held "parts that have no module" | They are beside `ReplicaState`, whose fields they are. |
+| `campaign` had 35 flat modules | `estimates`, `scheduling`, `backends` and `analysis` |
+| Six modules wrote to the `__dict__` of frozen records | One typed class, `RecordCache`. `Request` derives its sizes in properties. |
+| Functions took the whole specification and read one table | Five now take the table. Four small ones remain. The rest of the 166 read several tables, or pass it on. |
+| `--workers` was defined five times | Once |
+
+One observation at 1,000 nodes, the median of 65, in three alternating runs on a loaded machine:
+
+| Encoder | ms |
+|---|---|
+| The kernels, 85 lines and their callers | 0.36, 0.31, 0.31 |
+| msgspec, with a list per node for its peer delays | 1.34, 1.29, 1.21 |
+| msgspec, with one shared empty tuple (chosen) | 0.86, 0.87, 0.94 |
+
+The guess was 0.25 ms more; 1,000 new lists per call also triggered the cycle collector. The remaining 0.55 ms is 2.5 CPU-seconds in a
+30-minute run of 1,000 nodes, and only an external advisor or the Gymnasium environment pays it. No node in that run had a peer delay.
+
+### Tests
+
+No test lacks an assertion, directly or in a helper, and none compares a value with itself. No test uses a fixed port or a fixed
+path, and the unseeded random bytes are only contents that no assertion depends on. These depended on timing:
+
+| Test | Dependence | Now |
+|---|---|---|
+| Two tests that kill a campaign's worker, runner and fork server | They polled for a worker that lives 0.3 s, and one needed the campaign to outlast an import. | An advisor holds the run until the test releases it. |
+| A measured latency makes an answer late | A real answer had to arrive within a round. | The clock's readings are scripted. |
+| A link reads a bounded number of frames | It slept 50 ms. | It asserts that the link has paused. |
+| The Ray tests | They changed `HOME`, so each compiled the kernels again, and had its own registry of ports. | They keep the cache directory. |
+
+The remaining sleeps are polls of a condition, the behavior of a deliberately slow advisor, or the duration of a fault.
+
+### Left as it is
+
+- The detector listed 76 pairs. One was a real duplicate, `--workers`. The others are import lists, equal shapes, or the checkers'
+  deliberately independent operator table.
+- vulture found no dead code. `iterate_decision_rows` and `iterate_commits` are used only by tests.
+- `runtime/sim/spilling.py` uses `force_setattr` to replace a shared record's bytes with an equal value that is stored in a file.
+  The alternative is an indirection at every access.
+- Unrelated classes in different layers still share a name, such as `Table`, `Interval` and `Trial`.
+- "Advisor host" and `finding.decision` break the rule that a host is a machine and a decision is the guard's.

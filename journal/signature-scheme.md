@@ -66,3 +66,21 @@ For Ed25519, nothing beat PyNaCl's 49 µs per verification by a useful margin: s
   An experiment generates its own keys and skips the check.
 - Shares are decoded without a subgroup check, and the sum is checked. A share with a small-order
   component makes the aggregate invalid like any other bad share.
+
+## Installing without a compiler
+
+pyblst 0.3.15 has wheels for Python 3.11 to 3.13 on x86-64 and aarch64, and for 3.14 on x86-64 only. Elsewhere pip needed Rust.
+
+| Option | Decision |
+|---|---|
+| chia_rs, which has every wheel | It has signatures in G2 only, so stored certificates would not verify. |
+| blspy; pymcl | Wheels up to 3.12; for x86-64 up to 3.12 |
+| arkworks alone | One signature and one verification at 150 nodes take 3.55, 3.26 and 3.51 ms, against 2.14, 2.07 and 2.09 with blst (alternating, on a loaded machine). That is the 8% of a node's CPU measured above. |
+| pyblst where it has a wheel, and otherwise arkworks | Chosen. The fallback is 18 lines. The tests run on both, and pin bytes that 66a7e1c produced. |
+
+The version is exact, because the binding is alpha. It is no longer among the versions that a replay compares.
+
+Every locked dependency resolves to a wheel (`uv pip install --dry-run --only-binary :all:`, glibc 2.28) for 3.11 to 3.14 on both
+architectures, and for 3.15 on x86-64. arkworks has none for 3.15 on aarch64. Nothing was run on aarch64. On x86-64, 3.14 and 3.15 were
+installed with `pip install --only-binary :all:`, and passed a sample of 77 tests with the pinned digests, a campaign and a live cluster.
+3.15 has no pyblst, so it skipped ten of them and ran the cluster on the fallback.

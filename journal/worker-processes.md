@@ -41,3 +41,11 @@ Two kinds of child remain outside the pool, because they are not tasks: the live
 
 The detector subtracts the process's CPU time from each gap, because a kernel or a compilation can hold the GIL for longer than the threshold.
 A killed supervisor of the sandbox voids the run. A confined advisor cannot signal it, so it cannot escape a verdict that way.
+
+## The advisor host
+
+It was the last process with its own supervision: a shell that killed its process group when a pipe closed, and a protocol of lines on
+standard input for the job, time zero and the stop. The fork server already had all three, so the host is now one of its jobs. A standing
+cluster had a job that only waited for the shell and the host. It now runs the host itself, so `gact cluster up` also restarts a dead one.
+
+The sandbox's supervisor stays separate, because it must be process 1 of the advisor's namespaces.
