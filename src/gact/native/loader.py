@@ -52,6 +52,10 @@ _create_function = ctypes.PYFUNCTYPE(ctypes.py_object, *[ctypes.c_void_p] * 3)(
 )
 
 
+class _LoadedModule:
+    """The interpreter caches attribute lookups only in a class without `__getattr__`."""
+
+
 class KernelModule:
     """Replaces the import of `module_name`. The first access to a kernel loads all of them."""
 
@@ -62,6 +66,7 @@ class KernelModule:
     def __getattr__(self, name: str) -> Any:
         if not name.startswith("_"):
             vars(self).update(load_kernels(self._module_name))
+            self.__class__ = _LoadedModule  # type: ignore[assignment]
         return object.__getattribute__(self, name)
 
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import astuple
 
 from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.layout import Arrays
@@ -54,8 +55,8 @@ def interpret_kernel(monkeypatch):
 
     def initialize_interpreted(kernel, *arguments):
         def call_kernel(table, *command):
-            arrays = Arrays(*map(CheckedArray, kernel.arrays))
-            arrays = arrays._replace(streams=kernel.arrays.streams)
+            arrays = Arrays(*map(CheckedArray, astuple(kernel.arrays)))
+            arrays.streams = kernel.arrays.streams
             with np.errstate(over="ignore"):  # the random streams wrap around
                 loop.write_exit(arrays, command[0], loop.execute_command(arrays, *command))
 

@@ -21,6 +21,7 @@ from gact.runtime.sim.kernel import (
     layout,
     links,
     loop,
+    prefetch,
     processes,
     programs,
     propagation,
@@ -47,6 +48,7 @@ _MODULES = (
     link_time,
     fault_links,
     loop,
+    prefetch,
     programs,
     propagation,
     randomness,
@@ -76,8 +78,8 @@ class _Table(_types.Type):  # type: ignore[name-defined, misc]
 class _UncheckedArray(_types.Array):  # type: ignore[name-defined, misc]
     """An array whose indexes are never negative, which saves three instructions per index."""
 
-    def __init__(self, dtype: Any, ndim: int, order: str) -> None:
-        super().__init__(dtype, ndim, order, name=f"unchecked({dtype}, {ndim}, {order})")
+    def __init__(self, dtype: Any, ndim: int) -> None:
+        super().__init__(dtype, ndim, "C", name=f"unchecked({dtype}, {ndim})")
 
 
 _TABLE = _Table("Arrays")
@@ -93,12 +95,12 @@ class _TableAttributes(_numba.core.typing.templates.AttributeTemplate):  # type:
 
 def _get_array_type(name: str) -> Any:
     template = getattr(_TEMPLATE, name)
-    return _UncheckedArray(numba.from_dtype(template.dtype), template.ndim, layout.get_order(name))
+    return _UncheckedArray(numba.from_dtype(template.dtype), template.ndim)
 
 
 @_extending.lower_getattr_generic(_Table)  # type: ignore[untyped-decorator]
 def _lower_get_array(context: Any, builder: Any, _: Any, table: Any, name: str) -> Any:
-    template, start = getattr(_TEMPLATE, name), 4 * _TEMPLATE._fields.index(name)
+    template, start = getattr(_TEMPLATE, name), 4 * _TEMPLATE.__struct_fields__.index(name)
     words = builder.bitcast(table, _WORD.as_pointer())
     address, *shape = loads = [
         builder.load(builder.gep(words, [_WORD(start + index)]))
@@ -108,13 +110,13 @@ def _lower_get_array(context: Any, builder: Any, _: Any, table: Any, name: str) 
         load.set_metadata("invariant.load", builder.module.add_metadata([]))
     if template.ndim > 1 and name not in _VARIABLE_WIDTHS:
         shape[-1] = _WORD(template.shape[-1])
-    step, strides = 1 if layout.get_order(name) == "F" else -1, [_WORD(template.itemsize)]
-    for length in shape[::step][:-1]:
-        strides.append(builder.mul(strides[-1], length))
+    strides = [_WORD(template.itemsize)]
+    for length in shape[:0:-1]:
+        strides.insert(0, builder.mul(strides[0], length))
     array = context.make_array(_get_array_type(name))(context, builder)
     data = builder.inttoptr(address, array.data.type)
     context.populate_array(
-        array, data=data, shape=shape, strides=strides[::step], itemsize=strides[0], meminfo=None
+        array, data=data, shape=shape, strides=strides, itemsize=strides[-1], meminfo=None
     )
     return array._getvalue()
 

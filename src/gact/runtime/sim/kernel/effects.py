@@ -6,8 +6,8 @@ from gact.runtime.sim.kernel import disks, layout, processes, reports
 from gact.runtime.sim.kernel.events import create_event, push_event
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
 from gact.runtime.sim.kernel.links import send_copy
+from gact.runtime.sim.kernel.prefetch import load_register
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
-from gact.runtime.sim.kernel.tables import load_register
 
 
 def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, stop: int) -> None:

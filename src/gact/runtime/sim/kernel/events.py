@@ -17,6 +17,7 @@ from gact.runtime.sim.kernel.layout import (
     WORD_COUNT,
     Arrays,
 )
+from gact.runtime.sim.kernel.prefetch import prefetch_event
 
 
 def create_event(arrays: Arrays, kind: int, destination: int) -> int:
@@ -103,9 +104,7 @@ def _prefetch_next_event(arrays: Arrays) -> None:
     arrays.run[0].word = word
     if word < WORD_COUNT:
         row = word << 5 | count_trailing_zeros(arrays.occupancy[word])
-        node = arrays.events[arrays.slots[row, 0]].destination
-        prefetch_item(arrays.processes, node)
-        prefetch_item(arrays.mailboxes, node * 2 * arrays.mailboxes.shape[1])
+        prefetch_event(arrays, arrays.slots[row, 0])
 
 
 def _occupy_slot(arrays: Arrays, time_us: int) -> int:

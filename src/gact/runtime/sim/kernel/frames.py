@@ -7,7 +7,7 @@ in Python. So each frame logs the results of its calls, and no call is executed 
 from gact.arrays import IntArray
 from gact.runtime.sim.kernel import layout, processes
 from gact.runtime.sim.kernel.layout import NO_OBJECT, Arrays
-from gact.runtime.sim.kernel.tables import load_register
+from gact.runtime.sim.kernel.prefetch import load_register
 
 
 def begin_step(arrays: Arrays, is_unique: bool) -> None:

@@ -2,9 +2,10 @@
 
 from collections.abc import Sequence
 from math import prod
-from typing import Any, Literal, NamedTuple
+from typing import Any
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from gact.advisors.calls.report_layout import REPORT_WIDTH
@@ -12,6 +13,7 @@ from gact.faults import links
 
 NONE = -1
 NO_OBJECT, TIMER_OBJECT = 0, 1
+INPUT_HASH_MASK = 63
 ADDRESS_BITS = 20
 """A retained message is stored as its object id << ADDRESS_BITS | its signer."""
 
@@ -162,7 +164,8 @@ RUN = _create_dtype(
     # The event that is being handled, and how far its program got.
     "is_pending node time_us sender message signer depth call_effect_count "
     "bucket word event_us has_failed "
-    "free_page free_event_count free_report free_report_count row_count report_count memo_count "
+    "register_lines free_page free_event_count free_report free_report_count "
+    "row_count report_count memo_count "
     "max_disk_count arena_count column_count timer_count "
     "margin disk_margin arena_margin held_count "
     # The advisor: the kernel returns only for a report that can make a call due.
@@ -205,7 +208,7 @@ FRAME = _create_dtype(
 COLUMN = _create_dtype("initial table_size stride holds_messages holds_state timer")
 
 
-class Arrays(NamedTuple):
+class Arrays(Struct):
     run: NDArray[Any]  # one RUN
     processes: NDArray[Any]  # a PROCESS per address
     events: NDArray[Any]
@@ -218,6 +221,7 @@ class Arrays(NamedTuple):
     objects: NDArray[Any]  # an OBJECT per id
     columns: NDArray[Any]  # a COLUMN per register, table or routine; `timer` lists the timers
     registers: NDArray[np.int64]  # by node and column; for a table, its offset in `arena` or 0
+    register_lines: NDArray[np.int64]  # see `prefetch`
     arena: NDArray[np.int64]  # the tables: see `tables`
     constants: NDArray[np.int64]
     mailboxes: NDArray[np.int64]  # by node, rows of (hint, arrival time)
@@ -249,15 +253,10 @@ class Arrays(NamedTuple):
     exit: NDArray[np.int64]  # see `machine.Exit`
 
 
-def get_order(name: str) -> Literal["C", "F"]:
-    """A step uses few of a node's registers, and the next node's step uses the same ones."""
-    return "F" if name == "registers" else "C"
-
-
-def allocate_array(shape: Sequence[int], dtype: np.dtype[Any], name: str = "") -> NDArray[Any]:
+def allocate_array(shape: Sequence[int], dtype: np.dtype[Any]) -> NDArray[Any]:
     """Return zeros that start a cache line."""
     buffer = np.zeros(prod(shape) * dtype.itemsize + 64, np.uint8)
-    return np.ndarray(shape, dtype, buffer, -buffer.ctypes.data % 64, order=get_order(name))
+    return np.ndarray(shape, dtype, buffer, -buffer.ctypes.data % 64)
 
 
 def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> Arrays:
@@ -277,7 +276,8 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         occupancy=create_integers(WORD_COUNT),
         objects=np.zeros(1 << 10, OBJECT),
         columns=np.zeros(96, COLUMN),
-        registers=allocate_array((node_count, 96), np.dtype(np.int64), "registers"),
+        registers=create_integers(node_count, 96),
+        register_lines=create_integers(INPUT_HASH_MASK + 1),
         arena=create_integers(1),
         constants=create_integers(1 << 10),
         mailboxes=create_integers(node_count, max_hint_count, 2),

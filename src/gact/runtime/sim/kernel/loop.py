@@ -7,6 +7,7 @@ from gact.runtime.sim.kernel.effects import perform_effects
 from gact.runtime.sim.kernel.events import free_event, pop_event
 from gact.runtime.sim.kernel.intrinsics import prefetch_item
 from gact.runtime.sim.kernel.layout import NONE, Arrays
+from gact.runtime.sim.kernel.prefetch import record_register_lines
 from gact.runtime.sim.kernel.programs import link_program, read_mailbox, run_frame
 from gact.runtime.sim.kernel.propagation import find_spare_row
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
@@ -111,6 +112,7 @@ def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> i
         elif effect_count != NONE:
             perform_effects(arrays, state, effects, start, start + effect_count)
             run.is_pending = 0
+            record_register_lines(arrays)
             if run.held_count:
                 return layout.HAS_HELD_EFFECTS
         while not run.is_pending:

@@ -15,6 +15,7 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 
 MAX_EVENT_COUNT = 1 << 26
+_ARRAY_NAMES = Arrays.__struct_fields__
 _INTERNAL_REASONS = (layout.NEEDS_SPACE, layout.HAS_FAILED)
 
 Exit = list[int]
@@ -68,9 +69,9 @@ class Kernel:
         self.run = self.arrays.run[0]
         self.logged_counts = self.arrays.frames["logged_count"]
         self._entry_point = load_entry_point()
-        self._table = np.zeros((len(self.arrays), 4), np.int64)  # each array's address and shape
-        for name, array in self.arrays._asdict().items():
-            self.replace_array(name, array)
+        self._table = np.zeros((len(_ARRAY_NAMES), 4), np.int64)  # each array's address and shape
+        for name in _ARRAY_NAMES:
+            self.replace_array(name, getattr(self.arrays, name))
 
     def call(self, command: int, time_us: int = 0, first: int = 0, second: int = 0) -> Exit:
         while True:
@@ -153,14 +154,14 @@ class Kernel:
             return array
         shape = list(array.shape)
         shape[axis] = max(length, 2 * shape[axis])
-        grown = layout.allocate_array(shape, array.dtype, name)
+        grown = layout.allocate_array(shape, array.dtype)
         grown[tuple(map(slice, array.shape))] = array
         self.replace_array(name, grown)
         return grown
 
     def replace_array(self, name: str, array: NDArray[Any]) -> None:
-        self.arrays = self.arrays._replace(**{name: array})
-        self._table[Arrays._fields.index(name), : array.ndim + 1] = (
+        setattr(self.arrays, name, array)
+        self._table[_ARRAY_NAMES.index(name), : array.ndim + 1] = (
             array.ctypes.data,
             *array.shape,
         )

@@ -20,7 +20,8 @@ from gact.runtime.sim.kernel.intrinsics import (
     subtract_checked,
 )
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
-from gact.runtime.sim.kernel.tables import load_register, load_table
+from gact.runtime.sim.kernel.prefetch import load_register
+from gact.runtime.sim.kernel.tables import load_table
 
 SEEN_ONCE = -2
 _HAS_CALLED = layout.REASON_COUNT

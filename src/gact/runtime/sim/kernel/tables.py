@@ -1,4 +1,4 @@
-"""The nodes' registers and tables. A value is at `offset + index * stride` in the arena.
+"""The nodes' tables. A value is at `offset + index * stride` in the arena.
 
 A table with one value per node gets its offset at its first write, and has a stride of 1. The
 other tables of integers are interleaved, because all nodes use about the same index at a time and
@@ -8,15 +8,8 @@ A summary at the index -1 is 0 while the table is empty; then its only message's
 """
 
 from gact.runtime.sim.kernel import layout
-from gact.runtime.sim.kernel.intrinsics import prefetch_item
 from gact.runtime.sim.kernel.layout import NONE, Arrays
-
-_PREFETCH_NODE_COUNT = 24  # a broadcast reaches the nodes in about the order of their ids
-
-
-def load_register(arrays: Arrays, node: int, column: int) -> int:
-    prefetch_item(arrays.registers, column * len(arrays.registers) + node + _PREFETCH_NODE_COUNT)
-    return int(arrays.registers[node, column])
+from gact.runtime.sim.kernel.prefetch import load_register
 
 
 def load_table(arrays: Arrays, node: int, column: int, index: int) -> int:

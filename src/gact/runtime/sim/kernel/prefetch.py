@@ -1,0 +1,39 @@
+"""Hides the latency of cache misses, which are half of the kernel's time without this.
+
+A step loads a few of its node's registers, and usually the same ones as the last step with that
+input. `register_lines` has a bit per cache line of those, by a hash of the input.
+"""
+
+from gact.runtime.sim.kernel import layout
+from gact.runtime.sim.kernel.intrinsics import count_trailing_zeros, prefetch_item
+from gact.runtime.sim.kernel.layout import Arrays
+
+_LINE_COLUMN_COUNT = 8
+_LINE_COUNT = 32
+
+
+def load_register(arrays: Arrays, node: int, column: int) -> int:
+    arrays.run[0].register_lines |= 1 << (column // _LINE_COLUMN_COUNT & _LINE_COUNT - 1)
+    return int(arrays.registers[node, column])
+
+
+def record_register_lines(arrays: Arrays) -> None:
+    """Call this at the end of a step."""
+    run = arrays.run[0]
+    arrays.register_lines[run.message & layout.INPUT_HASH_MASK] = run.register_lines
+    run.register_lines = 0
+
+
+def prefetch_event(arrays: Arrays, index: int) -> None:
+    event = arrays.events[index]
+    node = event.destination
+    if node == arrays.run[0].node:
+        return
+    prefetch_item(arrays.processes, node)
+    if event.kind == layout.MESSAGE:
+        lines = arrays.register_lines[event.message & layout.INPUT_HASH_MASK]
+        while lines:
+            column = count_trailing_zeros(lines) * _LINE_COLUMN_COUNT
+            prefetch_item(arrays.registers, node * arrays.registers.shape[1] + column)
+            lines &= lines - 1
+        prefetch_item(arrays.mailboxes, node * 2 * arrays.mailboxes.shape[1])
