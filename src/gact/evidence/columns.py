@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from gact.arrays import ByteArray, IntArray
-from gact.evidence.compiled import kernels
+from gact.evidence.compiled import PREDICTOR_WIDTH, kernels
 from gact.evidence.entries import (
     ENTRY_TYPES,
     TAGS,
@@ -16,7 +16,6 @@ from gact.evidence.entries import (
     Observation,
     RecordedOutcome,
 )
-from gact.evidence.kernels import PREDICTOR_WIDTH
 from gact.evidence.planes import pack_integers, unpack_integers
 from gact.evidence.segment import Segment
 from gact.evidence.spans import StoredSpans, extract_spans, restore_spans

@@ -1,15 +1,15 @@
 """The loops over a segment's records. `gact.evidence.compiled` has them as object code."""
 
 from gact.arrays import ByteArray, IntArray
+from gact.evidence.compiled import CANDIDATE_COUNT, PREDICTOR_WIDTH
+from gact.native.memory import get_address, prefetch_memory
 
 # The tags of `gact.evidence.entries`, which the stored format fixes.
 _DELIVERY, _ARRIVAL, _OBSERVATION, _OUTCOME, _COMMIT = range(5)
 _NODE_MASK = 0xFFFFFFFF
-CANDIDATE_COUNT = 8
 _RELATIVE_COUNT = 2  # of the candidates
 _CLUSTER_WIDTH_US = 1024
 _SWITCH_GAIN_BITS = 3
-PREDICTOR_WIDTH = CANDIDATE_COUNT + 2  # then the last choice, and the number of replacements
 
 
 def list_used_entries(records: IntArray, row_count: int, counts: IntArray, used: IntArray) -> int:
@@ -50,6 +50,8 @@ def sort_records(
         target = next_rows[word & _NODE_MASK]
         next_rows[word & _NODE_MASK] = target + 1
         indexes[target], values[target] = word >> 32, records[2 * row + 1]
+        prefetch_memory(get_address(indexes) + 8 * target + 128)
+        prefetch_memory(get_address(values) + 8 * target + 128)
     return 0
 
 

@@ -2,7 +2,8 @@
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import islice
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -13,7 +14,7 @@ from gact.core.environment import NEVER
 from gact.load import offer_row
 from gact.load.arrivals import RequestSchedule
 from gact.load.window import Window
-from gact.load.workload import Workload
+from gact.load.workload import CommandChunk, Workload
 from gact.native.loader import KernelModule
 from gact.state import head_row, request_row
 from gact.state.requests import RequestTable
@@ -22,6 +23,10 @@ if TYPE_CHECKING:
     from gact.load import offer_kernels as kernels
 else:
     kernels = KernelModule("gact.load.offer_kernels")
+
+# The first of a batch takes three times as long as the others, whose code and tables are cached.
+_SCHEDULE_BATCH_COUNT = 16
+_CHUNK_BATCH_COUNT = 4
 
 
 class Waits(Struct, frozen=True):
@@ -36,11 +41,18 @@ ExpiryHandler = Callable[[int, int, int, int, Waits], None]
 """Takes the time, a session, its next sequence, the next offered request, and what has expired."""
 
 
+def _read_ahead(schedules: Iterator[RequestSchedule]) -> Iterator[RequestSchedule]:
+    while batch := list(islice(schedules, _SCHEDULE_BATCH_COUNT)):
+        yield from batch
+
+
 class _Schedules:
-    """One session's schedules from the current chunk's on. Only a backlog loads later ones."""
+    """One session's schedules from the current chunk's on."""
 
     def __init__(self, workload: Workload, session: int) -> None:
-        self._iterator = workload.iterate_schedules(session)
+        self._iterator = _read_ahead(workload.iterate_schedules(session))
+        self._chunks: deque[tuple[RequestSchedule, CommandChunk]] = deque()
+        self._workload = workload
         # Each with the sum of the scheduled times of the commands in those before it here.
         self.items: deque[tuple[RequestSchedule, int]] = deque()
 
@@ -50,6 +62,18 @@ class _Schedules:
             total_us = self._sum_commands(-1, len(self.items[-1][0].due_us))[1] if self.items else 0
             self.items.append((schedule, total_us))
         return schedule is not None
+
+    def take_chunk(self) -> CommandChunk:
+        """Return the chunk of the first schedule."""
+        items, chunks = self.items, self._chunks
+        while chunks and chunks[0][0] is not items[0][0]:
+            chunks.popleft()
+        if not chunks:
+            while len(items) < _CHUNK_BATCH_COUNT and self.load_schedule():
+                pass
+            for schedule, _ in islice(items, _CHUNK_BATCH_COUNT):
+                chunks.append((schedule, self._workload.build_chunk(schedule)))
+        return chunks.popleft()[1]
 
     def measure_waits(self, position: int, end_us: int, now_us: int) -> tuple[Waits, int, int]:
         """Measure the requests from `position` that are due before `end_us`.
@@ -76,7 +100,7 @@ class _Schedules:
 
 
 class Offers:
-    """It holds the commands of one chunk per session, however long the backlog is."""
+    """It holds the commands of a few chunks per session, however long the backlog is."""
 
     def __init__(
         self,
@@ -87,7 +111,6 @@ class Offers:
     ) -> None:
         self.next_due_us = NEVER  # among the sessions whose window is not full
         self.blocked_count = 0  # of the sessions with a due request and a full window
-        self._workload = workload
         self._timeout_us = timeout_us
         self._on_expiry = on_expiry
         self._schedules = [_Schedules(workload, session) for session in range(len(windows))]
@@ -157,6 +180,6 @@ class Offers:
     def _open_chunk(self, session: int, position: int) -> None:
         schedules, address, count = self._schedules[session], 0, 0
         if schedules.items or schedules.load_schedule():
-            chunk = self._chunks[session] = self._workload.build_chunk(schedules.items[0][0])
+            chunk = self._chunks[session] = schedules.take_chunk()
             address, count = chunk.address, len(chunk.rows)
         self._cursors[session, : offer_row.COUNT + 1] = address, position, count

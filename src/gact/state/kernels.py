@@ -14,10 +14,12 @@ from gact.native.memory import (
 from gact.state import request_row
 from gact.state.commands import NO_VALUE
 from gact.state.kernel_support import load_uint8, load_uint16, load_uint32
+from gact.state.key_row import KEY_LENGTH_BITS, KEY_RANGE, TAG, VALUE_LENGTH, VALUE_LOCATION, WIDTH
 
 _Slots = NDArray[np.int32]
 
 _CHUNK_BYTES = 1 << 20
+_KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1
 _PREFETCH_DISTANCE = 12
 _MIXING_MULTIPLIER = 0x2545F4914F6CDD1D
 
@@ -76,7 +78,7 @@ def resolve_ids(
             prefetch_memory(get_address(slots) + 4 * (tag & slot_mask))
             address, total_count = address + length, total_count + 1
     for position in range(total_count):
-        prefetch_memory(get_address(entries) + 16 * slots[ids[position] & slot_mask])
+        prefetch_memory(get_address(entries) + 8 * WIDTH * slots[ids[position] & slot_mask])
     position, stored_address = 0, get_address(stored_keys)
     for request in range(request_count):
         row = request * request_row.WIDTH
@@ -86,19 +88,21 @@ def resolve_ids(
             tag, length = ids[position], load_uint16(lengths, index)
             slot = tag & slot_mask
             while slots[slot]:
-                entry = 2 * slots[slot]
-                start = entries[entry - 1]
+                entry = WIDTH * slots[slot]
+                start = (entries[entry + KEY_RANGE] >> KEY_LENGTH_BITS) - length
                 if (
-                    entries[entry] == tag
-                    and entries[entry + 1] - start == length
+                    entries[entry + TAG] == tag
+                    and entries[entry + KEY_RANGE] & _KEY_LENGTH_MASK == length
                     and (length <= 8 or _are_equal(address, stored_address + start, length))
                 ):
                     break
                 slot = _compute_next_slot(slot, tag, seed, slot_mask)
             if slots[slot] == 0 and load_uint32(value_lengths, index) != NO_VALUE:
-                start = entries[2 * id_count - 1]
+                entry = WIDTH * id_count
+                start = entries[entry - WIDTH + KEY_RANGE] >> KEY_LENGTH_BITS
                 copy_memory(stored_address + start, address, length)
-                entries[2 * id_count], entries[2 * id_count + 1] = tag, start + length
+                entries[entry + TAG] = tag
+                entries[entry + KEY_RANGE] = start + length << KEY_LENGTH_BITS | length
                 slots[slot] = id_count
                 id_count += 1
             ids[position] = slots[slot]
@@ -108,7 +112,7 @@ def resolve_ids(
 
 def fill_slots(slots: _Slots, slot_mask: int, seed: int, entries: IntArray, id_count: int) -> int:
     for key_id in range(1, id_count):
-        tag = entries[2 * key_id]
+        tag = entries[WIDTH * key_id + TAG]
         slot = tag & slot_mask
         while slots[slot]:
             slot = _compute_next_slot(slot, tag, seed, slot_mask)
@@ -133,7 +137,6 @@ def _copy_value(target: int, location: int, start: int, end: int, chunks: Int64C
 def apply_commands(
     entries: IntArray,
     ids: IntArray,
-    total_count: int,
     requests: IntArray,
     request_count: int,
     max_result_bytes: int,
@@ -145,8 +148,6 @@ def apply_commands(
 
     A request's `request_results` are the counts of its gets, its results and their bytes.
     """
-    for position in range(total_count):
-        prefetch_memory(get_address(entries) + 16 * ids[position])
     position = result_count = free_bytes = 0
     for request in range(request_count):
         row = request * request_row.WIDTH
@@ -157,16 +158,16 @@ def apply_commands(
         address = requests[row + request_row.VALUES]
         first_count, get_count, result_bytes = result_count, 0, 0
         for index in range(requests[row + request_row.COMMAND_COUNT]):
-            entry, length = 2 * ids[position], load_uint32(lengths, index)
+            entry, length = WIDTH * ids[position], load_uint32(lengths, index)
             position += 1
             if length != NO_VALUE:
-                entries[entry], entries[entry + 1] = address, length
+                entries[entry + VALUE_LOCATION], entries[entry + VALUE_LENGTH] = address, length
                 address += length
                 continue
-            length, get_count = entries[entry + 1], get_count + 1
+            length, get_count = entries[entry + VALUE_LENGTH], get_count + 1
             if length <= free_bytes:
                 result_lengths[result_count] = length if entry else NO_VALUE
-                result_locations[result_count] = entries[entry]
+                result_locations[result_count] = entries[entry + VALUE_LOCATION]
                 result_count, result_bytes = result_count + 1, result_bytes + length
             free_bytes -= length
         request_results[3 * request] = get_count
@@ -213,15 +214,17 @@ def export_chunk(
     key_id, start, column_offset, size_bytes = cursor[0], cursor[1], cursor[2], 0
     while key_id < id_count:
         if key_id + _PREFETCH_DISTANCE < id_count:
-            prefetch_memory(max(entries[2 * (key_id + _PREFETCH_DISTANCE)], get_address(cursor)))
-        length = entries[2 * key_id + 1]
+            location = entries[WIDTH * (key_id + _PREFETCH_DISTANCE) + VALUE_LOCATION]
+            prefetch_memory(max(location, get_address(cursor)))
+        entry = WIDTH * key_id
+        location, length = entries[entry + VALUE_LOCATION], entries[entry + VALUE_LENGTH]
         end = min(length, start + _CHUNK_BYTES - size_bytes)
-        _copy_value(get_address(output) + size_bytes, entries[2 * key_id], start, end, chunks)
+        _copy_value(get_address(output) + size_bytes, location, start, end, chunks)
         size_bytes += end - start
         if end < length:
             start = end
             break
-        entries[2 * key_id] = -column_offset
+        entries[entry + VALUE_LOCATION] = -column_offset
         key_id, start, column_offset = key_id + 1, 0, column_offset + length
     cursor[0], cursor[1], cursor[2] = key_id, start, column_offset
     return size_bytes

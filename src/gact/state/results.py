@@ -1,7 +1,8 @@
 """Read results as tables. An entry holds the results of one session's gets in one block."""
 
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -95,10 +96,12 @@ class ResultWindow(Struct, frozen=True, array_like=True, gc=False):
     size_bytes: int = 0  # of the entries' lengths and values
 
 
-def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, bytes, bytes, bytes]]:
+def iterate_entries(
+    table: ResultTable, wrap_column: Callable[[bytes], Any] = bytes
+) -> Iterator[tuple[int, ResultEntry, bytes, bytes, bytes]]:
     """Yield each entry after its session, and with its DIGEST, PREVIOUS_CHAIN and CHAIN."""
     counts = struct.unpack(f"<{len(table.read_counts) >> 2}I", table.read_counts)
-    lengths, values = table.value_lengths, bytes(table.values)
+    lengths, values = wrap_column(table.value_lengths), wrap_column(bytes(table.values))
     count_end = length_end = value_end = 0
     for row in _ROW.iter_unpack(table.rows):
         session, first, last, _, request_count, result_count, value_bytes, request_digest = row[:8]
@@ -114,12 +117,12 @@ def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, byte
 
 
 def export_windows(tables: Sequence[ResultTable], session_count: int) -> tuple[ResultWindow, ...]:
-    """`tables` are in the order of their blocks."""
+    """`tables` are in the order of their blocks. The entries have views of their columns."""
     sessions: list[list[tuple[int, ResultEntry, bytes, bytes, bytes]]] = [
         [] for _ in range(session_count)
     ]
     for table in tables:
-        for item in iterate_entries(table):
+        for item in iterate_entries(table, memoryview):
             sessions[item[0]].append(item)
     windows = [ResultWindow()] * session_count
     for session, items in enumerate(sessions):

@@ -5,8 +5,8 @@ import struct
 import numpy as np
 from msgspec import Struct
 
-from gact.arrays import IntArray, reserve_capacity
-from gact.state import request_row
+from gact.arrays import IntArray
+from gact.state import key_row, request_row
 from gact.state.compiled import kernels
 from gact.state.key_index import KeyIndex
 from gact.state.requests import RequestTable
@@ -30,15 +30,11 @@ class Table:
 
     def __init__(self, columns: Columns | None = None) -> None:
         self._index = KeyIndex()
-        # By id: a location and a length. A positive location is an address in `_payloads`; any
-        # other is the negated offset in the value column that `_chunks` hold.
-        self._entries: IntArray = np.zeros(2, np.int64)
         if columns is not None:
             ids = self._index.resolve_ids(_describe_keys(columns))
             lengths = np.frombuffer(columns.value_lengths, "<u4").astype(np.int64)
-            self._entries = np.zeros(2 * self._index.id_count, np.int64)
-            self._entries[0::2][ids] = lengths - lengths.cumsum()
-            self._entries[1::2][ids] = lengths
+            self._index.get_column(key_row.VALUE_LOCATION)[ids] = lengths - lengths.cumsum()
+            self._index.get_column(key_row.VALUE_LENGTH)[ids] = lengths
         self._replace_chunks(columns.value_chunks if columns else ())
 
     def apply_requests(self, requests: RequestTable, max_result_bytes: int) -> Reads:
@@ -49,10 +45,9 @@ class Table:
         self._payloads.append(requests)
         rows = requests.rows
         ids = self._index.resolve_ids(requests)
-        entries = self._entries = reserve_capacity(self._entries, 2 * self._index.id_count)
         request_results = np.empty((len(rows), 3), np.int64)
         lengths, locations = np.empty(len(ids), np.uint32), np.empty(len(ids), np.int64)
-        block = entries, ids, len(ids), rows, len(rows), max_result_bytes
+        block = self._index.rows, ids, rows, len(rows), max_result_bytes
         count = kernels.apply_commands(*block, request_results, lengths, locations)
         values = np.empty(kernels.measure_results(lengths, count), np.uint8)
         kernels.copy_results(self._addresses, lengths, locations, count, values)
@@ -60,12 +55,12 @@ class Table:
 
     def export_columns(self) -> Columns:
         """Return one put per key, in the order of their first puts, and release the requests."""
-        id_count, entries = self._index.id_count, self._entries
-        lengths = entries[3 : 2 * id_count : 2].astype("<u4")
+        id_count, rows = self._index.id_count, self._index.rows
+        lengths = self._index.get_column(key_row.VALUE_LENGTH)[1:].astype("<u4")
         output = np.empty(min(int(lengths.sum()), CHUNK_BYTES), np.uint8)
         chunks, cursor = [], np.array([1, 0, 0], np.int64)
         while cursor[0] < id_count:
-            if size := kernels.export_chunk(entries, id_count, self._addresses, output, cursor):
+            if size := kernels.export_chunk(rows, id_count, self._addresses, output, cursor):
                 chunks.append(output[:size].tobytes())
         self._replace_chunks(tuple(chunks))
         key_lengths, keys = self._index.export_keys()

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
+from gact.arrays import IntArray
 from gact.crypto.hashing import hash_fields
 from gact.evidence.columns import encode_segment
 from gact.evidence.compiled import kernels
@@ -40,6 +41,7 @@ class ArchiveRecorder(Recorder):
         self._node_hashers = [blake3() for _ in range(node_count)]
         self._evaluation_counts = np.zeros(node_count, np.int64)
         self._record_count = 0
+        self._parts: list[IntArray] = []  # they precede `_records`, whose growth would copy them
         self._encodings: dict[int, bytes] = {}  # by entry index, in the journal's format version
 
     def record_encoded(self, node: int, entries: list[bytes], records: bytes) -> None:
@@ -53,7 +55,7 @@ class ArchiveRecorder(Recorder):
             self._records += RECORD.pack(node, index, value)
 
     def flush(self) -> None:
-        if not self._records:
+        if not self._records and not self._parts:
             return
         segment = self._build_segment()
         ends = segment.find_rows(Observation).searchsorted(segment.row_ends)
@@ -73,14 +75,24 @@ class ArchiveRecorder(Recorder):
             file_digests={self._path.name: self._writer.digest.hex()},
         )
 
+    def _append_records(self, rows: IntArray) -> None:
+        if self._records:
+            self._parts.append(np.frombuffer(self._records, np.int64).reshape(-1, 2).copy())
+            self._records.clear()
+        if len(rows):
+            self._parts.append(rows.copy())
+
     def _build_segment(self) -> Segment:
-        records = np.frombuffer(self._records, np.int64)
-        row_count, node_count = len(records) // 2, len(self._node_hashers)
+        parts = [*self._parts, np.frombuffer(self._records, np.int64).reshape(-1, 2)]
+        node_count, self._parts = len(self._node_hashers), []
         row_counts = np.zeros(node_count, np.int64)
-        if (node := kernels.count_node_records(records, row_count, row_counts, node_count)) >= 0:
-            raise ValueError(f"a record's node is {node}, expected one below {node_count}")
-        indexes, values = np.empty((2, row_count), np.int64)
-        kernels.sort_records(records, row_count, row_counts.cumsum() - row_counts, indexes, values)
+        for part in parts:
+            if (node := kernels.count_node_records(part, len(part), row_counts, node_count)) >= 0:
+                raise ValueError(f"a record's node is {node}, expected one below {node_count}")
+        indexes, values = np.empty((2, row_counts.sum()), np.int64)
+        next_rows = row_counts.cumsum() - row_counts
+        for part in parts:
+            kernels.sort_records(part, len(part), next_rows, indexes, values)
         return Segment(self._entries, row_counts, indexes, values, self._evaluation_counts)
 
     def _hash_records(self, segment: Segment) -> None:

@@ -91,8 +91,11 @@ class Recorder(ABC):
         new_indexes = np.empty_like(counts)
         new_indexes[used_indexes] = np.fromiter(map(self._intern_entry, used), np.int64)
         kernels.replace_indexes(rows, len(rows), new_indexes)
-        self._records += rows.data
+        self._append_records(rows)
         self._count_decisions(int(counts[used_indexes[is_observation]].sum()))
+
+    def _append_records(self, rows: IntArray) -> None:
+        self._records += rows.data
 
     def _count_decisions(self, count: int) -> None:
         self._decision_count += count
