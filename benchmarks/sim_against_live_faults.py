@@ -1,8 +1,9 @@
 """Compares the runtimes under each fault kind and Byzantine behavior, on f nodes and on all.
 
-A case agrees if the simulator's verdict is that of a live run, and if each of its figures is within
-the tolerance of the live runs' median or within their range. A case that does not agree gets
-another live run, up to three. The cases and tolerances were fixed before any result was seen.
+A case agrees if the verdicts are equal, and if the simulator's mean of each figure is within the
+tolerance of the live mean. Both means are over the same replicates, because a single run's figures
+depend on chance (journal/simulator-exactness.md). The cases and tolerances were fixed before any
+result was seen. Each run's figures go to standard error.
 """
 
 import argparse
@@ -11,7 +12,9 @@ import statistics
 import sys
 import tempfile
 from collections import defaultdict
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import get_args
 
@@ -25,7 +28,8 @@ from gact.spec.faults import Behavior, FaultKind
 from gact.spec.loading import build_experiment
 
 NODE_COUNT = 7
-MAX_LIVE_RUN_COUNT = 3
+REPLICATE_COUNT = 8
+RUNTIMES = ("live", "sim")
 # By figure: the absolute tolerance, and the relative one.
 TOLERANCES = {
     "Advised share": (0.1, 0),
@@ -80,48 +84,42 @@ def measure_call_delay_ms(run_directory):
     return statistics.quantiles(delays_ms, n=20, method="inclusive")[-1]
 
 
-def run_case(tables, runtime, output_directory, has_control=True):
+def run_case(output_directory, job):
     """Return the verdict and the figures. A time that never ended is infinite."""
-    spec = build_experiment(COMMON_TABLES | tables)
-    verdict = run_experiment(spec, output_directory, runtime, control=has_control)
+    replicate, runtime, name = job
+    spec = build_experiment(COMMON_TABLES | dict(list_cases())[name] | {"replicate": replicate})
+    directory = output_directory / name / f"{runtime}-{replicate}"
+    # A verdict can take ten runs, so only the first replicate has one.
+    verdict = run_experiment(spec, directory, runtime, control=replicate == 0)
     recovery_times_ms = [
         recovery.catch_up_ms if recovery.has_caught_up else math.inf
         for recovery in verdict.recoveries["advised"]
     ]
-    return describe_verdict(verdict), (
+    figures = (
         verdict.advised.advised_mode_fraction,
-        measure_call_delay_ms(output_directory / "advised"),
+        measure_call_delay_ms(directory / "advised"),
         verdict.advised.latency_mean_ms or math.inf,
         statistics.fmean(recovery_times_ms or [0]),
     )
+    print(name, runtime, replicate, *figures, describe_verdict(verdict), file=sys.stderr)
+    return describe_verdict(verdict), figures
 
 
-def is_within_tolerance(actual, live_values, absolute, relative):
-    median = statistics.median(live_values)
-    is_near = math.isfinite(median) and abs(actual - median) <= absolute + relative * median
-    return is_near or min(live_values) <= actual <= max(live_values)
-
-
-def compare_runtimes(output_directory, case):
-    """Return one table row, and whether the runtimes agree."""
-    name, tables = case
-    verdict, figures = run_case(tables, "sim", output_directory / name / "sim")
-    live_verdicts, live_figures, do_agree = [], [], False
-    while not do_agree and len(live_figures) < MAX_LIVE_RUN_COUNT:
-        directory = output_directory / name / f"live-{len(live_figures)}"
-        has_control = verdict not in live_verdicts  # a verdict can take ten runs, and figures one
-        live_verdict, values = run_case(tables, "live", directory, has_control)
-        live_verdicts += [live_verdict] * has_control
-        live_figures.append(values)
-        columns = list(zip(figures, zip(*live_figures, strict=True), strict=True))
-        do_agree = verdict in live_verdicts and all(
-            is_within_tolerance(*column, *tolerance)
-            for column, tolerance in zip(columns, TOLERANCES.values(), strict=True)
+def compare_runtimes(name, results):
+    """Print one table row, and return whether the runtimes agree."""
+    verdicts = dict.fromkeys(results[0, runtime, name][0] for runtime in RUNTIMES)
+    cells, do_agree = [name, " / ".join(verdicts)], len(verdicts) == 1
+    for column, (absolute, relative) in enumerate(TOLERANCES.values()):
+        live, sim = (
+            statistics.fmean(
+                results[replicate, runtime, name][1][column] for replicate in range(REPLICATE_COUNT)
+            )
+            for runtime in RUNTIMES
         )
-    cells = [name, " / ".join(dict.fromkeys([*live_verdicts, verdict]))]
-    for actual, live_values in columns:
-        cells.append(f"{', '.join(f'{value:.4g}' for value in live_values)} / {actual:.4g}")
-    return "| " + " | ".join([*cells, "yes" if do_agree else "no"]) + " |", do_agree
+        do_agree &= live == sim or abs(sim - live) <= absolute + relative * live < math.inf
+        cells.append(f"{live:.4g} / {sim:.4g}")
+    print("|", " | ".join([*cells, "yes" if do_agree else "no"]), "|")
+    return do_agree
 
 
 def main():
@@ -129,22 +127,19 @@ def main():
     parser.add_argument(
         "--match", nargs="*", default=[""], help="run the cases with these prefixes"
     )
-    parser.add_argument("--workers", type=int, default=1, help="each needs half an idle core")
+    parser.add_argument("--workers", type=int, default=1, help="each needs one or two idle cores")
     parser.add_argument("--output", type=Path, help="keep the results in this directory")
     options = parser.parse_args()
-    cases = [case for case in list_cases() if case[0].startswith(tuple(options.match))]
-    titles = ["Case (live / sim)", "Safety, liveness, recovery", *TOLERANCES, "Agree"]
-    print("|", " | ".join(titles), "|\n" + "|---" * len(titles) + "|", flush=True)
-    agreeing_count = 0
+    names = [name for name, _ in list_cases() if name.startswith(tuple(options.match))]
+    jobs = list(product(range(REPLICATE_COUNT), RUNTIMES, names))
     with tempfile.TemporaryDirectory() as directory, ProcessPoolExecutor(options.workers) as pool:
-        output_directory = options.output or Path(directory)
-        futures = [pool.submit(compare_runtimes, output_directory, case) for case in cases]
-        for future in as_completed(futures):
-            row, do_agree = future.result()
-            print(row, flush=True)
-            agreeing_count += do_agree
-    print(f"{agreeing_count} of {len(cases)} cases agree")
-    sys.exit(0 if 0 < agreeing_count == len(cases) else 1)
+        run_job = partial(run_case, options.output or Path(directory))
+        results = dict(zip(jobs, pool.map(run_job, jobs), strict=True))
+    titles = ["Case (live / sim)", "Safety, liveness, recovery", *TOLERANCES, "Agree"]
+    print("|", " | ".join(titles), "|\n" + "|---" * len(titles) + "|")
+    agreeing_count = sum(compare_runtimes(name, results) for name in names)
+    print(f"{agreeing_count} of {len(names)} cases agree")
+    sys.exit(0 if 0 < agreeing_count == len(names) else 1)
 
 
 if __name__ == "__main__":
