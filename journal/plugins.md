@@ -29,6 +29,20 @@ One arm with the four example plug-ins, against one without, side by side at 0.1
 1.15 in `withheld-data` at 450 nodes, and 0.95 in `bursts` at 1,000. These are single runs on a busy machine. The example baseline
 keeps eight samples instead of a moving mean, so that nodes' states merge again.
 
+With the longest round as a plain fact and the rules checked again, at ad0ef93, two arms in turns on one core, one run each:
+
+| Scenario, with `good` | Nodes | CPU ms per round without | With | Ratio |
+|---|---|---|---|---|
+| `steady` | 450 | 12.37 | 12.48 | 1.01 |
+| `withheld-data` | 450 | 16.29 | 16.47 | 1.01 |
+| `region-outages` | 450 | 12.70 | 13.59 | 1.07 |
+| `bursts` | 1,000 | 21.68 | 23.96 | 1.11 |
+| `steady` on `wan` with 30 ms of jitter and 0.2% loss | 1,000 | 22.49 | 25.44 | 1.13 |
+| The same without loss, at 500 commands a second | 100 | 7.15 | 8.13 | 1.14 |
+| `steady` at 500 commands a second | 7 | 5.19 | 5.27 | 1.02 |
+
+The first checker of rules built a tuple for each evaluation, and cost 0.9 ms a round at 450 nodes. With one integer key it costs about 0.1.
+
 ## The built-in rules and baseline
 
 At first they had interfaces of their own, because the rule on the timeout compares a local integer, and a plain value would split

@@ -59,16 +59,9 @@ class BuiltinBaseline(Struct, frozen=True):
             window = advance_window(self.window, window, facts.round_sample, timeout_ms)
         age = state.window_age if window is state.window else 0
         is_first_round = facts.round % VIEW_ROUND_COUNT == 1
-        view, failure_count, delay_exponent = (
-            ViewProgress(),
-            state.failure_count,
-            state.delay_exponent,
-        )
-        if (
-            facts.has_committed
-            and facts.trigger != "tc"
-            and self._has_slack(exponent, window, facts)
-        ):
+        failure_count, delay_exponent = state.failure_count, state.delay_exponent
+        view, is_progress = ViewProgress(), facts.has_committed and facts.trigger != "tc"
+        if is_progress and self._has_slack(exponent, window, facts):
             exponent -= 1
         if facts.trigger == "tc":
             age = min(age + 1, _MAX_WINDOW_AGE)
