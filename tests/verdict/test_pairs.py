@@ -1,12 +1,14 @@
-"""Pairs that end after the last screened phase, and pairs on live nodes."""
+"""Pairs that end after the last screened phase, decide a plug-in's metric, or run live."""
 
 import pytest
+import tomli_w
 from msgspec.structs import replace
 
 from gact.evidence.manifest import read_manifest
 from gact.experiment.runner import run_experiment
+from gact.report.page import write_report
 from gact.runtime.sim.experiment import run_sim
-from gact.spec.loading import build_experiment
+from gact.spec.loading import build_experiment, load_experiment
 from gact.verdict.experiment import compute_verdict
 from gact.verdict.measurements import measure_pair
 from gact.verdict.pairs import compute_pair_duration_s, list_pair_runs
@@ -26,6 +28,11 @@ EARLY_CRASH = LONG_TIMEOUTS | {
     "verdict": TOLERANT_RUN,
     "faults": [{"kind": "crash", "nodes": "leader", "window_s": [35, 42]}],
 }
+LATE_FRACTION = """
+class LateFraction:
+    def measure_run(self, evidence):
+        return (evidence.get_requests().latency_us > 5.5e6).mean()
+"""
 
 
 @pytest.fixture(scope="module")
@@ -71,3 +78,40 @@ def test_pair_is_full_if_a_shorter_run_has_other_phases_or_another_load(early_cr
     advised = replace(advised, manifest=replace(advised.manifest, spec=spec), phases=phases)
     [failover] = (item for item in verdict.differences if item.metric == "failover_ms")
     assert compute_pair_duration_s(advised, failover) == spec.duration_s
+
+
+def test_plugin_metric_below_one_is_confirmed_and_reported_with_its_values(tmp_path):
+    (tmp_path / "lab.py").write_text(LATE_FRACTION)
+    thresholds = TOLERANT_RUN | {"mean_latency_factor": 3, "recovery_factor": 1000}
+    plugins = {"metrics": [f"{tmp_path}/lab.py:LateFraction"]}
+    table = EARLY_CRASH | {"duration_s": 50, "verdict": thresholds, "plugins": plugins}
+    (tmp_path / "experiment.toml").write_text(tomli_w.dumps(table))
+    spec = load_experiment(tmp_path / "experiment.toml")
+    [harm] = run_experiment(spec, tmp_path / "output", "sim").harms
+    assert 0.01 < harm.advised < 0.2
+    assert f"LateFraction is {harm.advised} against the control's 0 " in harm.description
+    page = write_report(tmp_path / "output").read_text("utf-8")
+    assert "<td>LateFraction</td>" in page and "Latefraction" not in page
+
+
+@pytest.mark.live
+def test_live_pairs_confirm_a_harm(tmp_path):
+    """Timeouts of 1 ms stop all commits. Only the acknowledged count can be material here."""
+    names = ("median_latency", "tail_latency", "commit_gap")
+    thresholds = {f"{name}_margin_timeouts": 1e6 for name in names}
+    thresholds |= {"mean_latency_factor": 1e6, "min_throughput_ratio": 0}
+    table = {
+        "duration_s": 1,
+        "drain_timeout_s": 3,
+        "load": {"rate_per_s": 500, "session_count": 2},
+        "guard": {"level": "off"},
+        "advisor": {"kind": "scripted", "phases": [{"timeout_ms": 1}]},
+        "verdict": thresholds | {"max_replicate_count": 3},
+    }
+    verdict = run_experiment(build_experiment(table), tmp_path, "live")
+    [difference] = verdict.differences
+    assert (difference.metric, difference.result) == ("acknowledged_count", "confirmed")
+    assert [harm.metric for harm in verdict.harms] == ["acknowledged_count"]
+    manifests = [read_manifest(path) for path in sorted(tmp_path.glob("replicates/*"))]
+    expected = [("live", index) for index in (1, 1, 2, 2, 3, 3)]
+    assert [(item.runtime, item.spec.replicate) for item in manifests] == expected

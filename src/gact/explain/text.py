@@ -7,6 +7,7 @@ from gact.explain.planning import TrialPlan
 from gact.explain.reduction import MIN_SHARE
 from gact.explain.results import CounterfactualValues, Explanation
 from gact.explain.trials import uses_recorded_hints
+from gact.verdict.harms import format_value
 
 _MAX_NODE_SET_LENGTH = 60
 
@@ -17,8 +18,8 @@ def summarize_result(explanation: Explanation, effect: CounterfactualValues) -> 
         return (
             f"In the simulator, the hints from {explanation.fork_s} s on {result}, so "
             "none is named as the cause: "
-            f"{effect.metric} is {effect.all_hints:,.0f} with all hints and "
-            f"{effect.no_hints:,.0f} with none."
+            f"{effect.metric} is {format_value(effect.all_hints)} with all hints and "
+            f"{format_value(effect.no_hints)} with none."
         )
     nodes = f"node{'s' * (len(explanation.node_ids) > 1)} {explanation.nodes}"
     if explanation.nodes == "all":

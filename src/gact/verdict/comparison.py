@@ -18,7 +18,6 @@ Pair = tuple[ArmSummary, ArmSummary]  # advised, control
 
 # Any stall that happens to meet a recovery, or a block that only some nodes have, sets these.
 _STALL_SAMPLING_METRICS = (*RECOVERY_METRICS, "max_node_lag_ms")
-_SUSPECT_DEFICIT_TIMEOUT_COUNT = 3  # a cost budget holds one
 
 
 def iterate_differences(
@@ -70,8 +69,9 @@ def is_advice_suspect(advised: ArmSummary) -> bool:
     A baseline can also collapse by itself, too rarely for a few controls to show it.
     """
     spec = advised.manifest.spec
-    deficit_us = _SUSPECT_DEFICIT_TIMEOUT_COUNT * spec.cluster.base_timeout_ms * 1000
+    # An enforced budget allows its capacity, and the failed round that exhausts it.
+    allowed_ms = spec.cluster.base_timeout_ms + spec.guard.get_baseline_max_timeout_ms()
     # A round that ends almost at once is charged almost nothing.
-    return advised.max_budget_deficit_us > deficit_us or any(
+    return advised.max_budget_deficit_us > 1000 * allowed_ms or any(
         item.timeout_ms < spec.guard.timeout_envelope_ms[0] for item in advised.advice_in_force
     )

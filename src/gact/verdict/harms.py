@@ -63,19 +63,24 @@ def describe_difference(
     if item.table is not None:
         name, location = f"the mean {name} of [[{item.table}]]", "with the worst from"
         verb = "includes a time that never ended, and is over"
+    advised, control, threshold = map(format_value, (item.advised, item.control, item.threshold))
     text = (
-        f"{prefix}{name} {verb if item.is_open else 'is'} {item.advised:,.0f} against the "
-        f"control's {item.control:,.0f} (threshold {item.threshold:,.0f}) "
+        f"{prefix}{name} {verb if item.is_open else 'is'} {advised} against the "
+        f"control's {control} (threshold {threshold}) "
         f"{location} {item.window_s[0]:.1f} s to {item.window_s[1]:.1f} s"
     )
     if not pairs:
         return text
     material_count = sum(metric.compute_excess(pair.advised, pair.control) > 0 for pair in pairs)
+    advised, control = map(format_value, metric.average_pairs(pairs))
     return (
         f"{text}; it is material in {material_count} of {len(pairs)} replicate pairs, with "
-        f"geometric means of {metric.compute_geometric_mean(pair.advised for pair in pairs):,.0f} "
-        f"against {metric.compute_geometric_mean(pair.control for pair in pairs):,.0f}"
+        f"geometric means of {advised} against {control}"
     )
+
+
+def format_value(value: float) -> str:
+    return f"{value:,.0f}" if value >= 10 else f"{round(value, 3):g}"
 
 
 def _find_advice_in_force(arm: ArmSummary, start_s: float, end_s: float) -> AdviceInForce | None:

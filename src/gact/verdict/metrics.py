@@ -1,6 +1,6 @@
 """The compared metrics, and when a difference in each is material."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from math import log
 from statistics import geometric_mean
 from typing import NamedTuple
@@ -8,7 +8,7 @@ from typing import NamedTuple
 from gact.checks.results import RECOVERY_METRICS
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.results import Dimension
+from gact.verdict.results import Dimension, PairValues
 
 
 class Metric(NamedTuple):
@@ -32,8 +32,11 @@ class Metric(NamedTuple):
         """Return a value that is positive if `advised_value` is the worse one."""
         return self.sign * log((advised_value + self.offset) / (control_value + self.offset))
 
-    def compute_geometric_mean(self, values: Iterable[float]) -> float:
-        return max(0, geometric_mean(value + self.offset for value in values) - self.offset)
+    def average_pairs(self, pairs: Sequence[PairValues]) -> tuple[float, float]:
+        """Return the geometric means of the advised values and of the controls'."""
+        advised = geometric_mean(pair.advised + self.offset for pair in pairs)
+        control = geometric_mean(pair.control + self.offset for pair in pairs)
+        return max(0, advised - self.offset), max(0, control - self.offset)
 
 
 def build_metrics(thresholds: VerdictSpec, spec: ExperimentSpec) -> dict[str, Metric]:

@@ -20,8 +20,9 @@ from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.confirmation import compute_mean_bounds
+from gact.verdict.harms import format_value
 from gact.verdict.measurements import StatisticKey
-from gact.verdict.metrics import Metric, build_metrics
+from gact.verdict.metrics import build_metrics
 from gact.verdict.results import (
     DIMENSIONS,
     ComparedStatistic,
@@ -72,8 +73,8 @@ class PooledHarm(Struct, frozen=True, kw_only=True):
         location = f" from {phase_s[0]} s to {phase_s[1]} s" if phase_s else ""
         nodes = f" with {self.node_count} nodes" if self.node_count else ""
         return (
-            f"{subject}{location} is {self.advised:,.0f} against the controls' "
-            f"{self.control:,.0f} over {self.seed_count} seeds{nodes}"
+            f"{subject}{location} is {format_value(self.advised)} against the controls' "
+            f"{format_value(self.control)} over {self.seed_count} seeds{nodes}"
         )
 
 
@@ -246,12 +247,12 @@ def _test_statistics(
     for statistic, own_results in results.items():
         metric = metrics[statistic[0]]
         # Experiments with one seed share their load, so a seed counts as one observation.
-        pairs = [_average_pairs(metric, items) for items in samples[statistic].values()]
+        pairs = [metric.average_pairs(items) for items in samples[statistic].values()]
         is_material = fmean(metric.compute_excess(*pair) for pair in pairs) > 0
         log_ratios = [metric.compute_log_ratio(*pair) for pair in pairs]
         is_testable = len(pairs) >= MIN_SEED_COUNT
         if is_material and is_testable and compute_mean_bounds(log_ratios, probability)[0] > 0:
-            advised, control = map(metric.compute_geometric_mean, zip(*pairs, strict=True))
+            advised, control = metric.average_pairs([PairValues(0, *pair) for pair in pairs])
             harm = PooledHarm(
                 dimension=dimension,
                 statistic=statistic,
@@ -282,13 +283,6 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
             PairValues(0, item.advised if is_attributed else item.control, item.control),
         )
         yield from ((statistic, pair) for pair in (difference.pairs if difference else ()))
-
-
-def _average_pairs(metric: Metric, pairs: Sequence[PairValues]) -> tuple[float, float]:
-    return (
-        metric.compute_geometric_mean(pair.advised for pair in pairs),
-        metric.compute_geometric_mean(pair.control for pair in pairs),
-    )
 
 
 def _get_statistic(item: ComparedStatistic) -> StatisticKey:
