@@ -105,7 +105,7 @@ def test_headline_names_a_failed_promise_that_belongs_to_no_dimension(tmp_path, 
         update_manifest(tmp_path / arm, spec=replace(spec, guard=guard))
     verdict = write_verdict(tmp_path)
     assert verdict.promises["envelope"].status == "fail"
-    print_verdict(verdict)
+    print_verdict(verdict, ())
     assert "envelope FAILED" in capsys.readouterr().out.splitlines()[0]
 
 
@@ -266,6 +266,7 @@ def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
         "max_window_latency_ms",
         "latency_p999_ms",
         "max_commit_gap_ms",
+        "max_node_lag_ms",
         "first_commit_ms",
         "catch_up_ms",
         "drain_ms",

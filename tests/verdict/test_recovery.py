@@ -38,7 +38,7 @@ def test_times_that_never_ended_are_shown_as_such(tmp_path, capsys):
     assert (recovery.first_commit_ms, recovery.catch_up_ms, recovery.drain_ms) == (None,) * 3
     assert list(recovery.lower_bounds_ms.values()) == [1000] * 4
     assert verdict.advised.is_commit_gap_open and verdict.recovery == "not_checked"
-    print_verdict(verdict)
+    print_verdict(verdict, ())
     rows = [row for row in capsys.readouterr().out.splitlines() if "never ended" in row]
     assert "max_commit_gap_ms" in rows[0] and any("catch_up_ms" in row for row in rows)
 
@@ -63,5 +63,5 @@ def test_verdict_of_format_version_1_opens_and_prints(tmp_path, capsys):
     assert (ended.catch_up_ms, unended.catch_up_ms) == (608.34, None)
     assert unended.lower_bounds_ms == {"first_commit_ms": 1000, "catch_up_ms": 1000}
     assert verdict.advised.latency_mean_ms is None and not verdict.sensitivity
-    print_verdict(verdict)
+    print_verdict(verdict, ())
     assert "liveness: unharmed" in capsys.readouterr().out
