@@ -9,6 +9,7 @@ from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
 from gact.consensus.messages import Header, QuorumCertificate, SnapshotOffer
 from gact.consensus.records import Checkpoint
 from gact.core.effects import Effect, TraceEvent
+from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.state.digests import ExecutionDigests
 
@@ -136,6 +137,18 @@ def prune_abandoned_blocks(tree: BlockTree) -> BlockTree:
             required.add(block.parent_digest)
             retained.append(block)
     return replace(tree, blocks=tuple(reversed(retained)), pruned_tip_round=tree.tip.round)
+
+
+def merge_recent_voters(node_count: int, tree: BlockTree, high_qc: QuorumCertificate) -> bytes:
+    """Read the QCs from the chain, so that a leader and its voters agree on the result."""
+    blocks = [executed.block for executed in tree.history[-VOTER_ROUND_COUNT:]]
+    if len(blocks) < VOTER_ROUND_COUNT:
+        blocks += tree.pruned_blocks
+    voters = int.from_bytes(high_qc.voters, "little")
+    for block in (*blocks, tree.tip):
+        if (qc := block.header.parent_qc).round > high_qc.round - VOTER_ROUND_COUNT:
+            voters |= int.from_bytes(qc.voters, "little")
+    return voters.to_bytes((node_count + 7) // 8, "little")
 
 
 def build_checkpoint(tree: BlockTree) -> Checkpoint | None:

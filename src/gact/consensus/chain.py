@@ -69,7 +69,8 @@ def apply_qc(replica: Replica, qc: QuorumCertificate) -> None:
         return
     if block is replica.tree.tip:
         return
-    tree, effects = block_tree.certify_block(replica.tree, block, qc, replica.shared.validator)
+    shared = replica.shared
+    tree, effects = shared.certify_block(replica.tree, block, qc, shared.validator)
     replica.tree = tree
     if block is tree.tip:
         replica.full_blocks = mempool.record_block(replica.full_blocks, block)

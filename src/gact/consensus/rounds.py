@@ -17,7 +17,7 @@ from gact.core.config import NO_NODE
 from gact.core.effects import Persist, TraceEvent
 from gact.core.environment import Register
 from gact.core.local import get_maximum
-from gact.core.parameters import VOTER_ROUND_COUNT, LeaderOutcome, NodeObservation, Trigger
+from gact.core.parameters import LeaderOutcome, NodeObservation, Trigger
 from gact.core.views import VIEW_ROUND_COUNT, get_view
 
 _VIEW_START = Register("view_start_us")
@@ -162,19 +162,6 @@ def _update_parameters(
         block_round=committed.round,
         is_block_advised=committed.proposer not in (baseline_leader, NO_NODE),
         block_wait_counts=tree.committed.wait_counts,
-        recent_voters=_merge_recent_voters(replica),
+        recent_voters=replica.shared.merge_recent_voters(tree, entry.high_qc),
     )
     replica.parameters = replica.get_parameters(observation)
-
-
-def _merge_recent_voters(replica: Replica) -> bytes:
-    """Read the QCs from the chain, so that a leader and its voters agree on the result."""
-    tree, high_qc = replica.tree, replica.entry.high_qc
-    blocks = [executed.block for executed in tree.history[-VOTER_ROUND_COUNT:]]
-    if len(blocks) < VOTER_ROUND_COUNT:
-        blocks += tree.pruned_blocks
-    voters = int.from_bytes(high_qc.voters, "little")
-    for block in (*blocks, tree.tip):
-        if (qc := block.header.parent_qc).round > high_qc.round - VOTER_ROUND_COUNT:
-            voters |= int.from_bytes(qc.voters, "little")
-    return voters.to_bytes((replica.config.node_count + 7) // 8, "little")

@@ -6,9 +6,10 @@ them. A step's result therefore does not depend on what they hold, or on which n
 
 from collections import deque
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import lru_cache, partial
 from weakref import WeakValueDictionary
 
+from gact.consensus import block_tree
 from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
 from gact.consensus.payloads.relay_tree import RelayTree
@@ -21,6 +22,7 @@ from gact.crypto.hashing import hash_bytes
 from gact.crypto.scheme import SignatureScheme
 
 _CACHE_SIZE = 256
+_TREE_CACHE_SIZE = 2  # a tree retains its snapshot and its log
 
 
 class CachingVerifier(Verifier):
@@ -110,6 +112,11 @@ class SharedWork:
         self.verifier = CachingVerifier(config, scheme, self.schedule, self.genesis_qc)
         self._chunks: WeakValueDictionary[bytes, SharedChunk] = WeakValueDictionary()
         self.list_signers = lru_cache(maxsize=4)(lambda bitmap: tuple(list_nodes(bitmap)))
+        cache_trees = lru_cache(_TREE_CACHE_SIZE)
+        self.certify_block = cache_trees(block_tree.certify_block)
+        self.merge_recent_voters = cache_trees(
+            partial(block_tree.merge_recent_voters, config.node_count)
+        )
 
     def verify_chunk(self, digest: bytes, data: bytes) -> SharedChunk | None:
         """Return None unless `data` has `digest`. Concurrent downloads get one copy of it."""

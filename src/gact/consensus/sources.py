@@ -12,9 +12,16 @@ from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
 from gact.core.effects import OptionalTraceEvent
 from gact.core.environment import Register, Table
-from gact.core.local import get_maximum, get_minimum, look_up, read_exact
+from gact.core.local import (
+    flag_different,
+    flag_less,
+    get_maximum,
+    get_minimum,
+    look_up,
+    read_exact,
+    select_value,
+)
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
-from gact.core.selection import flag_different, flag_less, select_value
 from gact.crypto.bitmaps import has_node
 
 _UNFILTERED_PERIOD = 4

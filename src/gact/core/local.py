@@ -6,7 +6,7 @@ operator, method and conversion of `int` gives the same result on both, at any m
 simulator's speed depends on the choice:
 
 - `+`, `-`, `*`, `//`, `%`, `abs`, `get_minimum`, `get_maximum` and `look_up` tell no nodes apart
-  while their results fit 64 bits.
+  while their results fit 64 bits. Neither do the functions of *flags*, which are 0 or 1.
 - A comparison, `bool(x)` or `int(x)` is a *query*: each answer takes a separate step.
 - `read_exact` and any other operation make the step specific to one node.
 
@@ -34,6 +34,15 @@ class LocalSymbol(Struct, eq=False, gc=False):
     def get_maximum(self, other: "int | LocalSymbol") -> int:
         raise NotImplementedError
 
+    def flag_less(self, other: "int | LocalSymbol") -> int:
+        raise NotImplementedError
+
+    def flag_greater(self, other: "int | LocalSymbol") -> int:
+        raise NotImplementedError
+
+    def flag_different(self, other: "int | LocalSymbol") -> int:
+        raise NotImplementedError
+
     def look_up(self, values: tuple[int, ...]) -> int:
         raise NotImplementedError
 
@@ -58,6 +67,26 @@ def get_maximum(left: int | LocalSymbol, right: int | LocalSymbol) -> int:
     if type(right) is not int and isinstance(right, LocalSymbol):
         return right.get_maximum(left)
     return left if left > right else right
+
+
+def flag_less(left: int | LocalSymbol, right: int | LocalSymbol) -> int:
+    if type(left) is not int and isinstance(left, LocalSymbol):
+        return left.flag_less(right)
+    if type(right) is not int and isinstance(right, LocalSymbol):
+        return right.flag_greater(left)
+    return 1 if left < right else 0
+
+
+def flag_different(left: int | LocalSymbol, right: int | LocalSymbol) -> int:
+    if type(left) is not int and isinstance(left, LocalSymbol):
+        return left.flag_different(right)
+    if type(right) is not int and isinstance(right, LocalSymbol):
+        return right.flag_different(left)
+    return 1 if left != right else 0
+
+
+def select_value(flag: int, if_set: int, if_clear: int) -> int:
+    return if_clear + flag * (if_set - if_clear)
 
 
 def look_up(values: tuple[int, ...], index: int | LocalSymbol) -> int:

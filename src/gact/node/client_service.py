@@ -8,9 +8,10 @@ from gact.arrays import IntArray
 from gact.consensus.mempool import submit_row
 from gact.consensus.mempool.requests import load_mempool, store_mempool
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Reply
-from gact.consensus.replica import Replica
-from gact.core.effects import Send
-from gact.core.environment import NEVER, Register, Slot
+from gact.consensus.replica import ReplicaState
+from gact.consensus.shared import SharedWork
+from gact.core.effects import Effect, Send
+from gact.core.environment import NEVER, Environment, Register, Slot
 from gact.core.local import read_exact
 from gact.native.loader import KernelModule
 from gact.node import subscription_row
@@ -34,40 +35,54 @@ PUBLISHING_VIEW = Register("publishing_view", NEVER)
 class ClientService:
     """Serves the sessions during one step."""
 
-    def __init__(self, replica: Replica) -> None:
-        self._replica = replica
-        self._tree = tree = replica.tree
-        stored = replica.environment.load_slot(_SUBSCRIPTIONS)
-        shape = replica.config.session_count, subscription_row.WIDTH
-        self._subscriptions = np.zeros(shape, np.int64) if stored is None else stored.copy()
+    def __init__(
+        self,
+        shared: SharedWork,
+        replica: ReplicaState,
+        environment: Environment,
+        effects: list[Effect],
+    ) -> None:
+        self._shared, self._environment, self._effects = shared, environment, effects
+        self._replica, self._tree = replica, (tree := replica.tree)
+        stored = environment.load_slot(_SUBSCRIPTIONS)
+        if stored is None:
+            shape = shared.config.session_count, subscription_row.WIDTH
+            self._subscriptions = np.zeros(shape, np.int64)
+        else:
+            self._subscriptions = stored.copy()
         # The block whose execution digests the tip certifies.
         self._executed = executed = tree.get_committed_block(tree.tip.header.execution.height)
-        genesis = replica.shared.validator.genesis
-        self._heads = (
-            (tree.committed if tree.commit_proof else genesis.block).head_rows,
-            (executed or genesis).block.head_rows,
-        )
+        genesis = shared.validator.genesis
+        self._proven_heads = (tree.committed if tree.commit_proof else genesis.block).head_rows
+        self._executed_heads = (executed or genesis).block.head_rows
 
     def handle_submissions(self, submissions: Submissions) -> None:
-        replica, tree, environment = self._replica, self._tree, self._replica.environment
-        submits, requests, view = submissions.submits, submissions.requests, replica.entry.view
-        if len(submits) and submits.item(-1, submit_row.SESSION) >= replica.config.session_count:
-            submits = submits[submissions.sessions < replica.config.session_count]
-        if not replica.restart.is_caught_up:
+        tree, environment, view = self._tree, self._environment, self._replica.entry.view
+        submits, requests = submissions.submits, submissions.requests
+        session_count = self._shared.config.session_count
+        if len(submits) and submits.item(-1, submit_row.SESSION) >= session_count:
+            submits = submits[submissions.sessions < session_count]
+        if not self._replica.restart.is_caught_up:
             for session, _, submit in Submissions(submits, requests).iterate_messages():
                 sequence = submit.requests[0].sequence if submit.requests else 0
                 self._send_reply(session, Refusal(session, sequence, "catching-up"))
             return
         replies = np.empty((len(submits), subscription_row.REPLY_WIDTH), np.int64)
-        inputs = self._subscriptions, submits, len(submits), requests.rows, *self._heads
         if count := kernels.renew_subscriptions(
-            *inputs, view, view + SUBSCRIPTION_VIEW_COUNT, replies
+            self._subscriptions,
+            submits,
+            len(submits),
+            requests.rows,
+            self._proven_heads,
+            self._executed_heads,
+            view,
+            view + SUBSCRIPTION_VIEW_COUNT,
+            replies,
         ):
             self._send_replies(replies[:count])
-        heads = tree.committed.head_rows, tree.tip.head_rows
         now_us = read_exact(environment.now_us)
         mempool, refusals = load_mempool(environment).add_requests(
-            replica.shared, submits, requests, *heads, now_us
+            self._shared, submits, requests, tree.committed.head_rows, tree.tip.head_rows, now_us
         )
         for refusal in refusals:
             self._send_reply(refusal.session, refusal)
@@ -77,14 +92,14 @@ class ClientService:
 
     def publish_progress(self) -> None:
         """Tell the subscribed sessions about new commits, certified results and views."""
-        tip, entry, environment = self._tree.tip, self._replica.entry, self._replica.environment
+        tip, entry, environment = self._tree.tip, self._replica.entry, self._environment
         node_id, subscriptions = read_exact(environment.node_id), self._subscriptions
         is_leading = node_id in (tip.header.proposer, entry.leader)
         # The next leader answers from here on; the old one would only repeat it.
         has_handed_over = is_leading and entry.leader != node_id and entry.round == tip.round + 1
         replies = np.empty((len(subscriptions), subscription_row.REPLY_WIDTH), np.int64)
-        flags = np.empty(2, np.int64)
-        inputs = subscriptions, len(subscriptions), *self._heads, entry.view
+        flags, heads = np.empty(2, np.int64), (self._proven_heads, self._executed_heads)
+        inputs = subscriptions, len(subscriptions), *heads, entry.view
         if count := kernels.publish_progress(*inputs, is_leading, has_handed_over, replies, flags):
             self._send_replies(replies[:count])
         has_subscriptions, is_awaited = flags.tolist()
@@ -129,4 +144,4 @@ class ClientService:
                 self._send_reply(sessions[0], ReadResults(proof, tree.tip.header, tree.tip_qc))
 
     def _send_reply(self, session: int, reply: Reply) -> None:
-        self._replica.effects.append(Send(self._replica.config.node_count + session, reply))
+        self._effects.append(Send(self._shared.config.node_count + session, reply))

@@ -5,7 +5,6 @@ from operator import attrgetter, is_
 from typing import Any, Protocol, cast
 
 from msgspec import Struct
-from msgspec.structs import astuple
 
 from gact.consensus import rounds
 from gact.consensus.handlers import HANDLERS, handle_timers
@@ -70,8 +69,11 @@ class CorrectLogic:
     def step(
         self, state: NodeState, event: Input, environment: Environment
     ) -> tuple[NodeState, list[Effect]]:
-        mode = state.mode
+        shared, previous, mode = self.shared, state.replica, state.mode
         effects: list[Effect] = []
+        if type(event) is Submissions:
+            ClientService(shared, previous, environment, effects).handle_submissions(event)
+            return state, effects
 
         def get_parameters(observation: NodeObservation) -> Parameters:
             nonlocal mode
@@ -79,18 +81,10 @@ class CorrectLogic:
             parameters, mode = self.get_parameters(observation, environment, effects)
             return parameters
 
-        shared, fields = self.shared, astuple(state.replica)
+        fields = _get_state_fields(previous)
         replica = Replica(shared, shared.config, environment, effects, get_parameters, *fields)
         if (handler := HANDLERS.get(type(event))) is not None:
             handler(replica, event)
-            view, previous = replica.entry.view, state.replica
-            has_progressed = (
-                replica.tree.tip is not previous.tree.tip or view != previous.entry.view
-            )
-            if has_progressed and environment[PUBLISHING_VIEW] <= view:
-                ClientService(replica).publish_progress()
-        elif isinstance(event, Submissions):
-            ClientService(replica).handle_submissions(event)
         elif isinstance(event, TimerExpiry):
             effects += _report_lateness(environment)
             handle_timers(replica)
@@ -101,7 +95,11 @@ class CorrectLogic:
         next_fields = _get_state_fields(replica)
         if mode == state.mode and all(map(is_, next_fields, fields)):
             return state, effects
-        return NodeState(ReplicaState(*next_fields), mode), effects
+        current, view = ReplicaState(*next_fields), replica.entry.view
+        has_progressed = current.tree.tip is not previous.tree.tip or view != previous.entry.view
+        if has_progressed and handler is not None and environment[PUBLISHING_VIEW] <= view:
+            ClientService(shared, current, environment, effects).publish_progress()
+        return NodeState(current, mode), effects
 
     def get_parameters(
         self, observation: NodeObservation, environment: Environment, effects: list[Effect]

@@ -7,8 +7,7 @@ from gact.consensus.sync import catch_up as sync
 from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Multicast, Relay, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
-from gact.core.local import get_maximum, get_minimum
-from gact.core.selection import flag_different, flag_less, select_value
+from gact.core.local import flag_different, flag_less, get_maximum, get_minimum, select_value
 
 FETCH_TIMER = Timer("fetch")
 _RETRY_SOURCE_COUNT = 3

@@ -8,7 +8,6 @@ from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Relay
 from gact.core.local import look_up, read_exact
 from gact.core.views import get_view
-from gact.crypto.bitmaps import has_node
 
 _MIN_HOST_NODE_COUNT = 4
 _FETCH_RATE_DIVISOR = 4
@@ -44,6 +43,7 @@ class RelayTree:
         self._group_indexes = {
             node: index for index, group in enumerate(self._groups) for node in group
         }
+        self._group_bits = [sum(1 << node for node in group) for group in self._groups]
         self._members = tuple(node for group in self._groups for node in group)
         bounds = [0, *accumulate(map(len, self._groups))]
         indexes = [self._group_indexes[node] for node in range(config.node_count)]
@@ -87,23 +87,20 @@ class RelayTree:
         In the others the relay rotates by view. Any relay that is absent from the parent QC is
         skipped, so that crashed and silent nodes cost no fetch.
         """
-        view, voters = get_view(header.round), header.parent_qc.voters
+        view, proposer = get_view(header.round), header.proposer
+        eligible_bits = int.from_bytes(header.parent_qc.voters, "little") & ~(1 << proposer)
         relays: dict[int, int] = {}
         for peer in advised_peers:
-            is_eligible = peer in self._group_indexes and peer != header.proposer
-            if is_eligible and has_node(voters, peer) and len(relays) < len(self._groups) // 4:
+            is_eligible = peer in self._group_indexes and eligible_bits >> peer & 1
+            if is_eligible and len(relays) < len(self._groups) // 4:
                 relays.setdefault(self._group_indexes[peer], peer)
-        for index, group in enumerate(self._groups):
-            start = view % len(group)
-            if group[start] != header.proposer and has_node(voters, group[start]):
-                relays.setdefault(index, group[start])
-                continue
-            candidates = group[start:] + group[:start]
-            if self._group_indexes[header.proposer] == index:
-                candidates.remove(header.proposer)
-            if candidates and index not in relays:
-                recent_voters = (node for node in candidates if has_node(voters, node))
-                relays[index] = next(recent_voters, candidates[0])
+        for index, group_bits in enumerate(self._group_bits):
+            if candidate_bits := eligible_bits & group_bits or group_bits & ~(1 << proposer):
+                group = self._groups[index]
+                position = view % len(group)
+                while not candidate_bits >> group[position] & 1:
+                    position = (position + 1) % len(group)
+                relays.setdefault(index, group[position])
         return tuple(relays.values())
 
     def build_optional_send(self, flag: int, node: int, message: Message) -> Relay:

@@ -7,8 +7,7 @@ that step, however many waiters each has.
 from gact.consensus.messages import PayloadQuery, PayloadResponse, Proposal
 from gact.consensus.replica import Replica
 from gact.core.environment import NEVER, Register, Table, Timer
-from gact.core.local import get_minimum
-from gact.core.selection import flag_different, flag_less, select_value
+from gact.core.local import flag_different, flag_less, get_minimum, select_value
 from gact.crypto.hashing import DIGEST_BYTES
 
 WAITER_TIMER = Timer("payload_waiter")

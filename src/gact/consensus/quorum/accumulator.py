@@ -5,10 +5,13 @@ Shares are verified one by one only after their aggregate has failed.
 """
 
 from collections.abc import Callable
+from functools import reduce
+from operator import or_
 from typing import Any
 
 import numpy as np
 
+from gact.arrays import iterate_groups
 from gact.consensus.messages import Encapsulated, ShareMessage, SignedShare
 from gact.consensus.quorum.certificates import MAX_TC_GROUP_COUNT
 from gact.consensus.quorum.shares import BANNED, audit_shares, check_single_share
@@ -94,11 +97,11 @@ class Accumulator:
         """
         environment = replica.environment
         groups = environment.read_table(self._groups) + NO_GROUP
-        candidates = sorted(group for group in set(groups.tolist()) if group >= min_group)
+        candidates = sorted(item for item in iterate_groups(groups) if item[0] >= min_group)
         if len(candidates) > MAX_TC_GROUP_COUNT:
-            candidates.sort(key=lambda group: -(groups == group).sum())
-        members = {group: groups == group for group in sorted(candidates[:MAX_TC_GROUP_COUNT])}
-        senders = np.concatenate([is_member.nonzero()[0] for is_member in members.values()])
+            candidates.sort(key=lambda item: -item[1].sum())
+        members = dict(sorted(candidates[:MAX_TC_GROUP_COUNT]))
+        senders = reduce(or_, members.values()).nonzero()[0]
         if len(senders) < replica.config.quorum:
             return None
         bitmaps = {

@@ -5,6 +5,8 @@ their initial state recur, so they have a region of their own that is dropped on
 or when one of them refers to an object that is not retained.
 """
 
+from itertools import chain, compress, count, islice, repeat
+from operator import is_
 from typing import Any
 
 from gact.runtime.sim.kernel import layout
@@ -23,11 +25,12 @@ _OBJECT_INSTRUCTIONS = frozenset(
 def build_leaf(tape: Tape, state_id: int, words: list[Any]) -> list[int]:
     """Return the instructions that end a branch with the effects in `words`."""
     effect_count = len(words) >> 2
-    positions = [position for position, word in enumerate(words) if type(word) is Symbol]
+    positions = [*compress(count(), map(is_, map(type, words), repeat(Symbol)))]
     for position in positions:
         words += (position, words[position].slot, 0, 0)
         words[position] = 0
-    return [*tape.stores, layout.RETURN | IMMEDIATE, state_id, effect_count, len(positions), *words]
+    header = layout.RETURN | IMMEDIATE, state_id, effect_count, len(positions)
+    return [*chain.from_iterable(tape.stores.values()), *header, *words]
 
 
 class CodeStore:
@@ -66,10 +69,13 @@ class CodeStore:
             self.retained_ids.clear()
 
     def _select_branch(self, tape: Tape) -> list[int]:
-        frame = self._kernel.arrays.frames[self._kernel.run["depth"]]
-        if frame["failed_query"] == NONE:
+        frames = self._kernel.arrays.frames
+        if frames["failed_query"].item(tape.depth) == NONE:
             return tape.words
-        return tape.words[tape.query_positions[frame["query_count"]] :]
+        is_query = map(layout.QUERY.__and__, tape.words[::4])
+        positions = compress(count(0, 4), is_query)
+        query_count = frames["query_count"].item(tape.depth)
+        return tape.words[next(islice(positions, query_count, None)) :]
 
     def _write_words(self, position: int, words: list[int]) -> int:
         code = self._kernel.grow_array("code", position + (len(words) >> 2))

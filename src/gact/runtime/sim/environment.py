@@ -1,13 +1,13 @@
 """A simulated node's environment for one step: it reads the kernel's arrays and collects writes."""
 
+import struct
 from collections.abc import Callable, Hashable, Sequence
-from itertools import count, repeat
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
-from gact.arrays import IntArray
+from gact.arrays import IntArray, iterate_groups
 from gact.core.effects import Effect
 from gact.core.environment import (
     Environment,
@@ -18,9 +18,15 @@ from gact.core.environment import (
     Signer,
     Slot,
     Table,
-    Timer,
 )
-from gact.core.local import check_index, check_integer, check_integers, get_minimum, read_exact
+from gact.core.local import (
+    MAX_CALL_VALUE_COUNT,
+    check_index,
+    check_integer,
+    check_integers,
+    flag_different,
+    read_exact,
+)
 from gact.crypto.tokens import TokenScheme
 from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.layout import ADDRESS_BITS, NONE
@@ -28,10 +34,11 @@ from gact.runtime.sim.kernel.machine import Exit, Kernel
 from gact.runtime.sim.objects import ObjectTable
 from gact.runtime.sim.routines import Call, CallEffects, CallOutcome
 from gact.runtime.sim.shares import PlaceholderSigner, aggregate_group, resolve_share
-from gact.runtime.sim.symbols import Symbol, Tape, get_values
+from gact.runtime.sim.symbols import Symbol, Tape
 
 _ADDRESS_MASK = (1 << ADDRESS_BITS) - 1
 _LOAD_REGISTER = layout.LOAD_REGISTER | layout.IMMEDIATE
+_STORE_SLOT, _STORE_VALUE = layout.STORE_REGISTER, layout.STORE_REGISTER | layout.IMMEDIATE
 
 
 class Runtime(Struct):
@@ -43,12 +50,12 @@ class Runtime(Struct):
 
 
 class SimEnvironment(Environment):
-    """That of one frame: the step function's, or a `call`. With a `tape`, it has symbols."""
+    """That of one frame: the step function's, or a `call`. With a `tape`, it has symbols.
+
+    Without one, the frame never starts again, so it writes the node's registers in place.
+    """
 
     share_signer = PlaceholderSigner()
-    _call_count = 0
-    _cleared: tuple[Table, ...] = ()
-    _taken_hints: tuple[int, ...] = ()
 
     def __init__(
         self,
@@ -58,146 +65,170 @@ class SimEnvironment(Environment):
         tape: Tape | None,
         call: Call | None = None,
     ) -> None:
-        self._runtime = runtime
-        self._kernel = kernel = runtime.kernel
-        self._run_call = run_call
-        self._tape = tape
-        self._node = event[1]
-        self._call = call
-        self._columns = kernel.columns[NONE if call is None else call.column]
-        self._values: dict[Register, Any] = {}
-        self._stores: dict[Register, Any] = {}
-        self._writes: dict[Table, list[tuple[int, int]]] = {}
-        values: Any = event[4:]
-        values[0] = event[1]
-        if call is not None:
+        self._runtime, self._run_call, self.tape, self._call = runtime, run_call, tape, call
+        kernel = self._kernel = runtime.kernel
+        _, node, _, _, _, self.now_us, self.sender, self.deadline_us, self._input = event
+        self._node = self.node_id = node
+        self._registers = kernel.arrays.registers[node].data
+        self._call_count = 0
+        self._has_mailbox = call is None or call.routine.has_mailbox
+        self.words: list[Any] = []  # the effects that write to tables and to the mailbox
+        self._writes: dict[Table, list[tuple[int | None, int]]] = {}  # None: all indexes
+        self.arguments: list[Any] = []
+        if call is None:
+            self._columns = kernel.columns[NONE]
+        else:
+            self._columns = kernel.columns[call.column]
             start = call.depth * layout.VALUE_COUNT + layout.FIRST_VALUE
-            values += kernel.arrays.values[start : start + call.argument_count].tolist()
+            self.arguments = kernel.arrays.values[start : start + call.argument_count].tolist()
         if tape is not None:
-            tape.value_count = len(values)
-            values = [*map(Symbol, repeat(tape), count(), values)]
-        self.node_id, self.now_us, self.sender, self.deadline_us, self._input = values[:5]
-        self.arguments = values[5:]
+            self._values: dict[Register, Any] = {}  # those that the frame has read or written
+            symbols = tape.create_symbols([node, *event[5:], *self.arguments])
+            self.node_id, self.now_us, self.sender, self.deadline_us, self._input = symbols[:5]
+            self.arguments = symbols[5:]
 
     def __getitem__(self, register: Register) -> Any:
-        value: Any = self._values.get(register)
-        if value is None:
-            column, tape = self._columns.get(register) or self._get_column(register), self._tape
-            value = self._kernel.arrays.registers.item(self._node, column)
-            if tape is not None and tape.specific_position is None:
-                value = Symbol(tape, tape.value_count, value)
-                tape.words += (_LOAD_REGISTER, tape.value_count, column, 0)
-                tape.value_count += 1
-            self._values[register] = value
+        tape = self.tape
+        if tape is not None and register in self._values:
+            return self._values[register]
+        column = self._columns.get(register) or self._add_column(register)
+        if tape is None or tape.specific_position is not None:
+            return self._registers[column]
+        slot = next(tape.slots)
+        tape.words += (_LOAD_REGISTER, slot, column, 0)
+        value = self._values[register] = Symbol(tape, slot, self._registers[column])
         return value
 
     def __setitem__(self, register: Register, value: Any) -> None:
-        if type(value) is not Symbol and (type(value) is not int or value.bit_length() > 63):
-            value = check_integer(value)
-        self._values[register] = self._stores[register] = value
+        column = self._columns.get(register) or self._add_column(register)
+        if self.tape is None:
+            try:
+                self._registers[column] = value
+            except ValueError:
+                check_integer(value)
+                raise
+        elif type(value) is Symbol:
+            self._values[register] = value
+            self.tape.stores[register] = _STORE_SLOT, column, 0, value.slot
+        else:
+            if type(value) is not int or value.bit_length() > 63:
+                value = check_integer(value)
+            self._values[register] = value
+            self.tape.stores[register] = _STORE_VALUE, column, 0, value
+
+    def stop_recording(self) -> None:
+        """Make the step specific, and continue on plain integers."""
+        tape, self.tape = self.tape, None
+        if tape is not None:
+            tape.mark_specific()
+            self.node_id, self.now_us = self._node, read_exact(self.now_us)
+            self.sender, self.deadline_us = read_exact(self.sender), read_exact(self.deadline_us)
+            for register in tape.stores:
+                self[register] = self._values[register]
 
     def call_routine(
         self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
     ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
-        kernel, objects, tape = self._kernel, self._runtime.objects, self._tape
-        depth = 0 if self._call is None else self._call.depth
+        kernel, objects, tape = self._kernel, self._runtime.objects, self.tape
+        depth, count = 0 if self._call is None else self._call.depth, len(arguments)
         if depth + 1 == layout.MAX_DEPTH:
             raise RecursionError(f"the routine {routine.name} is nested too deeply")
-        values = check_integers(get_values(arguments))
-        column, index = self._get_column(routine), self._call_count
-        self._call_count = index + 1
         if tape is not None:
+            arguments = tape.add_arguments(arguments)
+        self._write_arguments(depth + 1, arguments)
+        column = self._columns.get(routine) or self._add_column(routine)
+        call = Call(routine, column, depth + 1, function, item, count)
+        if tape is None:
+            call_id = objects.intern_with_offset(call, column)
+        else:
             tape.is_closed = True  # no symbol may be in `item`
-        call = Call(routine, column, depth + 1, function, item, len(values))
-        call_id = objects.intern_with_offset(call, column)
-        if tape is not None:
+            call_id = objects.intern_with_offset(call, column)
             tape.is_closed = False
+        index = self._call_count
+        self._call_count = index + 1
         if index == kernel.logged_counts.item(depth):
             kernel.reserve_calls(index + 1)
-            start = (depth + 1) * layout.VALUE_COUNT + layout.FIRST_VALUE
-            kernel.arrays.values[start : start + len(values)] = values
             self._run_call(call_id, tape is None or tape.specific_position is not None)
+            self._registers = kernel.arrays.registers[self._node].data  # it may have grown
         log = kernel.arrays.call_log
         outcome: CallOutcome = objects.items[log.item(depth, index, layout.CALL_OUTCOME)]
         row = log[depth, index, : layout.CALL_FIRST_RESULT + outcome.result_count].tolist()
-        if tape is not None:
-            row = tape.add_call(call_id, arguments, row)
+        if tape is not None and tape.specific_position is None:
+            row = tape.add_call(call_id, row)
         effects: tuple[Effect, ...] = ()
         if outcome.has_effects:
             start, stop = row[layout.CALL_START], row[layout.CALL_STOP]
             effects = (CallEffects(start, stop, outcome.decision_count),)
         return outcome.value, row[layout.CALL_FIRST_RESULT :], effects
 
-    def finish_step(self) -> list[int]:
-        """End the step. Return its writes as effects, apart from the recorded stores."""
-        words, tape, columns = [*self._taken_hints], self._tape, self._columns
-        stores = tape.stores if tape is not None and tape.specific_position is None else None
-        for register, value in self._stores.items():
-            column = columns.get(register) or self._get_column(register)
-            if isinstance(register, Timer) and self._call is None:
-                words += (layout.SET_TIMER, column, value, 0)
-            elif stores is None:
-                words += (layout.SET_REGISTER, column, value, 0)
-            elif type(value) is Symbol:
-                stores += (layout.STORE_REGISTER, column, 0, value.slot)
-            else:
-                stores += (layout.STORE_REGISTER | layout.IMMEDIATE, column, 0, value)
-        for table in self._cleared:
-            words += (layout.CLEAR_TABLE, self._get_column(table), 0, 0)
-        for table, writes in self._writes.items():
-            column = self._get_column(table)
-            for write in writes:
-                words += (layout.STORE_TABLE, column, *write)
-        return words
+    def _write_arguments(self, depth: int, arguments: Sequence[int]) -> None:
+        if len(arguments) > MAX_CALL_VALUE_COUNT:
+            check_integers(arguments)
+        offset = 8 * (depth * layout.VALUE_COUNT + layout.FIRST_VALUE)
+        try:
+            struct.pack_into(f"{len(arguments)}q", self._kernel.arrays.values, offset, *arguments)
+        except struct.error:
+            self.stop_recording()  # the step may catch the error
+            check_integers(arguments)
+            raise
 
     def get_signer(self) -> Signer:
-        return self._runtime.scheme.get_signer(read_exact(self.node_id))
+        self.stop_recording()
+        return self._runtime.scheme.get_signer(self._node)
 
     def load_slot(self, slot: Slot[Any]) -> Any:
-        return self._runtime.slots[read_exact(self.node_id)].get(slot, slot.initial)
+        if self.tape is not None:
+            self.stop_recording()
+        return self._runtime.slots[self._node].get(slot, slot.initial)
 
     def store_slot(self, slot: Slot[Any], value: Any) -> None:
-        self._runtime.slots[read_exact(self.node_id)][slot] = value
+        if self.tape is not None:
+            self.stop_recording()
+        self._runtime.slots[self._node][slot] = value
 
     def load_value(self, table: Table, index: Any) -> int:
-        exact_index = self._check_index(table, index)
-        value = 0 if table in self._cleared else self._load_stored(table, index, exact_index)
+        tape, kernel = self.tape, self._kernel
+        check = check_index if tape is None else tape.check_index
+        exact_index = check(index, table.size or kernel.node_count)
+        column = self._columns.get(table) or self._add_column(table)
+        value: int = 0
+        if offset := self._registers[column]:
+            stride = kernel.arrays.columns["stride"].item(column)
+            value = kernel.arrays.arena.item(offset + exact_index * stride)
+        if tape is not None:
+            value = tape.add_load(layout.LOAD_TABLE, column, index, value)
         for written_index, written in self._writes.get(table, ()):
-            if written_index is index:
+            if written_index is index or written_index is None:
                 value = written
             elif type(written_index) is type(index) is int:
                 value = written if written_index == index else value
-            else:
-                is_other = get_minimum(abs(written_index - index), 1)  # a query would split nodes
+            else:  # a query would split nodes
+                is_other = flag_different(written_index, index)
                 value = is_other * value + (1 - is_other) * written
         return value
 
-    def _load_stored(self, table: Table, index: int, exact_index: int) -> int:
-        column = self._get_column(table)
-        stored = self._kernel.view_table(self._node, column)
-        value: int = 0 if stored is None else stored.item(exact_index)
-        if self._tape is not None:
-            value = self._tape.add_load(layout.LOAD_TABLE, column, index, value)
-        return value
-
     def store_value(self, table: Table, index: int, value: Any) -> None:
-        self._check_index(table, index)
+        check = check_index if self.tape is None else self.tape.check_index
+        check(index, table.size or self._kernel.node_count)
         if type(value) is not Symbol:
             value = check_integer(value)
+        column = self._columns.get(table) or self._add_column(table)
+        self.words += (layout.STORE_TABLE, column, index, value)
         self._writes.setdefault(table, []).append((index, value))
 
     def clear_table(self, table: Table) -> None:
-        self._cleared += (table,)
-        self._writes.pop(table, None)
+        column = self._columns.get(table) or self._add_column(table)
+        self.words += (layout.CLEAR_TABLE, column, 0, 0)
+        self._writes[table] = [(None, 0)]
 
     def read_table(self, table: Table) -> IntArray:
-        stored = self._kernel.view_table(read_exact(self.node_id), self._get_column(table))
-        if stored is None or table in self._cleared:
-            values = np.zeros(table.size or self._kernel.node_count, np.int64)
-        else:
-            values = stored.copy()
+        self.stop_recording()
+        column = self._columns.get(table) or self._add_column(table)
+        stored = self._kernel.view_table(self._node, column)
+        size = table.size or self._kernel.node_count
+        values = np.zeros(size, np.int64) if stored is None else stored.copy()
         for index, value in self._writes.get(table, ()):
-            values[read_exact(index)] = read_exact(value)
+            values[slice(None) if index is None else read_exact(index)] = read_exact(value)
         return values
 
     def retain_message(self, table: MessageTable, index: int) -> None:
@@ -210,43 +241,38 @@ class SimEnvironment(Environment):
 
     def aggregate_shares(self, table: MessageTable, indexes: IntArray) -> bytes:
         scheme, items = self._runtime.scheme, self._runtime.objects.items
-        retained = self.read_table(table)[indexes]
-        messages, signers = retained >> ADDRESS_BITS, retained & _ADDRESS_MASK
-        message_ids = set(messages.tolist())
+        retained = self.read_table(table).take(indexes)
+        signers = retained & _ADDRESS_MASK
         shares = [
-            aggregate_group(
-                scheme,
-                table.select_retained(items[item])[0],
-                signers if len(message_ids) == 1 else signers[messages == item],
-            )
-            for item in message_ids
+            aggregate_group(scheme, table.select_retained(items[item])[0], signers[is_member])
+            for item, is_member in iterate_groups(retained >> ADDRESS_BITS)
         ]
         return shares[0] if len(shares) == 1 else scheme.aggregate(shares)
 
     def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], int]:
-        if self._taken_hints or (self._call is not None and not self._call.routine.has_mailbox):
+        if not self._has_mailbox:
             return (), (), 0
-        kernel, tape = self._kernel, self._tape
+        self._has_mailbox = False  # it is empty for the rest of the frame
+        kernel, tape = self._kernel, self.tape
         while (event := kernel.call(loop.READ_MAILBOX))[0] == layout.NEEDS_ADVISOR:
             self._runtime.process_reports()
         hint_count, excess_count = event[3:5]
-        rows = kernel.arrays.mailboxes[self._node, :hint_count].tolist()
+        self.words += (layout.TAKE_HINTS, hint_count, excess_count, 0)
         if tape is not None:
             int(tape.add_load(layout.LOAD_MAILBOX, layout.HINT_COUNT, 0, hint_count))
             int(tape.add_load(layout.LOAD_MAILBOX, layout.EXCESS_COUNT, 0, excess_count))
+        if not hint_count:
+            return (), (), excess_count
+        rows = kernel.arrays.mailboxes[self._node, :hint_count].tolist()
+        if tape is not None:
             for index, row in enumerate(rows):
                 int(tape.add_load(layout.LOAD_MAILBOX, layout.HINT_OBJECT, index, row[0]))
                 row[1] = tape.add_load(layout.LOAD_MAILBOX, layout.HINT_ARRIVAL, index, row[1])
-        self._taken_hints = (layout.TAKE_HINTS, hint_count, excess_count, 0)
-        items = self._runtime.objects.items
-        return tuple([items[row[0]] for row in rows]), tuple([row[1] for row in rows]), excess_count
+        object_ids, arrivals_us = zip(*rows, strict=True)
+        hints = tuple(map(self._runtime.objects.items.__getitem__, object_ids))
+        return hints, arrivals_us, excess_count
 
-    def _check_index(self, table: Table, index: int) -> int:
-        check = check_index if self._tape is None else self._tape.check_index
-        return check(index, table.size or self._kernel.node_count)
-
-    def _get_column(self, item: Register | Table | Routine) -> int:
-        column = self._columns.get(item)
-        if column is None:
-            return self._kernel.add_column(NONE if self._call is None else self._call.column, item)
+    def _add_column(self, item: Register | Table | Routine) -> int:
+        column = self._kernel.add_column(NONE if self._call is None else self._call.column, item)
+        self._registers = self._kernel.arrays.registers[self._node].data
         return column

@@ -42,8 +42,11 @@ class ObjectTable:
             self._kernel.arrays.objects["offset"][object_id] = offset
         return object_id
 
-    def set_costs(self, object_id: int, size_bytes: int, cost_us: int, is_bulk: bool) -> None:
-        self._kernel.arrays.objects[object_id] = (size_bytes, cost_us, is_bulk, 0, 0, 0, 0)
+    def set_costs(
+        self, object_id: int, size_bytes: int, cost_us: int, is_bulk: bool, is_share: bool = False
+    ) -> None:
+        """Many nodes send an equal share to one node, which repeats its step for each of them."""
+        self._kernel.arrays.objects[object_id] = (size_bytes, cost_us, is_bulk, 0, 0, is_share, 0)
 
     def intern_array(self, values: tuple[int, ...]) -> int:
         object_id = self._array_ids.get(id(values))
@@ -72,7 +75,9 @@ class ObjectTable:
         self._kernel.call(loop.MARK_OBJECTS)
         is_live, items = marks[: len(self.items)].tolist(), self.items
         items[:] = [item if mark else None for item, mark in zip(items, is_live, strict=True)]
-        self._free_ids = np.flatnonzero(marks[: len(items)] == 0)[::-1].tolist()
+        free_ids = np.flatnonzero(marks[: len(items)] == 0)
+        self._kernel.arrays.objects["holder_count"][free_ids] = 0
+        self._free_ids = free_ids[::-1].tolist()
         live_ids = [(key, object_id) for key, object_id in self.ids.items() if is_live[object_id]]
         self.ids.clear()
         self.ids.update(live_ids)

@@ -1,13 +1,13 @@
 """Executes the steps that the kernel has no program for, and records programs for later ones."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from typing import Any
 
 import numpy as np
 from msgspec import Struct
 
-from gact.core.effects import Effect
+from gact.core.environment import Timer
 from gact.core.local import check_integers
 from gact.evidence.entries import LogSync
 from gact.node.inputs import Input
@@ -28,6 +28,7 @@ Command = tuple[int, int, int]
 
 # Another node's call may return more results than the recorded one.
 _MAX_VALUE_COUNT = layout.VALUE_COUNT - layout.CALL_WIDTH
+_UPDATE_DEADLINE = (layout.UPDATE_DEADLINE, 0, 0, 0)
 
 
 class ProcessState(Struct, frozen=True):
@@ -51,29 +52,39 @@ class StepExecutor:
 
     def execute_step(self, event: Exit, state: ProcessState, item: Input) -> Command:
         """Call the node's step function for the pending event, and return what applies it."""
-        runtime, translator, meter = self._runtime, self._translator, self._meter
-        tape = Tape(runtime.objects) if event[0] == layout.NEEDS_RECORDED_STEP else None
+        runtime, meter, unsynced = self._runtime, self._meter, state.unsynced
+        tape = Tape(runtime.objects, 0) if event[0] == layout.NEEDS_RECORDED_STEP else None
         environment = SimEnvironment(runtime, self._run_call, event, tape)
         self.executed_count += 1
-        meter.elapsed_us = 0
+        meter.elapsed_us = entry_us = 0
         node, effects = state.logic.step(state.node, item, environment)
-        words = self._translate_frame(environment, tape, effects, state.unsynced)
+        words, state_id = environment.words, event[4]
+        if tape is not None:
+            tape.is_closed = True
+        if effects:
+            translator = self._translator
+            translator.translate_effects(environment, effects, unsynced)
+            unsynced = translator.unsynced
+            entry_us = self._round_entry_us if translator.decision_count else 0
+            item_count = (len(words) >> 2) + translator.copy_count
+            runtime.kernel.reserve_space(item_count, translator.disk_operation_count)
         if meter.elapsed_us:
             # The check of a new certificate is charged with the round entry that it causes.
-            entry_us = self._round_entry_us if translator.decision_count else 0
             words[:0] = (layout.WORK, max(0, meter.elapsed_us - entry_us), 0, 0)
-        item_count = (len(words) >> 2) + translator.copy_count
-        runtime.kernel.reserve_space(item_count, translator.disk_operation_count)
-        state_id = event[4]
-        if state_id == NONE or node is not state.node or translator.unsynced is not state.unsynced:
-            state_id = self._intern_state(ProcessState(state.logic, node, translator.unsynced))
-        return self._finish_frame(tape, state_id, words, self.code.add_branch)
+        if state_id == NONE or node is not state.node or unsynced is not state.unsynced:
+            state_id = self._intern_state(ProcessState(state.logic, node, unsynced))
+        if tape is None:
+            words += _UPDATE_DEADLINE
+            return loop.PERFORM_EFFECTS, state_id, runtime.kernel.write_effects(words)
+        if environment.tape is None or Timer in map(type, tape.stores):
+            words += _UPDATE_DEADLINE
+        return self._finish_recording(environment, tape, state_id, self.code.add_branch)
 
     def execute_call(self, event: Exit) -> Command:
         """Call the function of the current frame's routine, and return what applies it."""
         runtime, objects = self._runtime, self._runtime.objects
-        tape = Tape(objects) if event[0] == layout.NEEDS_RECORDED_CALL else None
         call: Call = objects.items[event[3]]
+        tape = Tape(objects, call.depth) if event[0] == layout.NEEDS_RECORDED_CALL else None
         environment = SimEnvironment(runtime, self._run_call, event, tape, call)
         self.executed_count += 1
         state_id = event[4]
@@ -81,25 +92,32 @@ class StepExecutor:
         next_state, value, results, effects = call.function(
             state, call.item, environment.arguments, environment
         )
-        if effects and (call.depth > 1 or not ROUTINE_EFFECT_TYPES.issuperset(map(type, effects))):
-            raise TypeError(f"the routine {call.routine.name} must not return {effects}")
-        check_integers(get_values(results))
-        words = self._translate_frame(environment, tape, effects, NO_RECORDS)
+        words, decision_count = environment.words, 0
+        if tape is not None:
+            tape.is_closed = True
+        if results:
+            check_integers(get_values(results))
         if effects:
-            runtime.kernel.reserve_calls(1, len(self._translator.words) >> 2)
+            if call.depth > 1 or not ROUTINE_EFFECT_TYPES.issuperset(map(type, effects)):
+                raise TypeError(f"the routine {call.routine.name} must not return {effects}")
+            self._translator.translate_effects(environment, effects, NO_RECORDS)
+            runtime.kernel.reserve_calls(1, len(words) >> 2)
+            decision_count = self._translator.decision_count
         if next_state is not state:
             state_id = objects.intern_object(next_state)
-        outcome = CallOutcome(value, len(results), bool(effects), self._translator.decision_count)
+        outcome = CallOutcome(value, len(results), bool(effects), decision_count)
         outcome_id = objects.intern_with_offset(outcome, layout.CALL_FIRST_RESULT + len(results))
         values = (outcome_id, *results, 0, 0)
         for index in range(0, len(values) - 2, 3):
             words += (layout.RETURN_VALUES, *values[index : index + 3])
+        if tape is None:
+            return loop.PERFORM_EFFECTS, state_id, runtime.kernel.write_effects(words)
         add_branch = self.code.add_branch
         if event[4] == layout.NO_OBJECT:
             is_plain = state_id == layout.NO_OBJECT and not effects
             object_ids = (event[3], outcome_id) if is_plain else None
             add_branch = partial(self.code.add_recurring_branch, object_ids=object_ids)
-        return self._finish_frame(tape, state_id, words, add_branch)
+        return self._finish_recording(environment, tape, state_id, add_branch)
 
     def _run_call(self, call_id: int, is_unique: bool) -> None:
         """Serve the kernel until the call from the current frame is in the log."""
@@ -114,41 +132,26 @@ class StepExecutor:
             else:
                 command, first, second = self.execute_call(event)
 
-    def _translate_frame(
+    def _finish_recording(
         self,
         environment: SimEnvironment,
-        tape: Tape | None,
-        effects: Sequence[Effect],
-        unsynced: LogSync,
-    ) -> list[Any]:
-        if tape is not None:
-            tape.is_closed = True
-        self._translator.translate_effects(environment, effects, unsynced)
-        if tape is not None:
-            # A retained decision has symbols, and the collector cannot see a cycle through them.
-            del tape.objects
-            if tape.value_count > _MAX_VALUE_COUNT:
-                tape.mark_specific()
-        return environment.finish_step() + self._translator.words
-
-    def _finish_frame(
-        self,
-        tape: Tape | None,
+        tape: Tape,
         state_id: int,
-        words: list[Any],
         add_branch: Callable[[Tape, list[int]], int],
     ) -> Command:
-        kernel = self._runtime.kernel
-        if tape is None:
-            return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(words)
-        if tape.specific_position is None:
+        kernel, words = self._runtime.kernel, environment.words
+        # A retained decision has symbols, and the collector cannot see a cycle through them.
+        del tape.objects
+        has_space = next(tape.slots) <= _MAX_VALUE_COUNT
+        if tape.specific_position is None and has_space:
             kernel.grow_array("effects", len(words) >> 2)
             return loop.ADD_PROGRAM, add_branch(tape, build_leaf(tape, state_id, words)), 0
-        if tape.value_count <= _MAX_VALUE_COUNT:
+        environment.stop_recording()
+        if has_space:
             del tape.words[tape.specific_position :]
             position = add_branch(tape, [layout.SPECIFIC | IMMEDIATE, 0, 0, 0])
             kernel.call(loop.LINK_PROGRAM, 0, position)
-        return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(get_values(words))
+        return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(words)
 
     def collect_garbage(self) -> None:
         """Drop the programs, and the states that no node is in."""

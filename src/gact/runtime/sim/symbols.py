@@ -2,62 +2,67 @@
 
 import operator
 from collections.abc import Callable, Sequence
+from itertools import count, repeat
 from typing import Any, ClassVar
 
-from gact.core.local import MAX_INTEGER, MIN_INTEGER, LocalSymbol, check_index, read_exact
+from gact.core.environment import Register
+from gact.core.local import LocalSymbol, check_index, read_exact
 from gact.runtime.sim.kernel import layout
-from gact.runtime.sim.kernel.layout import EQUAL, GREATER, IMMEDIATE, LESS, NONE, QUERY
+from gact.runtime.sim.kernel.layout import COMPARE, EQUAL, GREATER, IMMEDIATE, LESS, NONE, QUERY
 from gact.runtime.sim.objects import ObjectTable
+
+_PASS_SLOT, _PASS_VALUE = layout.PASS_ARGUMENT, layout.PASS_ARGUMENT | IMMEDIATE
+_QUERY_VALUE = QUERY | EQUAL | IMMEDIATE
 
 
 class Tape:
     """The instructions of one step, as rows of four words."""
 
-    __slots__ = (
-        "is_closed",
-        "objects",
-        "query_positions",
-        "specific_position",
-        "stores",
-        "value_count",
-        "words",
-    )
+    __slots__ = ("depth", "is_closed", "objects", "slots", "specific_position", "stores", "words")
 
-    def __init__(self, objects: ObjectTable) -> None:
+    def __init__(self, objects: ObjectTable, depth: int) -> None:
         self.objects = objects
+        self.depth = depth  # of the frame
         self.is_closed = False  # the step function has returned
         self.words: list[int] = []
-        self.stores: list[int] = []  # they follow the last query
-        self.query_positions: list[int] = []
-        self.value_count = layout.FIRST_VALUE
+        self.stores: dict[Register, tuple[int, int, int, int]] = {}  # they follow the last query
+        self.slots = count()  # yields the index of each further value in the kernel
         self.specific_position: int | None = None  # where the step first read an exact value
+
+    def create_symbols(self, values: Sequence[int]) -> list[Any]:
+        """Give each of `values` the next slot."""
+        start = next(self.slots)
+        self.slots = count(start + len(values))
+        return [*map(Symbol, repeat(self), count(start), values)]
 
     def add_load(self, operation: int, source: int, index: Any, value: int) -> Any:
         """Return the symbol for `value`, which the kernel reads from `source` at `index`."""
         if self.specific_position is not None:
             return value
-        slot = self.value_count
-        self.value_count = slot + 1
+        slot = next(self.slots)
         if type(index) is Symbol:
             self.words += (operation, slot, source, index.slot)
         else:
             self.words += (operation | IMMEDIATE, slot, source, index)
         return Symbol(self, slot, value)
 
-    def add_call(self, call_id: int, arguments: Sequence[Any], row: list[int]) -> list[Any]:
-        """Return the symbols for `row`, the call's log row, and query its outcome."""
-        if self.specific_position is not None:
-            return row
-        words, first = self.words, self.value_count
+    def add_arguments(self, arguments: Sequence[Any]) -> list[int]:
+        """Pass `arguments` to the next call, and return their values."""
+        words, values = self.words, list(arguments)
         for index, value in enumerate(arguments):
             if type(value) is Symbol:
-                words += (layout.PASS_ARGUMENT, index, 0, value.slot)
+                words += (_PASS_SLOT, index, 0, value.slot)
+                values[index] = value.value
             else:
-                words += (layout.PASS_ARGUMENT | IMMEDIATE, index, 0, value)
-        words += (layout.CALL | IMMEDIATE, first, call_id, 0)
-        self.value_count += len(row)
-        symbols = [Symbol(self, slot, value) for slot, value in enumerate(row, first)]
-        int(symbols[layout.CALL_OUTCOME])
+                words += (_PASS_VALUE, index, 0, value)
+        return values
+
+    def add_call(self, call_id: int, row: list[int]) -> list[Any]:
+        """Return the symbols for `row`, the call's log row, and query its outcome."""
+        symbols = self.create_symbols(row)
+        outcome = symbols[layout.CALL_OUTCOME]
+        self.words += (layout.CALL | IMMEDIATE, symbols[0].slot, call_id, 0)
+        self.words += (_QUERY_VALUE, NONE, outcome.slot, outcome.value)
         return symbols
 
     def check_index(self, index: Any, length: int) -> int:
@@ -65,8 +70,9 @@ class Tape:
         if type(index) is not Symbol:
             return check_index(index, length)
         self.words += (layout.CHECK_INDEX, NONE, length, index.slot)
-        if not 0 <= index.value < length:
-            self.mark_specific()  # the step may catch the error
+        if 0 <= index.value < length:
+            return index.value
+        self.mark_specific()  # the step may catch the error
         return check_index(index.value, length)
 
     def mark_specific(self) -> None:
@@ -79,26 +85,25 @@ def _define_arithmetic(
 ) -> Callable[["Symbol", Any], Any]:
     """An operand or a result that the kernel cannot hold makes the step specific."""
     immediate = operation | IMMEDIATE
-    is_division = operation in (layout.DIVIDE, layout.MODULO)
 
     def apply_operation(self: "Symbol", other: Any) -> Any:
         tape = self.tape
-        if type(other) is Symbol:
-            code, operand, value = operation, other.slot, other.value
-        elif isinstance(other, int) and MIN_INTEGER <= other <= MAX_INTEGER:
-            code, operand, value = immediate, other, other
-        else:
-            return compute(self.read_exact(), other)
-        if is_division and not value:
+        try:
+            if type(other) is Symbol:
+                result, code, other = compute(self.value, other.value), operation, other.slot
+            elif isinstance(other, int) and other.bit_length() < 64:
+                result, code = compute(self.value, other), immediate
+            else:
+                return compute(self.read_exact(), other)
+        except ZeroDivisionError:
             tape.mark_specific()  # the step may catch the error
-        result = compute(self.value, value)
-        if tape.specific_position is not None or not MIN_INTEGER <= result <= MAX_INTEGER:
-            tape.mark_specific()
-            return result
-        slot = tape.value_count
-        tape.value_count = slot + 1
-        tape.words += (code, slot, self.slot, operand)
-        return Symbol(tape, slot, result)
+            raise
+        if tape.specific_position is None and result.bit_length() < 64:
+            slot = next(tape.slots)
+            tape.words += (code, slot, self.slot, other)
+            return Symbol(tape, slot, result)
+        tape.mark_specific()
+        return result
 
     return apply_operation
 
@@ -107,21 +112,25 @@ def _define_comparison(
     results: int, compute: Callable[[Any, Any], bool]
 ) -> Callable[["Symbol", Any], bool]:
     """`compute` is true for `results`, a union of LESS, EQUAL and GREATER."""
-    if_true, if_false = QUERY | results, QUERY | (LESS | EQUAL | GREATER) - results
+    codes = QUERY | (LESS | EQUAL | GREATER) - results, QUERY | results  # by the answer
+    immediate_codes = tuple(code | IMMEDIATE for code in codes)
 
     def compare_values(self: "Symbol", other: Any) -> bool:
         if type(other) is Symbol:
-            result, mode, operand = compute(self.value, other.value), 0, other.slot
-        elif isinstance(other, int) and MIN_INTEGER <= other <= MAX_INTEGER:
-            result, mode, operand = compute(self.value, other), IMMEDIATE, other
+            result = compute(self.value, other.value)
+            self.tape.words += (codes[result], NONE, self.slot, other.slot)
+        elif isinstance(other, int) and other.bit_length() < 64:
+            result = compute(self.value, other)
+            self.tape.words += (immediate_codes[result], NONE, self.slot, other)
         else:
             return compute(self.read_exact(), other)
-        tape = self.tape
-        tape.query_positions.append(len(tape.words))
-        tape.words += ((if_true if result else if_false) | mode, NONE, self.slot, operand)
         return result
 
     return compare_values
+
+
+def _define_flag(results: int, compute: Callable[[Any, Any], bool]) -> Any:
+    return _define_arithmetic(COMPARE | results, lambda left, right: int(compute(left, right)))
 
 
 class Symbol(LocalSymbol, eq=False, gc=False):
@@ -145,12 +154,11 @@ class Symbol(LocalSymbol, eq=False, gc=False):
     __mul__ = __rmul__ = _define_arithmetic(layout.MULTIPLY, operator.mul)
     __floordiv__ = _define_arithmetic(layout.DIVIDE, operator.floordiv)
     __mod__ = _define_arithmetic(layout.MODULO, operator.mod)
-    get_minimum: ClassVar[Any] = _define_arithmetic(
-        layout.MINIMUM, lambda left, right: left if left < right else right
-    )
-    get_maximum: ClassVar[Any] = _define_arithmetic(
-        layout.MAXIMUM, lambda left, right: left if left > right else right
-    )
+    get_minimum: ClassVar[Any] = _define_arithmetic(layout.MINIMUM, min)
+    get_maximum: ClassVar[Any] = _define_arithmetic(layout.MAXIMUM, max)
+    flag_less: ClassVar[Any] = _define_flag(LESS, operator.lt)
+    flag_greater: ClassVar[Any] = _define_flag(GREATER, operator.gt)
+    flag_different: ClassVar[Any] = _define_flag(LESS | GREATER, operator.ne)
     __lt__ = _define_comparison(LESS, operator.lt)
     __le__ = _define_comparison(LESS | EQUAL, operator.le)
     __gt__ = _define_comparison(GREATER, operator.gt)
@@ -178,12 +186,12 @@ class Symbol(LocalSymbol, eq=False, gc=False):
         return self.get_maximum(-self)
 
     def __bool__(self) -> bool:
-        return self != 0
+        code = (QUERY | LESS | GREATER | IMMEDIATE) if self.value else _QUERY_VALUE
+        self.tape.words += (code, NONE, self.slot, 0)
+        return self.value != 0
 
     def __index__(self) -> int:
-        tape = self.tape
-        tape.query_positions.append(len(tape.words))
-        tape.words += (QUERY | EQUAL | IMMEDIATE, NONE, self.slot, self.value)
+        self.tape.words += (_QUERY_VALUE, NONE, self.slot, self.value)
         return self.value
 
     __int__ = __index__

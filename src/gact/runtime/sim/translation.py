@@ -5,7 +5,7 @@ from typing import Any
 
 from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
 from gact.consensus.effects import Commit, Resend, SaveCheckpoint
-from gact.consensus.messages import ChunkResponse, Message, Proposal, Reply
+from gact.consensus.messages import ChunkResponse, Message, Proposal, Reply, ShareMessage
 from gact.core import effects
 from gact.core.effects import SaveCounters
 from gact.core.local import look_up
@@ -22,6 +22,7 @@ from gact.transport.egress import BULK_TYPES
 
 _MAX_LISTED_DESTINATION_COUNT = 12
 _UNSHARED_TYPES = frozenset({ChunkResponse, *Reply.__args__})  # no two senders build equal ones
+_SHARE_TYPES = frozenset(ShareMessage.__args__)
 _ADDRESS_RADIX = 1 << layout.ADDRESS_BITS
 
 
@@ -40,13 +41,14 @@ class Translator:
     def translate_effects(
         self, environment: SimEnvironment, items: Iterable[Any], unsynced: LogSync
     ) -> None:
-        """`unsynced` are the records that the node has appended since its last sync."""
-        self.words: list[int] = []
+        """Extend `environment.words`. `unsynced` are the records since the node's last sync."""
+        self.words = environment.words
         self.unsynced = unsynced
         self.copy_count = self.disk_operation_count = self.decision_count = 0
         self._environment = environment
         for effect in items:
             _TRANSLATIONS[type(effect)](self, effect)
+        del self._environment  # a fork cannot copy it
 
     def _select_message(self, effect: effects.Transmission) -> None:
         message, objects = effect.message, self._objects
@@ -55,7 +57,13 @@ class Translator:
         if object_id is None:
             object_id = objects.intern_object(message) if is_shared else objects.add_object(message)
             size_bytes, cost_us = self._costs.measure_message(message)
-            objects.set_costs(object_id, size_bytes, cost_us, type(message) in BULK_TYPES)
+            objects.set_costs(
+                object_id,
+                size_bytes,
+                cost_us,
+                type(message) in BULK_TYPES,
+                type(message) in _SHARE_TYPES,
+            )
         if is_shared:
             self._trace_message(message)
         self.words += (layout.SELECT_MESSAGE, object_id, NONE, 0)
