@@ -36,6 +36,10 @@ def sign_chain(session, count, parent=None, nonce=0):
     return requests
 
 
+def list_requests(mempool):
+    return mempool.select_requests(np.arange(len(mempool.order)))
+
+
 def add_requests(mempool, session, requests, heads=NO_HEADS, acknowledged_sequence=0, now_us=0):
     submit = Submit(tuple(requests), 0, acknowledged_sequence, 0)
     item, rows = tabulate_submit(CONTENT, session, submit), pack_heads(heads)
@@ -132,7 +136,7 @@ def test_mempool_equals_the_naive_one_under_gaps_forgeries_and_rival_owners():
                     heads[session] = get_head(rival)
                 mempool = mempool.remove_committed(pack_heads(heads), 0)
                 naive.remove_committed(heads)
-            assert tuple(mempool.list_requests()) == naive.list_requests()
+            assert tuple(list_requests(mempool)) == naive.list_requests()
     assert reasons == {"gap", "invalid", "overloaded"}
 
 
@@ -142,7 +146,7 @@ def test_versions_that_extend_one_mempool_do_not_change_each_other():
     longer, _ = add_requests(mempool, 0, first[2:3])
     other, _ = add_requests(mempool, 1, second)
     assert longer.storage is mempool.storage
-    assert [item.list_requests() for item in (mempool, longer, other)] == [
+    assert [list_requests(item) for item in (mempool, longer, other)] == [
         held,
         (*held, first[2]),
         (*held, *second),
@@ -151,7 +155,7 @@ def test_versions_that_extend_one_mempool_do_not_change_each_other():
 
 def test_conflicting_head_removes_all_requests():
     heads = pack_heads([SessionHead(2, b"x" * 32), *NO_HEADS[1:]])
-    assert not create_mempool(sign_chain(0, 5)).remove_committed(heads, 0).list_requests()
+    assert not list_requests(create_mempool(sign_chain(0, 5)).remove_committed(heads, 0))
 
 
 def test_queue_advances_when_it_begins_and_when_a_request_of_it_commits():
@@ -169,7 +173,7 @@ def test_queue_advances_when_it_begins_and_when_a_request_of_it_commits():
 def test_requests_of_a_submit_must_ascend(indexes):
     requests = sign_chain(0, 2)
     mempool, refusals = add_requests(EMPTY_MEMPOOL, 0, [requests[index] for index in indexes])
-    assert (mempool.list_requests(), refusals) == (
+    assert (list_requests(mempool), refusals) == (
         tuple(requests),
         [Refusal(0, indexes[2] + 1, "invalid")],
     )
@@ -177,7 +181,7 @@ def test_requests_of_a_submit_must_ascend(indexes):
 
 def test_request_of_another_session_is_refused():
     mempool, refusals = add_requests(EMPTY_MEMPOOL, 0, sign_chain(1, 1))
-    assert (len(mempool.list_requests()), refusals) == (0, [Refusal(0, 1, "invalid")])
+    assert (len(list_requests(mempool)), refusals) == (0, [Refusal(0, 1, "invalid")])
 
 
 @pytest.mark.parametrize(("window_bytes", "expected_count"), [(1, 1), (283, 1), (284, 2), (710, 5)])

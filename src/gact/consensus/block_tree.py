@@ -9,7 +9,6 @@ from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
 from gact.consensus.messages import Header, QuorumCertificate, SnapshotOffer
 from gact.consensus.records import Checkpoint
 from gact.core.effects import Effect, TraceEvent
-from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.state.digests import ExecutionDigests
 
@@ -28,7 +27,7 @@ class Generation(Struct, frozen=True, cache_hash=True):
     last_qc: QuorumCertificate
 
 
-class BlockTree(Struct, frozen=True, cache_hash=True):
+class BlockTree(Struct, frozen=True):
     """Holds a block only together with all of its ancestors back to the checkpoint."""
 
     blocks: tuple[Block, ...]  # `committed` and the uncommitted blocks, parents first
@@ -41,6 +40,10 @@ class BlockTree(Struct, frozen=True, cache_hash=True):
     pruned_blocks: tuple[Block, ...] = ()  # up to the checkpoint
     retained_generations: tuple[Generation, ...] = ()  # that peers are fetching, oldest first
     pruned_tip_round: int = 0  # at the last pruning of abandoned blocks since a commit
+
+    def __hash__(self) -> int:
+        """Trees seldom differ in the other fields alone, and `history` is long."""
+        return hash((self.blocks, self.tip))
 
     @property
     def checkpoint_height(self) -> int:
@@ -137,18 +140,6 @@ def prune_abandoned_blocks(tree: BlockTree) -> BlockTree:
             required.add(block.parent_digest)
             retained.append(block)
     return replace(tree, blocks=tuple(reversed(retained)), pruned_tip_round=tree.tip.round)
-
-
-def merge_recent_voters(node_count: int, tree: BlockTree, high_qc: QuorumCertificate) -> bytes:
-    """Read the QCs from the chain, so that a leader and its voters agree on the result."""
-    blocks = [executed.block for executed in tree.history[-VOTER_ROUND_COUNT:]]
-    if len(blocks) < VOTER_ROUND_COUNT:
-        blocks += tree.pruned_blocks
-    voters = int.from_bytes(high_qc.voters, "little")
-    for block in (*blocks, tree.tip):
-        if (qc := block.header.parent_qc).round > high_qc.round - VOTER_ROUND_COUNT:
-            voters |= int.from_bytes(qc.voters, "little")
-    return voters.to_bytes((node_count + 7) // 8, "little")
 
 
 def build_checkpoint(tree: BlockTree) -> Checkpoint | None:

@@ -1,6 +1,6 @@
 """A replica's state, and the working copy on which one step operates."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 
@@ -67,8 +67,8 @@ class Replica(Struct):
     config: ClusterConfig
     environment: Environment
     effects: list[Effect]
-    # Called at the start, at each round entry and at each timeout.
-    get_parameters: Callable[[NodeObservation], Parameters]
+    # Called at the start, at each round entry and at each timeout. See `join_observation`.
+    get_parameters: Callable[[NodeObservation, Sequence[int]], Parameters]
 
     entry: RoundEntry
     parameters: Parameters

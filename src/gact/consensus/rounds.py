@@ -13,12 +13,10 @@ from gact.consensus.replica import Replica
 from gact.consensus.restart import abstention as restart
 from gact.consensus.schedule import get_entered_round
 from gact.consensus.sync import catch_up as sync
-from gact.core.config import NO_NODE
 from gact.core.effects import Persist, TraceEvent
 from gact.core.environment import Register
 from gact.core.local import get_maximum
-from gact.core.parameters import LeaderOutcome, NodeObservation, Trigger
-from gact.core.views import VIEW_ROUND_COUNT, get_view
+from gact.core.parameters import Trigger
 
 _VIEW_START = Register("view_start_us")
 
@@ -99,14 +97,9 @@ def _enter_round(replica: Replica, previous: RoundEntry) -> None:
     is_new_view = entry.view != previous.view
     if is_new_view and has_failed:
         replica.effects.append(TraceEvent("view_change", entry.view - 1))
-    outcome = None
-    if entry.view == previous.view + 1:
-        duration_us = _measure_since(replica, _VIEW_START)
-        outcome = LeaderOutcome(
-            previous.view, previous.leader, previous.is_advised, has_failed, duration_us
-        )
+    view_us = _measure_since(replica, _VIEW_START) if entry.view == previous.view + 1 else 0
     round_us = _measure_since(replica, ROUND_START) if entry.round == previous.round + 1 else 0
-    _update_parameters(replica, "tc" if has_failed else "qc", previous, round_us, outcome)
+    _update_parameters(replica, "tc" if has_failed else "qc", previous, round_us, view_us)
     pacemaker.start_round(replica, is_new_view)
     if is_new_view:
         replica.environment[_VIEW_START] = replica.environment[ROUND_START]
@@ -122,46 +115,12 @@ def _update_parameters(
     trigger: Trigger,
     previous: RoundEntry,
     round_us: int,
-    outcome: LeaderOutcome | None = None,
+    view_us: int = 0,
     is_forced: bool = False,
 ) -> None:
-    environment, entry, tree = replica.environment, replica.entry, replica.tree
-    committed, header = tree.committed.header, replica.pacemaker.header
-    has_header = header.round == previous.round
-    baseline_leader = replica.shared.schedule.get_baseline_leader(get_view(committed.round))
-    backlog_count, oldest_pending_age_us = measure_backlog(environment)
-    observation = NodeObservation(
-        node=environment.node_id,
-        time_us=environment.now_us,
-        trigger=trigger,
-        round=entry.round,
-        leader=entry.leader,
-        is_leader_advised=entry.is_advised,
-        previous_leader=previous.leader,
-        was_previous_leader_advised=previous.is_advised,
-        was_previous_leader_seen=header.round > (previous.view - 1) * VIEW_ROUND_COUNT,
-        previous_round_us=round_us,
-        failed_view_count=entry.failed_view_count,
-        is_caught_up=replica.restart.is_caught_up,
-        committed_height=committed.height,
-        committed_command_count=committed.first_position + committed.command_count,
-        block_command_count=committed.command_count,
-        block_bytes=committed.payload_bytes,
-        is_block_full=committed.is_full,
-        backlog_count=backlog_count,
-        oldest_pending_age_us=oldest_pending_age_us,
-        recent_leaders=tree.tip.header.recent_leaders,
-        voters=entry.high_qc.voters,
-        leader_outcome=outcome,
-        peer_delays=sources.list_peer_delays(replica),
-        block_session_counts=tree.committed.session_counts,
-        has_failed_view_block=trigger == "tc" and tree.has_view_block(previous.view),
-        previous_block_bytes=header.payload_bytes if has_header else -1,
-        was_previous_block_full=has_header and header.is_full,
-        is_timeout_forced=is_forced,
-        block_round=committed.round,
-        is_block_advised=committed.proposer not in (baseline_leader, NO_NODE),
-        block_wait_counts=tree.committed.wait_counts,
-        recent_voters=replica.shared.merge_recent_voters(tree, entry.high_qc),
+    header, is_caught_up = replica.pacemaker.header, replica.restart.is_caught_up
+    observation = replica.shared.build_observation(
+        trigger, replica.entry, previous, replica.tree, header, is_caught_up, is_forced
     )
-    replica.parameters = replica.get_parameters(observation)
+    backlog, delays = measure_backlog(replica.environment), sources.list_peer_delays(replica)
+    replica.parameters = replica.get_parameters(observation, (round_us, view_us, *backlog, *delays))

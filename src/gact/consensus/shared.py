@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 from gact.consensus import block_tree
 from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
+from gact.consensus.observation import build_shared_observation
 from gact.consensus.payloads.relay_tree import RelayTree
 from gact.consensus.quorum.certificates import RoundEntry, Verifier
 from gact.consensus.records import Checkpoint
@@ -114,8 +115,8 @@ class SharedWork:
         self.list_signers = lru_cache(maxsize=4)(lambda bitmap: tuple(list_nodes(bitmap)))
         cache_trees = lru_cache(_TREE_CACHE_SIZE)
         self.certify_block = cache_trees(block_tree.certify_block)
-        self.merge_recent_voters = cache_trees(
-            partial(block_tree.merge_recent_voters, config.node_count)
+        self.build_observation = cache_trees(
+            partial(build_shared_observation, config.node_count, self.schedule)
         )
 
     def verify_chunk(self, digest: bytes, data: bytes) -> SharedChunk | None:

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from gact.consensus import rounds
 from gact.consensus.handlers import HANDLERS, handle_timers
+from gact.consensus.observation import join_observation
 from gact.consensus.replica import Replica, ReplicaState, create_replica_state
 from gact.consensus.shared import SharedWork
 from gact.core.effects import Counters, Effect, TraceEvent
@@ -20,7 +21,6 @@ from gact.guard.records import Mode
 from gact.node.client_service import PUBLISHING_VIEW, ClientService
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.interface import NodeStatus
-from gact.node.observations import join_observation, split_observation
 
 _MIN_REPORTED_LATENESS_MS = 16
 _GUARD = Routine("guard", ControlState())
@@ -75,10 +75,10 @@ class CorrectLogic:
             ClientService(shared, previous, environment, effects).handle_submissions(event)
             return state, effects
 
-        def get_parameters(observation: NodeObservation) -> Parameters:
+        def get_parameters(observation: NodeObservation, values: Sequence[int]) -> Parameters:
             nonlocal mode
             effects.extend(_report_lateness(environment))
-            parameters, mode = self.get_parameters(observation, environment, effects)
+            parameters, mode = self.get_parameters(observation, values, environment, effects)
             return parameters
 
         fields = _get_state_fields(previous)
@@ -102,9 +102,12 @@ class CorrectLogic:
         return NodeState(current, mode), effects
 
     def get_parameters(
-        self, observation: NodeObservation, environment: Environment, effects: list[Effect]
+        self,
+        shared: NodeObservation,
+        values: Sequence[int],
+        environment: Environment,
+        effects: list[Effect],
     ) -> tuple[Parameters, Mode]:
-        shared, values = split_observation(observation)
         value, _, records = environment.call_routine(_GUARD, self._run_guard, shared, values)
         effects += records
         return cast(tuple[Parameters, Mode], value)

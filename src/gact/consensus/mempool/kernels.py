@@ -42,21 +42,20 @@ def admit_requests(
     advanced_us: IntArray,
     indexes: IntArray,
     sources: IntArray,
-    refusals: IntArray,
-    counts: IntArray,
+    outputs: IntArray,
 ) -> int:
     """Append rows of `new` to the held `rows`. Return the size of their next order, `indexes`.
 
     The result stands if the signatures of the appended `sources` are valid, and is -1 if `capacity`
-    is too small. A refusal is a session, a sequence and a reason. `counts` are those of `sources`
-    and `refusals`.
+    is too small. `outputs` are the count of `sources`, the end of the refusals, the two totals of
+    `_measure_backlog`, and then the refusals: a session, a sequence and a reason each.
     """
 
     def get_field(index: int, column: int) -> int:
         return int(rows[index * WIDTH + column])
 
-    count = held_index = start = queue_bytes = source_count = refusal_count = 0
-    previous_session = -1
+    count = held_index = start = queue_bytes = source_count = 0
+    previous_session, refusals_end = -1, 4
     for submit in range(0, submit_count * submit_row.WIDTH, submit_row.WIDTH):
         session = submits[submit + submit_row.SESSION]
         if session != previous_session:
@@ -125,11 +124,12 @@ def admit_requests(
             indexes[position], count = target, count + 1
             queue_bytes += new[row + SIZE_BYTES]
         if reason:
-            refusals[3 * refusal_count], refusals[3 * refusal_count + 1] = session, sequence
-            refusals[3 * refusal_count + 2], refusal_count = reason, refusal_count + 1
+            outputs[refusals_end], outputs[refusals_end + 1] = session, sequence
+            outputs[refusals_end + 2], refusals_end = reason, refusals_end + 3
     for index in range(held_index, held_count):
         indexes[count], count = order[index], count + 1
-    counts[0], counts[1] = source_count, refusal_count
+    outputs[0], outputs[1] = source_count, refusals_end
+    outputs[2], outputs[3] = _measure_backlog(rows, indexes, count, advanced_us)
     return count
 
 
@@ -159,8 +159,12 @@ def list_open_requests(
     now_us: int,
     advanced_us: IntArray,
     indexes: IntArray,
+    totals: IntArray,
 ) -> int:
-    """Return the number of requests that the committed `heads` neither have nor conflict with."""
+    """Return the number of requests that the committed `heads` neither have nor conflict with.
+
+    `totals` are those of `_measure_backlog`.
+    """
     count = start = 0
     while start < row_count:
         end = _find_queue_end(rows, row_count, start)
@@ -173,17 +177,20 @@ def list_open_requests(
         for index in range(first, end):
             indexes[count], count = index, count + 1
         start = end
+    totals[0], totals[1] = _measure_backlog(rows, indexes, count, advanced_us)
     return count
 
 
-def measure_backlog(rows: IntArray, row_count: int, advanced_us: IntArray, totals: IntArray) -> int:
-    """Set `totals` to the command count and the earliest of the sessions' `advanced_us`."""
-    command_count, since_us = 0, NEVER if row_count else 0
-    for row in range(0, row_count * WIDTH, WIDTH):
+def _measure_backlog(
+    rows: IntArray, indexes: IntArray, count: int, advanced_us: IntArray
+) -> tuple[int, int]:
+    """Return the command count of those rows, and the earliest of their sessions' `advanced_us`."""
+    command_count, since_us = 0, NEVER if count else 0
+    for position in range(count):
+        row = indexes[position] * WIDTH
         command_count += rows[row + COMMAND_COUNT]
         since_us = min(since_us, advanced_us[rows[row + SESSION]])
-    totals[0], totals[1] = command_count, since_us
-    return 0
+    return command_count, since_us
 
 
 def list_queues(rows: IntArray, row_count: int, heads: Int64Column, queues: IntArray) -> int:

@@ -23,6 +23,7 @@ else:
 
 REFUSAL_REASONS = ("", "invalid", "gap", "overloaded")
 
+_REFUSALS_START = 4  # in the `outputs` of `admit_requests`
 _MAX_FULL_BLOCK_COUNT = 1024
 _FULL_BLOCK_LIFETIME_FACTOR = 8
 
@@ -35,11 +36,17 @@ class _Storage:
 
     __slots__ = ("count", "owners", "rows")
 
-    def __init__(self, requests: RequestTable, capacity: int) -> None:
-        self.count = count = len(requests.rows)
+    def __init__(self, capacity: int) -> None:
+        self.count = 0
         self.rows = np.empty((capacity, request_row.WIDTH), np.int64)
         self.owners = np.empty(capacity, object)
-        self.rows[:count], self.owners[:count] = requests.rows, requests.owners
+
+    def copy_rows(self, indexes: IntArray, capacity: int) -> "_Storage":
+        storage = _Storage(capacity)
+        count = storage.count = len(indexes)
+        storage.rows[:count] = self.rows.take(indexes, 0)
+        storage.owners[:count] = self.owners.take(indexes)
+        return storage
 
 
 class Mempool(Struct, frozen=True):
@@ -51,9 +58,13 @@ class Mempool(Struct, frozen=True):
     storage: _Storage
     order: IntArray  # of the first rows of `storage`, by session and sequence
     advanced_us: IntArray  # per session: when its queue began, or a request of it last committed
+    command_count: int
+    pending_since_us: int  # the earliest `advanced_us` of a session with requests, or 0
 
-    def list_requests(self) -> RequestTable:
-        return RequestTable(self.storage.rows, self.storage.owners).select_rows(self.order)
+    def select_requests(self, positions: IntArray) -> RequestTable:
+        """`positions` index `order`."""
+        requests = RequestTable(self.storage.rows, self.storage.owners)
+        return requests.select_rows(self.order.take(positions))
 
     def add_requests(
         self,
@@ -70,7 +81,7 @@ class Mempool(Struct, frozen=True):
         """
         config, storage, order, start = shared.config, self.storage, self.order, len(self.order)
         advanced_us = self.advanced_us.copy() if start else np.zeros(config.session_count, np.int64)
-        refusals, counts = np.empty((len(submits), 3), np.int64), np.empty(2, np.int64)
+        outputs = np.empty(_REFUSALS_START + 3 * len(submits), np.int64)
         while True:
             capacity, count = len(storage.rows), -1
             indexes, sources = np.empty(capacity, np.int64), np.empty(capacity, np.int64)
@@ -93,14 +104,13 @@ class Mempool(Struct, frozen=True):
                     advanced_us,
                     indexes,
                     sources,
-                    refusals,
-                    counts,
+                    outputs,
                 )
             if count < 0:
                 capacity = 2 * (capacity if storage.count == start else start) + len(submits)
-                storage, order = _Storage(self.list_requests(), capacity), np.arange(start)
+                storage, order = self.storage.copy_rows(self.order, capacity), np.arange(start)
                 continue
-            source_count, refusal_count = counts.tolist()
+            source_count, end, command_count, since_us = outputs[:_REFUSALS_START].tolist()
             sources = sources[:source_count]
             if (forged := shared.validator.find_forged_request(requests, sources)) < 0:
                 break
@@ -108,20 +118,25 @@ class Mempool(Struct, frozen=True):
             requests.rows[forged, request_row.COMMAND_COUNT] = 0  # which is illegal
         storage.count += source_count
         storage.owners[start : storage.count] = requests.owners.take(sources)
-        mempool = Mempool(storage, indexes[:count], advanced_us)
+        order = indexes[:count]
         if count < storage.count:  # some rows were replaced or refused
-            mempool = _create_mempool(mempool.list_requests(), capacity, advanced_us)
-        rows = refusals[:refusal_count].tolist() if refusal_count else []
-        return mempool, [Refusal(row[0], row[1], REFUSAL_REASONS[row[2]]) for row in rows]
+            storage, order = storage.copy_rows(order, capacity), np.arange(count)
+        refusals = []
+        for index in range(_REFUSALS_START, end, 3):
+            session, sequence, reason = outputs[index : index + 3].tolist()
+            refusals.append(Refusal(session, sequence, REFUSAL_REASONS[reason]))
+        return Mempool(storage, order, advanced_us, command_count, since_us), refusals
 
     def remove_committed(self, heads: bytes, now_us: int) -> "Mempool":
         """Remove the requests that `heads` have or conflict with."""
-        requests, advanced_us = self.list_requests(), self.advanced_us.copy()
-        rows, indexes = requests.rows, np.empty(len(self.order), np.int64)
-        count = kernels.list_open_requests(rows, len(rows), heads, now_us, advanced_us, indexes)
+        rows, advanced_us = self.storage.rows.take(self.order, 0), self.advanced_us.copy()
+        indexes, totals = np.empty(len(rows), np.int64), np.empty(2, np.int64)
+        outputs = advanced_us, indexes, totals
+        count = kernels.list_open_requests(rows, len(rows), heads, now_us, *outputs)
         if count == len(rows):
             return self
-        return _create_mempool(requests.select_rows(indexes[:count]), 2 * len(rows), advanced_us)
+        storage = self.storage.copy_rows(self.order.take(indexes[:count]), 2 * len(rows))
+        return Mempool(storage, np.arange(count), advanced_us, *totals.tolist())
 
     def select_batch(
         self, full_blocks: FullBlocks, heads: bytes, batch_limit: int, max_bytes: int, rotation: int
@@ -131,8 +146,7 @@ class Mempool(Struct, frozen=True):
         Sessions take turns, one request each. The least recently served one goes first, and
         `rotation` breaks ties. The first request is taken even if it exceeds `max_bytes`.
         """
-        requests = self.list_requests()
-        rows = requests.rows
+        rows = self.storage.rows.take(self.order, 0)
         queues, indexes = np.empty((len(rows), 3), np.int64), np.empty(len(rows), np.int64)
         if not (count := kernels.list_queues(rows, len(rows), heads, queues)):
             return NO_REQUESTS, False
@@ -144,14 +158,10 @@ class Mempool(Struct, frozen=True):
             turns = turns[(-scratch).argsort(kind="stable")]
         limits = batch_limit, max_bytes
         result = kernels.select_requests(rows, queues, turns, count, *limits, scratch, indexes)
-        return requests.select_rows(indexes[: max(result, ~result)]), result < 0
+        return self.select_requests(indexes[: max(result, ~result)]), result < 0
 
 
-def _create_mempool(requests: RequestTable, capacity: int, advanced_us: IntArray) -> Mempool:
-    return Mempool(_Storage(requests, capacity), np.arange(len(requests.rows)), advanced_us)
-
-
-EMPTY_MEMPOOL = _create_mempool(NO_REQUESTS, 0, np.empty(0, np.int64))
+EMPTY_MEMPOOL = Mempool(_Storage(0), np.empty(0, np.int64), np.empty(0, np.int64), 0, 0)
 
 _MEMPOOL: Slot[Mempool] = Slot("mempool", EMPTY_MEMPOOL)
 # Every guard evaluation reads these. In a long series of failed views, most nodes have a backlog.
@@ -164,10 +174,9 @@ def load_mempool(environment: Environment) -> Mempool:
 
 
 def store_mempool(environment: Environment, mempool: Mempool) -> None:
-    count, totals = len(mempool.order), np.empty(2, np.int64)
-    kernels.measure_backlog(mempool.storage.rows, count, mempool.advanced_us, totals)
-    environment[_BACKLOG_COUNT], environment[_PENDING_SINCE] = totals.tolist()
-    environment.store_slot(_MEMPOOL, mempool if count else EMPTY_MEMPOOL)
+    environment[_BACKLOG_COUNT] = mempool.command_count
+    environment[_PENDING_SINCE] = mempool.pending_since_us
+    environment.store_slot(_MEMPOOL, mempool if mempool.command_count else EMPTY_MEMPOOL)
 
 
 def measure_backlog(environment: Environment) -> tuple[int, int]:

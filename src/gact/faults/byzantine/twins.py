@@ -112,7 +112,11 @@ class _TwinLogic(CorrectLogic):
     """An instance with no guard of its own."""
 
     def get_parameters(
-        self, observation: NodeObservation, environment: Environment, effects: list[Effect]
+        self,
+        shared: NodeObservation,
+        values: Sequence[int],
+        environment: Environment,
+        effects: list[Effect],
     ) -> tuple[Parameters, Mode]:
         state = cast(_TwinEnvironment, environment).first_instance
         return state.replica.parameters, state.mode

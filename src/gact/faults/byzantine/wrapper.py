@@ -7,6 +7,7 @@ that changes the step, so in the simulator Byzantine and correct nodes share all
 from bisect import bisect
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
+from operator import countOf
 from typing import Any, ClassVar, TypeVar
 
 from msgspec import Struct
@@ -143,6 +144,11 @@ class ByzantineLogic:
             [item for item in behaviors if item.start_us <= time_us < item.end_us]
             for time_us in (-1, *self._bounds_us)
         ]
+        # A timer may also expire after its behavior's window.
+        self._timed_behaviors = [
+            [item for item in behaviors if item.timer or item in open_behaviors]
+            for open_behaviors in self._open_behaviors
+        ]
 
     def create_state(self) -> NodeState:
         return self._logic.create_state()
@@ -154,11 +160,13 @@ class ByzantineLogic:
         if isinstance(state, ByzantineState):
             node, states = state.node, dict(zip(behaviors, state.behaviors, strict=True))
         else:
-            node, states = state, dict.fromkeys(behaviors)
-            if not isinstance(event, (Start, TimerExpiry)):  # these arm and end behaviors' timers
-                behaviors = self._open_behaviors[bisect(self._bounds_us, environment.now_us)]
+            if type(event) is not Start:  # it arms the behaviors' timers
+                period = bisect(self._bounds_us, environment.now_us)
+                is_timer = type(event) is TimerExpiry
+                behaviors = (self._timed_behaviors if is_timer else self._open_behaviors)[period]
                 if not behaviors:
                     return self._logic.step(state, event, environment)
+            node, states = state, dict.fromkeys(self._behaviors)
         attack = Attack(environment, node, states)
 
         def step_node(event: Input) -> list[Effect]:
@@ -169,7 +177,7 @@ class ByzantineLogic:
         for behavior in behaviors:
             step = partial(behavior.wrap_step, attack, step)
         effects = step(event)
-        if all(item is None for item in states.values()):
+        if countOf(states.values(), None) == len(states):
             return attack.node, effects
         return ByzantineState(attack.node, tuple(states.values())), effects
 

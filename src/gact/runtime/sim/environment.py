@@ -164,9 +164,10 @@ class SimEnvironment(Environment):
     def _write_arguments(self, depth: int, arguments: Sequence[int]) -> None:
         if len(arguments) > MAX_CALL_VALUE_COUNT:
             check_integers(arguments)
+        values: Any = self._kernel.arrays.values
         offset = 8 * (depth * layout.VALUE_COUNT + layout.FIRST_VALUE)
         try:
-            struct.pack_into(f"{len(arguments)}q", self._kernel.arrays.values, offset, *arguments)
+            struct.pack_into(f"{len(arguments)}q", values, offset, *arguments)
         except struct.error:
             self.stop_recording()  # the step may catch the error
             check_integers(arguments)

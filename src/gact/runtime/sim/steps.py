@@ -140,18 +140,19 @@ class StepExecutor:
         add_branch: Callable[[Tape, list[int]], int],
     ) -> Command:
         kernel, words = self._runtime.kernel, environment.words
-        # A retained decision has symbols, and the collector cannot see a cycle through them.
-        del tape.objects
         has_space = next(tape.slots) <= _MAX_VALUE_COUNT
         if tape.specific_position is None and has_space:
             kernel.grow_array("effects", len(words) >> 2)
-            return loop.ADD_PROGRAM, add_branch(tape, build_leaf(tape, state_id, words)), 0
-        environment.stop_recording()
-        if has_space:
-            del tape.words[tape.specific_position :]
-            position = add_branch(tape, [layout.SPECIFIC | IMMEDIATE, 0, 0, 0])
-            kernel.call(loop.LINK_PROGRAM, 0, position)
-        return loop.PERFORM_EFFECTS, state_id, kernel.write_effects(words)
+            command = loop.ADD_PROGRAM, add_branch(tape, build_leaf(tape, state_id, words)), 0
+        else:
+            environment.stop_recording()
+            if has_space:
+                del tape.words[tape.specific_position :]
+                position = add_branch(tape, [layout.SPECIFIC | IMMEDIATE, 0, 0, 0])
+                kernel.call(loop.LINK_PROGRAM, 0, position)
+            command = loop.PERFORM_EFFECTS, state_id, kernel.write_effects(words)
+        tape.release_references()
+        return command
 
     def collect_garbage(self) -> None:
         """Drop the programs, and the states that no node is in."""

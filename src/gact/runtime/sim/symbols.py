@@ -75,6 +75,11 @@ class Tape:
         self.mark_specific()  # the step may catch the error
         return check_index(index.value, length)
 
+    def release_references(self) -> None:
+        """A retained decision has symbols, and the collector cannot see a cycle through them."""
+        del self.objects, self.stores
+        self.words = []
+
     def mark_specific(self) -> None:
         if self.specific_position is None:
             self.specific_position = len(self.words)
