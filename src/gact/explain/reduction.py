@@ -14,7 +14,7 @@ MIN_SHARE = 0.5
 
 # Each stage retains this much of the effect that it started with. A single threshold would let the
 # first bisection use all the slack, and leave none for the later stages' noise.
-_FIELD_RETENTION = 0.7
+_FIELD_RETENTION = 0.85
 _NODE_RETENTION = 0.8
 _TIME_RETENTION = 0.9
 _TIME_STEP_COUNT = 10  # a bisection ends at this fraction of the window
