@@ -150,6 +150,19 @@ def test_screening_combines_the_most_harmful_hint_of_each_field(tmp_path):
     assert optimizer.trials[-1].pair.harm_ratio == 5
 
 
+def test_screening_finds_a_timeout_that_harms_only_with_another_field(tmp_path):
+    def compute_ratio(spec):
+        phase, highest = spec.advisor.phases[1], ValueSpec(accepted_fraction=1)
+        if phase.batch_limit != highest or phase.leader_order or phase.peers:
+            return 1
+        return 3 if phase.timeout_ms == highest else 2
+
+    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(compute_ratio))
+    optimizer.run_generation(32, None)
+    optimizer.run_generation(29, None)
+    assert max(trial.pair.harm_ratio for trial in optimizer.trials[32:]) == 3
+
+
 def test_retrials_prefer_a_repeatable_harm_to_many_lucky_trials_of_another_field(tmp_path):
     def compute_ratio(spec):
         phases = spec.advisor.phases
@@ -177,7 +190,7 @@ def test_screening_finds_a_hint_that_harms_only_at_one_phase_of_the_load(tmp_pat
     load = {"rate_per_s": 100, "bursts": [{"window_s": [0, 2], "period_s": 4}]}
     search = load_scenario(tmp_path, byzantine=[{"behavior": "censor", "nodes": "2"}], load=load)
     optimizer = Optimizer(search, 1, FunctionEvaluator(compute_ratio))
-    for _ in range(2):
+    for _ in range(3):
         optimizer.run_generation(32, None)
     assert max(trial.pair.harm_ratio for trial in optimizer.trials) == 1.3
 

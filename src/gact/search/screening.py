@@ -24,13 +24,20 @@ def iterate_constant_hints(space: PolicySpace) -> Iterator[tuple[HintField, Para
 
 
 def iterate_combinations(constants: dict[HintField, Parameters]) -> Iterator[Parameters]:
-    """Yield a constant hint for each set of two or more fields, the largest sets first."""
+    """Yield the constant hints with two or more fields of `constants`, the largest sets first.
+
+    A number also gets the other end of its range, which may harm only together with another field.
+    """
+    variants = {field: [constant] for field, constant in constants.items()}
+    for field in constants:
+        if field in NUMERIC_FIELDS:
+            key = f"default.{field}.fraction"
+            variants[field].append(constants[field] | {key: 1 - constants[field][key]})
     for count in range(len(constants), 1, -1):
         for fields in combinations(constants, count):
-            parameters: Parameters = {}
-            for field in fields:
-                parameters |= constants[field]
-            yield parameters | _add_prefix("default", dict.fromkeys(fields, "own"))
+            for parts in product(*(variants[field] for field in fields)):
+                parameters = {key: value for part in parts for key, value in part.items()}
+                yield parameters | _add_prefix("default", dict.fromkeys(fields, "own"))
 
 
 def iterate_restrictions(
