@@ -228,3 +228,8 @@ def test_builtin_rule_that_raises_rejects(monkeypatch):
     monkeypatch.setattr("gact.guard.builtin_rules.BatchBelowLoad.is_forbidden", None)
     rules = GuardDriver().advise_round().hint_decisions[0].rules
     assert rules == ("batch-below-load", "rule-error")
+
+
+def test_bounds_are_the_envelopes_minimums_without_the_builtin_rules():
+    decision = GuardDriver(level="envelope-only").decision
+    assert (decision.min_timeout_ms, decision.outcome.min_batch_limit) == (500, 1000)

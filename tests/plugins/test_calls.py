@@ -44,6 +44,19 @@ def test_rule_keeps_its_state_and_rejects_under_its_class_name(tmp_path):
     assert list_rules(driver, 4, peers=[1]) == [(), (), ("Rule",), ()]
 
 
+def test_backlog_is_clamped_to_twice_the_range_of_the_batch_limit(tmp_path):
+    driver = load_rule(tmp_path, "False", state="facts.backlog_count")
+    for backlog_count, expected in ((0, 2000), (2001, 2001), (10**6, 100_000)):
+        driver.evaluate(backlog_count=backlog_count)
+        assert driver.guard.state.rule_states[-1] == expected
+
+
+def test_variables_are_compared_throughout_a_run(tmp_path):
+    driver = load_rule(tmp_path, "facts.round > 20 and SEEN.append(1)", header="SEEN = []")
+    with pytest.raises(RunError, match="it has changed"):
+        list_rules(driver, 36)
+
+
 @pytest.mark.parametrize("result", ["1 // 0", "numpy.ones(2)"])
 def test_rule_that_raises_rejects(tmp_path, result):
     driver = load_rule(tmp_path, result, header="import numpy")

@@ -95,6 +95,18 @@ def test_rule_that_raises_and_extreme_baseline_keep_every_promise(tmp_path):
     }
 
 
+def test_baseline_gets_only_plain_values(tmp_path):
+    """A local integer of the simulator cannot be hashed, so it cannot be part of a state."""
+    code = """
+    class Baseline:
+        initial_state = None
+        def advance_state(self, state, facts): return facts
+        def get_parameters(self, state, default): return {"timeout_ms": 3 * state.longest_round_ms}
+    """
+    rows = list_rows(build_spec(tmp_path, code, {"baseline": "lab.py:Baseline"}), tmp_path / "run")
+    assert rows[0].baseline_timeout_ms == 1200
+
+
 DISTURBED_TABLES = {
     "duration_s": 60,
     "cluster": {"node_count": 10},
