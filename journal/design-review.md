@@ -140,6 +140,9 @@ path, and the unseeded random bytes are only contents that no assertion depends 
 
 The remaining sleeps are polls of a condition, the behavior of a deliberately slow advisor, or the duration of a fault.
 
+All 71 live tests passed on two cores at 1f5e9b3, one at a time, in 29 minutes. For the first 17 minutes other work shared those cores.
+The 17 that depend most on timing then passed three more times, two at once, on two shared cores.
+
 ### Left as it is
 
 - The detector listed 76 pairs. One was a real duplicate, `--workers`. The others are import lists, equal shapes, or the checkers'
