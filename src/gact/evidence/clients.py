@@ -137,22 +137,18 @@ class _Rows:
     def __init__(self, width: int) -> None:
         self.count = 0
         self._width = width
-        self._parts: list[IntArray] = []
+        self._parts: list[bytes] = []
         self._shared_values: list[tuple[int, ...]] = []
 
     def add_rows(self, rows: IntArray, *shared_values: int) -> None:
-        """The caller must not modify those columns afterwards."""
         self.count += len(rows)
-        self._parts.append(rows)
+        self._parts.append(rows[:, : self._width].tobytes())
         self._shared_values.append(shared_values)
 
     def take_rows(self) -> IntArray:
-        width = self._width
-        rows = np.concatenate(
-            [np.empty((0, width), np.int64), *[x[:, :width] for x in self._parts]]
-        )
+        rows = np.frombuffer(b"".join(self._parts), np.int64).reshape(-1, self._width)
         if self.count:
-            counts = list(map(len, self._parts))
+            counts = [len(part) // (8 * self._width) for part in self._parts]
             rows = np.hstack((rows, np.array(self._shared_values, np.int64).repeat(counts, 0)))
         self.count, self._parts, self._shared_values = 0, [], []
         return rows

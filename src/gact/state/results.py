@@ -1,8 +1,7 @@
 """Read results as tables. An entry holds the results of one session's gets in one block."""
 
 import struct
-from collections.abc import Callable, Iterator, Sequence
-from typing import Any
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -96,12 +95,10 @@ class ResultWindow(Struct, frozen=True, array_like=True, gc=False):
     size_bytes: int = 0  # of the entries' lengths and values
 
 
-def iterate_entries(
-    table: ResultTable, wrap_column: Callable[[bytes], Any] = bytes
-) -> Iterator[tuple[int, ResultEntry, bytes, bytes, bytes]]:
+def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, bytes, bytes, bytes]]:
     """Yield each entry after its session, and with its DIGEST, PREVIOUS_CHAIN and CHAIN."""
     counts = struct.unpack(f"<{len(table.read_counts) >> 2}I", table.read_counts)
-    lengths, values = wrap_column(table.value_lengths), wrap_column(bytes(table.values))
+    lengths, values = table.value_lengths, bytes(table.values)
     count_end = length_end = value_end = 0
     for row in _ROW.iter_unpack(table.rows):
         session, first, last, _, request_count, result_count, value_bytes, request_digest = row[:8]
@@ -117,12 +114,12 @@ def iterate_entries(
 
 
 def export_windows(tables: Sequence[ResultTable], session_count: int) -> tuple[ResultWindow, ...]:
-    """`tables` are in the order of their blocks. The entries have views of their columns."""
+    """`tables` are in the order of their blocks."""
     sessions: list[list[tuple[int, ResultEntry, bytes, bytes, bytes]]] = [
         [] for _ in range(session_count)
     ]
     for table in tables:
-        for item in iterate_entries(table, memoryview):
+        for item in iterate_entries(table):
             sessions[item[0]].append(item)
     windows = [ResultWindow()] * session_count
     for session, items in enumerate(sessions):
