@@ -41,16 +41,14 @@ class AdviceDriver:
 
     def process_reports(self) -> None:
         kernel, advisor = self._kernel, self._advisor
-        run = kernel.run
         if advisor is None:
             return
-        reports = kernel.arrays.reports[: run["report_count"]]
+        reports = kernel.arrays.reports[: kernel.run["report_count"]]
         for deliveries in advisor.observe_reports(reports, self._objects.items):
             if deliveries is not None:
                 self._deliver_hints(deliveries)
-        run["report_count"] = run["needs_advisor"] = kernel.arrays.processes["has_report"] = 0
-        rule = advisor.get_timeout_rule()
-        run["due_round"], run["timeout_expiry_us"], run["missing_timeout_count"] = rule
+        due_round, expiry_us, missing_count = advisor.get_timeout_rule()
+        kernel.call(loop.CLEAR_REPORTS, expiry_us, due_round, missing_count)
 
     def start_waiting_call(self, now_us: int) -> None:
         self.wakeup_us = NEVER

@@ -169,7 +169,7 @@ RUN = _create_dtype(
     "max_disk_count arena_count column_count timer_count "
     "margin disk_margin arena_margin held_count "
     # The advisor: the kernel returns only for a report that can make a call due.
-    "needs_advisor due_round missing_timeout_count timeout_expiry_us "
+    "cleared_count needs_advisor due_round missing_timeout_count timeout_expiry_us "
     "node_count memoize send_us retransmit_us max_queue_us spare_arrival_row first_stage "
     # `host_count` is 0 if each node has its own host.
     "host_count connect_us",
@@ -179,15 +179,15 @@ RUN = _create_dtype(
 PROCESS = _create_dtype(
     # `state` is NONE while the node is down. `clock_us` is when it has finished its work so far,
     # and it starts no work at or after `hold_us`.
-    "state clock_us hold_us drift_ppm deadline_us timer_us later_timer_us reported_round "
+    "state clock_us hold_us deadline_us timer_us later_timer_us reported_round "
     "unsynced_bytes fsync_delay_us busy_until_us last_arrival_us bulk_end_us bulk_queued_us "
     "excess_count checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
-    "evaluation_us",
+    "evaluation_us report_end",
     "disk_bytes_per_us",
-    "has_report hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
+    "hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
     "bulk_last incarnation is_compacted held_first held_last last_destination arrival_row "
     "host_index link_fault_count first_report last_report "
-    "has_synced",
+    "has_synced drift_ppm",
 )
 EVENT = _create_dtype(
     "time_us departure_us", "", "next kind stage destination sender signer message tag"

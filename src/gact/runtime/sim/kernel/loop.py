@@ -30,7 +30,8 @@ MAX_INPUT_DELAY_US = 10_000_000
     PUSH_SUBMISSIONS,  # node, object
     READ_MAILBOX,  # the exit has the counts of hints and of excess ones, for the input and state
     MARK_OBJECTS,
-) = range(13)
+    CLEAR_REPORTS,  # due round, missing timeout count; the time is `timeout_expiry_us`
+) = range(14)
 
 
 def execute_command(arrays: Arrays, command: int, time_us: int, first: int, second: int) -> int:
@@ -63,8 +64,12 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
         links.transmit_submissions(arrays, time_us, count=first)
     elif command == PUSH_SUBMISSIONS:
         links.push_submissions(arrays, time_us, node=first, submissions=second)
-    elif command == READ_MAILBOX and arrays.processes[run.node].has_report:
+    elif command == READ_MAILBOX and reports.has_report(arrays, run.node):
         return layout.NEEDS_ADVISOR
+    elif command == CLEAR_REPORTS:
+        run.due_round, run.missing_timeout_count, run.timeout_expiry_us = first, second, time_us
+        run.cleared_count += run.report_count
+        run.report_count = run.needs_advisor = 0
     elif command == MARK_OBJECTS:
         _mark_objects(arrays)
     return layout.FINISHED

@@ -7,7 +7,7 @@ writes nothing before its last such instruction, but the routines that it calls 
 """
 
 from gact.core.local import MIN_INTEGER
-from gact.runtime.sim.kernel import frames, layout
+from gact.runtime.sim.kernel import frames, layout, reports
 from gact.runtime.sim.kernel.instructions import (
     OPERATION_MASK,
     QUERY_COUNT_SHIFT,
@@ -162,7 +162,7 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
         elif operation == layout.LOOK_UP:
             values[target] = arrays.constants[source + right]
         elif operation == layout.LOAD_MAILBOX:
-            if arrays.processes[node].has_report:
+            if reports.has_report(arrays, node):
                 frame.position = position
                 return -layout.NEEDS_ADVISOR
             values[target] = read_mailbox(arrays, node, source, right, values[layout.NOW_VALUE])

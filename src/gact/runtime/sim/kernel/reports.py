@@ -48,6 +48,11 @@ def create_report(arrays: Arrays, effects: IntArray, effect_row: int) -> None:
     push_event(arrays, run.time_us, index)
 
 
+def has_report(arrays: Arrays, node: int) -> bool:
+    """Whether `reports` has one of the node. `report_end` counts the cleared ones too."""
+    return bool(arrays.processes[node].report_end > arrays.run[0].cleared_count)
+
+
 def send_early_reports(arrays: Arrays, node: int) -> None:
     """Call this before the node runs again."""
     process = arrays.processes[node]
@@ -89,5 +94,5 @@ def _append_report(arrays: Arrays, pending_row: int, kind: int) -> None:
     for column in range(REPORT_WIDTH):
         reports[row, column] = arrays.pending_reports[pending_row, column]
     reports[row, REPORT_KIND] = kind
-    arrays.processes[reports[row, REPORT_NODE]].has_report = 1
+    arrays.processes[reports[row, REPORT_NODE]].report_end = run.cleared_count + row + 1
     run.report_count = row + 1
