@@ -24,14 +24,12 @@ def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, s
     arrays.holder_counts[state] += 1
     process.state, run.held_count = state, 0
     message, signer, skipped, recipients = NO_OBJECT, node, (NONE, NONE), NONE
-    is_held = has_failed = has_set_timer = False
+    is_held = has_failed = updates_deadline = False
     for row in range(start, stop):
         code = effects[row, 0]
         first, second, third = effects[row, 1], effects[row, 2], effects[row, 3]
-        if code == layout.SET_TIMER:
-            arrays.registers[node, first], has_set_timer = second, True
-        elif code == layout.UPDATE_DEADLINE:
-            has_set_timer = True
+        if code == layout.UPDATE_DEADLINE:
+            updates_deadline = True
         elif code == layout.PERFORM_CALL:
             for call_row in range(first, second):
                 _perform_record(arrays, arrays.call_effects, call_row)
@@ -80,7 +78,7 @@ def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, s
     if has_failed:
         processes.stop_node(arrays, node)
         return
-    if has_set_timer:
+    if updates_deadline:
         deadline_us = NEVER
         for index in range(run.timer_count):
             deadline_us = min(deadline_us, load_register(arrays, node, arrays.columns[index].timer))

@@ -11,7 +11,6 @@ from gact.runtime.sim.kernel.layout import Arrays
 
 QUERY_COUNT_SHIFT = 8
 OPERATION_MASK = (1 << QUERY_COUNT_SHIFT) - 1
-SHIFT_RIGHT = layout.OPERATION_COUNT
 _ARITHMETIC = (
     layout.ADD,
     layout.SUBTRACT,
@@ -29,6 +28,7 @@ _LOAD_MASK = sum(1 << code for code in _LOADS)
 
 
 def resolve_operands(arrays: Arrays, position: int) -> None:
+    """Convert the current frame's new branch, which starts at `position`."""
     code, base = arrays.code, arrays.run[0].depth * layout.VALUE_COUNT
     query_count = arrays.frames[arrays.run[0].depth].query_count
     while True:
@@ -48,7 +48,7 @@ def resolve_operands(arrays: Arrays, position: int) -> None:
             code[position, 1] += base + layout.VALUE_COUNT + layout.FIRST_VALUE
         if code[position, 0] & layout.IMMEDIATE:
             if operation == layout.DIVIDE and right > 0 and not right & (right - 1):
-                operation, right = SHIFT_RIGHT, count_trailing_zeros(right)
+                operation, right = layout.SHIFT_RIGHT, count_trailing_zeros(right)
             code[position, 3] = layout.FIRST_IMMEDIATE + position
             arrays.values[layout.FIRST_IMMEDIATE + position] = right
         else:

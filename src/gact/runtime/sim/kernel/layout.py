@@ -13,7 +13,7 @@ from gact.faults import links
 
 NONE = -1
 NO_OBJECT, TIMER_OBJECT = 0, 1
-INPUT_HASH_MASK = 63
+INPUT_HASH_MASK = 63  # see `prefetch`
 ADDRESS_BITS = 20
 """A retained message is stored as its object id << ADDRESS_BITS | its signer."""
 
@@ -38,13 +38,14 @@ PAGE_LINK = 15  # a page has this many events, and then the position of the next
     CANCELLED,
 ) = range(9)
 # A message's stage: it is at its sender's host's link, at its receiver's links, or past them.
-LEAVING, ARRIVING, DELIVERED = 2, 1, 0
+DELIVERED, ARRIVING, LEAVING = range(3)
 
 # What the nodes of a host share.
 CORES, FSYNCS, DISK_TRANSFERS, RESOURCE_COUNT = range(4)
 
 # Instructions are rows of (code, target, left, right). `target` and `left` index `values`, and so
-# does `right` unless the code has the IMMEDIATE bit. The first values are those named here.
+# does `right` unless the code has the IMMEDIATE bit. `instructions` converts them once they are
+# linked. The first values are those named here.
 NODE_VALUE, NOW_VALUE, SENDER_VALUE, DEADLINE_VALUE, INPUT_VALUE, FIRST_VALUE = range(6)
 VALUE_COUNT = 4096  # per frame; a routine's arguments start at FIRST_VALUE
 QUERY, IMMEDIATE = 32, 64
@@ -67,7 +68,7 @@ QUERY, IMMEDIATE = 32, 64
     CALL,  # target: the first of the values that get its log row; left: a `Call` in `objects`
     SPECIFIC,  # Python executes this step for each node
     RETURN,  # target: the next state; then `left` effects, and `right` rows of (position, value)
-    OPERATION_COUNT,
+    SHIFT_RIGHT,  # only `instructions` writes this
 ) = range(19)
 HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
 # A query's code is QUERY with the accepted results of comparing `left` to `right`. After any other
@@ -78,8 +79,6 @@ COMPARE = 24  # with accepted results, as in a query: `target` becomes 1 for tho
 # Effects are rows of a code and three arguments.
 WAITS_FOR_SYNC = 32
 (
-    SET_TIMER,  # column, value
-    SET_REGISTER,  # column, value
     STORE_TABLE,  # column, index, value
     CLEAR_TABLE,  # column
     TAKE_HINTS,  # count, excess count
@@ -92,7 +91,7 @@ WAITS_FOR_SYNC = 32
     SAVE_COUNTERS,  # disk operation
     PERFORM_CALL,  # the start and the stop of a routine's rows in `call_effects`
     RETURN_VALUES,  # a routine's `CallOutcome` in `objects`, and then its results
-) = range(14)
+) = range(12)
 # These wait for the node's earlier syncs. Their first argument is an object id or NO_OBJECT.
 (
     SELECT_MESSAGE,  # message, its signer or NONE for the node itself

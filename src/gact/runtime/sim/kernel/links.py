@@ -126,7 +126,7 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
             transit.duration_us = max(transit.duration_us, link_us)
         end_us += transit.delay_us
         end_us = draw_arrival_us(arrays, event.sender, event.destination, end_us)
-    event.stage -= 1
+    event.stage = layout.ARRIVING if is_leaving else layout.DELIVERED
     push_event(arrays, end_us, index)
 
 

@@ -15,7 +15,8 @@ from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
 MAX_INPUT_DELAY_US = 10_000_000
 """A node that is further behind than this drops its input, as its senders' sockets time out."""
 
-# Each command takes a time and two more arguments. The first four run the events before that time.
+# Each command takes a time and two more arguments. Those that continue a step then run the events
+# before that time, as RUN does.
 (
     RUN,
     PERFORM_EFFECTS,  # state, effect count: the result of the current frame

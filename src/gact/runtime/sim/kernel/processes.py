@@ -49,10 +49,8 @@ def add_trace_row(arrays: Arrays, node: int, entry: int, value: int) -> None:
 def perform_write(
     arrays: Arrays, node: int, code: int, first: int, second: int, third: int
 ) -> bool:
-    """Perform the effect, and return True, if it writes to registers, tables or the mailbox."""
-    if code == layout.SET_REGISTER:
-        arrays.registers[node, first] = second
-    elif code == layout.STORE_TABLE:
+    """Perform the effect, and return True, if it writes to a table or the mailbox."""
+    if code == layout.STORE_TABLE:
         store_table(arrays, node, column=first, index=second, value=third)
     elif code == layout.CLEAR_TABLE:
         clear_table(arrays, node, column=first)

@@ -11,7 +11,6 @@ from gact.runtime.sim.kernel import frames, layout, reports
 from gact.runtime.sim.kernel.instructions import (
     OPERATION_MASK,
     QUERY_COUNT_SHIFT,
-    SHIFT_RIGHT,
     resolve_operands,
 )
 from gact.runtime.sim.kernel.intrinsics import (
@@ -133,7 +132,7 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
             values[target] = min(values[source], right)
         elif operation == layout.MAXIMUM:
             values[target] = max(values[source], right)
-        elif operation == SHIFT_RIGHT:
+        elif operation == layout.SHIFT_RIGHT:
             values[target] = values[source] >> right
         elif operation == layout.PASS_ARGUMENT:
             values[target] = right
