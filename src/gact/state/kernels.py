@@ -21,6 +21,7 @@ _Slots = NDArray[np.int32]
 _CHUNK_BYTES = 1 << 20
 _KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1
 _PREFETCH_DISTANCE = 12
+_MAX_PREFETCH_COMMAND_COUNT = 1 << 14  # their columns fit into the second-level cache
 _MIXING_MULTIPLIER = 0x2545F4914F6CDD1D
 
 
@@ -56,6 +57,22 @@ def _are_equal(first_address: int, second_address: int, length: int) -> bool:
     return difference == 0
 
 
+def _prefetch_range(address: int, size_bytes: int) -> None:
+    for line in range(address >> 6, (address + size_bytes + 63) >> 6):
+        prefetch_memory(line << 6)
+
+
+def _prefetch_commands(requests: IntArray, request_count: int) -> None:
+    """A request's keys and lengths are too short for the processor to detect their streams."""
+    free_count = _MAX_PREFETCH_COMMAND_COUNT
+    for row in range(0, request_count * request_row.WIDTH, request_row.WIDTH):
+        count = min(requests[row + request_row.COMMAND_COUNT], free_count)
+        key_bytes = min(requests[row + request_row.KEY_BYTES], 8 * count)
+        _prefetch_range(requests[row + request_row.KEYS], key_bytes)
+        _prefetch_range(requests[row + request_row.VALUE_LENGTHS], 4 * count)
+        free_count -= count
+
+
 def resolve_ids(
     slots: _Slots,
     slot_mask: int,
@@ -68,6 +85,7 @@ def resolve_ids(
     ids: IntArray,
 ) -> int:
     """Fill `ids`, insert the keys of puts, and return the new `id_count`. See `KeyIndex`."""
+    _prefetch_commands(requests, request_count)
     total_count = 0
     for request in range(request_count):
         row = request * request_row.WIDTH
@@ -195,6 +213,7 @@ def copy_results(
         if location < 0 and result_lengths[index]:
             location = chunks[-location // _CHUNK_BYTES] + -location % _CHUNK_BYTES
         prefetch_memory(location)
+        prefetch_memory(location + min(result_lengths[index], 64) - 1)
     target = get_address(values)
     for index in range(count):
         if result_lengths[index] != NO_VALUE:
