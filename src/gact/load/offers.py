@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from itertools import islice
+from itertools import chain, islice
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -27,6 +27,7 @@ else:
 # The first of a batch takes three times as long as the others, whose code and tables are cached.
 _SCHEDULE_BATCH_COUNT = 16
 _CHUNK_BATCH_COUNT = 4
+_BATCH_REQUEST_COUNT = 1 << 14  # of all sessions together, which bounds the memory
 
 
 class Waits(Struct, frozen=True):
@@ -41,38 +42,36 @@ ExpiryHandler = Callable[[int, int, int, int, Waits], None]
 """Takes the time, a session, its next sequence, the next offered request, and what has expired."""
 
 
-def _read_ahead(schedules: Iterator[RequestSchedule]) -> Iterator[RequestSchedule]:
-    while batch := list(islice(schedules, _SCHEDULE_BATCH_COUNT)):
-        yield from batch
-
-
 class _Schedules:
-    """One session's schedules from the current chunk's on."""
+    """One session's schedules from the current chunk's on. Only a backlog has several `items`."""
 
     def __init__(self, workload: Workload, session: int) -> None:
-        self._iterator = _read_ahead(workload.iterate_schedules(session))
-        self._chunks: deque[tuple[RequestSchedule, CommandChunk]] = deque()
         self._workload = workload
+        self._iterator = workload.iterate_schedules(session)
+        self._upcoming: deque[RequestSchedule] = deque()  # they follow `items`
+        self._chunks: deque[tuple[RequestSchedule, CommandChunk]] = deque()
         # Each with the sum of the scheduled times of the commands in those before it here.
         self.items: deque[tuple[RequestSchedule, int]] = deque()
 
     def load_schedule(self) -> bool:
         """Return whether there was another."""
-        if (schedule := next(self._iterator, None)) is not None:
-            total_us = self._sum_commands(-1, len(self.items[-1][0].due_us))[1] if self.items else 0
-            self.items.append((schedule, total_us))
-        return schedule is not None
+        if not self._upcoming:
+            self._upcoming += self._take_batch(self._iterator, _SCHEDULE_BATCH_COUNT)
+        if not self._upcoming:
+            return False
+        total_us = self._sum_commands(-1, len(self.items[-1][0].due_us))[1] if self.items else 0
+        self.items.append((self._upcoming.popleft(), total_us))
+        return True
 
     def take_chunk(self) -> CommandChunk:
-        """Return the chunk of the first schedule."""
-        items, chunks = self.items, self._chunks
-        while chunks and chunks[0][0] is not items[0][0]:
+        """Return the chunk of the first of `items`."""
+        chunks = self._chunks
+        while chunks and chunks[0][0] is not self.items[0][0]:  # their requests have expired
             chunks.popleft()
         if not chunks:
-            while len(items) < _CHUNK_BATCH_COUNT and self.load_schedule():
-                pass
-            for schedule, _ in islice(items, _CHUNK_BATCH_COUNT):
-                chunks.append((schedule, self._workload.build_chunk(schedule)))
+            schedules = chain((schedule for schedule, _ in self.items), self._upcoming)
+            batch = self._take_batch(schedules, _CHUNK_BATCH_COUNT)
+            chunks += zip(batch, map(self._workload.build_chunk, batch), strict=True)
         return chunks.popleft()[1]
 
     def measure_waits(self, position: int, end_us: int, now_us: int) -> tuple[Waits, int, int]:
@@ -90,6 +89,17 @@ class _Schedules:
         )
         count, oldest_us = count - first_count, items[0][0].scheduled_us.item(position)
         return Waits(count, count * now_us - (total_us - first_us), now_us - oldest_us), index, end
+
+    def _take_batch(
+        self, schedules: Iterator[RequestSchedule], max_count: int
+    ) -> list[RequestSchedule]:
+        batch = []
+        free_count = _BATCH_REQUEST_COUNT // len(self._workload.population.session_shares)
+        for schedule in islice(schedules, max_count):
+            batch.append(schedule)
+            if (free_count := free_count - len(schedule.due_us)) <= 0:
+                break
+        return batch
 
     def _sum_commands(self, index: int, end: int) -> tuple[int, int]:
         """Return the count and the summed times of the commands before that schedule's request."""
