@@ -2,6 +2,7 @@
 
 import inspect
 import operator
+from types import ModuleType
 from typing import Any
 
 import numba
@@ -178,6 +179,31 @@ def _bind_instruction(function: Any, result_type: Any, build_instruction: Any) -
     _extending.lower_builtin(function, *types)(generate_code)
 
 
+def _compile_on_demand(modules: tuple[ModuleType, ...]) -> None:
+    """Replace each function of `modules`, also where another has imported it."""
+    names, dispatchers = {module.__name__ for module in modules}, {}
+    for module in modules:
+        for name, function in inspect.getmembers(module, inspect.isfunction):
+            if function.__module__ in names:
+                if function not in dispatchers:
+                    dispatchers[function] = _create_dispatcher(function)
+                setattr(module, name, dispatchers[function])
+
+
+def _create_dispatcher(function: Any) -> Any:
+    """Numba would compile `function` again for each width of its integer arguments."""
+    dispatcher = _numba.njit(function, no_cpython_wrapper=True, **_OPTIONS)
+    get_template = dispatcher.get_call_template
+
+    def widen_type(item: Any) -> Any:
+        return _types.int64 if isinstance(item, _types.Integer) else item
+
+    dispatcher.get_call_template = lambda arguments, keywords: get_template(
+        [*map(widen_type, arguments)], {key: widen_type(item) for key, item in keywords.items()}
+    )
+    return dispatcher
+
+
 bind_arrays: Any = _extending.intrinsic(_type_table)
 _extending.register_model(_Table)(_extending.models.OpaqueModel)
 _extending.register_model(_UncheckedArray)(_extending.models.ArrayModel)
@@ -198,7 +224,4 @@ for _function, _build in (
     (intrinsics.multiply_checked, ir.IRBuilder.smul_with_overflow),
 ):
     _bind_instruction(_function, _types.Tuple((_types.int64, _types.boolean)), _build)
-for _module in _MODULES:
-    for _, _function in inspect.getmembers(_module, inspect.isfunction):
-        if _function.__module__ == _module.__name__:
-            _extending.register_jitable(**_OPTIONS)(_function)
+_compile_on_demand(_MODULES)
