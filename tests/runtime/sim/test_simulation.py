@@ -79,6 +79,17 @@ def test_paused_node_does_nothing_and_then_reads_its_input(tmp_path):
     assert seconds == {0, 3}
 
 
+@pytest.mark.parametrize(("pause_s", "expected_us"), [(2.5, 2_300_000), (2.2, 2_199_999)])
+def test_restarted_node_starts_after_its_restart_time(tmp_path, pause_s, expected_us):
+    faults = [
+        {"kind": "crash", "nodes": "0", "window_s": [1, 2]},
+        {"kind": "pause", "nodes": "0", "window_s": [pause_s, 3]},
+    ]
+    recorder = record_events(tmp_path, 2.6, faults=faults, hardware={"cpu": {"restart_ms": 300}})
+    times_us = [time_us for node, time_us, _ in recorder.observations if node == 0]
+    assert min(time_us for time_us in times_us if time_us > 10**6) == expected_us
+
+
 def test_nodes_that_restart_together_share_the_execution_of_their_logs(tmp_path, monkeypatch):
     executions, execute = [], BlockValidator.execute_block
 

@@ -53,6 +53,9 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
         run.node, run.time_us, run.sender, run.message = first, time_us, NONE, layout.NO_OBJECT
         run.event_us = time_us
         charge_cpu(arrays, node=first, duration_us=second)
+        if second:  # the step's timers count from the end of that work
+            process = arrays.processes[first]
+            run.time_us = max(time_us, min(process.clock_us, process.hold_us - 1))
         frames.begin_step(arrays, True)
         arrays.frames[0].position = layout.IN_PYTHON
     elif command == CRASH_NODES:
