@@ -73,3 +73,18 @@ survivors and all mutants of the two modules that had changed ran again: 69 of 3
 | 33 | Of the kinds in the table above: a floor, an excluded equality, `/` before a truncation, a shortcut | None |
 | 6 | One unit of the fixed-point arithmetic of the waits, or one command in an empty block | Far below a round's margin |
 | 4 | When a mean round time counts; a group with exactly one wait and no command | Not equivalent. The `budget` check has its own model of these. |
+
+## After the table of hint fields and the plug-ins' interfaces
+
+At ad0ef93, with `tests/plugins/test_calls.py` added to the selection, 105 of 3,280 mutants survived, in 0.57 core-hours. None showed a
+fault. These were not equivalent, and now have tests. Seven of them were applied by hand and failed; the whole run was not repeated.
+
+| Mutation | Test |
+|---|---|
+| The envelope's maximum as a bound, if the built-in rules are off | `test_rules.py` |
+| Other limits of the backlog that a rule sees; no facts for `advance_state`; one audit of the variables per run | `test_calls.py` |
+| No nominee or no timeout in the baseline's default | `test_policy.py` |
+| A plug-in gets the longest round as a local integer | Simulated runs in `test_plugins.py`, which mutmut does not run |
+
+The others are of the kinds in the tables above (28 are `zip` without `strict`), change a message or an argument that is not read, or are
+killed only by slower tests, such as a hint field without a limit.

@@ -1,6 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.core.config import NO_NODE
+from gact.core.parameters import Parameters
 from gact.guard.policy import build_policy
 from gact.spec.guard import GuardSpec
 from tests.guard.builders import CONFIG, assert_identical, create_policy
@@ -28,3 +30,8 @@ def test_miss_window_and_operator_rules_can_be_disabled():
     policy = create_policy(forbid=rules, disabled_rules=["miss-window", "a"])
     assert policy.mode_limits.window_count == 0
     assert [rule.name for rule in policy.operator_rules] == ["b"]
+
+
+def test_defaults_of_the_baseline_controller_advise_nothing():
+    policy = create_policy(baseline_batch_limit=3000)
+    assert policy.default_parameters == Parameters(2000, 3000, NO_NODE, ())
