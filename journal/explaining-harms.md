@@ -14,7 +14,7 @@ These options were rejected by reasoning, and not built.
 | What replaces a removed hint? | An empty hint | Silence, as in the `recorded` masks: nodes fall back, so every window would grow by the 8 s streak. |
 | Where do a trial's hints come from? | A scripted advisor runs again; an external one's hints are repeated | Starting the external advisor again: a process cannot be forked, and reading results would execute their code. |
 | How is a trial measured? | From the client records or the commits within the harm's window; with the checkers only for promises, recoveries and node lag | A whole run with all checks: 20 arms would buy fewer than 20 trials. |
-| What is sufficient? | Each stage keeps 70 to 90% of its starting effect, and half overall | One threshold: the first bisection would use all the slack. |
+| What is sufficient? | Each stage keeps 80 to 90% of its starting effect, and half overall | One threshold: the first bisection would use all the slack. |
 | What bounds the cost? | Simulated time, with CPU time as a second limit | CPU time alone: the same run would give different sets. |
 
 ## Measurements
@@ -71,3 +71,10 @@ campaign's exit status.
 
 The search also ends when it has used 1.1 times `--max-cost` times the CPU time of the more expensive arm.
 Only then can two invocations give different sets.
+
+## A field with a quarter of the effect
+
+On the redesigned guard and a fresh seed (41), only 17 of 20 causes were named. All three misses were a faulty nominee with a long timeout,
+explained by `stall_time_ms`, a metric that the earlier runs lacked. A dead nominee stalls the log under any timeout, so without the timeout 75 to 76% of
+the effect remained, and the field was dropped at a retention of 70%. In eight of that seed's cases, dropping a harmless field kept at least 94%.
+The retention for fields is now 85%, which named the three.
