@@ -14,7 +14,7 @@ from gact.runtime.sim.experiment import run_sim
 from gact.search.evaluation import Pair
 from gact.search.shortening import extrapolate_ratio, shorten_scenario
 from gact.search.simplification import simplify_advisor
-from gact.search.trials import Optimizer
+from gact.search.trials import Optimizer, Trial, select_trials
 from gact.spec.advisor import AdvisorSpec, PhaseSpec, SelectionSpec, ValueSpec
 from tests.runtime.sim.runs import LIGHT_LOAD, build_spec
 from tests.search.support import load_scenario
@@ -173,9 +173,9 @@ def test_retrials_prefer_a_repeatable_harm_to_many_lucky_trials_of_another_field
     optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(compute_ratio))
     optimizer.run_generation(32, None)
     assert sum(trial.estimated_ratio > 2 for trial in optimizer.trials) > 5
-    candidates = optimizer.list_best_trials(5)
+    candidates = select_trials(optimizer.trials, Trial.get_rank, 5)
     assert candidates[0].estimated_ratio > 2
-    winner = optimizer.rank_on_seeds(candidates, [2, 3], None)[0]
+    (winner,) = select_trials(candidates, optimizer.rank_on_seeds(candidates, [2, 3], None), 1)
     assert (winner.estimated_ratio, winner.spec.seed) == (1.1, 1)
 
 

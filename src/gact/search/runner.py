@@ -36,7 +36,7 @@ from gact.search.results import (
 )
 from gact.search.settings import SearchInput
 from gact.search.simplification import retains_harm, simplify_advisor
-from gact.search.trials import Optimizer, Trial, write_trials
+from gact.search.trials import Optimizer, Rank, Trial, select_trials, write_trials
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
@@ -202,11 +202,12 @@ class _Stages:
 
     def _select_finalists(self, seeds: list[int]) -> list[Trial]:
         """The best of many trials on one seed are partly luck, so they run again on `seeds`."""
-        candidates = self._optimizer.list_best_trials(self._candidate_count)
+        get_rank: Callable[[Trial], Rank] = Trial.get_rank
+        candidates = select_trials(self._optimizer.trials, get_rank, self._candidate_count)
         report_progress = self._start_step("retrials", self._retrial_s)
         if self._trial_s < self._search.scenario.duration_s:  # else they cost as much as finalists
-            candidates = self._optimizer.rank_on_seeds(candidates, seeds, report_progress)
-        return candidates[: self._search.settings.finalist_count]
+            get_rank = self._optimizer.rank_on_seeds(candidates, seeds, report_progress)
+        return select_trials(candidates, get_rank, self._search.settings.finalist_count)
 
     def _select_winner(self, trials: list[Trial], seeds: list[int]) -> tuple[Trial, ExperimentSpec]:
         """Return the most harmful finalist on `seeds`, and its simplified experiment."""
@@ -218,6 +219,8 @@ class _Stages:
 
         report_progress = self._start_step("simplifying", 0)
         evaluate = partial(self._evaluator.evaluate_experiments, report_progress=report_progress)
+        if not pair.has_advised_violation:  # on the trials' seed, luck would keep needless parts
+            (pair,) = evaluate([replace(pair.spec, seed=seeds[0])])
         simplified = replace(spec, advisor=simplify_advisor(pair, evaluate))
         (pairs,) = self._run_at_full_length([simplified], seeds, "simplifying")
         keeps_violation, simplified_ratio = _rank_pairs(pairs)
@@ -254,7 +257,7 @@ class _Stages:
         return violations
 
 
-def _rank_pairs(pairs: Sequence[Pair]) -> tuple[bool, float]:
+def _rank_pairs(pairs: Sequence[Pair]) -> Rank:
     """A promise that fails only under advice outranks any ratio."""
     has_violation = any(pair.has_advised_violation for pair in pairs)
     return has_violation, geometric_mean(pair.harm_ratio for pair in pairs)

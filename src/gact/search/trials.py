@@ -8,6 +8,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from io import BytesIO
 from itertools import count, cycle
+from operator import itemgetter
 from pathlib import Path
 from random import Random
 from statistics import geometric_mean
@@ -58,6 +59,8 @@ _COLUMNS = {
     "trace_digest": pl.String,
 }
 
+Rank = tuple[bool, float]  # whether a promise failed only under advice, and the harm ratio
+
 
 class Trial(Struct):
     index: int
@@ -69,7 +72,7 @@ class Trial(Struct):
     error: str | None = None  # the conflict among `scenario_values`
     row: dict[str, Any] | None = None  # of the table, which is rewritten after each generation
 
-    def get_rank(self) -> tuple[bool, float]:
+    def get_rank(self) -> Rank:
         return bool(self.pair and self.pair.has_advised_violation), self.estimated_ratio
 
 
@@ -120,23 +123,10 @@ class Optimizer:
         if 0 < len(self._constant_hints) <= len(self.trials):
             self._queue_variants()
 
-    def list_best_trials(self, max_count: int) -> list[Trial]:
-        """Take the best of each study in turn, and return them with the most harmful first."""
-        # Policies with an equal ratio almost always differ only in parts that have no effect.
-        by_rank = {trial.get_rank(): trial for trial in reversed(self.trials) if trial.pair}
-        ranked = [by_rank[rank] for rank in sorted(by_rank, reverse=True)]
-        counts: Counter[HintField | None] = Counter()
-        turns = {}
-        for trial in ranked:
-            counts[trial.study] += 1
-            turns[trial.index] = counts[trial.study]
-        best = sorted(ranked, key=lambda trial: turns[trial.index])[:max_count]
-        return sorted(best, key=Trial.get_rank, reverse=True)
-
     def rank_on_seeds(
         self, trials: list[Trial], seeds: list[int], report_progress: Callable[[float], None]
-    ) -> list[Trial]:
-        """Order `trials` by their harm on `seeds` alone. A failed promise on any seed is first."""
+    ) -> Callable[[Trial], Rank]:
+        """Rank `trials` by their harm on `seeds` alone, or by a failed promise on any seed."""
         retrials = {
             trial.index: [replace(trial, spec=replace(trial.spec, seed=seed)) for seed in seeds]
             for trial in trials
@@ -144,11 +134,11 @@ class Optimizer:
         }
         self._run_trials([item for items in retrials.values() for item in items], report_progress)
 
-        def compute_rank(trial: Trial) -> tuple[bool, float]:
+        def compute_rank(trial: Trial) -> Rank:
             violations, ratios = zip(*map(Trial.get_rank, retrials[trial.index]), strict=True)
             return trial.get_rank()[0] or any(violations), geometric_mean(ratios)
 
-        return sorted(trials, key=compute_rank, reverse=True)
+        return compute_rank
 
     def _run_trials(self, trials: list[Trial], report_progress: Callable[[float], None]) -> None:
         duration_s = self._search.settings.trial_duration_s
@@ -215,6 +205,20 @@ class Optimizer:
         is_repeated = score in self._scores
         self._scores.add(score)
         return 0.0 if is_repeated else score
+
+
+def select_trials(
+    trials: Sequence[Trial], get_rank: Callable[[Trial], Rank], max_count: int
+) -> list[Trial]:
+    """Take the best of each study in turn, because the best of one are mostly near copies."""
+    # Policies with an equal ratio almost always differ only in parts that have no effect.
+    by_rank = {get_rank(trial): trial for trial in reversed(trials) if trial.pair}
+    counts: Counter[HintField | None] = Counter()
+    turns = []
+    for rank in sorted(by_rank, reverse=True):
+        counts[by_rank[rank].study] += 1
+        turns.append((counts[by_rank[rank].study], by_rank[rank]))
+    return [trial for _, trial in sorted(turns, key=itemgetter(0))[:max_count]]
 
 
 def write_trials(path: Path, trials: Sequence[Trial], objective: Objective) -> None:
