@@ -26,7 +26,7 @@ kernel uses the same loader.
 
 The costs of this design are:
 
-- The first use compiles: 2.6 to 3.9 s for the store, 2.5 s for the load, 1.8 s for the validity model.
+- The first use compiles: see the last section.
 - A call costs about 1 µs.
 - A kernel cannot allocate, raise or check bounds. Its caller validates the columns and reserves
   memory, and a kernel that lacks space returns a cursor from which it resumes.
@@ -74,3 +74,20 @@ array for a writable, contiguous buffer. A call with two arrays and three intege
 
 Probing by a key's low bits first, and compiling the choice of command sizes, each gained nothing
 beyond the noise. `command-path.md` has the later attempts.
+
+## The time to compile
+
+At `bfa1273` the simulator's kernel took 50 CPU-seconds, and a first run waited for it however many cores it had. Numba optimizes each function and emits
+its machine code, and does both again for every caller that inlines it. Each row is one run on a busy machine, in CPU-seconds for that kernel, with the rows above it applied.
+
+| Change | Before | After |
+|---|---|---|
+| `Arrays` is one address, and not a tuple that becomes 250 parameters | 55.6 | 38.6 |
+| `NUMBA_OPT=0`, and one optimization at the end; replaced by the next row | 38.6 | 33.6 |
+| Numba only links its IR into one module, which is optimized and emitted once; no garbage collection; no C wrappers for inlined functions | 33.6 | 18.5 |
+| One version of each function, whatever the widths and keywords of its arguments | 15.3 | 12.6 |
+
+Timed together, the simulator's kernel fell from 50 to 12 s and from 741 to 38 kB, and all 17 modules from 105 to 48 s.
+
+The single pass no longer removes the index check of a loop over a tuple, so such a loop does not compile; a second pass did not remove it either.
+Each module still spends about 0.75 s on importing Numba. One process for all modules would save those 12 s, and was not built.
