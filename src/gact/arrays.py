@@ -1,6 +1,5 @@
 """The NumPy array types that several packages use, and how their arrays grow."""
 
-from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -21,12 +20,9 @@ def reserve_capacity(array: NDArray[Any], required_count: int) -> NDArray[Any]:
     return grown
 
 
-def iterate_groups(values: IntArray) -> Iterator[tuple[int, BoolArray]]:
-    """Yield each distinct value with its mask. For a few, this is much faster than `np.unique`."""
-    is_visited, index = None, 0 if len(values) else -1
-    while index >= 0:
-        value = values.item(index)
-        is_member = values == value
-        yield value, is_member
-        is_visited = is_member if is_visited is None else is_visited | is_member
-        index = is_visited.tobytes().find(False)
+def group_items(keys: IntArray, items: IntArray) -> dict[int, IntArray]:
+    """Return the `items` of each distinct key. It is fastest if all `keys` are equal."""
+    data = keys.tobytes()
+    if data and data == data[: keys.itemsize] * len(keys):
+        return {keys.item(0): items}
+    return {key: items[keys == key] for key in set(keys.tolist())}

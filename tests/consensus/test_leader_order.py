@@ -101,7 +101,7 @@ def test_near_collectors_lead_the_next_twelve_views():
     network = ScriptedNetwork(40)
     leaders = set(map(network.get_leader, range(6, 18)))
     expected = tuple(int(node in leaders) for node in range(40))
-    assert network.shared.schedule.mark_near_collectors(5) == expected
+    assert network.shared.mark_nodes(network.shared.schedule.list_near_collectors(5)) == expected
 
 
 def test_order_depends_on_the_seed():

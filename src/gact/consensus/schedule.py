@@ -75,12 +75,9 @@ class LeaderSchedule:
         near = [self.get_baseline_leader(view + 1 + offset) for offset in offsets]
         return tuple(dict.fromkeys(near + distant))
 
-    def mark_near_collectors(self, view: int) -> tuple[int, ...]:
-        """Return, for each node, 1 if it is among the nearest collectors of `view`, or else 0."""
-        marks = [0] * self._node_count
-        for offset in range(NEAR_COLLECTOR_COUNT):
-            marks[self.get_baseline_leader(view + 1 + offset)] = 1
-        return tuple(marks)
+    def list_near_collectors(self, view: int) -> tuple[int, ...]:
+        views = range(view + 1, view + 1 + NEAR_COLLECTOR_COUNT)
+        return tuple(map(self.get_baseline_leader, views))
 
     def may_nominate(self, round_number: int, proposer: int, nominee: int) -> bool:
         """Whether the block of a view's last round may name `nominee` for the next view."""

@@ -113,11 +113,23 @@ class SharedWork:
         self.verifier = CachingVerifier(config, scheme, self.schedule, self.genesis_qc)
         self._chunks: WeakValueDictionary[bytes, SharedChunk] = WeakValueDictionary()
         self.list_signers = lru_cache(maxsize=4)(lambda bitmap: tuple(list_nodes(bitmap)))
+        self.select_members = lru_cache(maxsize=4)(self._select_members)
+        self.mark_nodes = lru_cache(maxsize=4)(self._mark_nodes)
         cache_trees = lru_cache(_TREE_CACHE_SIZE)
         self.certify_block = cache_trees(block_tree.certify_block)
         self.build_observation = cache_trees(
             partial(build_shared_observation, config.node_count, self.schedule)
         )
+
+    def _select_members(self, nodes: tuple[int, ...]) -> tuple[int, ...]:
+        return tuple([node for node in nodes if 0 <= node < self.config.node_count])
+
+    def _mark_nodes(self, nodes: tuple[int, ...]) -> tuple[int, ...]:
+        """Return, for each member, 1 if it is in `nodes`, or else 0."""
+        marks = [0] * self.config.node_count
+        for node in nodes:
+            marks[node] = 1
+        return tuple(marks)
 
     def verify_chunk(self, digest: bytes, data: bytes) -> SharedChunk | None:
         """Return None unless `data` has `digest`. Concurrent downloads get one copy of it."""

@@ -6,7 +6,7 @@ in four of the rest go to the node's own host.
 """
 
 from bisect import bisect
-from functools import reduce
+from collections.abc import Callable
 
 from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
@@ -31,8 +31,17 @@ _IS_UNRESPONSIVE = Table("is_unresponsive")
 _PEER_DELAYS = [Register(f"peer_delay_{index}", NO_DELAY) for index in range(PEER_DELAY_COUNT)]
 
 
-def select_source(replica: Replica, attempt: int, prefers_host: bool = False) -> int:
-    """Return the next peer to ask. `attempt` counts the queries for one item, from 0."""
+def select_source(
+    replica: Replica,
+    attempt: int,
+    prefers_host: bool = False,
+    flag_overdue: Callable[[int], int] = lambda peer: 0,
+) -> int:
+    """Return the next peer to ask. `attempt` counts the queries for one item, from 0.
+
+    `flag_overdue` is 1 for a peer whose `record_timeout` will follow. Reading a table after those
+    writes would cost the simulator several instructions for each.
+    """
     environment, node_id = replica.environment, replica.environment.node_id
     count = environment[_QUERY_COUNT] = environment[_QUERY_COUNT] + 1
     is_host_turn = prefers_host and count % _HOST_PERIOD > 1
@@ -42,7 +51,8 @@ def select_source(replica: Replica, attempt: int, prefers_host: bool = False) ->
     if members := list_advised_members(replica):
         index = (node_id + attempt // 2) % len(members)
         advised = look_up(members, index)
-        is_responsive = 1 - environment.load_value(_IS_UNRESPONSIVE, advised)
+        is_unresponsive = environment.load_value(_IS_UNRESPONSIVE, advised)
+        is_responsive = 1 - get_maximum(is_unresponsive, flag_overdue(advised))
         is_advised = count % 2 * is_responsive * flag_different(advised, node_id)
         index = select_value(is_advised, index, len(members))
         replica.effects.append(OptionalTraceEvent("advised_peer", members, index))
@@ -63,8 +73,7 @@ def _select_baseline_source(replica: Replica, count: int) -> int:
 
 
 def list_advised_members(replica: Replica) -> tuple[int, ...]:
-    node_count = replica.config.node_count
-    return tuple([peer for peer in replica.parameters.peers if 0 <= peer < node_count])
+    return replica.shared.select_members(replica.parameters.peers)
 
 
 def select_host_source(replica: Replica) -> int:
@@ -90,8 +99,7 @@ def record_timeout(replica: Replica, peer: int, flag: int = 1) -> None:
     """If `flag` is 1 and `peer` is an advised one, it loses that preference."""
     environment, members = replica.environment, list_advised_members(replica)
     if members:
-        distance = reduce(get_minimum, [abs(peer - member) for member in members])
-        flag *= 1 - get_minimum(distance, 1)
+        flag *= look_up(replica.shared.mark_nodes(members), peer)
         flag = get_maximum(flag, environment.load_value(_IS_UNRESPONSIVE, peer))
         environment.store_value(_IS_UNRESPONSIVE, peer, flag)
 

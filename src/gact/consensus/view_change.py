@@ -152,7 +152,8 @@ def _may_broadcast(replica: Replica) -> bool:
     environment, view = replica.environment, replica.entry.view
     if environment[_VIEW] == view and environment[_SHARES.sender_count] > replica.config.f:
         return True
-    return bool(look_up(replica.shared.schedule.mark_near_collectors(view), environment.node_id))
+    marks = replica.shared.mark_nodes(replica.shared.schedule.list_near_collectors(view))
+    return bool(look_up(marks, environment.node_id))
 
 
 def _broadcast_certificates(replica: Replica, certificates: Certificates) -> None:

@@ -38,7 +38,7 @@ class LeaderOutcome(Struct, frozen=True, array_like=True, gc=False):
     duration_us: int
 
 
-class NodeObservation(Struct, frozen=True, array_like=True, gc=False):
+class NodeObservation(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     """What one node knows at one guard evaluation.
 
     The "previous" round is the one that the node just left or, for "timeout", is still in.

@@ -132,13 +132,17 @@ def request_payload(replica: Replica) -> None:
 def _select_peers(replica: Replica, query_count: int) -> list[int]:
     environment, has_shared_links = replica.environment, replica.shared.relay_tree.has_shared_links
     if query_count:
-        for peer in sources.list_advised_members(replica):
+
+        def flag_asked(peer: int) -> int:
             query_us = environment.load_value(_QUERY_TIMES, peer)
-            was_asked = 1 - flag_less(query_us, environment[_HEADER_TIME])
-            sources.record_timeout(replica, peer, was_asked)
+            return 1 - flag_less(query_us, environment[_HEADER_TIME])
+
         source_count = 1 if has_shared_links and query_count == 1 else _RETRY_SOURCE_COUNT
         attempts = range(query_count, query_count + source_count)
-        return [sources.select_source(replica, attempt) for attempt in attempts]
+        peers = [sources.select_source(replica, item, flag_overdue=flag_asked) for item in attempts]
+        for peer in sources.list_advised_members(replica):
+            sources.record_timeout(replica, peer, flag_asked(peer))
+        return peers
     if has_shared_links:
         return [*{sources.select_host_source(replica)} - {NO_NODE}]
     if environment[_LAST_SOURCE] != NO_NODE:

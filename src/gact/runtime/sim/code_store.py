@@ -5,8 +5,7 @@ their initial state recur, so they have a region of their own that is dropped on
 or when one of them refers to an object that is not retained.
 """
 
-from itertools import chain, compress, count, islice, repeat
-from operator import is_
+from itertools import chain, compress, count, islice
 from typing import Any
 
 from gact.runtime.sim.kernel import layout
@@ -25,7 +24,7 @@ _OBJECT_INSTRUCTIONS = frozenset(
 def build_leaf(tape: Tape, state_id: int, words: list[Any]) -> list[int]:
     """Return the instructions that end a branch with the effects in `words`."""
     effect_count = len(words) >> 2
-    positions = [*compress(count(), map(is_, map(type, words), repeat(Symbol)))]
+    positions = [position for position, word in enumerate(words) if type(word) is Symbol]
     for position in positions:
         words += (position, words[position].slot, 0, 0)
         words[position] = 0

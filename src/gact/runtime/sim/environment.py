@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from gact.arrays import IntArray, iterate_groups
+from gact.arrays import IntArray, group_items
 from gact.core.effects import Effect
 from gact.core.environment import (
     Environment,
@@ -26,6 +26,7 @@ from gact.core.local import (
     check_integers,
     flag_different,
     read_exact,
+    select_value,
 )
 from gact.crypto.tokens import TokenScheme
 from gact.runtime.sim.kernel import layout, loop
@@ -56,6 +57,9 @@ class SimEnvironment(Environment):
     """
 
     share_signer = PlaceholderSigner()
+    arguments: Sequence[int] = ()
+    _call_count = 0
+    _has_mailbox = True
 
     def __init__(
         self,
@@ -65,20 +69,19 @@ class SimEnvironment(Environment):
         tape: Tape | None,
         call: Call | None = None,
     ) -> None:
-        self._runtime, self._run_call, self.tape, self._call = runtime, run_call, tape, call
-        kernel = self._kernel = runtime.kernel
+        self._runtime = runtime
+        self._kernel = kernel = runtime.kernel
+        self._run_call = run_call
+        self._call = call
+        self.tape = tape
         _, node, _, _, _, self.now_us, self.sender, self.deadline_us, self._input = event
         self._node = self.node_id = node
         self._registers = kernel.arrays.registers[node].data
-        self._call_count = 0
-        self._has_mailbox = call is None or call.routine.has_mailbox
+        self._columns = kernel.columns[NONE if call is None else call.column]
         self.words: list[Any] = []  # the effects that write to tables and to the mailbox
         self._writes: dict[Table, list[tuple[int | None, int]]] = {}  # None: all indexes
-        self.arguments: list[Any] = []
-        if call is None:
-            self._columns = kernel.columns[NONE]
-        else:
-            self._columns = kernel.columns[call.column]
+        if call is not None:
+            self._has_mailbox = call.routine.has_mailbox
             start = call.depth * layout.VALUE_COUNT + layout.FIRST_VALUE
             self.arguments = kernel.arrays.values[start : start + call.argument_count].tolist()
         if tape is not None:
@@ -204,8 +207,7 @@ class SimEnvironment(Environment):
             elif type(written_index) is type(index) is int:
                 value = written if written_index == index else value
             else:  # a query would split nodes
-                is_other = flag_different(written_index, index)
-                value = is_other * value + (1 - is_other) * written
+                value = select_value(flag_different(written_index, index), value, written)
         return value
 
     def store_value(self, table: Table, index: int, value: Any) -> None:
@@ -243,10 +245,10 @@ class SimEnvironment(Environment):
     def aggregate_shares(self, table: MessageTable, indexes: IntArray) -> bytes:
         scheme, items = self._runtime.scheme, self._runtime.objects.items
         retained = self.read_table(table).take(indexes)
-        signers = retained & _ADDRESS_MASK
+        groups = group_items(retained >> ADDRESS_BITS, retained & _ADDRESS_MASK)
         shares = [
-            aggregate_group(scheme, table.select_retained(items[item])[0], signers[is_member])
-            for item, is_member in iterate_groups(retained >> ADDRESS_BITS)
+            aggregate_group(scheme, table.select_retained(items[item])[0], signers)
+            for item, signers in groups.items()
         ]
         return shares[0] if len(shares) == 1 else scheme.aggregate(shares)
 

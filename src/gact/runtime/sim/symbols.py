@@ -90,6 +90,7 @@ def _define_arithmetic(
 ) -> Callable[["Symbol", Any], Any]:
     """An operand or a result that the kernel cannot hold makes the step specific."""
     immediate = operation | IMMEDIATE
+    identity = {layout.ADD: 0, layout.SUBTRACT: 0, layout.MULTIPLY: 1}.get(operation)
 
     def apply_operation(self: "Symbol", other: Any) -> Any:
         tape = self.tape
@@ -97,6 +98,8 @@ def _define_arithmetic(
             if type(other) is Symbol:
                 result, code, other = compute(self.value, other.value), operation, other.slot
             elif isinstance(other, int) and other.bit_length() < 64:
+                if other == identity:
+                    return self
                 result, code = compute(self.value, other), immediate
             else:
                 return compute(self.read_exact(), other)
