@@ -102,7 +102,9 @@ class SharedChunk:
 class SharedWork:
     """All nodes of one process may share one instance. `scheme` is not cached."""
 
-    def __init__(self, config: ClusterConfig, scheme: SignatureScheme) -> None:
+    def __init__(
+        self, config: ClusterConfig, scheme: SignatureScheme, has_many_nodes: bool = False
+    ) -> None:
         self.config = config
         self.scheme = scheme
         self.schedule = LeaderSchedule(config)
@@ -115,7 +117,7 @@ class SharedWork:
         self.list_signers = lru_cache(maxsize=4)(lambda bitmap: tuple(list_nodes(bitmap)))
         self.select_members = lru_cache(maxsize=4)(self._select_members)
         self.mark_nodes = lru_cache(maxsize=4)(self._mark_nodes)
-        cache_trees = lru_cache(_TREE_CACHE_SIZE)
+        cache_trees = lru_cache(_TREE_CACHE_SIZE if has_many_nodes else 0)
         self.certify_block = cache_trees(block_tree.certify_block)
         self.build_observation = cache_trees(
             partial(build_shared_observation, config.node_count, self.schedule)

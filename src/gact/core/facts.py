@@ -35,6 +35,6 @@ class Facts(Struct, frozen=True, kw_only=True, gc=False):
     backlog_count: int  # from twice the lowest batch limit to twice the policy's baseline one
     round_sample: RoundSample | None
     slow_round_ms: int  # the previous round if it was certified and slow, else 0
-    # Among recent certified rounds, and at least the round interval. It differs between regions,
-    # so it stays a local integer unless the guard has a plug-in. Every other value is plain.
+    # Among recent certified rounds, and at least the round interval. It and `backlog_count` differ
+    # between nodes, so they stay local integers unless the guard has a plug-in. The rest is plain.
     longest_round_ms: int

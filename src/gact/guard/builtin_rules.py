@@ -48,7 +48,9 @@ class BatchBelowLoad(Struct, frozen=True):
         if facts.is_block_full:
             return baseline.batch_limit
         command_count = max(self.advance_state(state, facts, baseline))
-        demand = max(command_count * (100 + self.margin_percent) // 100, facts.backlog_count // 2)
+        demand = command_count * (100 + self.margin_percent) // 100
+        if facts.backlog_count > 2 * demand:  # only then does its value tell nodes apart
+            demand = int(facts.backlog_count) // 2
         return max(min(demand, baseline.batch_limit), self.min_batch_limit)
 
     def is_forbidden(

@@ -93,7 +93,7 @@ def measure_interval(
         block_command_count=observation.block_command_count,
         is_block_full=observation.is_block_full,
         was_previous_block_full=observation.was_previous_block_full,
-        backlog_count=int(backlog_count),
+        backlog_count=int(backlog_count) if policy.has_plugins else backlog_count,
         round_sample=measure_round(policy.window, observation),
         slow_round_ms=coarse.slow_round_ms,
         longest_round_ms=int(longest_ms) if policy.has_plugins else longest_ms,

@@ -10,7 +10,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gact.core.environment import NEVER, Register, Routine, Table
-from gact.core.local import MAX_INTEGER, MIN_INTEGER, get_maximum, get_minimum, look_up, read_exact
+from gact.core.local import MAX_INTEGER, MIN_INTEGER, flag_different, flag_less, get_maximum, get_minimum, look_up, read_exact
 from gact.node.inputs import Start
 from gact.node.node import Node
 from tests.runtime.sim.stubs import NODE_COUNT, TIMER, StubLogic
@@ -24,6 +24,8 @@ KERNEL_OPERATIONS = [
     *(operator.add, operator.sub, operator.mul, operator.floordiv, operator.mod),
     get_minimum,
     get_maximum,
+    flag_less,
+    flag_different,
     lambda left, right: -left,
     lambda left, right: abs(left),
     lambda left, right: left or right,
@@ -207,6 +209,23 @@ def test_each_operation_is_exact_for_all_pairs_of_edge_values(operation):
         for operands in ((left, constant), (constant, left)):
             program = [(target, (operation, *operands))]
             compare_with_plain_integers(program, inputs[:: len(values)])
+
+
+@pytest.mark.parametrize(
+    ("arguments", "error"), [((2**70,), OverflowError), ((0,) * 5_000, ValueError)]
+)
+def test_step_can_catch_the_error_of_a_call(arguments, error):
+    class CallingLogic(ProgramLogic):
+        def step(self, state, event, environment):
+            values = (environment[REGISTERS[0]], *arguments)
+            with pytest.raises(error):
+                environment.call_routine(ROUTINES[0], run_routine, (), values)
+            return super().step(state, event, environment)
+
+    program = [(REGISTERS[2], (operator.add, *REGISTERS[:2]))]
+    logic = CallingLogic(program, [(node, 1, 0) for node in range(NODE_COUNT)])
+    logic.run_until(100)
+    assert [logic.results[node][1][2] for node in range(NODE_COUNT)] == [*range(1, NODE_COUNT + 1)]
 
 
 def test_only_the_node_with_an_overflow_leaves_the_kernel():

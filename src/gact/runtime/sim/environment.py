@@ -35,7 +35,7 @@ from gact.runtime.sim.kernel.machine import Exit, Kernel
 from gact.runtime.sim.objects import ObjectTable
 from gact.runtime.sim.routines import Call, CallEffects, CallOutcome
 from gact.runtime.sim.shares import PlaceholderSigner, aggregate_group, resolve_share
-from gact.runtime.sim.symbols import Symbol, Tape
+from gact.runtime.sim.symbols import Symbol, Tape, get_values
 
 _ADDRESS_MASK = (1 << ADDRESS_BITS) - 1
 _LOAD_REGISTER = layout.LOAD_REGISTER | layout.IMMEDIATE
@@ -136,9 +136,7 @@ class SimEnvironment(Environment):
         depth, count = 0 if self._call is None else self._call.depth, len(arguments)
         if depth + 1 == layout.MAX_DEPTH:
             raise RecursionError(f"the routine {routine.name} is nested too deeply")
-        if tape is not None:
-            arguments = tape.add_arguments(arguments)
-        self._write_arguments(depth + 1, arguments)
+        self._write_arguments(depth + 1, arguments if tape is None else get_values(arguments))
         column = self._columns.get(routine) or self._add_column(routine)
         call = Call(routine, column, depth + 1, function, item, count)
         if tape is None:
@@ -157,7 +155,7 @@ class SimEnvironment(Environment):
         outcome: CallOutcome = objects.items[log.item(depth, index, layout.CALL_OUTCOME)]
         row = log[depth, index, : layout.CALL_FIRST_RESULT + outcome.result_count].tolist()
         if tape is not None and tape.specific_position is None:
-            row = tape.add_call(call_id, row)
+            row = tape.add_call(call_id, arguments, row)
         effects: tuple[Effect, ...] = ()
         if outcome.has_effects:
             start, stop = row[layout.CALL_START], row[layout.CALL_STOP]
@@ -165,6 +163,7 @@ class SimEnvironment(Environment):
         return outcome.value, row[layout.CALL_FIRST_RESULT :], effects
 
     def _write_arguments(self, depth: int, arguments: Sequence[int]) -> None:
+        """`check_integers` is slow, so it only raises the errors."""
         if len(arguments) > MAX_CALL_VALUE_COUNT:
             check_integers(arguments)
         values: Any = self._kernel.arrays.values
@@ -172,7 +171,6 @@ class SimEnvironment(Environment):
         try:
             struct.pack_into(f"{len(arguments)}q", values, offset, *arguments)
         except struct.error:
-            self.stop_recording()  # the step may catch the error
             check_integers(arguments)
             raise
 

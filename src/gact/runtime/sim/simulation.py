@@ -82,7 +82,7 @@ class Simulation:
         self._meter = meter = MeteredScheme(scheme, spec.hardware.cpu)
 
         def create_factory() -> LogicFactory:
-            shared = SharedWork(config, scheme)
+            shared = SharedWork(config, scheme, has_many_nodes=spec.simulator.memoize)
             # Only uncached checks are metered: virtual time must not depend on a shared cache.
             shared.scheme = meter
             return LogicFactory(spec, shared)

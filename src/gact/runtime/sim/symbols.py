@@ -46,23 +46,17 @@ class Tape:
             self.words += (operation | IMMEDIATE, slot, source, index)
         return Symbol(self, slot, value)
 
-    def add_arguments(self, arguments: Sequence[Any]) -> list[int]:
-        """Pass `arguments` to the next call, and return their values."""
-        words, values = self.words, list(arguments)
+    def add_call(self, call_id: int, arguments: Sequence[Any], row: list[int]) -> list[Any]:
+        """Return the symbols for `row`, the call's log row, and query its outcome."""
+        words, symbols = self.words, self.create_symbols(row)
         for index, value in enumerate(arguments):
             if type(value) is Symbol:
                 words += (_PASS_SLOT, index, 0, value.slot)
-                values[index] = value.value
             else:
                 words += (_PASS_VALUE, index, 0, value)
-        return values
-
-    def add_call(self, call_id: int, row: list[int]) -> list[Any]:
-        """Return the symbols for `row`, the call's log row, and query its outcome."""
-        symbols = self.create_symbols(row)
         outcome = symbols[layout.CALL_OUTCOME]
-        self.words += (layout.CALL | IMMEDIATE, symbols[0].slot, call_id, 0)
-        self.words += (_QUERY_VALUE, NONE, outcome.slot, outcome.value)
+        words += (layout.CALL | IMMEDIATE, symbols[0].slot, call_id, 0)
+        words += (_QUERY_VALUE, NONE, outcome.slot, outcome.value)
         return symbols
 
     def check_index(self, index: Any, length: int) -> int:
