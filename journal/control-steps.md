@@ -78,6 +78,8 @@ In `steady` at 450 nodes, Python executes 17 steps and calls a round. Apart from
 
 These figures include the overhead of the tool that attributes them, about a quarter. The profile is flat: no function of a step has 2% of a run.
 
+`step-overhead.md` has the later changes to these steps.
+
 **Round-relative programs for followers' steps were not built.** They could save at most the third row. The step would still have to build the next
 state, the vote and the trace entries as Python objects once per round, which is most of that row, so the block tree and the certificates would have to
 become tables first. The leader's guard differs from its followers' in its backlog and its round time, and is a class of its own for that reason.

@@ -10,7 +10,16 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from gact.core.environment import NEVER, Register, Routine, Table
-from gact.core.local import MAX_INTEGER, MIN_INTEGER, flag_different, flag_less, get_maximum, get_minimum, look_up, read_exact
+from gact.core.local import (
+    MAX_INTEGER,
+    MIN_INTEGER,
+    flag_different,
+    flag_less,
+    get_maximum,
+    get_minimum,
+    look_up,
+    read_exact,
+)
 from gact.node.inputs import Start
 from gact.node.node import Node
 from tests.runtime.sim.stubs import NODE_COUNT, TIMER, StubLogic
