@@ -29,7 +29,6 @@ many classes repeat a step.
 | Nodes share the observation; a tree hashes without its history; a tape frees its words at once; the mempool copies its rows once; a timer skips closed behaviors | `steady`; `bursts` | 0.97; 1.01 |
 | Both rows together (`233b237`) | The suite | 0.934; 0.92 to 0.97 by scenario |
 | A fetch's retry reads the table of unresponsive peers before it writes it, and looks up a peer's membership | WAN jitter with withholders, 1,000 nodes | 0.95 |
-| A quorum is aggregated with fewer NumPy calls | `steady` | 1.00 |
 | The guard queries a backlog's value only if it raises the bound on the batch limit | Equivocation; `withheld-data` | 0.98; 1.00 |
 
 The changes within a row were not measured apart.
@@ -43,11 +42,12 @@ integers takes as long as before: 659, 509 and 486 µs against 661, 512 and 489.
 |---|---|---|
 | Free a reply or a client's input as soon as it is handled | `steady`; `bursts` | 1.03; 1.02 |
 | Collect every 1.6 s instead of 4 | The same | 1.06; 1.03 |
-| Find a leaf's symbols with `compress` and `map(type, ...)` | 67 ns a word | Reverted to a comprehension |
+| Aggregate a quorum with fewer NumPy calls, in two ways | `steady` at 500; 1,000 nodes, simulation only | 1.01; 0.99 |
 
-Three guesses were wrong.
+Four guesses were wrong.
 
-- The sampled profile gave `aggregate_quorum` 2% of a run, and two rewrites left it there. The first NumPy call after a pause pays for all of them.
+- `compress` over `map(type, words)` was to find a leaf's symbols faster than a comprehension. It takes 67 ns a word, and was reverted.
+- The sampled profile gave `aggregate_quorum` 2% of a run, and both rewrites left it there.
 - NumPy's buffer protocol looked costly, at hundreds of array arguments a round. It takes 45 ns more than a `memoryview`.
 - A step's frames might straddle two of CPython's 16 kB stack chunks, and so map and unmap one at each call. They reach 8 kB.
 

@@ -18,11 +18,3 @@ def reserve_capacity(array: NDArray[Any], required_count: int) -> NDArray[Any]:
     grown = np.zeros(required_count * 5 // 4, array.dtype)
     grown[: len(array)] = array
     return grown
-
-
-def group_items(keys: IntArray, items: IntArray) -> dict[int, IntArray]:
-    """Return the `items` of each distinct key. It is fastest if all `keys` are equal."""
-    data = keys.tobytes()
-    if data and data == data[: keys.itemsize] * len(keys):
-        return {keys.item(0): items}
-    return {key: items[keys == key] for key in set(keys.tolist())}

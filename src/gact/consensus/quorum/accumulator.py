@@ -9,7 +9,6 @@ from typing import Any
 
 import numpy as np
 
-from gact.arrays import IntArray, group_items
 from gact.consensus.messages import Encapsulated, ShareMessage, SignedShare
 from gact.consensus.quorum.certificates import MAX_TC_GROUP_COUNT
 from gact.consensus.quorum.shares import BANNED, audit_shares, check_single_share
@@ -32,12 +31,6 @@ def _select_share(message: ShareMessage | Encapsulated) -> tuple[bytes, bytes]:
     """The rest of a message may be unverified and of any size, so it is not retained."""
     signed: Any = message.message if isinstance(message, Encapsulated) else message
     return signed.share, signed.signature
-
-
-def _pack_nodes(nodes: IntArray, node_count: int) -> bytes:
-    flags = np.zeros(node_count, np.uint8)
-    flags.put(nodes, 1)
-    return np.packbits(flags, bitorder="little").tobytes()
 
 
 _SCREENED = MessageTable("screened_share", 1, _select_share)
@@ -100,31 +93,30 @@ class Accumulator:
         If the aggregate is invalid, ban and remove at least one sender.
         """
         environment = replica.environment
-        groups = environment.read_table(self._groups)
-        senders = groups.nonzero()[0]
-        candidates = [
-            (offset + NO_GROUP, nodes)
-            for offset, nodes in sorted(group_items(groups.take(senders), senders).items())
-            if offset + NO_GROUP >= min_group
-        ]
-        candidates.sort(key=lambda item: -len(item[1]))
-        members = dict(sorted(candidates[:MAX_TC_GROUP_COUNT]))
-        if sum(map(len, members.values())) < replica.config.quorum:
+        groups = environment.read_table(self._groups) + NO_GROUP
+        candidates = sorted(group for group in set(groups.tolist()) if group >= min_group)
+        if len(candidates) > MAX_TC_GROUP_COUNT:
+            candidates.sort(key=lambda group: -(groups == group).sum())
+        members = {group: groups == group for group in sorted(candidates[:MAX_TC_GROUP_COUNT])}
+        senders = np.concatenate([is_member.nonzero()[0] for is_member in members.values()])
+        if len(senders) < replica.config.quorum:
             return None
-        bitmaps = {group: _pack_nodes(nodes, len(groups)) for group, nodes in members.items()}
-        signers = np.concatenate([*members.values()])
-        signature = environment.aggregate_shares(self._messages, signers)
+        bitmaps = {
+            group: np.packbits(is_member, bitorder="little").tobytes()
+            for group, is_member in members.items()
+        }
+        signature = environment.aggregate_shares(self._messages, senders)
         statements = [(get_statement(group), bitmap) for group, bitmap in bitmaps.items()]
         if replica.shared.scheme.verify_aggregate(statements, signature):
             return bitmaps, signature
-        for (statement, _), nodes in zip(statements, members.values(), strict=True):
+        for (statement, _), is_member in zip(statements, members.values(), strict=True):
             shares = [
                 SignedShare(node, statement, *environment.read_share(self._messages, node))
-                for node in nodes.tolist()
+                for node in is_member.nonzero()[0].tolist()
             ]
             audit_shares(replica, shares)
         environment[self._has_failed] = 1
-        is_removed = (environment.read_table(BANNED) > 0) & (groups != 0)
+        is_removed = (environment.read_table(BANNED) > 0) & (groups != NO_GROUP)
         self._remove_senders(environment, is_removed.nonzero()[0].tolist())
         return None
 

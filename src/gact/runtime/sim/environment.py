@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from msgspec import Struct
 
-from gact.arrays import IntArray, group_items
+from gact.arrays import IntArray
 from gact.core.effects import Effect
 from gact.core.environment import (
     Environment,
@@ -242,11 +242,16 @@ class SimEnvironment(Environment):
 
     def aggregate_shares(self, table: MessageTable, indexes: IntArray) -> bytes:
         scheme, items = self._runtime.scheme, self._runtime.objects.items
-        retained = self.read_table(table).take(indexes)
-        groups = group_items(retained >> ADDRESS_BITS, retained & _ADDRESS_MASK)
+        retained = self.read_table(table)[indexes]
+        messages, signers = retained >> ADDRESS_BITS, retained & _ADDRESS_MASK
+        message_ids = set(messages.tolist())
         shares = [
-            aggregate_group(scheme, table.select_retained(items[item])[0], signers)
-            for item, signers in groups.items()
+            aggregate_group(
+                scheme,
+                table.select_retained(items[item])[0],
+                signers if len(message_ids) == 1 else signers[messages == item],
+            )
+            for item in message_ids
         ]
         return shares[0] if len(shares) == 1 else scheme.aggregate(shares)
 
