@@ -76,6 +76,40 @@ def test_name_cannot_leave_the_output_directory(tmp_path):
     assert plan.experiments[0].id == "0000-a-b"
 
 
+def test_id_names_the_plugin_classes_and_the_disabled_rules(tmp_path):
+    text = """
+    [[experiments]]
+    name = "a"
+    cases = [
+        { plugins.rules = ["lab.py:SlewRule"] },
+        { plugins.baseline = "lab.py:Doubling" },
+        { guard.disabled_rules = ["cost-budget"] },
+        { guard.disabled_rules = [] },
+    ]
+    """
+    plan = load_campaign(write_campaign(tmp_path, text))
+    assert [experiment.id for experiment in plan.experiments] == [
+        "0000-a-slewrule",
+        "0001-a-doubling",
+        "0002-a-without-cost-budget",
+        "0003-a",
+    ]
+
+
+def test_target_needs_a_kind_from_some_layer_of_overrides(tmp_path):
+    (tmp_path / "model.py").write_text("")
+    (tmp_path / "good.toml").write_text('advisor.kind = "good"')
+    text = """
+    set.advisor.target = "model.py:Model"
+    [[experiments]]
+    file = "good.toml"
+    cases = [{}, { advisor.kind = "python" }, { advisor.kind = "good" }]
+    """
+    ignored, *others = load_campaign(write_campaign(tmp_path, text)).experiments
+    assert 'expected advisor.kind = "python" too' in ignored.error
+    assert [experiment.spec.advisor.kind for experiment in others] == ["python", "good"]
+
+
 def test_changed_specification_code_or_advisor_file_is_detected(tmp_path):
     entry = '[[experiments]]\nset.advisor = { kind = "python", target = "model.py:Model" }'
     path = write_campaign(tmp_path, CAMPAIGN + entry)

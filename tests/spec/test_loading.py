@@ -139,3 +139,25 @@ def test_cluster_config_has_the_largest_f_and_the_regions(load_text):
 def test_file_with_an_external_advisor_can_be_swept_over_kinds(load_text):
     text = '[advisor]\nkind = "python"\ntarget = "a.py:A"'
     assert load_text(text, "advisor.kind=neutral").advisor.kind == "neutral"
+
+
+@pytest.mark.parametrize(
+    ("assignment", "kind"),
+    [
+        ("advisor.target=a.py:A", "python"),
+        ('advisor={argv=["./a"]}', "command"),
+        ("advisor.source=earlier", "recorded"),
+    ],
+)
+def test_overridden_program_is_not_ignored_in_favor_of_the_kind_in_the_file(
+    load_text, assignment, kind
+):
+    text = '[advisor]\nkind = "good"'
+    with pytest.raises(InputError, match=f'expected advisor.kind = "{kind}" too'):
+        load_text(text, assignment)
+    assert load_text(text, assignment, f"advisor.kind={kind}").advisor.kind == kind
+
+
+def test_target_of_a_python_advisor_can_be_overridden_alone(load_text):
+    text = '[advisor]\nkind = "python"\ntarget = "a.py:A"'
+    assert load_text(text, "advisor.target=b.py:B").advisor.target == "b.py:B"

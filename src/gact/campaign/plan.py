@@ -23,8 +23,7 @@ from gact.evidence.upgrades import upgrade_spec_table
 from gact.experiment.identity import compute_input_digest
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.guard import GuardSpec
-from gact.spec.loading import build_experiment, read_table
-from gact.spec.overrides import apply_overrides
+from gact.spec.loading import build_experiment, override_experiment_table, read_table
 from gact.spec.schema import Table, convert_table
 
 FULL_GUARD = "full"
@@ -224,9 +223,7 @@ def _build_spec(
         path = directory / entry.file
         table = {"name": path.stem} | read_cached_table(path)
         directory, source = path.parent, f"{source} ({entry.file})"
-    for layer in layers:
-        table = apply_overrides(table, layer, source) if layer else table
-    return build_experiment(table, source, directory)
+    return build_experiment(override_experiment_table(table, layers, source), source, directory)
 
 
 def _assign_spec(experiment: PlannedExperiment, spec: ExperimentSpec, advisor_digest: str) -> None:
@@ -246,7 +243,12 @@ def _build_id(index: int, experiment: PlannedExperiment) -> str:
     words = [experiment.name[:32]]
     for key, text in experiment.parameters.items():
         prefix = {"seed": "seed", "cluster.node_count": "n"}.get(key, "")
-        words += [] if text.startswith("[") else [prefix + text]
+        if key.startswith("plugins."):
+            words += re.findall(r":(\w+)", text)  # the class names
+        elif key == "guard.disabled_rules" and text != "[]":
+            words.append(f"without {text}")
+        elif not text.startswith("["):
+            words.append(prefix + text)
     slug = re.sub(r"[^a-z0-9]+", "-", "-".join(words).lower())[:_MAX_SLUG_LENGTH].strip("-")
     return f"{index:04}-{slug or 'experiment'}"
 

@@ -5,7 +5,7 @@ import os
 import re
 import sys
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +17,7 @@ from gact.errors import InputError
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.data.embedding import embed_data_files
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.overrides import MAX_NESTING_DEPTH, apply_overrides
+from gact.spec.overrides import MAX_NESTING_DEPTH, apply_overrides, flatten_table
 from gact.spec.plugins.loading import PluginLoader
 from gact.spec.plugins.sources import embed_sources
 from gact.spec.plugins.table import PluginsSpec
@@ -31,8 +31,24 @@ _KINDS_BY_PROGRAM_KEY = {"target": "python", "argv": "command", "source": "recor
 def load_experiment(path: str | Path, overrides: Mapping[str, Any] | None = None) -> ExperimentSpec:
     """Read an experiment file. `overrides` maps dotted keys to values. Raises InputError."""
     path = Path(path)
-    table = apply_overrides(read_table(path), overrides or {}, str(path))
+    table = override_experiment_table(read_table(path), [overrides], str(path))
     return build_experiment(table, str(path), path.parent)
+
+
+def override_experiment_table(
+    table: Table, layers: Iterable[Mapping[str, Any] | None], source: str
+) -> Table:
+    """Apply the layers in order. Overrides that name an advisor's program must also select it."""
+    overrides: Table = {}
+    for layer in filter(None, layers):
+        table = apply_overrides(table, layer, source)
+        overrides |= flatten_table(layer)
+    final_kind = flatten_table(table).get("advisor.kind")
+    for key, kind in _KINDS_BY_PROGRAM_KEY.items():
+        value = overrides.get(f"advisor.{key}")
+        if value and "advisor.kind" not in overrides and final_kind != kind:
+            raise _build_missing_kind_error(key, value, source)
+    return table
 
 
 def build_experiment(
@@ -70,7 +86,7 @@ def override_stored_experiment(
 ) -> ExperimentSpec:
     if not overrides:
         return stored
-    table = apply_overrides(tomllib.loads(format_experiment(stored)), overrides, source)
+    table = override_experiment_table(tomllib.loads(format_experiment(stored)), [overrides], source)
     return build_experiment(table, source, base_directory, stored)
 
 
@@ -133,9 +149,7 @@ def _check_advisor_keys(advisor: Table, spec: AdvisorSpec, source: str) -> None:
         assignment = f"{source}: advisor.{key} = {format_value(value)}"
         # With an explicit kind they are allowed, so that one file can serve a sweep over kinds.
         if key in _KINDS_BY_PROGRAM_KEY and "kind" not in advisor:
-            raise InputError(
-                f'{assignment}: expected advisor.kind = "{_KINDS_BY_PROGRAM_KEY[key]}" too'
-            )
+            raise _build_missing_kind_error(key, value, source)
         if key in ("fields", "nodes", "window_s") and kind not in ("recorded", "none"):
             raise InputError(
                 f'{assignment} has no effect with kind = {kind!r}; it is allowed with "recorded". '
@@ -145,6 +159,13 @@ def _check_advisor_keys(advisor: Table, spec: AdvisorSpec, source: str) -> None:
             raise InputError(
                 f"{assignment} has no effect with kind = {kind!r}; expected a scripted kind"
             )
+
+
+def _build_missing_kind_error(key: str, value: object, source: str) -> InputError:
+    return InputError(
+        f"{source}: advisor.{key} = {format_value(value)}: "
+        f'expected advisor.kind = "{_KINDS_BY_PROGRAM_KEY[key]}" too'
+    )
 
 
 def _normalize_option(value: Any, key: str) -> Any:
