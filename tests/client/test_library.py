@@ -40,6 +40,14 @@ def test_command_line_returns_the_exact_value(directory):
     assert b"'absent' has no value" in absent.stderr
 
 
+def test_command_line_options_may_follow_the_subcommand(directory):
+    options = ("--directory", directory, "--timeout-s", 60)
+    assert run_gact("client", "put", *options, "--", "option", "--directory").returncode == 0
+    assert run_gact("client", "get", "option", *options).stdout == b"--directory\n"
+    missing = run_gact("client", "get", "option")
+    assert (missing.returncode, b"missing option --directory" in missing.stderr) == (2, True)
+
+
 def test_threads_share_a_client(directory):
     keys = [b"", b"k" * 65_535, *(b"thread-%d" % index for index in range(30))]
     with gact.Client(directory) as client, ThreadPoolExecutor(len(keys)) as pool:
