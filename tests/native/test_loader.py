@@ -28,6 +28,15 @@ def test_cache_file_is_reused_until_it_is_damaged(tmp_path, run_compiler, damage
         path.write_bytes(damage(path.read_bytes()))
 
 
+@pytest.mark.parametrize("is_terminal", [True, False])
+def test_compilation_is_announced_only_on_a_terminal(run_compiler, monkeypatch, is_terminal):
+    monkeypatch.setattr(sys, "stderr", Mock(isatty=lambda: is_terminal))
+    for _ in range(2):  # the second call reads the cache file
+        loader._announce_compilation.cache_clear()
+        loader._read_or_compile(KERNEL_MODULE)
+    assert sys.stderr.write.call_count == is_terminal
+
+
 def test_kernels_compile_without_a_writable_cache(tmp_path, run_compiler):
     (tmp_path / "gact").write_text("a file instead of the directory")
     assert loader._read_or_compile(KERNEL_MODULE) == b"object code"

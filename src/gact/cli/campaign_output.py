@@ -170,6 +170,8 @@ def _print_estimates(
         hosts = backend.list_hosts()
     capacity = sum_capacities(hosts)
     local_core_count = measure_local_capacity().core_count
+    if any(job.runtime == "sim" for job in jobs):
+        print("Timing short simulations; the first use compiles the simulator.", file=sys.stderr)
     jobs = correct_estimates(jobs, min(worker_count or local_core_count, local_core_count))
     estimates = [job.estimate for job in jobs]
     experiment_count = sum(job.kind == "verdict" for job in jobs)

@@ -110,6 +110,7 @@ def _read_or_compile(module_name: str) -> bytes:
     with suppress(OSError):  # without a writable cache, each process compiles
         if path.exists() and (cached := _read_cache_file(path)):
             return cached
+        _announce_compilation()
         path.parent.mkdir(0o700, parents=True, exist_ok=True)
         with path.open("ab") as file:
             fcntl.flock(file, fcntl.LOCK_EX)  # concurrent processes wait for one compilation
@@ -119,6 +120,13 @@ def _read_or_compile(module_name: str) -> bytes:
             file.truncate(0)
             file.write(blake3(content).digest() + content)
     return content or _run_compiler(module_name)
+
+
+@cache
+def _announce_compilation() -> None:
+    """Print once per process, and only to a terminal: a log must not depend on the cache."""
+    if sys.stderr is not None and sys.stderr.isatty():
+        sys.stderr.write("Compiling for this installation, which can take a minute.\n")
 
 
 def _read_cache_file(path: Path) -> bytes | None:
