@@ -41,6 +41,21 @@ def intercept_result(network, node):
     return network.list_sent(PollResult)[0]
 
 
+def sign_result(network, result, signers_by_view, claimed_view_offset=0):
+    scheme = network.shared.scheme
+    root, cluster_id = network.list_sent(Poll)[0].root, network.shared.config.cluster_id
+    signature = scheme.aggregate(
+        scheme.get_signer(signer).sign_share(build_poll_statement(cluster_id, root, view))
+        for view, signers in signers_by_view
+        for signer in signers
+    )
+    groups = tuple(
+        (view + claimed_view_offset, build_bitmap(signers, NODE_COUNT))
+        for view, signers in signers_by_view
+    )
+    return replace(result, groups=groups, signature=signature)
+
+
 def test_restart_of_all_nodes_takes_a_linear_number_of_messages(network):
     network.run_to_round(2)
     for node in range(NODE_COUNT):
@@ -72,6 +87,15 @@ def test_late_result_counts_from_the_view_of_its_answers(network):
     assert network.get_replica(node).restart.hold_round == 8
 
 
+@pytest.mark.parametrize("views", [(0, 1), (1, 0)])
+def test_abstention_counts_from_the_highest_view_of_the_answers(network, views):
+    node = network.others[0]
+    result = intercept_result(network, node)
+    signers_by_view = list(zip(views, ([0], range(1, QUORUM)), strict=True))
+    network.deliver(network.collectors[0], node, sign_result(network, result, signers_by_view))
+    assert network.get_replica(node).restart.hold_round == 8
+
+
 def test_result_for_an_earlier_nonce_does_not_count(network):
     node = network.others[0]
     result = intercept_result(network, node)
@@ -93,19 +117,9 @@ def test_result_for_an_earlier_nonce_does_not_count(network):
 def test_result_needs_a_quorum_in_views_that_its_certificates_cover(
     network, signers_by_view, claimed_view_offset, is_valid
 ):
-    node, scheme = network.others[0], network.shared.scheme
+    node = network.others[0]
     result = intercept_result(network, node)
-    root, cluster_id = network.list_sent(Poll)[0].root, network.shared.config.cluster_id
-    signature = scheme.aggregate(
-        scheme.get_signer(signer).sign_share(build_poll_statement(cluster_id, root, view))
-        for view, signers in signers_by_view
-        for signer in signers
-    )
-    groups = tuple(
-        (view + claimed_view_offset, build_bitmap(signers, NODE_COUNT))
-        for view, signers in signers_by_view
-    )
-    forged = replace(result, groups=groups, signature=signature)
+    forged = sign_result(network, result, signers_by_view, claimed_view_offset)
     network.deliver(network.collectors[0], node, forged)
     assert has_open_query(network, node) != is_valid
 
