@@ -80,14 +80,15 @@ class Table:
         """A row of another width may have its cells in the wrong columns, so it is an error."""
         row_numbers: list[int] = []
         blocks = [Block([], row_numbers, indexes) for indexes in index_groups]
+        columns = [(block.cells.append, index) for block in blocks for index in block.indexes]
         width, first_number = len(self.first.cells), self.first.number
         for number, cells in self.rows:
             if len(cells) != width:
                 problem = f"found {len(cells)} cells; expected {width}, as in row {first_number}"
                 raise DataError(problem, number)
             row_numbers.append(number)
-            for block in blocks:
-                block.cells.extend(map(cells.__getitem__, block.indexes))
+            for append, index in columns:
+                append(cells[index])
         return blocks
 
 

@@ -15,6 +15,7 @@ from gact.spec.data.tables import Table
 _TIME_WORDS = {"time", "timestamp", "datetime", "date", "ts", "t", "epoch", "arrival", "period"}
 _QUALIFIERS = {"unix", "utc", "at", "in", "created", "start", "elapsed", "request", "stamp"}
 _ISO = "ISO 8601"
+_MICROSECOND = timedelta(microseconds=1)
 _DATES = (
     *("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d.%m.%Y", "%d.%m.%y", "%d-%m-%Y", "%m-%d-%Y"),
     *("%m/%d/%Y", "%d/%m/%Y", "%m/%d/%y", "%d/%m/%y", "%d-%b-%Y", "%d-%b-%y", "%d %b %Y"),
@@ -71,14 +72,14 @@ def _parse_timestamps(block: Block, time_format: str | None) -> tuple[IntArray, 
     def parse_offset_us(name: str, text: str) -> float:
         try:
             if name == _ISO:
-                time = datetime.fromisoformat(re.sub(" ?UTC$", "Z", text))
+                time = datetime.fromisoformat(text.replace(" UTC", "Z").replace("UTC", "Z"))
             else:
                 time = datetime.strptime(text, name)
-            return (time - origins.setdefault(name, time.replace(microsecond=0))) // microsecond
+            origin = origins.get(name) or origins.setdefault(name, time.replace(microsecond=0))
+            return (time - origin) // _MICROSECOND
         except (TypeError, re.error):  # only some times have a zone, or a directive is repeated
             raise ValueError(text) from None
 
-    microsecond = timedelta(microseconds=1)
     tiers = [[time_format]] if time_format else [[_ISO], list(_FORMATS)]
     times_us, name = parse_block(
         block,
