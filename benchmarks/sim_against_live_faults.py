@@ -2,8 +2,9 @@
 
 A case agrees if the verdicts are equal, and if the simulator's mean of each figure is within the
 tolerance of the live mean. Both means are over the same replicates, because a single run's figures
-depend on chance (journal/simulator-exactness.md). The cases and tolerances were fixed before any
-result was seen. Each run's figures go to standard error.
+depend on chance (journal/simulator-exactness.md). Equally many of their times must never have
+ended. The cases and tolerances were fixed before any result was seen. Each run's figures go to
+standard error.
 """
 
 import argparse
@@ -105,19 +106,26 @@ def run_case(output_directory, job):
     return describe_verdict(verdict), figures
 
 
+def summarize_values(values):
+    """Return the mean of the finite values, or 0, and the count of the others."""
+    finite_values = list(filter(math.isfinite, values))
+    return statistics.fmean(finite_values or [0]), len(values) - len(finite_values)
+
+
 def compare_runtimes(name, results):
     """Print one table row, and return whether the runtimes agree."""
     verdicts = dict.fromkeys(results[0, runtime, name][0] for runtime in RUNTIMES)
     cells, do_agree = [name, " / ".join(verdicts)], len(verdicts) == 1
     for column, (absolute, relative) in enumerate(TOLERANCES.values()):
-        live, sim = (
-            statistics.fmean(
-                results[replicate, runtime, name][1][column] for replicate in range(REPLICATE_COUNT)
+        (live, live_count), (sim, sim_count) = (
+            summarize_values(
+                [results[index, runtime, name][1][column] for index in range(REPLICATE_COUNT)]
             )
             for runtime in RUNTIMES
         )
-        do_agree &= live == sim or abs(sim - live) <= absolute + relative * live < math.inf
-        cells.append(f"{live:.4g} / {sim:.4g}")
+        do_agree &= live_count == sim_count and abs(sim - live) <= absolute + relative * live
+        suffix = f"; {live_count} / {sim_count} never ended" if live_count or sim_count else ""
+        cells.append(f"{live:.4g} / {sim:.4g}{suffix}")
     print("|", " | ".join([*cells, "yes" if do_agree else "no"]), "|")
     return do_agree
 
