@@ -61,6 +61,16 @@ looked named. Numbers are now names only if they count the columns. Of 28,000 fi
 
 A title may contradict a unit but never supplies one, because "measured every 5 seconds" is as likely a title as "in seconds".
 
+## One parser for all cells
+
+Numbers and timestamps each had their own code for the rule that all fitting readings must agree, and matrices and pairs their own for missing values.
+Both are now one function over a rectangular block of cells, which also locates each error. The package went from 1,003 to 864 lines, and the part that
+parses from 866 to 736. What remains is mostly the documented forms; a further cut would have to refuse some of them.
+
+Of 20,000 generated files, the new reader takes every one that the old one took, and 112 more. Of those and 24,000 others, none was misread, and neither
+was any of 266 rewritten forms of five samples. 217 cities take 0.15 s instead of 0.22. A million requests take 4.4 s instead of 4.2; a regular
+expression for the suffix `UTC` and two small costs per row had made that 9 s.
+
 ## Preloaded keys
 
 Committing the keys as puts would take log time and client evidence. A genesis snapshot would need a certificate

@@ -80,9 +80,12 @@ Outside load that takes less than 40% of a host during a catch-up goes unnoticed
 at 983d701 and the draft above, which are not records. Throughput, block counts and medians agreed wherever we compared them.
 Recovery did not:
 
-- After a restart of all, the simulated poll ends 0.1 s after the first TC, and the live one about 1 s before it. A node abstains
-  through the view after the one in which its poll ends, so the simulator loses one more view: 15 s against 10 to 11 s. Counting from the
-  highest view in the poll's result instead should be as safe, and would remove that threshold. It is not built.
+- After a restart of all, the simulated poll ended 0.1 s after the first TC, and the live one about 1 s before it, so the simulator lost
+  three views instead of two. We first counted the abstention from the highest view in the poll's result. That is safe and is kept, but it gained
+  nothing here. The cause was that a simulated node's timers began before its `cpu.restart_ms`, which lasts up to 2.5 s on a shared host.
+  They now begin after it, and both runtimes lose two views. The advised arm's longest commit gap went from 14.2 to 12.4 s, against 12.8 s
+  live; the control's is still 14.2 s against 12.3 s. All eight arms of the four records are within every tolerance at 39444cb.
+- In the newest steady records the medians agree, but the live p99 is 1.6 and 2.0 s against 1.1 s. We did not isolate the cause.
 - After a restart of a third, recovery takes 0 to 10 s in either runtime. We attribute the spread to whether the next leaders
   abstain. A tolerance of 25% on one such value needs equal leader sequences, or a mean over many seeds.
 - A lost host is an unscheduled fault, so the live verdict has `not_checked` for recovery, and the simulated one `unharmed`.

@@ -53,9 +53,7 @@ A third run, on the faster simulator, ran all cases at once at a load of 25 to 5
 | `bandwidth-f`, `bandwidth-all`, `censor-f`, `packet_loss-all` | Recovery, ms | 125 to 624 | 75 to 614 | The phase of the round |
 | `pause-f`, `partition-all`, `selective-send-f` | Advised share | 0.41, 0.32, 0.71 | 0.53, 0.57, 0.82 | Not found |
 
-The last row is an open difference, and `pause-f` has had it in all three runs. One candidate is the leader: it gets a round's hint only about 4 ms
-before its QC ends that round. Live, the path through the advisor's host takes as long, and a miss restarts the success streak. The simulator gives
-that path no delay. This was seen in one trace, and has not been tested as the cause.
+The causes, and a fourth run, are in [runtime-comparison.md](runtime-comparison.md).
 
 ## One node could keep the advisor busy
 
