@@ -60,6 +60,19 @@ Four guesses were wrong.
 | Programs that depend on the input alone, for late votes and replayed messages | 1%; more in `forged-messages` | The protocol would need a filter that reads no state. |
 | Programs of the guard and of followers that outlive a round | At most 15% | Hints, trace entries and the block tree would have to become tables first. |
 
+## Against `66a7e1c`
+
+These are ratios at `62bcbb4`, which has the other changes of that time too, with one pair of runs each and without imports.
+
+| Arms | Ratio |
+|---|---|
+| The suite | 0.53 on average; from 0.49 (`disk-failures`) to 0.61 (`withheld-data`) |
+| WAN jitter with withholders, 1,000 nodes, 120 s, seeds 1, 21 and 22 | 0.43, 0.47, 0.57 |
+| Equivocation, 100 nodes, 200 s, the same seeds | 0.44, 0.47, 0.44 |
+
+With `simulator.memoize` on and off, that commit gave equal traces and client records for each night scenario at 150 nodes and 30 s. So did 700 explored schedules
+on the commits that led to it.
+
 ## What remains
 
 In the suite, steps are still half of a run: the guard 11%, the blocks' execution 5%, the client service 5%, translation and storing programs 7%, and the rest consensus
