@@ -64,7 +64,7 @@ A title may contradict a unit but never supplies one, because "measured every 5 
 ## One parser for all cells
 
 Numbers and timestamps each had their own code for the rule that all fitting readings must agree, and matrices and pairs their own for missing values.
-Both are now one function over a rectangular block of cells, which also locates each error. The package went from 1,003 to 864 lines, and the part that
+Both are now one function over a rectangular block of cells, which also locates each error. The package went from 1,003 to 869 lines, and the part that
 parses from 866 to 736. What remains is mostly the documented forms; a further cut would have to refuse some of them.
 
 Of 20,000 generated files, the new reader takes every one that the old one took, and 112 more. Of those and 24,000 others, none was misread, and neither

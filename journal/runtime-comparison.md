@@ -6,7 +6,7 @@ outside their tolerances. We listed each node's evaluations, hints and commits s
 ## Rounds drifted
 
 A round started one interval after the previous header, so every late timer and every handover postponed all later rounds: by 1 ms a round in the
-simulator, and by 3 to 9 ms live. In `crash-f`, the crash at 22.1 s hit leader 0 in its last round live, and just after its handover in the
+simulator, and by 3 to 9 ms live. In `crash-f`, the crash at 22.1 s hit leader 0 during its view live, and just after its last proposal in the
 simulator. From there the runs had other leaders and other view changes. Slow restarts, the earlier guess, were not the cause.
 
 A header that is up to a sixteenth of the interval late now postpones nothing. The table gives how many cases are expected to agree, by the first rule

@@ -11,6 +11,7 @@ from json import detect_encoding
 from pathlib import Path
 
 from blake3 import blake3
+from msgspec import Struct
 
 from gact.errors import InputError
 from gact.spec.data import tables
@@ -25,6 +26,10 @@ _Reader = Callable[..., tuple[object, str]]
 _logger = logging.getLogger(__name__)
 
 
+class _FileKeys(Struct, frozen=True):
+    network: RoundTripOptions
+
+
 def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
     """Return a copy of the experiment's `table`. Raise InputError for an invalid data file."""
     table = dict(table)
@@ -37,7 +42,7 @@ def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
             table[name] = table[name] | {key: result}
 
     if _has_key(table, "network", "round_trip_file"):
-        network = convert_table(table["network"], RoundTripOptions, f"{source}: network")
+        network = convert_table(table, _FileKeys, source).network
         if network.round_trip_file and "round_trip_ms" in table["network"]:
             raise InputError(
                 f"{source}: network has round_trip_file and round_trip_ms; expected one"
