@@ -34,6 +34,12 @@ def create_environment(**options):
     return gymnasium.make("gact/Consensus-v0", **{"experiment": TABLE} | options)
 
 
+def create_policy():
+    namespace = {}
+    exec(POLICY, namespace)
+    return namespace["Policy"]()
+
+
 def run_episode(environment, select_action, seed):
     features, _ = environment.reset(seed=seed)
     observations, rewards, has_ended = [], [], False
@@ -68,12 +74,10 @@ def test_seed_determines_this_episode_and_the_following_ones():
 
 
 def test_sandboxed_policy_sees_and_achieves_what_it_does_in_an_episode(tmp_path):
-    spec = build_experiment(TABLE | {"seed": 1, "advisor": write_policy(tmp_path)})
-    namespace = {}
-    exec(POLICY, namespace)
+    spec = build_experiment(TABLE | {"seed": 5, "advisor": write_policy(tmp_path)})
     with create_environment(experiment=spec) as environment:
-        features, rewards, info = run_episode(environment, namespace["Policy"]().select_action, 1)
-    verdict = gact.run_experiment(spec, tmp_path / "run", "sim")
+        features, rewards, info = run_episode(environment, create_policy().select_action, 5)
+    verdict = gact.run_experiment(spec, tmp_path / "run", "sim", control=False)
     export_calls(tmp_path / "run", tmp_path / "calls.parquet")
     calls = pl.read_parquet(tmp_path / "calls.parquet")
     adapter = gact.PolicyAdapter(build_policy_context(spec))
@@ -81,8 +85,19 @@ def test_sandboxed_policy_sees_and_achieves_what_it_does_in_an_episode(tmp_path)
     assert np.array_equal(exported, features)
     assert verdict.advisor["is_sandboxed"] and calls["applied_timeout_ms"].n_unique() > 2
     assert info["latency_mean_ms"] == pytest.approx(verdict.advised.latency_mean_ms, abs=0.01)
-    assert verdict.advised.latency_mean_ms < verdict.control.latency_mean_ms
     assert sum(rewards) == pytest.approx(calls["reward"].sum(), abs=0.01)
+
+
+def test_policy_lowers_the_mean_latency_over_ten_seeds(tmp_path):
+    """One seed's gain depends on which leaders the crash meets, and can be negative."""
+    gains_ms = []
+    with create_environment() as environment:
+        for seed in range(1, 11):
+            *_, info = run_episode(environment, create_policy().select_action, seed)
+            spec = build_experiment(TABLE | {"seed": seed, "advisor": {"kind": "none"}})
+            control = gact.run_experiment(spec, tmp_path / str(seed), "sim", control=False).advised
+            gains_ms.append(control.latency_mean_ms - info["latency_mean_ms"])
+    assert np.mean(gains_ms) > 0
 
 
 @pytest.mark.live
