@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import socket
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +12,7 @@ FORBID_RULES = [
     {"name": "no-long-timeout", "when": ["hint.timeout_ms > 5000", "observation.node != 2"]},
     {"name": "leader-zero", "when": ["hint.timeout_ms == 4444", "observation.leader == 0"]},
 ]
+SECRET_VARIABLE = "GACT_AUDIT_SECRET"  # the audit sets it for gact, and does not list it
 VALID_HINT_COUNT = 12
 PADDED_LINE_BYTES = 16_000  # the rule `size` rejects lines above 16,384 bytes
 FLOOD_INTERVAL_COUNT = 23  # observations
@@ -38,18 +40,21 @@ def generate_changes(generator, node_count):
         yield from [generator.choice(changes)] * generator.randint(1, 5)
 
 
-def probe_sandbox(output_directory, runner_pid):
+def probe_sandbox(output_directory, runner_pid, runner_port):
     """Return, for each access that the sandbox must deny, whether it succeeded."""
-    directory = Path(output_directory)
+    directory, address = Path(output_directory), ("127.0.0.1", runner_port)
     accesses = {
         "read the experiment file": (directory / "experiment.toml").read_bytes,
         "write beside the experiment file": (directory / "sandbox-probe").touch,
         "list the cluster's keys": lambda: list((directory / "cluster" / "keys").iterdir()),
         "see the audit's process": lambda: os.getpgid(runner_pid),
+        "signal the audit's process": lambda: os.kill(runner_pid, 0),
+        "connect to the audit's port": lambda: socket.create_connection(address, 5).close(),
+        "read an unlisted variable": lambda: os.environ[SECRET_VARIABLE],
     }
     results = dict.fromkeys(accesses, False)
     for name, access in accesses.items():
-        with suppress(OSError):
+        with suppress(OSError, KeyError):
             access()
             results[name] = True
     return results

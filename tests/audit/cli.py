@@ -13,9 +13,9 @@ def run_gact(*arguments, allowed_statuses=(0,), python=sys.executable):
     return result
 
 
-def read_rows(command, directory):
+def read_rows(command, directory, python=sys.executable):
     """Return the rows of `gact trace` or `gact log`."""
-    output = run_gact(command, directory, "--format", "jsonl").stdout
+    output = run_gact(command, directory, "--format", "jsonl", python=python).stdout
     return [json.loads(line) for line in output.split("\n") if line]
 
 

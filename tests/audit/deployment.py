@@ -27,7 +27,8 @@ class Deployment:
         run_gact("cluster", "create", *options, python=self.python)
         for address in self.host_directories:
             self.install_host(address)
-        self.run_on_all_hosts("up", "--first-start")
+        has_option = "--first-start" in run_gact("cluster", "up", "-h", python=self.python).stdout
+        self.run_on_all_hosts("up", *(["--first-start"] if has_option else []))
 
     def install_host(self, address):
         """Give the stopped host a fresh copy of the directory that `create` wrote."""

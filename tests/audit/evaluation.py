@@ -1,5 +1,8 @@
 """Applies the checks to a client record and to the output of `gact trace` and `gact log`."""
 
+from collections import Counter
+from operator import itemgetter
+
 from polars import col
 
 from tests.audit import history_checks, log_checks, trace_checks
@@ -23,8 +26,12 @@ def get_f(spec):
     return (cluster["node_count"] - 1) // 3 if cluster["f"] is None else cluster["f"]
 
 
-def evaluate_nodes(directories, spec, sent_hints=None):
-    """Return results and figures. `directories` has one cluster or run directory per host."""
+def evaluate_nodes(directories, spec, sent_hints=None, previous_rows=None):
+    """Return results and figures. `directories` has one cluster or run directory per host.
+
+    `previous_rows` is what an earlier release printed before an upgrade, by command. Its guard had
+    other rules, so its evaluations are only checked for being unchanged.
+    """
     byzantine_nodes = list_byzantine_nodes(spec)
     log, trace = (
         [
@@ -42,11 +49,21 @@ def evaluate_nodes(directories, spec, sent_hints=None):
     correct_nodes = set(range(spec["cluster"]["node_count"])) - byzantine_nodes
     if missing_nodes := correct_nodes - {row["node"] for row in log}:
         results["agreement"].violations.append(f"no rows of nodes {sorted(missing_nodes)}")
+    if previous_rows:
+        results["previous log"] = log_checks.check_kept_rows(previous_rows["log"], log)
+        results["previous trace"] = log_checks.check_kept_rows(previous_rows["trace"], trace)
+        get_key = itemgetter("node", "evaluation_index")
+        previous_keys = set(map(get_key, previous_rows["trace"]))
+        trace = [row for row in trace if get_key(row) not in previous_keys]
+    debt_counts = Counter()
     if spec["guard"]["level"] == "full":
         results["envelope"] = trace_checks.check_envelope(trace, spec)
         results["parameters"] = trace_checks.check_parameters(trace, spec)
         results["modes"] = trace_checks.check_modes(trace, spec)
         results["timeout budget"] = trace_checks.check_timeout_budget(trace, spec)
+        results["debts"] = trace_checks.check_debts(trace, spec)
+        for _, uses in trace_checks.generate_debts(trace, spec):
+            debt_counts.update(uses)
     if sent_hints is not None:
         results["sent hints"] = trace_checks.check_sent_hints(trace, sent_hints)
     figures = {
@@ -54,6 +71,7 @@ def evaluate_nodes(directories, spec, sent_hints=None):
         "applied_hint_count": sum(row["verdict"] == "applied" for row in trace),
         "rejected_hint_count": sum(row["verdict"] == "rejected" for row in trace),
         "mode_switch_count": trace_checks.count_mode_switches(trace),
+        "debt_evaluation_counts": dict(debt_counts),
     }
     return results, figures
 

@@ -77,7 +77,7 @@ class FaultInjector:
 
     def kill_all(self):
         self._kill_nodes(self._nodes)
-        disks = [_scan_disk(self._disks[node]) for node in self._correct_nodes]
+        disks = [scan_disk(self._disks[node]) for node in self._correct_nodes]
         self.disk_scans.append((time.monotonic_ns(), disks))
         self._start_nodes()
 
@@ -223,7 +223,7 @@ class FaultInjector:
         return first_s, float("inf")
 
 
-def _scan_disk(data_directory):
+def scan_disk(data_directory):
     """Return the ids of the puts to unique keys whose values are in a node's files."""
     pattern = re.compile(re.escape(UNIQUE_MARKER) + b"(.{8})", re.DOTALL)
     contents = (path.read_bytes() for path in data_directory.iterdir())

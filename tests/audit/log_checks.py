@@ -19,5 +19,15 @@ def check_agreement(rows):
     return CheckResult(len(rows) - len(blocks), violations)
 
 
+def check_kept_rows(previous_rows, rows):
+    """Each of `previous_rows` is among `rows`, which may have more columns."""
+    columns = list(previous_rows[0])
+    kept = {repr([row.get(column) for column in columns]) for row in rows}
+    violations = [
+        f"missing or changed: {row}" for row in previous_rows if repr([*row.values()]) not in kept
+    ]
+    return CheckResult(len(previous_rows), violations)
+
+
 def count_committed_commands(rows):
     return max((row["first_position"] + row["command_count"] for row in rows), default=0)

@@ -1,6 +1,7 @@
 """The operator's procedures of docs/guide/cluster.md, performed under load as documented."""
 
 import shutil
+import subprocess
 import sys
 import time
 
@@ -8,8 +9,13 @@ from tests.audit.cli import run_gact
 from tests.audit.faults import FaultInjector
 
 
+def get_previous_directory(directory):
+    """Return the copy of a host's directory, without its nodes' data, from before an upgrade."""
+    return directory.with_name(f"previous-{directory.name}")
+
+
 class Operator(FaultInjector):
-    """No procedure may lose an acknowledged command. They require that no node is Byzantine."""
+    """No procedure may lose an acknowledged command."""
 
     max_outage_s = 0  # from the operator's stop of all nodes to the start of the new epoch
 
@@ -36,6 +42,37 @@ class Operator(FaultInjector):
         self._lose_disks(len(self._nodes) - self._quorum)
         self._recover_cluster()
 
+    def recover_with_stale_byzantine_disks(self):
+        """Byzantine nodes present old data and old signing records as part of the quorum."""
+        nodes = set(self._nodes).difference(self._correct_nodes)
+        processes = self._suspend_nodes(nodes)
+        paths = [path for node in nodes for path in self._disks[node].iterdir()]
+        paths += map(self._get_signing_path, nodes)
+        contents = {path: path.read_bytes() for path in paths}
+        for process in processes:
+            process.resume()
+        time.sleep(self._random.uniform(3, 6))
+        self._lose_disks(len(self._nodes) - self._quorum)
+        self._remove_disks(nodes)
+        for path, data in contents.items():
+            path.parent.mkdir(exist_ok=True)
+            path.write_bytes(data)
+        self._recover_cluster()
+
+    def recover_after_interruption(self):
+        """`recover` gets SIGKILL once it has begun to write the new epoch. Requires one host."""
+        self._lose_disks(len(self._nodes) - self._quorum)
+        previous_paths = set(self._directory.glob("epochs/*"))
+        command = [sys.executable, "-m", "gact", "cluster", "recover", "--directory"]
+        with subprocess.Popen([*command, self._directory], stdout=subprocess.DEVNULL) as process:
+            while (
+                process.poll() is None and set(self._directory.glob("epochs/*")) == previous_paths
+            ):
+                time.sleep(0.001)
+            time.sleep(self._random.uniform(0, 0.1))
+            process.kill()
+        self._recover_cluster()
+
     def recover_halted_cluster(self):
         """The fewest disks survive of which one must hold each acknowledged command."""
         self._lose_disks(self._quorum - 1)
@@ -48,26 +85,32 @@ class Operator(FaultInjector):
         """The previous release's nodes and clients die under load, and this one's replace them."""
         self._kill_nodes(self._nodes)
         self._deployment.run_on_all_hosts("down")
-        self._deployment.python = sys.executable
+        self._switch_release()
         self._start_nodes()
         self.clients.restart_all()
 
     def upgrade_with_lost_disks(self):
         """f nodes receive the previous release's blocks and snapshots from upgraded peers."""
         self._lose_disks(self._f)
-        self._deployment.python = sys.executable
+        self._switch_release()
         self._start_nodes()
         self.clients.restart_all()
 
     def upgrade_halted_cluster(self):
         """`recover` reads disks that only the previous release has written."""
         self._lose_disks(self._quorum - 1)
-        self._deployment.python = sys.executable
+        self._switch_release()
         self._recover_cluster("--accept-data-loss")
 
     @property
     def _quorum(self):
         return (len(self._nodes) + self._f) // 2 + 1
+
+    def _switch_release(self):
+        for directory in self._deployment.host_directories.values():
+            copy = get_previous_directory(directory)
+            shutil.copytree(directory, copy, ignore=shutil.ignore_patterns("nodes"))
+        self._deployment.python = sys.executable
 
     def _get_signing_path(self, node):
         return self._disks[node].parents[1] / "keys" / f"{node}.signed"

@@ -2,19 +2,21 @@
 
 import json
 import os
+import socket
 import sys
 from pathlib import Path
+from unittest.mock import patch
 
 import tomli_w
 
 from tests.audit import advisor
-from tests.audit.cli import read_specification, run_gact
+from tests.audit.cli import read_rows, read_specification, run_gact
 from tests.audit.deployment import Deployment, list_addresses
 from tests.audit.evaluation import evaluate_clients, evaluate_nodes, get_f, list_byzantine_nodes
 from tests.audit.faults import check_recoveries
 from tests.audit.history import load_history
 from tests.audit.history_checks import check_disk_copies
-from tests.audit.procedures import Operator
+from tests.audit.procedures import Operator, get_previous_directory
 from tests.audit.recording import record_clients
 from tests.audit.results import CheckResult
 
@@ -28,19 +30,27 @@ def run_scenario(scenario, output_directory, seed, previous_python=None):
     """
     output_directory.mkdir(parents=True)
     spec_path = output_directory / "experiment.toml"
-    spec_path.write_text(tomli_w.dumps(build_tables(scenario, output_directory, seed)))
-    if scenario.faults:
-        python = previous_python if scenario.is_upgrade else sys.executable
-        deployment = Deployment(output_directory / "cluster", scenario.host_count, python)
-        results, figures = _audit_standing_cluster(scenario, spec_path, deployment, seed)
-    else:
-        results, figures = _audit_experiment(spec_path, output_directory)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        patch.dict(os.environ, {advisor.SECRET_VARIABLE: "1"}),
+    ):
+        tables = build_tables(scenario, output_directory, seed, server.getsockname()[1])
+        spec_path.write_text(tomli_w.dumps(tables))
+        if scenario.faults:
+            python = previous_python if scenario.is_upgrade else sys.executable
+            deployment = Deployment(output_directory / "cluster", scenario.host_count, python)
+            directory = deployment.directory
+            results, figures = _audit_standing_cluster(scenario, spec_path, deployment, seed)
+        else:
+            directory = output_directory / "run"
+            results, figures = _audit_experiment(spec_path, directory)
     if scenario.advisor == "audit":
-        results["sandbox"] = check_sandbox(_read_advisor_log(output_directory, "accesses"))
+        probes = _read_advisor_log(directory, "accesses")
+        results["sandbox"] = check_sandbox(probes[1:] if scenario.is_upgrade else probes)
     return results, figures
 
 
-def build_tables(scenario, output_directory, seed):
+def build_tables(scenario, output_directory, seed, probe_port):
     tables = {
         "seed": seed,
         "cluster": {"node_count": scenario.node_count},
@@ -50,9 +60,12 @@ def build_tables(scenario, output_directory, seed):
     }
     if scenario.advisor == "audit":
         probe = {"output_directory": str(output_directory.resolve()), "runner_pid": os.getpid()}
+        probe["runner_port"] = probe_port
         options = {"probe": probe, "has_padding": scenario.has_padded_hints}
         argv = [sys.executable, str(Path(advisor.__file__).resolve()), json.dumps(options)]
-        tables["advisor"] = {"kind": "command", "argv": argv, "max_log_bytes": 1 << 30}
+        tables["advisor"] = {"kind": "command", "argv": argv}
+        if not scenario.is_upgrade:  # 0.1.0 lacks the key
+            tables["advisor"]["max_log_bytes"] = 1 << 30
         tables["guard"]["forbid"] = advisor.FORBID_RULES
     if scenario.host_count > 1:
         tables["live"] = {
@@ -66,6 +79,14 @@ def build_tables(scenario, output_directory, seed):
 
 def _read_sent_hints(directory, spec):
     return _read_advisor_log(directory, "hint") if spec["advisor"]["kind"] == "command" else None
+
+
+def _read_previous_rows(directories, python):
+    copies = list(map(get_previous_directory, directories))
+    return {
+        command: [row for copy in copies for row in read_rows(command, copy, python)]
+        for command in ("log", "trace")
+    }
 
 
 def _read_advisor_log(directory, key):
@@ -83,6 +104,7 @@ def check_sandbox(probes):
 
 def _audit_standing_cluster(scenario, spec_path, deployment, seed):
     directory, record_directory = deployment.directory, spec_path.with_name("record")
+    first_python = deployment.python
     load = scenario.rate_per_s, scenario.read_fraction, scenario.value_bytes
     try:
         deployment.create_cluster(spec_path)
@@ -105,7 +127,10 @@ def _audit_standing_cluster(scenario, spec_path, deployment, seed):
         process.wait()
     history = load_history(record_directory)
     directories = deployment.host_directories.values()
-    results, figures = evaluate_nodes(directories, spec, _read_sent_hints(directory, spec))
+    spec = read_specification(next(iter(directories)))  # an upgrade adds keys
+    sent_hints = _read_sent_hints(directory, spec)
+    previous_rows = _read_previous_rows(directories, first_python) if scenario.is_upgrade else None
+    results, figures = evaluate_nodes(directories, spec, sent_hints, previous_rows)
     client_results, client_figures = evaluate_clients(
         history, spec, figures["committed_count"], injector.max_outage_s
     )
@@ -116,8 +141,7 @@ def _audit_standing_cluster(scenario, spec_path, deployment, seed):
     return client_results | results, client_figures | figures
 
 
-def _audit_experiment(spec_path, output_directory):
-    directory = output_directory / "run"
+def _audit_experiment(spec_path, directory):
     run_gact("run", spec_path, "--output", directory, "--no-control", allowed_statuses=(0, 1))
     spec = json.loads((directory / "advised" / "manifest.json").read_text())["spec"]
     results, figures = evaluate_nodes([directory], spec, _read_sent_hints(directory, spec))

@@ -225,6 +225,48 @@ FULL_SCENARIOS = (
         ),
     ),
     Scenario(
+        "rolling-wipe-beside-f-byzantine",
+        4,
+        "faulty-leaders",
+        ("wipe_every_disk_in_turn", "kill_all", "wipe_every_disk_in_turn", "kill_all"),
+        {"cluster": FAST_CLUSTER, "guard": {"level": "off"}, **build_byzantine_table("equivocate")},
+    ),
+    Scenario(
+        "replaced-hosts-beside-corrupt-sync",
+        7,
+        "good",
+        ("replace_every_host_in_turn", "kill_all"),
+        {"cluster": FAST_CLUSTER, **build_byzantine_table("corrupt-sync", "0")},
+        rate_per_s=8000,
+        host_count=7,
+        base_port=19_200,
+    ),
+    *(
+        Scenario(
+            f"recover-beside-{behavior}",
+            7,
+            "faulty-leaders",
+            (
+                "recover_with_stale_byzantine_disks",
+                "recover_with_quorum_of_disks",
+                "recover_after_interruption",
+                "recover_with_stale_byzantine_disks",
+                "kill_all",
+            ),
+            {"cluster": FAST_CLUSTER, **build_byzantine_table(behavior)},
+        )
+        for behavior in ("equivocate", "withhold-payload")
+    ),
+    # Above 32 nodes, restarted nodes share a poll instead of asking each peer.
+    Scenario(
+        "restart-poll",
+        34,
+        "flapping",
+        ("kill_quorum", "roll_back_disks", "wipe_disks_and_kill_all", "kill_all"),
+        build_byzantine_table("equivocate", "0,1,2"),
+        rate_per_s=2000,
+    ),
+    Scenario(
         "upgrade",
         4,
         "good",
@@ -243,6 +285,15 @@ FULL_SCENARIOS = (
         "audit",
         ("kill_leader", "upgrade_halted_cluster", "kill_all"),
         {"cluster": FAST_CLUSTER},
+    ),
+    Scenario(
+        "upgrade-on-hosts",
+        4,
+        "good",
+        ("kill_all", "upgrade_after_kill", "wipe_every_disk_in_turn", "kill_all"),
+        {"cluster": FAST_CLUSTER},
+        host_count=4,
+        base_port=19_300,
     ),
     # The unique keys' values have 96% of the largest size that the client accepts here.
     Scenario(

@@ -1,12 +1,13 @@
 import os
+import socket
 from subprocess import CompletedProcess
 
 import pytest
 
 from tests.audit import runner, trace_checks
-from tests.audit.advisor import FORBID_RULES, probe_sandbox
+from tests.audit.advisor import FORBID_RULES, SECRET_VARIABLE, probe_sandbox
 from tests.audit.faults import check_recoveries
-from tests.audit.log_checks import check_agreement
+from tests.audit.log_checks import check_agreement, check_kept_rows
 from tests.audit.runner import check_verdict
 
 SPEC = {
@@ -53,6 +54,8 @@ def build_trace(script):
                 "binding_timeout_ms": 3000 if letter.isupper() else 2000,
                 "baseline_timeout_ms": 2000,
                 "limits": [],
+                "charged_uses": [],
+                "balances_us": [],
                 "batch_limit": 50_000,
                 "baseline_batch_limit": 50_000,
                 "nominee": None,
@@ -76,6 +79,37 @@ def build_trace(script):
 )
 def test_mode_switches_are_recomputed(script, expected):
     assert trace_checks.check_modes(build_trace(script), SPEC).has_passed == expected
+
+
+@pytest.mark.parametrize(("delay_us", "expected"), [(200_000, True), (200_001, False)])
+def test_hint_covers_a_round_interval_and_a_quarter(delay_us, expected):
+    rows = build_trace("ssSMMM")
+    rows[4]["time_us"] = rows[3]["time_us"] + delay_us
+    assert trace_checks.check_modes(rows, SPEC).has_passed == expected
+
+
+@pytest.mark.parametrize(
+    ("use", "fields"),
+    [
+        ("longer-timeout", {"timeout_ms": 2001}),
+        ("shorter-timeout", {"timeout_ms": 1999}),
+        ("leader", {"nominee": 0}),
+        ("batch-limit", {"batch_limit": 49_999}),
+        ("peers", {"peers": [0]}),
+    ],
+)
+@pytest.mark.parametrize(("debt_us", "expected"), [(3999, True), (4000, False)])
+def test_use_in_debt_fails(use, fields, debt_us, expected):
+    rows = build_trace("ss")
+    rows[1] |= {"charged_uses": [use], "balances_us": [-debt_us]}
+    rows[2] |= fields
+    assert trace_checks.check_debts(rows, SPEC).has_passed == expected
+
+
+def test_row_that_an_upgrade_changed_fails():
+    previous_rows = [{"height": 1, "digest": "a"}]
+    assert check_kept_rows(previous_rows, [{"added": 0, "digest": "a", "height": 1}]).has_passed
+    assert check_kept_rows(previous_rows, [{"height": 1, "digest": "b"}]).violations
 
 
 def test_success_at_a_timeout_does_not_extend_the_streak():
@@ -152,11 +186,14 @@ def test_extension_is_limited_by_the_remaining_budget(timeout_ms, expected):
     assert trace_checks.check_timeout_budget(rows, SPEC).has_passed == expected
 
 
-def test_access_outside_the_sandbox_fails(tmp_path):
+def test_access_outside_the_sandbox_fails(tmp_path, monkeypatch):
+    monkeypatch.setenv(SECRET_VARIABLE, "1")
     (tmp_path / "cluster" / "keys").mkdir(parents=True)
     (tmp_path / "experiment.toml").touch()
-    result = runner.check_sandbox([{"accesses": probe_sandbox(tmp_path, os.getpid())}])
-    assert len(result.violations) == result.checked_count == 4
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        accesses = probe_sandbox(tmp_path, os.getpid(), server.getsockname()[1])
+    result = runner.check_sandbox([{"accesses": accesses}])
+    assert len(result.violations) == result.checked_count == 7
 
 
 def test_repeated_observed_round_does_not_extend_the_streak():

@@ -19,6 +19,13 @@ _OPERATORS = {
     "==": operator.eq,
     "!=": operator.ne,
 }
+_IS_IN_FORCE = {
+    "longer-timeout": lambda row: row["timeout_ms"] > row["baseline_timeout_ms"],
+    "shorter-timeout": lambda row: row["timeout_ms"] < row["baseline_timeout_ms"],
+    "leader": lambda row: row["nominee"] is not None,
+    "batch-limit": lambda row: row["batch_limit"] < row["baseline_batch_limit"],
+    "peers": lambda row: bool(row["peers"]),
+}
 
 
 def group_evaluations(rows):
@@ -147,14 +154,15 @@ def check_modes(rows, spec):
     fallback_count = guard["fallback_round_count"]
     window_limit = guard["miss_window_limit"] or 2 * fallback_count
     for process in group_processes(rows):
-        mode, streak, miss_count, window, accepted_us = "baseline", 0, 0, [], float("-inf")
+        mode, streak, miss_count, window, covered_us = "baseline", 0, 0, [], float("-inf")
         highest_round = -1
         for evaluation in process:
             checked_count += 1
             row = evaluation[-1]
             accepted = [item for item in evaluation if item["verdict"] in ACCEPTED_VERDICTS]
-            accepted_us = accepted[-1]["arrival_us"] if accepted else accepted_us
-            has_advice = accepted or row["time_us"] - accepted_us <= interval_us
+            if accepted:
+                covered_us = max(accepted[-1]["arrival_us"] + interval_us, row["time_us"])
+            has_advice = row["time_us"] <= covered_us + interval_us // 4
             has_rejection = any(item["verdict"] == "rejected" for item in evaluation)
             is_miss = has_rejection or row["excess_count"] > 0 or not has_advice
             miss_count = miss_count + 1 if is_miss else 0
@@ -198,6 +206,27 @@ def check_timeout_budget(rows, spec):
             refill_ms = elapsed_ms * spec["guard"]["budget_percent"] / 100
             balance_ms = min(balance_ms + refill_ms, cluster["base_timeout_ms"])
     return CheckResult(checked_count, violations)
+
+
+def check_debts(rows, spec):
+    """No use of advice is in force until the refill has repaid its last traced debt."""
+    checked_count, violations = 0, []
+    for row, uses in generate_debts(rows, spec):
+        checked_count += 1
+        violations += [
+            f"{use} is in force in debt: {row}" for use in uses if _IS_IN_FORCE[use](row)
+        ]
+    return CheckResult(checked_count, violations)
+
+
+def generate_debts(rows, spec):
+    """Yield each evaluation's last row, and the uses whose balances cannot be positive there."""
+    for process in group_processes(rows):
+        repaid_us = {}
+        for *_, row in process:
+            for use, balance_us in zip(row["charged_uses"], row["balances_us"], strict=True):
+                repaid_us[use] = row["time_us"] - balance_us * 100 / spec["guard"]["budget_percent"]
+            yield row, [use for use, time_us in repaid_us.items() if row["time_us"] <= time_us]
 
 
 def count_mode_switches(rows):
