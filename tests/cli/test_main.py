@@ -3,6 +3,7 @@ import subprocess
 
 import pytest
 
+from gact.search.results import IDENTITY_FILE
 from tests.campaign.support import GACT, run_gact, write_campaign
 
 
@@ -34,6 +35,12 @@ def test_closed_pipe_is_not_reported_as_a_failed_promise(campaign_directory, com
 def test_command_for_one_experiment_rejects_a_campaign(campaign_directory, command):
     result = run_gact(command, campaign_directory, exit_status=2)
     assert f"expected one experiment, {campaign_directory}/experiments/ID" in result.stderr
+
+
+@pytest.mark.parametrize("command", ["trace", "explain"])
+def test_command_for_a_run_says_how_to_run_the_result_of_a_search(tmp_path, command):
+    (tmp_path / IDENTITY_FILE).touch()
+    assert f"gact run {tmp_path}/worst.toml" in run_gact(command, tmp_path, exit_status=2).stderr
 
 
 def test_campaign_command_rejects_an_experiment_file(campaign_directory):

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
-from gact.cli.options import RayOption, ResultsArgument, WorkersOption
+from gact.cli.options import RayOption, ResultsArgument, WorkersOption, reject_search
 from gact.errors import InputError, RunError
 from gact.report.formatting import escape_controls, format_number
 
@@ -52,6 +52,7 @@ def explain_experiment(
     from gact.report.ranking import rank_harms
     from gact.verdict.experiment import read_verdict
 
+    reject_search(directory)
     arm_count = max_arm_count or DEFAULT_MAX_ARM_COUNT
     if is_campaign_directory(directory):
         if metric is not None:

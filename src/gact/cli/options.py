@@ -9,7 +9,18 @@ from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.errors import InputError
 
 
-def _reject_campaign(directory: Path) -> Path:
+def reject_search(directory: Path) -> None:
+    from gact.search.results import IDENTITY_FILE, WORST_FILE
+
+    if (directory / IDENTITY_FILE).exists():
+        raise InputError(
+            f"{directory} is a search; expected one experiment, such as the "
+            f"output of `gact run {directory / WORST_FILE} --runtime sim --output DIR`"
+        )
+
+
+def _require_experiment(directory: Path) -> Path:
+    reject_search(directory)
     if is_campaign_directory(directory):
         raise InputError(
             f"{directory} is a campaign; expected one experiment, "
@@ -36,5 +47,6 @@ ResultsArgument = Annotated[
     Path, typer.Argument(help="The output directory of a run or of a campaign.")
 ]
 ExperimentArgument = Annotated[
-    Path, typer.Argument(help="The output directory of one experiment.", callback=_reject_campaign)
+    Path,
+    typer.Argument(help="The output directory of one experiment.", callback=_require_experiment),
 ]
