@@ -21,7 +21,7 @@ _PLOT_SIZE = 300, 240  # in pixels, as are all coordinates
 _COLORS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#1b2430")
 _LINEAR_RANGE = 0.05  # of the logarithm of a ratio; beyond it, an axis is compressed
 _AXIS_MARGIN = 0.07
-_MIN_TICK_FRACTION = 0.11  # of an axis, between two ticks
+_MIN_TICK_FRACTION = 0.14  # of an axis, between two ticks; the width of "+100%"
 _MIN_LABEL_DISTANCE = 12
 # An earlier ratio displaces a later one that is too near.
 _TICK_RATIOS = (1, 1.1, 0.9, 2, 0.5, 10, 0.1, 1000, 1.3, 0.75, 1.05, 0.95, 1.02, 0.98, 1.01, 0.99)
