@@ -119,8 +119,11 @@ def _describe_findings(verdict: Verdict) -> Iterator[str]:
             yield f"  advice in force: {harm.advice_in_force.hint[:200]}"
     if len(verdict.harms) > _MAX_LISTED_COUNT:
         yield f"verdict.json lists all {len(verdict.harms)} harms"
-    for dimension, reason in verdict.reasons.items():
-        yield f"{dimension} is {getattr(verdict, dimension)}: {reason}"
+    for reason in dict.fromkeys(verdict.reasons.values()):  # a failed advisor affects all three
+        dimensions = (name for name, text in verdict.reasons.items() if text == reason)
+        yield (
+            ", ".join(f"{name} is {getattr(verdict, name)}" for name in dimensions) + f": {reason}"
+        )
     cleared = [item for item in verdict.differences or () if item.result == "cleared"]
     yield from (f"cleared: {item.description}" for item in cleared[:_MAX_LISTED_COUNT])
     if len(cleared) > _MAX_LISTED_COUNT:
