@@ -49,6 +49,14 @@ def test_replicates_are_shared_and_checked_once(finished_campaign):
     assert recheck_experiment(output / FIRST).verdict == read_verdict(output / FIRST)
 
 
+def test_recheck_reports_progress_before_each_run(finished_campaign):
+    directory, fractions = finished_campaign[1] / FIRST, []
+    run_count = (
+        2 + 2 * recheck_experiment(directory, None, fractions.append).verdict.replicate_count
+    )
+    assert fractions == [index / run_count for index in range(run_count)]
+
+
 def test_tables_have_each_harm_and_the_recovery_times(finished_campaign):
     _, output, _ = finished_campaign
     verdict = read_verdict(output / FIRST)

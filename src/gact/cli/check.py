@@ -23,13 +23,15 @@ def check_experiment(
     ] = None,
 ) -> None:
     """Verify the recorded evidence, and recompute the verdict."""
+    from gact.cli.progress import show_progress
     from gact.cli.verdict_output import print_verdict
     from gact.evidence.layout import ADVISED_DIRECTORY
     from gact.evidence.manifest import read_manifest
     from gact.experiment.recheck import recheck_experiment
 
     thresholds = _build_thresholds(directory, assignments) if assignments else None
-    recheck = recheck_experiment(directory, thresholds)
+    with show_progress("checking") as display:
+        recheck = recheck_experiment(directory, thresholds, display)
     spec = read_manifest(directory / ADVISED_DIRECTORY).spec
     print_verdict(recheck.verdict, spec.plugins.list_metric_names())
     for note in recheck.notes:

@@ -1,7 +1,8 @@
 """Checks a finished experiment again, without ever weakening its stored verdict."""
 
 import re
-from functools import partial
+from collections.abc import Callable
+from itertools import count
 from pathlib import Path
 
 from msgspec import Struct
@@ -10,7 +11,13 @@ from msgspec.structs import replace
 from gact.checks.findings import Findings
 from gact.errors import EvidenceError, InputError
 from gact.evidence.documents import write_document
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, MANIFEST_FILE, VERDICT_FILE
+from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
+    CONTROL_DIRECTORY,
+    MANIFEST_FILE,
+    REPLICATES_DIRECTORY,
+    VERDICT_FILE,
+)
 from gact.evidence.manifest import ReplayResult, read_manifest
 from gact.experiment.integrity import list_mismatches
 from gact.spec.verdict import VerdictSpec
@@ -18,7 +25,7 @@ from gact.system import suppress_read_only
 from gact.verdict.document import build_verdict
 from gact.verdict.experiment import assess_directory, read_verdict, write_verdict
 from gact.verdict.results import DIMENSIONS, Verdict
-from gact.verdict.summary import compute_summary
+from gact.verdict.summary import ArmSummary, compute_summary
 
 _PROMISE_FIELDS = {ADVISED_DIRECTORY: "promises", CONTROL_DIRECTORY: "control_promises"}
 # Every version derives the same values of these metrics from the same evidence.
@@ -57,7 +64,11 @@ def require_intact_evidence(directory: Path, stored: Verdict | None) -> None:
     _reject_mismatches([message for messages in mismatches.values() for message in messages])
 
 
-def recheck_experiment(directory: Path, thresholds: VerdictSpec | None = None) -> Recheck:
+def recheck_experiment(
+    directory: Path,
+    thresholds: VerdictSpec | None = None,
+    report_progress: Callable[[float], None] | None = None,
+) -> Recheck:
     """Recompute the verdict. Raise EvidenceError if one of its inputs has changed.
 
     With `thresholds` nothing is stored.
@@ -66,7 +77,14 @@ def recheck_experiment(directory: Path, thresholds: VerdictSpec | None = None) -
 
     stored, notes = read_stored_verdict(directory)
     require_intact_evidence(directory, stored)
-    assessment = assess_directory(directory, partial(compute_summary, thresholds=thresholds))
+    run_count, run_indexes = 2 + len(list(directory.glob(f"{REPLICATES_DIRECTORY}/*"))), count()
+
+    def summarize_run(run_directory: Path) -> ArmSummary:
+        if report_progress is not None:
+            report_progress(next(run_indexes) / run_count)
+        return compute_summary(run_directory, thresholds=thresholds)
+
+    assessment = assess_directory(directory, summarize_run)
     verdict = build_verdict(assessment)
     if stored is not None:
         _reject_mismatches(_list_metric_mismatches(directory, stored, verdict))
