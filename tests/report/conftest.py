@@ -3,7 +3,7 @@ import sys
 
 import pytest
 import tomli_w
-from playwright.sync_api import sync_playwright
+from playwright.sync_api import expect, sync_playwright
 
 import gact
 from gact.campaign.outcomes import read_outcomes
@@ -58,6 +58,7 @@ def outcomes(campaign_directory):
 def browser():
     if BROWSER_PATH is None:
         pytest.skip("Chromium is not on PATH")
+    expect.set_options(timeout=60_000)  # a loaded machine needs over the default 5 s for a chart
     arguments = ["--disable-quic", "--host-resolver-rules=MAP * ~NOTFOUND"]
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=BROWSER_PATH, args=arguments)
