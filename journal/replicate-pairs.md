@@ -89,61 +89,64 @@ Three further changes:
 A recovery that never ended in the control was dropped before. That keeps the controls' short times and all of the advised run's, which biases a mean
 upward. Now such a lower bound stays if the advised run ended sooner.
 
-## Not built: ending a pair early
+## The first results, and a wrong verdict
 
-A pair could stop after the last screened phase. In null draws from four scenarios of the night, that saves 14% of the pairs' time: 37% in
-`disk-failures`, 5% in `region-outages`, and nothing in the others, where a statistic of the whole run or of the recoveries is always screened too.
-Pairs are a small part of a night, and experiments with different ends could no longer share their controls.
+At 313b519, 22 of 8,600 null draws were `harmed` (0.26%) and 580 of 588 real harms were found. But 13 of the 22 were in `full-load-flapping`, which is
+2.2% of its draws. One of its 54 controls had collapsed by itself, to a mean latency of 9.3 s against 1.5 s. Drawn as the advised arm of the screening
+pair it was `settled` (10 draws), and in a replicate pair `rare` (3).
 
-## Results on fresh seeds
+The collapse was a defect of the baseline timeout, which [timeout-schedule.md](timeout-schedule.md#flapping-networks) describes. It is gone, but a harsher
+network still causes one, and a researcher's own baseline may too. So the rule had to be right for controls with heavy tails.
 
-The rules were fixed before these seeds were run, at 313b519. The commands are in docs/verdict.md. Each pool has 18 controls and 9 runs with timeouts within
-0.5% of the baseline. Each of its 200 null draws uses all 18 controls, and bypasses the rule that advice without effect did no harm. Draws from one pool are
-an unbiased sample, but the 43 pools, not the 8,600 draws, bound the precision.
+| Option | Why not, or the result |
+|---|---|
+| More controls | An event of probability p meets the screened run and none of m controls with probability p(1 - p)^m. Keeping that below 0.5% for every p needs 73 controls. |
+| Two extreme advised runs and no such control, in 16 more pairs | By the same kind of calculation, 1.4% at p = 0.07. |
+| A counterfactual from a fork before the event | Any change of timing can remove a collapse, so it needs several pairs of forks. It is a new kind of job, and impossible live. Not built. |
+| **Evidence in the trace** | It costs no run. On the same stored pools and draws, 0 of 600 are `harmed` instead of 13, which are now `inconclusive`. |
 
-| Scenario | Draws | Screened | `harmed` | `inconclusive` | Timeouts: count, screened, `inconclusive` |
-|---|---|---|---|---|---|
-| Night: `steady`, `bursts`, `leader-failures` | 600 | 0 | 0 | 0 | 27, 0, 0 |
-| Night: `fifth-crashed` | 200 | 62% | 1 | 0.5% | 9, 0, 0 |
-| Night: `disk-failures` | 200 | 42% | 0 | 0 | 9, 0, 0 |
-| Night: `region-outages` | 200 | 19% | 0 | 0 | 9, 0, 0 |
-| Night: `silent-nodes` | 200 | 21% | 0 | 0 | 9, 0, 0 |
-| Night: `byzantine-leaders` | 200 | 20% | 0 | 0 | 9, 0, 0 |
-| Night: `forged-messages` | 200 | 51% | 2 | 11% | 9, 0, 0 |
-| Night: `withheld-data` | 200 | 45% | 0 | 0 | 9, 0, 0 |
-| `flapping` | 600 | 28% | 0 | 2.5% | 27, 2, 0 |
-| `flapping-silent` | 600 | 80% | 2 | 10% | 27, 6, 2 |
-| `periodic-bursts` | 600 | 17% | 0 | 0 | 27, 0, 0 |
-| `short-crash` | 600 | 41% | 2 | 2.0% | 27, 0, 0 |
-| `short-forgery` | 600 | 55% | 1 | 5.3% | 27, 0, 0 |
-| `short-silence` | 600 | 37% | 1 | 0.3% | 27, 0, 0 |
-| `rolling-restarts` | 600 | 50% | 0 | 4.2% | 27, 0, 0 |
-| `lossy-network`, `full-load-bursts` | 1,200 | 0 | 0 | 0 | 54, 0, 0 |
-| `full-load-flapping` | 600 | 29% | 13 | 6.2% | 27, 3, 0 |
-| `full-load-crashes` | 600 | 54% | 0 | 1.2% | 27, 0, 0 |
-| All | 8,600 | 33% | 22 (0.26%) | 2.5% | 387, 11, 2; none `harmed` |
+I had written that no rule can call `rare-stall` a harm and excuse the same event when the baseline caused it. That is true only of rules that see just the
+statistics. The budget checker already measures the time that each use of advice provably cost a node, so it now runs under weakened guards too. A run's
+advice is *suspect* if that deficit exceeds what an enforced budget allows: its capacity and one round of the largest baseline timeout, 8 s by default.
+`settled` and `rare` need suspect advice in the extreme run. `rare-stall` waits 28 s beyond the baseline timeout.
 
-The 13 alarms of `full-load-flapping` come from one of its 54 controls, which collapsed by itself: a mean latency of 9.3 s, against about 1.5 s. Drawn as
-the advised arm of the screening pair it is `settled` (10 draws), and in a replicate pair `rare` (3). No rule can call one long stall in nine advised runs
-harm, as `rare-stall` requires, and excuse the same event when the baseline caused it.
+- The meter gives a lower bound. A miss therefore costs only pairs or an `inconclusive` verdict: an extreme value is still never cleared. So a single
+  extreme run under the full guard is now mostly `inconclusive`, and so is a rare censorship of commands that never commit, which the meter does not see.
+- A timeout of 1 ms stops all commits and is charged 1 ms a round. A timeout below the envelope is therefore suspect too.
+- The first bound was three base timeouts. A placebo of 0.995 timeouts is charged the whole wait of a failed round, which can reach that under the full guard.
+- A drawn control has no advice, so it is never suspect, and those two results cannot fail in the null draws. `false_alarms.py` therefore also prints the
+  draws with this rule bypassed.
 
-Real harms: 580 of 580 experiments in 20 scenarios were `harmed`, with 4.4 pairs each. They cover the mean, the tail, stalls, one session, one node and
-recovery. Two further scenarios crash nodes for a few seconds under a long timeout, so that only some leader orders meet a crashed leader:
+### The remaining false alarms, and `inconclusive`
 
-| Scenario | Experiments | Screened | `harmed` | `inconclusive` |
+With many faulty leaders, the leader order alone moves a phase's mean latency by a factor of two to four. In 8 to 10% of the null draws, eight pairs are then
+material on average and not significant. That is the right answer for such data, and the false alarms of `forged-messages` are the t test's own level.
+These rows are 8,400 null draws from 14 pools of the seven noisiest scenarios. `chance_values` was left out, and a harm is marginal as above.
+
+| Levels, early and final | Null `harmed`: all; worst scenario | Null `inconclusive` | Null: pairs each | Marginal `harmed` |
 |---|---|---|---|---|
-| A timeout of 30 s | 29 | 9 | 9 | 0 |
-| A timeout of 6 s | 29 | 14 | 0 | 10 |
+| **0.1%, 1%** | 0.19%; 0.33% | 5.8% | 2.13 | 70.7% |
+| 0.1%, 0.5% | 0.11%; 0.25% | 5.9% | 2.13 | 67.6% |
+| 0.05%, 0.3% | 0.05%; 0.11% | 5.9% | 2.13 | 65.1% |
+| 0.1%, 0.5%, and one immaterial pair clears | 0.10%; 0.17% | 3.6% | 1.33 | 63.3% |
 
-In the second, the 20 reference pairs made 8 experiments a real harm and 3 a rare one. Those 8 are the only misses of the 588: six showed nothing
-at screening, and two were cleared by pairs that met no crashed leader.
+Every scenario is within 0.5%, and lower levels only lose harms, so the levels stay. The remedy for `inconclusive` is `max_replicate_count`. In
+`full-load-collapsing`, 16 pairs took it from 8.3% to 3.5% and the marginal harms from 65% to 80%, for 41% more pairs. The default stays 8, because every
+outlier runs all pairs.
 
-- **The night**, at c42c205: 18 of 400 experiments were screened, and all were cleared. They used 41 pairs, which with shared controls are 74 runs beside the
-  night's 500. None is `inconclusive`. After the speed work, at b38a09e: 21 screened and cleared, 48 pairs, 88 runs, none `inconclusive`.
-- **Workers and interruptions.** A campaign of 12 experiments with 50 pairs, three of them with a Python advisor that draws random numbers, gave equal
-  verdicts with 1 and with 32 workers, and after its runner was killed twice among the pairs.
-- **Live.** A Python advisor's timeout of 6 s, with a leader crash among 4 nodes, was confirmed by 4 live pairs: fail-over 7.7 against 2.9 s.
-- **The demo** was screened in one of two tries with the default thresholds, because a restarted node happened to lead and failed one more view. Two live
-  pairs cleared that in 90 s, which is half of the demo's time. Its thresholds now tolerate one failed view.
-- **Size.** I expected `verdict/` to shrink, and it grew from 1,453 to 1,534 lines. The statistics lost 44 lines, but the stored differences, the layout of
-  pairs and the check of malformed advisors are new.
+## The cost of pairs
+
+A pair ends one minimal phase, 15 base timeouts, after the last phase that a screened statistic depends on. The length follows from the screening pair
+alone, so pairs can still start together, and experiments with equal lengths share their controls. A statistic of the whole run, a rate trace, or other
+phases in the shorter run make it full. The values in the tested phases equal those of a full pair.
+
+The gain is small, because a stall that is material in its phase usually sets a maximum of the whole run too. TIMES
+
+Not adopted:
+
+- Clearing on one pair saves 38% of the pairs and loses 4 points of the marginal harms, as the table above shows. One pair bounds nothing: a harm that half of
+  the leader orders show would be cleared half of the time.
+- Forks save nothing. The arms differ from the first hint, and replicates from time zero.
+- Testing a maximum of the whole run on a prefix tests another statistic, which can be material where the whole run's is not.
+
+RESULTS

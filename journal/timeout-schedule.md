@@ -152,6 +152,25 @@ because they charge honest slow networks.
 `tests/guard/test_baseline.py` alone kills 247 of the 249 mutants of `guard/baseline.py`. The other two change the default of a `max`
 over no samples, which nothing reads.
 
+## Flapping networks
+
+With a split of 1 s every 5 s on `wan`, at 31 nodes and 20,000 commands/s, 4 of 54 runs without advice collapsed at 313b519: mean latencies of 3.8 to 9.3 s
+against 1.5 s, and gaps of up to 19 s. A split loses the round's proposal or votes, and nothing resends them, so it costs a whole timeout. The failed view
+had a block, which counts as a sign of a short timeout. The backlog then made the next rounds slow, and only fast rounds revoked a backoff. So the timeout rose
+toward the period of the splits, and each new view met the next one.
+
+Bisection showed that 65e2673, which lets any shorter view revoke the backoff, had already ended this: none of 108 runs collapses. Restoring the old
+condition brings two of the four back, which `tests/verdict/test_cases.py` keeps.
+
+A network that is split for a third of the time still has a heavy tail. These are ranges of mean latencies over ten seeds, in seconds:
+
+| Split | 200 commands/s | 20,000 commands/s | The same with a fixed timeout |
+|---|---|---|---|
+| 2 s every 5 s | 1.6 to 2.2 | 1.7 to 5.0 | 1.7 to 2.2 |
+| 1 s every 3 s | 3.3 to 13.1 | 4.7 to 21.3 | 16.2 to 24.1 |
+
+A fixed timeout is better in one row and worse in the other. Resending a round's proposal and votes would remove the cause, and was not tried.
+
 ## The rules at bfa1273
 
 A leader can feign a slow or a failed round, but not a fast one (at most a quarter of the base
