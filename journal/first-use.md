@@ -1,66 +1,92 @@
-# First use
+# First use from the manual alone
 
-A model that had not read the source used a fresh clone as a researcher would: the demo, 17 Python
-and command advisor set-ups (most with a typical mistake), a forbid rule, campaigns, the report in
-headless Chromium, trace, shrink, compare, replay, a standing cluster and the Python API. It also
-tried 29 generated variants of an experiment file and 37 mistyped ones, paths with spaces and
-accents, SIGINT and SIGKILL on seven commands, closed pipes and moved directories.
+The manual had just been cut to 40% of its length. A model then used commit 1fda001 as a new user, from the README and
+`docs/` and without the source, to find what the cut had lost.
 
-All times are from a 32-core machine that was shared, with a load average of 70 to 100. Compare
-them only with each other.
+## The trial
 
-## Found and changed
+A wheel and a `git+file://` URL each installed into a fresh Python 3.11 environment, and ran outside the clone. All of
+these then worked from the wheel as the manual describes them:
 
-| Finding | Change |
-|---|---|
-| `target = "a.py:A"` without `kind` loaded as the default, `good`: a verdict on the wrong advisor. `nodes`, `window_s`, `fields` and `phases` were ignored as silently by other kinds. | An input error. With an explicit kind, `target` and `argv` stay legal, because sweeps over kinds need that. The verdict's first line names the kind. |
-| The report averaged external advisors that differed only in `options`, such as two checkpoints. | The options are part of the advisor's label. |
-| `gact log ... \| head` exited with 1, which means a failed promise. | 141. A campaign writes its report before it prints its summary. |
-| `gact client get` of an absent key exited with 2, bad input. | 0, with no output; an empty value still prints a newline. 1 was rejected because it means a failed promise. |
-| A client of a stopped cluster waited in silence. | A notice after 5 s. |
-| A float, a misspelled field or a missing `observed_round` gave "not valid hints" with no reason. A long exception lost its start. | The warning has the decoder's reason and the exception's start. |
-| A fault that starts after the load gave no sign. | A warning. An error would break `--set duration_s=10`. |
-| `shrunk.toml` had an absolute path, and failed once its run was moved. The printed command had no quoting. | A relative path; quoting; the result is printed. |
-| A campaign given where an experiment is expected, as a file or a directory, gave "did you mean name?" or a missing manifest. | The message names the mistake. |
-| Ctrl-C in `gact explore` left temporary directories. | The parent owns the workers' directory. |
-| Two pages described the Byzantine behaviors, with different defaults for `slow-leader`. | One page. |
+- The tutorial, with the verdicts that it states. The demo's live campaign gave its expected verdicts too.
+- Six episodes of random search over a linear policy in the Gymnasium environment. As a `PolicyAdvisor`, the best had a
+  mean latency of 882 ms against the control's 1,098 ms, on the seed that it was trained on. PPO was not tried.
+- A standing cluster and its client.
+- Two plug-ins, written from `extending.md`. The rule rejects a timeout above 1.5 times the baseline's, or above the
+  baseline's after a failed view. The baseline's timeout is 2.5 times the longest of the last four rounds.
 
-No signal left a process. A byte-order mark and CRLF give the same result. A moved campaign resumes
-and replays.
+One campaign compared the plug-ins with the defaults, and `gact compare --by policy --svg` drew the figure. It had 10
+nodes, a fifth of them crashed, 60 s and three seeds. The table has the change in mean latency from each control.
 
-## Speed
-
-Three alternating repetitions each, in seconds of wall time:
-
-| Change | Before | After |
+| Policy | `good` | Longest timeout and faulty leaders |
 |---|---|---|
-| The sim control in a second process (150 nodes, 120 s) | 16.1, 16.3, 15.1 | 10.3, 10.9, 9.8 |
-| Shrinking shares controls between candidates (4 nodes, 60 s, 2 workers) | 43.1, 43.3, 50.4 | 30.8, 31.0, 30.4 |
-| Then: a pass starts at the last successful reduction (it reaches another local minimum) | 30.8, 31.0, 30.4 | 24.9, 23.8, 24.0 |
+| Default | -35% | +5.8% |
+| The rule | -35% | 0% |
+| The baseline, whose control is 13% faster | -25% | +6.9% |
+| `envelope-only` | -33% | 3.68 times |
 
-The overlap reuses the campaign's worker process, which already dies with its parent.
-`multiprocessing` was rejected: `spawn` re-imports a user's unguarded script, and `fork` is unsafe
-beside threads. Live runs stay sequential, since they would disturb each other. The first version
-had a bug, which `gact compare` showed: it reaped the worker during the advised run, whose `cpu_s`
-then included the control's (4.5 s against 2.3 s).
+The first version of the baseline returned a float, and all of its runs failed: the manual did not say "integers".
 
-Formatting tables by column took 60 s of a 1,000-node trace from 2.9 to 2.3 CPU-seconds (one run
-each). The guess that cell formatting was nearly all of the cost was wrong: building rows is half.
+## Timings
 
-| Command, before these changes | 4 nodes, 60 s | 1,000 nodes, 600 s |
+These are CPU seconds, user and system, from one measurement each. The machine had 32 cores and a load average of 75 to
+105, so wall times were up to four times as long. The small result is the tutorial's `harmed` (7 nodes, 40 s). The large
+one is `leader-failures` on 1,000 nodes for 30 minutes with the longest timeout. It is harmed, has four replicate pairs,
+and takes 79 MB.
+
+| Command | Small | Large |
 |---|---|---|
-| `trace --node --time` | 0.6 | 0.9 |
-| `compare` | 0.7 | 0.8 |
-| `report` | 1.7 | 1.7 |
-| `check` | 2.7 | 14.5 |
-| The whole trace, 1.5 million rows: jsonl, parquet, table | | 8.3, 15.6, 22.3 |
-| `log --node --commands --format jsonl`, 12 million rows | | 29.9 |
+| `run` | 5.5 | 401 |
+| `status` | 1.9 | 1.9 |
+| `trace --node 3 --time 20-25` | 0.9 | 1.0 |
+| `trace --verdict rejected` | 0.9 | 2.4 |
+| `trace`, first rows | 1.2 | 1.3 |
+| `trace`, all rows (4.4 million hints in the large one) | 1.2 | 51 |
+| `trace --format parquet` | 1.5 | 80 |
+| `log --node 0` | 1.1 | 2.5 |
+| `report` | 1.9 | 1.9 |
+| `compare` | 1.6 | 1.5 |
+| `export` | 1.7 | 6.0 |
+| `check` | 1.4 | 64 |
+| `replay` | 3.7 | 81 |
+| `explain` | 12 | 768 |
+| `shrink`, on 20 workers | 209 | Not run |
 
-## Left
+`gact --help` took 0.5, `examples` 0.8, each `cluster` and `client` command 0.9 to 1.4 (without the nodes), the
+tutorial's `search` 12, `explore --count 8` 4.4, the demo's campaign 29, and the campaign above 109. The first
+`campaign --dry-run` took 59, nearly all of it compilation.
 
-- Each verdict still scans its shared control's trace. With `validity` cached that is 1.5
-  CPU-seconds instead of 5.3, for a run that took 103. Caching the rest needs a stored form of every
-  checker's result, for about 1%.
-- The report's throughput line zigzags at one point per second, because a second holds two or three
-  rounds.
-- An advisor that fails to start is reported only with the verdict, after both runs.
+The worst gap is `explain`, which runs its trials in sequence on one core. It stays within its documented limit of 15
+times the run, and `--max-cost` lowers that. It was not changed. `shrink` tries one reduction per worker and keeps the
+first that works, so many workers spend CPU time on results that it discards.
+
+## Fixes
+
+| Mistake or observation | Before | Now |
+|---|---|---|
+| `--set advisor.target=...` on a file with `kind = "good"` | It tested the built-in advisor, and printed `unharmed` | Refused, also for `argv` and `source`, and in campaigns |
+| A campaign over plug-in rules or disabled rules | Ids differed only in their number | They name the classes and rules |
+| `gact client get KEY --directory DIR` | "Missing option '--directory'" | Both orders work |
+| `gact explain` or `trace` on a search | A missing file's name | The command that runs `worst.toml` |
+| The first run or dry run | No sign of the compilation | One line; a run prints it only to a terminal |
+| `gact check` on the large result | Silent for 149 s | A progress display |
+| A failed advisor | Its message once per dimension, and as a warning | Once, and as a warning |
+| A scripted advisor without a label, in the policy figure | The legend's columns and the ticks overlapped | Names have their own clipped lines |
+| A long ablation tag | The report was 1,435 pixels wide in a window of 1,366 | The tag wraps |
+
+The first fix looks at the overrides, not at the merged table. A file with `kind = "python"` must still serve a sweep
+over kinds, so a `target` beside another kind is legal. Only a `target` that overrides set without any `kind` is a
+mistake.
+
+A first guess blamed the page's width on the policy table's advisor names; measuring each table showed the tag.
+
+## Left as it is
+
+- If a plug-in rule raises, the trace has `rule-error`, but neither it nor the printed verdict has the exception's text.
+- A dry run does not catch a baseline that returns a float, and the campaign retries each such run twice.
+- Correcting one plug-in changes every experiment that uses its file, so the campaign needs a new directory.
+- A campaign or a search compiles in its workers, and does not print the line about compilation.
+- `--set nodes=10` suggests `advisor.nodes` instead of `cluster.node_count`.
+- `gact replay` on a standing cluster names a missing manifest instead of saying that it cannot be replayed.
+- On the large result, `explain` counts 0 of the advised run's 5 failed views as having a faulty leader, although a
+  fault hit each of them. Each view began before its fault, which may be the cause.
