@@ -34,6 +34,7 @@ from gact.report.headline import get_displayed_status, get_finding_status
 from gact.report.overview import build_overview
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.report.redaction import redact_outcome
+from gact.report.templating import create_template_environment
 from gact.report.trade_off_figure import format_figure_csv, render_figure
 from gact.runtime.workers.pool import open_workers
 from gact.spec.data.embedding import abbreviate_data
@@ -149,14 +150,7 @@ def _compute_axis_percent(value: float, scale: str) -> float:
 
 
 def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
-    environment = jinja2.Environment(
-        loader=jinja2.PackageLoader("gact.report"),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-        trim_blocks=True,
-        lstrip_blocks=True,
-        auto_reload=False,
-    )
+    environment = create_template_environment()
     environment.filters.update(
         number=format_number,
         bound=format_bound,

@@ -6,7 +6,6 @@ from math import asinh, dist, log
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import jinja2
 import polars as pl
 
 from gact.campaign.analysis.effects import METRICS, PooledEffect
@@ -16,6 +15,7 @@ from gact.errors import InputError
 from gact.report.designs import TRADE_OFF_METRICS, TradeOff
 from gact.report.effect_text import format_effect
 from gact.report.formatting import escape_controls, format_ratio
+from gact.report.templating import create_template_environment
 
 _PLOT_SIZE = 300, 240  # in pixels, as are all coordinates
 _COLORS = ("#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9", "#1b2430")
@@ -88,13 +88,7 @@ def write_figure(
 
 def render_figure(trade_offs: Sequence[TradeOff]) -> str:
     """Return a standalone SVG document with a panel per metric."""
-    environment = jinja2.Environment(
-        loader=jinja2.PackageLoader("gact.report"),
-        autoescape=True,
-        undefined=jinja2.StrictUndefined,
-        trim_blocks=True,
-        lstrip_blocks=True,
-    )
+    environment = create_template_environment()
     environment.filters.update(effect=format_effect, printable=escape_controls)
     return environment.get_template("trade_offs.svg").render(
         policies=list(zip(trade_offs, cycle(_COLORS))),
