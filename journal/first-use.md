@@ -88,5 +88,3 @@ A first guess blamed the page's width on the policy table's advisor names; measu
 - A campaign or a search compiles in its workers, and does not print the line about compilation.
 - `--set nodes=10` suggests `advisor.nodes` instead of `cluster.node_count`.
 - `gact replay` on a standing cluster names a missing manifest instead of saying that it cannot be replayed.
-- On the large result, `explain` counts 0 of the advised run's 5 failed views as having a faulty leader, although a
-  fault hit each of them. Each view began before its fault, which may be the cause.

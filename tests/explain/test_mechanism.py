@@ -24,3 +24,14 @@ def test_mechanism_names_byzantine_nominees_that_held_commands(tmp_path):
     assert "The nominee was Byzantine, with behavior = 'censor'" in text
     assert "The leaders held them" in text
     assert "held" not in " ".join(build_mechanism(spec, control, control).description)
+
+
+def test_leader_that_crashes_during_its_view_is_faulty(tmp_path):
+    fault = {"kind": "crash", "nodes": "leader", "window_s": [5.5, 6.5]}
+    spec = build_experiment({"duration_s": 12, "load": {"rate_per_s": 100}, "faults": [fault]})
+    gact.run_experiment(spec, tmp_path, "sim")
+    hint_set = HintSet(fields=("timeout_ms",), nodes=frozenset(range(4)), window_s=(0, 12))
+    views = Activity(tmp_path / "control", hint_set, 12).views
+    (failed,) = (view for view in views if view.has_failed)
+    assert failed.start_s < 5.5
+    assert [view for view in views if view.is_leader_faulty] == [failed]

@@ -1,6 +1,7 @@
 """The views, blocks and guard decisions of a recorded run within a window."""
 
 from collections import Counter
+from math import inf
 from pathlib import Path
 
 import numpy as np
@@ -42,6 +43,12 @@ class Activity:
         for view, following in zip(views, [*views[1:], None], strict=False):
             next_start_s = following.start_s if following else last_us / 1e6
             view.duration_ms = max(0, round(1000 * (next_start_s - view.start_s)))
+            view.is_leader_faulty |= any(
+                view.leader in fault.nodes
+                and fault.start_us < 1e6 * next_start_s
+                and 1e6 * view.start_s < (fault.end_us or inf)
+                for fault in manifest.faults
+            )
         self.views = [view for view in views if view.start_s <= end_us / 1e6]
 
     def _add_view(self, group: EvaluationGroup) -> None:
@@ -50,16 +57,11 @@ class Activity:
         if observation.trigger == "tc" and (failed := self._views.get(number - 1)):
             failed.has_failed = True
         if number not in self._views and number > next(reversed(self._views), 0):
-            is_faulty = leader in self._byzantine_nodes or any(
-                fault.start_us <= group.time_us < (fault.end_us or group.time_us + 1)
-                and leader in fault.nodes
-                for fault in self._manifest.faults
-            )
             self._views[number] = View(
                 view=number,
                 leader=leader,
                 was_advised=observation.is_leader_advised,
-                is_leader_faulty=is_faulty,
+                is_leader_faulty=leader in self._byzantine_nodes,
                 start_s=round(group.time_us / 1e6, 3),
             )
 
