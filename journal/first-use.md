@@ -70,6 +70,8 @@ first that works, so many workers spend CPU time on results that it discards.
 | `gact explain` or `trace` on a search | A missing file's name | The command that runs `worst.toml` |
 | The first run or dry run | No sign of the compilation | One line; a run prints it only to a terminal |
 | `gact check` on the large result | Silent for 149 s | A progress display |
+| A plug-in rule that raises | Only `rule-error` in the trace | A warning has the exception |
+| `explain` after leader crashes | No failed view had a faulty leader | A fault that starts during a view counts |
 | A failed advisor | Its message once per dimension, and as a warning | Once, and as a warning |
 | A scripted advisor without a label, in the policy figure | The legend's columns and the ticks overlapped | Names have their own clipped lines |
 | A long ablation tag | The report was 1,435 pixels wide in a window of 1,366 | The tag wraps |
@@ -82,7 +84,6 @@ A first guess blamed the page's width on the policy table's advisor names; measu
 
 ## Left as it is
 
-- If a plug-in rule raises, the trace has `rule-error`, but neither it nor the printed verdict has the exception's text.
 - A dry run does not catch a baseline that returns a float, and the campaign retries each such run twice.
 - Correcting one plug-in changes every experiment that uses its file, so the campaign needs a new directory.
 - A campaign or a search compiles in its workers, and does not print the line about compilation.

@@ -95,6 +95,12 @@ def test_rule_that_raises_and_extreme_baseline_keep_every_promise(tmp_path):
     }
 
 
+def test_exception_of_a_rule_is_a_warning(tmp_path):
+    spec = build_spec(tmp_path, RULE.format(result="1 // 0", state=0), {"rules": ["lab.py:Rule"]})
+    warnings = gact.run_experiment(spec, tmp_path / "run", "sim").warnings
+    assert any("the rule Rule raised ZeroDivisionError" in text for text in warnings)
+
+
 def test_baseline_gets_only_plain_values(tmp_path):
     """A local integer of the simulator cannot be hashed, so it cannot be part of a state."""
     code = """

@@ -121,8 +121,8 @@ class PluginRuleChecker:
             if names & DECODER_RULES or not (table := parse_hint(raw)):
                 continue
             hint = msgspec.convert(table, Hint)
-            for (name, rule), rule_state in rules:
-                is_forbidden = _match_rule(rule, rule_state, hint, facts, baseline)
+            for (name, _), rule_state in rules:
+                is_forbidden = self._match_rule(name, rule_state, hint, facts, baseline)
                 if is_forbidden and (not names or raw == held_hint):
                     problem = f"the forbid rule {name!r} matches"
                     problems.append(describe_illegal_hint(node, raw, problem))
@@ -130,6 +130,15 @@ class PluginRuleChecker:
                     problems.append(describe_wrong_rejection(node, raw, name))
         next_states = [rule.advance_state(item, facts, parameters) for (_, rule), item in rules]
         return _NodeState(tuple(next_states), held_hint), problems
+
+    def _match_rule(self, name: str, *arguments: object) -> bool:
+        """The trace lacks the text of an exception, so the note reports the first one."""
+        try:
+            return bool(self._rules[name].is_forbidden(*arguments))
+        except Exception as error:
+            note = f"the rule {name} raised {repr(error)[:200]}, which rejects the hint"
+            self._findings.note = self._findings.note or note
+            return True
 
     def _list_input_columns(self, decisions: Decisions) -> Sequence[NDArray[Any]]:
         """Return a column for each field of `_Inputs`."""
@@ -192,10 +201,3 @@ def _build_parameters(outcome: RecordedOutcome) -> tuple[Parameters, Parameters]
     values = {field.name: getattr(outcome, field.baseline_name) for field in NUMBER_FIELDS}
     baseline = Parameters(0, 0, NO_NODE, (), outcome.baseline_window_bytes)
     return parameters, replace(baseline, **values)
-
-
-def _match_rule(rule: Any, *arguments: object) -> bool:
-    try:
-        return bool(rule.is_forbidden(*arguments))
-    except Exception:
-        return True
