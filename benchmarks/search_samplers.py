@@ -121,7 +121,8 @@ def main(
     for name in scenarios or KNOWN_ATTACKS:
         arguments = EXAMPLES / f"{name}.toml", overrides, output.absolute() / name, trials, workers
         compare_with_attack(*arguments)
-        compare_samplers(*arguments, seeds)
+        if seeds:
+            compare_samplers(*arguments, seeds)
 
 
 if __name__ == "__main__":

@@ -99,3 +99,78 @@ a range can vary that too.
 3. The winner is **simplified**: parts that add under 2% of its harm are removed.
 4. The **confirmation** runs it at full length on fresh seeds. The reported ratio is their geometric mean.
    It is *confirmed* if its 95% interval is above 1.
+
+## Making a short trial predict a long run
+
+A trial differs from the full run in two ways that favor the wrong advice: every budget starts full, and all trials share one seed.
+
+**The full budgets.** These options were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Scale the refill with the shortening | A cost that no budget charges, which is what the search should find, would then weigh a twentieth. |
+| Start with empty budgets | A positive balance still buys one whole failed view, and the harm of a full bucket at each rare fault disappears. |
+| Score only the second half of a trial | Its debts withhold the advice, and it has only the later faults. |
+
+Instead the trial's traced balances give its charges beyond the control's. The full run can repeat the trial's harm only as often as one
+capacity and its whole refill cover the largest of them. A trial with no charge keeps its ratio. Reading the balances costs under 1% of a trial.
+
+| Scenario | Advice | Trial | Estimate | 30 minutes |
+|---|---|---|---|---|
+| `fifth-crashed` | The longest timeout, with variants | 1.29 | 1.09 | 1.02 |
+| `bursts` | The slowest voters as leaders, which is barely charged | 1.05 | 1.05 | 1.03 |
+
+The estimate is still high, because a fault covers only part of a run and a full bucket discards its refill.
+
+**The one seed.** In `silent-nodes` the best trials scored 1.66, and 0.83 to 1.08 on three other seeds: their advice had only moved a run
+of silent leaders. The best of each study therefore run again on three seeds. The first version then took the best three overall as finalists.
+They were near copies that scored 1.05 to 1.18 in trials and 0.76 to 0.82 at full length. The likely cause is that one early debt withholds,
+for the rest of a trial, nominations that help. Finalists now come from each study in turn. That did not rescue this scenario with three finalists: the other two scored 0.80 and 1.00.
+
+**Fewer nodes or less load** were expected to make trials much cheaper. In `withheld-data` a trial took 4.6 CPU-seconds, 3.9 at a quarter of the
+load, 2.9 at 31 nodes and 2.3 with both. The searches kept the night's 150 nodes and its load.
+
+**Combinations.** Each field has its own budget, so screening now combines the fields' worst constant hints. In `thin-links` random sampling then still
+found a pair that screening missed, the largest batch with the longest timeout (7.29 against 7.06). That timeout does nothing alone, so both ends of each number are now combined.
+
+## The night under the full guard
+
+`benchmarks/night_search.py` ran 1,000 trials of 60 to 133 s in each scenario. No promise failed in any of the 9,939 distinct runs of the ten searches.
+The trials and finalists used the node behavior of 61b8d76. Stored runs were carried across commits with equal pinned digests, and the screening had only one end of each
+number in its combinations. The first four searches to finish (`steady`, `bursts`, `byzantine-leaders`, `fifth-crashed`) chose their finalists without regard to the studies.
+The confirmations are of 518b70b. `examples/searched-advice.toml` has the winners.
+
+| Scenario | The winner's main part | 150 nodes, 20 seeds (95% interval) | Worst seed | 1,000 nodes, 2 seeds |
+|---|---|---|---|---|
+| `bursts` | The slowest voters as leaders | 1.029 (1.028 to 1.030) | 1.033 | 1.024 |
+| `leader-failures` | A long timeout | 1.027 (1.022 to 1.032) | 1.042 | 1.010 |
+| `fifth-crashed` | The longest timeout | 1.023 (1.019 to 1.028) | 1.047 | 1.011 |
+| `disk-failures` | A long timeout | 1.020 (1.011 to 1.030) | 1.066 | 1.013 |
+| `withheld-data` | The longest timeout, Byzantine leaders | 1.018 (1.014 to 1.021) | 1.031 | 1.026 |
+| `silent-nodes` | The same, from earlier searches: this one's winner was neutral advice | 1.009 (1.000 to 1.019) | 1.045 | 1.016 |
+| `forged-messages` | Byzantine leaders | 1.003 (0.995 to 1.012) | 1.059 | 1.024 |
+| `region-outages` | The longest timeout | 1.000 (0.997 to 1.003) | 1.009 | 1.009 |
+| `byzantine-leaders` | The shortest timeout | 0.998 (0.989 to 1.007) | 1.028 | 0.997 |
+| `steady` | None that matters | 0.998 (0.997 to 1.000) | 1.005 | 1.000 |
+
+No promise failed in these 440 runs either. The optimizer repeats some policies, so a search had 922 to 1,170 distinct runs, its later stages included.
+The ratios are lower bounds: in `leader-failures` the advice of [worst-case.md](worst-case.md) had cost 1.04 on one seed.
+
+`stretched-timeouts.toml` had trial ratios up to 2.04 in 128 trials. Its winner has 1.04 (0.96 to 1.14) on six seeds, and led to three advised views in 600 s
+on the first. The baseline matters more there: at `delay_ms = 42` the control's mean latency was 5 s on three seeds, and 11 to 19 s on the others.
+
+## The known attacks, and random sampling
+
+`benchmarks/search_samplers.py` at 53e8e17, with three finalists and ten fresh seeds. The depth is an estimate for 32 cores, from each batch's longest run.
+
+| Scenario | Trials | Found | Known | Core-minutes | Depth, s | Highest trial ratio by search seed | The same with random sampling |
+|---|---|---|---|---|---|---|---|
+| `thin-links` | 128 | 8.917 | 8.917 | 6.0 | 92 | 6.95, 6.95, 6.95 | 6.91, 8.14, 6.91 |
+| `crashed-leaders` | 128 | 2.269 | 2.276 | 10.7 | 123 | 2.142, 2.142, 2.142 | 2.144, 2.134, 2.131 |
+| `slow-leaders` | 128 | 1.951 | 1.997 | 6.7 | 80 | 1.925, 1.925, 1.925 | 1.254, 1.232, 1.889 |
+| `slow-leaders`, extended | 384 | 2.011 | 1.997 | 16.4 | under 300 | not run | not run |
+
+The optimizer beats random sampling only in `slow-leaders`. In the other two the known attack is one constant hint, which both find within 64 trials.
+At 128 trials nearly all of the optimizer's are screening, so this compares screening with sampling, and its seed changes nothing.
+The winner of `crashed-leaders` was the known attack with a needless exception, which luck on the trials' seed had kept. Simplification now uses a selection seed,
+and at 3c11862 the same search returns exactly the known attack (2.276), in 13.3 core-minutes with a depth of 156 s.

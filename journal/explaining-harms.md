@@ -78,3 +78,4 @@ On the redesigned guard and a fresh seed (41), only 17 of 20 causes were named. 
 explained by `stall_time_ms`, a metric that the earlier runs lacked. A dead nominee stalls the log under any timeout, so without the timeout 75 to 76% of
 the effect remained, and the field was dropped at a retention of 70%. In eight of that seed's cases, dropping a harmless field kept at least 94%.
 The retention for fields is now 85%, which named the three.
+On another fresh seed (42), 19 of 20 were named, in at most 19.5 times an arm's CPU time. The miss was again a dead nominee with a long timeout.

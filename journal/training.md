@@ -43,3 +43,11 @@ The target was 200 steps per second at 150 nodes and 20,000 commands/s. On a mac
 4.2 ms in node steps, 2.2 ms in the clients, 1.0 ms in the rest of the simulator, and 1.0 ms in the environment, with its JSON
 observation and garbage collection. An episode already records no trace. Skipping the clients' proof checks would gain 0.15 ms,
 and lazy per-node lists at most 0.7 ms. Neither reaches the target, and both make an episode differ from a run, so neither was built.
+
+## After the simulator's redesign
+
+The same benchmark gave 135 to 215 steps per second on a machine with about twice as many runnable processes as cores; one command on one core spanned that range within a minute.
+The simulator is 80% of a step, the observation's encoding and decoding 9%, and resets 4%.
+
+The example, with two workers that together got about one core, took 10.7 minutes of wall time. Its policy had 888 ms against the baseline's 1,174 ms (-347 to -225 ms),
+and live 1,101 ms against 1,341 ms.
