@@ -46,7 +46,7 @@ and lazy per-node lists at most 0.7 ms. Neither reaches the target, and both mak
 
 ## After the simulator's redesign
 
-The same benchmark gave 135 to 215 steps per second on a machine with about twice as many runnable processes as cores; one command on one core spanned that range within a minute.
+The same benchmark gave 125 to 215 steps per second, mostly under 200, on a machine with about twice as many runnable processes as cores; on one core it went from 214 to 141 within a single command.
 The simulator is 80% of a step, the observation's encoding and decoding 9%, and resets 4%.
 
 The example, with two workers that together got about one core, took 10.7 minutes of wall time. Its policy had 888 ms against the baseline's 1,174 ms (-347 to -225 ms),
