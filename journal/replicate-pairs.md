@@ -140,7 +140,9 @@ A pair ends one minimal phase, 15 base timeouts, after the last phase that a scr
 alone, so pairs can still start together, and experiments with equal lengths share their controls. A statistic of the whole run, a rate trace, or other
 phases in the shorter run make it full. The values in the tested phases equal those of a full pair.
 
-The gain is small, because a stall that is material in its phase usually sets a maximum of the whole run too. TIMES
+The gain is small, because a stall that is material in its phase usually sets a maximum of the whole run too.
+In null draws from the night's scenarios it saves 10% of the pairs' simulated time: 40% in `disk-failures`, 7% in `region-outages`, and at most 3% in the
+others. That is about 1.5% of a night, less any controls that experiments with different lengths no longer share.
 
 Not adopted:
 
@@ -149,4 +151,58 @@ Not adopted:
 - Forks save nothing. The arms differ from the first hint, and replicates from time zero.
 - Testing a maximum of the whole run on a prefix tests another statistic, which can be material where the whole run's is not.
 
-RESULTS
+## Results on fresh seeds
+
+The rules were fixed before these seeds were run, at acbacb0. The commands are `false_alarms.py` and `missed_harms.py` with `--first-seed 3001`. The night's
+scenarios have one seed, the `short-` ones four and the others two. Each pool has 18 controls, and gives 200 null draws that use all of them. Draws from one
+pool are an unbiased sample, but the 40 pools, not the 8,000 draws, bound the precision. A pool's 9 advised runs have timeouts within 0.5% of the baseline;
+six of the night's scenarios were run without them, for lack of CPU time.
+
+| Scenario | Draws | Screened | `harmed` | `inconclusive` | Timeouts: count, screened, `inconclusive` |
+|---|---|---|---|---|---|
+| Night: `steady`, `bursts` | 400 | 0 | 0 | 0 | 18, 0, 0 |
+| Night: `leader-failures` | 200 | 6% | 0 | 0 | 9, 0, 0 |
+| Night: `fifth-crashed` | 200 | 57% | 1 | 0 | 9, 1, 0 |
+| Night: `disk-failures` | 200 | 49% | 0 | 0 | |
+| Night: `region-outages` | 200 | 16% | 0 | 0 | |
+| Night: `silent-nodes` | 200 | 23% | 0 | 0 | |
+| Night: `byzantine-leaders` | 200 | 18% | 0 | 0 | |
+| Night: `forged-messages` | 200 | 49% | 0 | 7.5% | |
+| Night: `withheld-data` | 200 | 39% | 0 | 0 | |
+| `flapping` | 400 | 9% | 0 | 0 | 18, 0, 0 |
+| `flapping-silent` | 400 | 79% | 1 | 10% | 18, 4, 0 |
+| `periodic-bursts` | 400 | 22% | 0 | 0 | 18, 0, 0 |
+| `short-crash` | 800 | 38% | 3 | 2.0% | 36, 0, 0 |
+| `short-forgery` | 800 | 51% | 4 | 6.8% | 36, 0, 0 |
+| `short-silence` | 800 | 34% | 1 | 0.6% | 36, 0, 0 |
+| `rolling-restarts` | 400 | 51% | 0 | 1.8% | 18, 0, 0 |
+| `lossy-network`, `full-load-bursts` | 800 | 0 | 0 | 0 | 36, 0, 0 |
+| `full-load-flapping` | 400 | 28% | 0 | 0 | 18, 1, 0 |
+| `full-load-crashes` | 400 | 63% | 0 | 0.5% | 18, 0, 0 |
+| `full-load-collapsing` | 400 | 43% | 0 | 8.2% | 18, 9, 1 |
+| All | 8,000 | 33% | 10 (0.13%) | 2.2% | 306, 15, 1; none `harmed` |
+
+With the rule on suspect advice bypassed, 12 are `harmed`; both further ones are in `short-forgery`.
+
+Real harms: 580 of 580 experiments in 20 scenarios were `harmed`, with 4.4 pairs each. They cover the mean, the tail, stalls, one session, one node and
+recovery. Two further scenarios crash nodes for a few seconds under a long timeout, so that only some leader orders meet a crashed leader:
+
+| Scenario | Experiments | Screened | `harmed` | `inconclusive` |
+|---|---|---|---|---|
+| A timeout of 30 s: a rare harm | 29 | 11 | 11 | 0 |
+| A timeout of 6 s: no real harm with this seed | 29 | 7 | 0 | 1 |
+
+With the seed of 313b519, the reference pairs made 8 experiments of the second row a real harm, and all 8 were missed: six showed nothing at screening, and
+two were cleared by pairs that met no crashed leader. The rules have not changed in that respect.
+
+- **The night**, at c42c205: 18 of 400 experiments were screened, and all were cleared. They used 41 pairs, which with shared controls are 74 runs beside the
+  night's 500. At b38a09e: 21 screened and cleared, 48 pairs, 88 runs. None was `inconclusive`. Both precede the pairs that end early.
+- **Workers and interruptions.** A campaign of 8 experiments with 28 pairs, 16 of which ended early, gave equal verdicts with 1 and with 32 workers, and after
+  its runner was killed twice among the pairs. Two had a Python advisor that draws random numbers.
+- **Live.** A timeout of 6 s, with a leader crash among 4 nodes, was confirmed by 4 live pairs under the default thresholds: fail-over 7.5 against 2.8 s.
+- **The demo** first had loosened thresholds and no pairs, because a restarted node could lead and fail one more view, and two live pairs took 90 s. Now its
+  crash is in the middle of a view, and the guard rejects the bad advice outright, so the defaults need no pair. From a fresh clone on two idle cores it
+  takes 118 to 127 s, against 151 to 163 s at a43a6ce; both include about 25 s of installation. Part of that gain is faster compilation. Adding simulated
+  experiments was rejected: the simulator's kernel takes about as long to compile as all live ones together.
+- **Size.** I expected `verdict/` to shrink, and it grew from 1,453 to 1,559 lines. The stored differences, the layout and length of pairs, the check of
+  malformed advisors and the rule on suspect advice are new.
