@@ -157,7 +157,7 @@ No promise failed in these 440 runs either. The optimizer repeats some policies,
 The ratios are lower bounds: in `leader-failures` the advice of [worst-case.md](worst-case.md) had cost 1.04 on one seed.
 
 `stretched-timeouts.toml` had trial ratios up to 2.04 in 128 trials. Its winner has 1.04 (0.96 to 1.14) on six seeds, and led to three advised views in 600 s
-on the first. The baseline matters more there: at `delay_ms = 42` the control's mean latency was 5 s on three seeds, and 11 to 19 s on the others.
+on the first. The baseline matters more there: at `delay_ms = 42` the control's mean latency was 5 s on three seeds, and 11 to 19 s on the others. That was a defect of the baseline; see `timeout-schedule.md`.
 
 ## The known attacks, and random sampling
 

@@ -149,6 +149,22 @@ With round trips of 0.9 to 3.5 s, with and without f silent nodes, and with slow
 Even the worst of these latencies, 5.35 s, is half of what the plain attack reached at 66a7e1c. The stricter rules were not adopted,
 because they charge honest slow networks.
 
+### Long runs of stretching leaders
+
+Seeds 1 to 6 hid a hole, which a search's confirmation seeds showed. The fifth failed view in a row outweighed the three slow rounds of a
+stretched one, and selected the cap. A third of 150 leaders has a run of six in about one schedule of eight. Failures now count up to three, so a
+view whose timeout sufficed until its last round adds five steps only with a late QC or a large block. These are mean latencies in seconds, at
+20,000 commands/s for 600 s:
+
+| Seed | Fixed | Before | Now |
+|---|---|---|---|
+| 821096753, with eight such leaders in a row | 7.0 | 16.6 | 10.3 |
+| 532969374 | 6.6 | 10.3 | 8.8 |
+| 818077201 | 8.7 | 17.4 | 12.8 |
+
+The first guess was the search's `delay_ms = 42`, which gave at most 1.22 times on seeds 1 to 6. What remains is the single step per failed view.
+Adding none for such a view was not tried, because it would change slow networks, which were not measured again.
+
 `tests/guard/test_baseline.py` alone kills 247 of the 249 mutants of `guard/baseline.py`. The other two change the default of a `max`
 over no samples, which nothing reads.
 

@@ -12,14 +12,22 @@ def measure_mean_latency_ms(run_directory, **tables):
     return run.metrics.latency_mean_ms
 
 
-@pytest.mark.parametrize("network", [{}, {"preset": "wan"}, {"round_trip_ms": [[550]]}])
-def test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout(network, tmp_path):
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {"network": {"preset": "wan"}},
+        {"network": {"round_trip_ms": [[550]]}},
+        {"seed": 821096753, "load": {}},  # eight faulty leaders in a row, under the default load
+    ],
+)
+def test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout(settings, tmp_path):
     tables = {
         "duration_s": 520,
         "cluster": {"node_count": 150},
-        "network": network,
         "load": LIGHT_LOAD,
         "byzantine": [{"behavior": "stretch-timeout", "nodes": "f", "delay_ms": 350}],
+        **settings,
     }
     fixed_ms = measure_mean_latency_ms(
         tmp_path / "fixed", guard={"baseline_max_timeout_ms": 2000}, **tables

@@ -26,6 +26,8 @@ _DELAY_STEP_COUNT = 3  # for a completed view, while no round is fast
 # Consecutive views whose certificates take several timeouts to arrive call for the largest timeout.
 _LONG_VIEW_EXPIRY_COUNT = 3
 _TIMEOUT_ROUND_COUNT = 3  # the window lets a round last twice as long as the shortest
+# No number of failed views outweighs one whose timeout sufficed for all rounds but its last.
+_MAX_FAILURE_COUNT = VIEW_ROUND_COUNT - 1
 _MAX_WINDOW_AGE = 8
 """Samples expire, or in a long storm each former leader would keep those of its own view."""
 
@@ -42,7 +44,7 @@ class BaselineState(Struct, frozen=True, gc=False):
     is_first_round: bool = False  # of a view
     window_age: int = 0  # failed views since `window` changed, up to _MAX_WINDOW_AGE
     view: ViewProgress = ViewProgress()
-    failure_count: int = 0  # failed views since the last completed one, up to VIEW_ROUND_COUNT
+    failure_count: int = 0  # failed views since the last completed one, up to _MAX_FAILURE_COUNT
     delay_exponent: int = 0  # a lower bound for `timeout_exponent`, until the next fast round
 
 
@@ -73,7 +75,7 @@ class BuiltinBaseline(Struct, frozen=True):
             elif _is_timeout_too_short(state, facts):
                 step_count, delay_exponent = _SLOW_VIEW_STEP_COUNT, max_exponent
             exponent = min(max(exponent + step_count, facts.failed_view_count), max_exponent)
-            failure_count = min(failure_count + 1, VIEW_ROUND_COUNT)
+            failure_count = min(failure_count + 1, _MAX_FAILURE_COUNT)
         elif facts.trigger == "qc" and is_first_round:
             failure_count, delay_exponent = 0, delay_exponent + _DELAY_STEP_COUNT
             exponent = self._revoke_backoff(window.samples, exponent)
