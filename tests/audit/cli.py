@@ -7,7 +7,7 @@ import sys
 
 def run_gact(*arguments, allowed_statuses=(0,), python=sys.executable):
     command = [python, "-m", "gact", *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True)
+    result = subprocess.run(command, capture_output=True, text=True, start_new_session=True)
     if result.returncode not in allowed_statuses:
         raise RuntimeError(f"gact {arguments} exited with {result.returncode}: {result.stderr}")
     return result

@@ -202,7 +202,8 @@ class FaultInjector:
         command = [self._deployment.python, "-m", "gact", "node", "--directory", directory]
         command += ["--id", str(node)]
         with (directory / "logs" / f"foreground-{node}.log").open("a") as log_file:
-            self.foreground_processes.append(subprocess.Popen(command, stderr=log_file))
+            process = subprocess.Popen(command, stderr=log_file, start_new_session=True)  # as `up`
+        self.foreground_processes.append(process)
 
     def _wait_for_recovery(self, nodes):
         start_s, first_s, all_s, start_height = time.monotonic(), float("inf"), float("inf"), None

@@ -38,7 +38,10 @@ class ClientProcesses:
         own = {"index": next(self._indexes), "timeout_s": timeout_s, "load": load}
         module = "tests.audit.client_process"
         command = [self._deployment.python, "-m", module, json.dumps(self._arguments | own)]
-        return subprocess.Popen(command, stdin=subprocess.PIPE, cwd=REPOSITORY)
+        # With Linux's autogroups, the processes of one session share a single CPU weight.
+        return subprocess.Popen(
+            command, stdin=subprocess.PIPE, cwd=REPOSITORY, start_new_session=True
+        )
 
     def restart_next(self):
         """Kill the oldest process, and let a new one take over its session."""
