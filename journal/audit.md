@@ -2,17 +2,20 @@
 
 The product's checkers read evidence that the product records. `tests/audit/` checks the same promises from outside, with
 `gact.AsyncClient` and the command line only. A model that wrote none of the product wrote it.
+[The latest repeat](#the-audit-of-020) has the current list of promises and results; the sections before it are earlier ones.
 
 ```sh
 pytest tests/audit                              # unit tests of the checks, and the quick form
-python -m tests.audit run --output DIR          # 31 scenarios; also --scenario NAME, --seed N, --workers N
-python -m tests.audit run --output DIR --previous-python PYTHON   # and 3 upgrades from that installation
+python -m tests.audit run --output DIR          # 36 scenarios; also --scenario NAME, --seed N, --workers N
+python -m tests.audit run --output DIR --previous-python PYTHON   # and 4 upgrades from that installation; repeatable
 python -m tests.audit record --directory CLUSTER --output RECORD --duration-s 120
+python -m tests.audit scan --directory CLUSTER --name OUTAGE    # on each host, before its nodes restart
 python -m tests.audit check --record RECORD --outage-s SECONDS HOST_DIRECTORY...
 ```
 
-`record` and `check` are for faults that you cause yourself, such as cutting the power of real machines. Use a new
-cluster, and run `record` on a machine that stays up. `check` needs each host's `cluster.json`, `standing.json` and `trace/`.
+`record`, `scan` and `check` are for faults that you cause yourself, such as cutting the power of real machines. Use a new
+cluster, and run `record` on a machine that stays up. `check` needs each host's `cluster.json`, `standing.json`, `trace/` and
+`scans/`. Give `run` two idle cores per worker: its deadlines assume that a node gets a CPU.
 
 ## Method
 
@@ -27,7 +30,9 @@ unique value, and 2% go to a key that is written once. Each call is written to a
 | 12 | 7 | Each Byzantine behavior at f nodes, each with another hostile advisor; kill of the leader and of all |
 | 4 | 4, 7 | Kills and other faults under each of: a load of 2.7 times the capacity; 20 Mbit/s `wan` links with 1% loss; a restored data directory beside f equivocating nodes; hints padded to 16,000 bytes, with floods of 200 |
 | 3 | 4, 7 | The operator's procedures: a rolling wipe; replacing each of four loopback hosts; `cluster recover` on one host and on four |
-| 3 | 4, 7 | An earlier release's cluster is killed under load and restarted by this one: intact, with f lost disks, and halted |
+| 4 | 4, 7 | Those procedures beside Byzantine nodes, whose disks and signing records are stale at `recover`; a killed `recover` |
+| 1 | 34 | Restarts through the shared poll, with rolled-back and wiped disks, beside three equivocating nodes |
+| 4 per release | 4, 7 | An earlier release's cluster is killed under load and restarted by this one: intact, with f lost disks, halted, and on four hosts |
 | 3 | 4, 16 | Kills under each of: 600 kB values at 10 Mbit/s; overloaded links; a new owner for each session every 4 s |
 | 2 | 7, 31 | `gact run` with faults or equivocation, then `gact replay` |
 
@@ -365,3 +370,89 @@ The Landlock-only sandbox was compared with its documentation by reading. d4d2e7
 | `gact run DIR/experiment.toml` ran the file beside that edited specification, and stored the consent, although the manual said that a run is refused. | gact cannot tell that file from the user's own. The manual now says so; the behavior remains. |
 | `cluster up` without consent started the advisor, and failed once per node. | It is refused first, with status 2. |
 | Without namespaces, files in a directory that cannot be listed did not count toward `max_scratch_bytes`. Not reproduced. | Such a directory counts as full. |
+
+## The audit of 0.2.0
+
+A fourth auditor, a model that wrote none of the product, listed the promises again from the design and the manual. It added upgrades from
+99cec7e, procedures beside Byzantine nodes, a cluster that is large enough for the restart poll, a check of debts, three sandbox probes, and a
+search of the disks after a real power loss. **It found no wrong answer and no lost write.** Three scenarios missed a deadline on saturated
+cores; see [Runs that failed](#runs-that-failed).
+
+At ca1fdd8 with seed 24, 43 of 44 scenarios passed, on 12 to 16 saturated cores. Clients made 92.9 million calls and got 65.7 million answers.
+The run was interrupted once to correct the audit's scheduling, and no scenario that had ended in it was repeated. This repeats all of it:
+
+```sh
+python -m tests.audit run --output DIR --seed 24 --workers 12 --previous-python PYTHON_OF_99cec7e --previous-python PYTHON_OF_66a7e1c
+```
+
+| Promise | How it was checked | Found | Not covered |
+|---|---|---|---|
+| `agreement`, also with the guard off | 75,314 comparisons of log rows | Nothing | More than 49 nodes |
+| `validity`, linearizable calls, `may_commit` | 24.2 million read values; 78.6 million calls; session order of 23.5 million gets; the command count | Nothing | Byzantine clients |
+| `durability` | Final reads of 1,546,941 keys; 931,047 values found on 2f+1 disks; the real power loss below | Nothing | |
+| `envelope` | 92,200 hints recomputed | Nothing | The built-in forbid rules |
+| `trace` | Indexes of 102,529 evaluations; parameters of 91,968; 22,611 hints against the advisor's log, also padded ones in floods | Nothing | The traces of replaced hosts |
+| `fallback` | 91,968 evaluations, with up to 3,281 switches | Nothing | The alarms |
+| `progress`, also under overload and on thin, distant links | 181 recoveries, at most 43.3 s until all nodes committed; an answer per session | One missed deadline, in `restart-poll` | Links below 10 Mbit/s |
+| `budget` | The timeout's extension in 85,476 rounds. No use was in force in a traced debt, which each of the five had in 2,010 to 58,860 evaluations. | Nothing | The size of the other four uses' charges, for which only the product's checker ran, in two runs |
+| `replay`; the verdict's counts | Two live runs, each also with one inverted byte | Nothing | Harm |
+| The sandbox | 63 attempts to read, write or list files, to see or signal a process, to connect, or to read a variable | Nothing | The limits on resources; hosts without user namespaces |
+| A restored data directory is detected. | Rollbacks beside f equivocating nodes | Nothing | A restored signing record of a correct node |
+| A rolling wipe and a replaced host are safe if each `up` exits with 0. | All client checks, also beside f equivocating nodes without a guard, and beside `corrupt-sync` | Nothing | A false `--first-start` |
+| `recover` loses nothing with a quorum of disks, and can be repeated. | Also with f of that quorum stale and Byzantine, and after a SIGKILL of `recover` | Nothing | Forged disks |
+| Clusters of 99cec7e and 66a7e1c restart with their data. | Eight upgrades under load. 3,005 log rows and 3,237 trace rows equal what the earlier release printed. | Nothing | |
+| An accepted put can commit, and a session's new owner repeats nothing. | Values of 6 kB and 600 kB; an owner killed every second | Nothing | Two owners at once |
+
+### Real power loss
+
+At 3c11862, seven 4-core virtual machines ran the nodes, and an eighth the clients. Up to 91d765b, no later commit changes the protocol or storage.
+A power loss killed a machine's processes without closing their connections, and dropped its unsynced writes. Two machines lost power for 15 s,
+and then all seven three times, the last two 16 s apart and with disks limited to 1,000 operations per second. Before each restart of all,
+`scan` searched the disks. A rehearsal at 1fda001 passed too.
+
+| Cluster | Calls | Values on 2f+1 disks | Keys read at the end | Longest wait | Result |
+|---|---|---|---|---|---|
+| 7 nodes, so two machines are f; 20,000 commands/s | 3,069,339 | 54,638 | 52,217 | 13.9 s | Every check passed. |
+| 49 nodes, f = 16; 8,000 commands/s | 1,311,023 | 22,274 | 32,519 | 13.8 s | Every check passed. |
+| Control: 7 nodes without `fdatasync` | 159,161 | 3,066 | 0 | | It halted with lost disks, but no value was missing. |
+| 7 nodes without direct I/O; two losses of all | 850,508 | 7,587 | 24,497 | 13.2 s | Every check passed. |
+| Control: 7 nodes without either | | 0 of 424 | | | The check fails, as it must. |
+
+The first control corrected a wrong assumption. The log uses direct I/O, and such writes survive on these machines even without a sync, so the
+first two rows, like the earlier real power loss, say little about `fdatasync`. The last two rows test it. No run tests a drive's volatile cache.
+
+### Runs that failed
+
+A first run, at 3c11862 with the same seed, had nine workers on about six cores, which simulations shared. It was stopped after ten scenarios, of which
+two had failed. In all three failures every other check passed. No limit, load or seed was changed.
+
+| Run | Scenario | Symptom | Cause and evidence |
+|---|---|---|---|
+| First | `large-values` | The first commit after 46.4 s, against 42 s | A node that the quorum needed took 24 s to start, and the commit came 11 s later. Repeated from that disk, the start used 1.3 s of CPU time and waited 15.7 s in the run queue. It passed in the second run. |
+| First | `equivocate-and-disks-unguarded` | The session with the 3 s timeout had no answer for 127 s. | Its calls timed out, but it was served: other sessions read 3,843 of its puts of that time. It passed in the second run. |
+| Second | `restart-poll` | The same, for 136 s | Others read 3,062 of its puts, and their own latency was at least 3.5 s. The cores had no idle time, and the 34 nodes committed 107 blocks in 270 s. Their wait for a CPU was inferred, not measured. With seed 22 on less loaded cores, the longest wait was 16.6 s. |
+
+Linux's autogroups give each session one CPU weight, and the audit's clients, commands and foreground nodes all shared one. They now have their
+own. A cluster's nodes still share theirs, so on saturated cores the largest cluster is the slowest.
+
+### Can the new checks fail?
+
+Each has a unit test in which it fails. A `recover` that reads only the f stale Byzantine disks failed linearizability (27,185 overwritten
+values), session order, agreement and the final read (1,837 keys).
+
+### Changed tests and node changes
+
+These are from a43a6ce to 91d765b. The changes in `tests/consensus/`, `defects/`, `explore/`, `faults/` and `verification/` are renames or additions.
+
+| Change | Assessment |
+|---|---|
+| 1c1490b changed the seed of a test in `gym/test_environment.py` from 5 to 1. | Reseeded to pass: with seed 5 the policy's latency was 938 ms and the control's 934 ms. The policy gains in only 6 of the seeds 1 to 10. b1879ab restores the seed, and requires a mean gain over those ten, which is 152 ms. |
+| 2f4fcf1: abstention counts from the poll's highest view. | Safe. A vote in view w needs a certificate of a quorum, which shares a correct node with the poll's quorum, so the highest answer is at least w - 1. But the poll's tests passed with the lowest view instead; 96c5539 adds one that fails. |
+| 1c1490b: a late header does not postpone the next round. | No voting rule reads the time. A round still starts at most one interval after its entry, so the progress deadline holds. |
+| 47f76a5: a hint's grace period; the boundaries in `guard/test_measurements.py` and `calls/test_calls.py` | The rule changed, and the tests are exact for the new one. A hint that arrives in the last quarter of a round covers two evaluations, which can delay a fallback by one round. The audit's model follows the manual. |
+| 0c72057: `sim_against_live_faults.py` compares means of eight runs. | Stricter. With 20% lognormal noise, a bias of 1.3 passes with probability 0.35 instead of 0.58, and one of 1.5 with 0.04 instead of 0.36. It was looser in one case: one recovery that never ended agreed with eight. e5c8c63 compares those counts; no recorded case had that. |
+| 8d93bcf: `verdict/test_replicates.py` | Weaker, by design: one extreme run whose advice kept its budget is `inconclusive` instead of `harmed`. It is never `unharmed`. |
+| 91d765b: the baseline counts at most three failed views. | Stricter. `guard/test_baseline.py` had expected the defect, and the new case of `faults/test_byzantine_latency.py` fails without the fix. Each failed view still adds a step. |
+| The killed workers of `campaign/test_runner.py`; the killed parent in `hosting/test_host.py` | As strict. Each kill now hits a running job or a real advisor. |
+| `advisors/test_external.py` scripts the clock of a measured latency. | The same assertion, without the real clock. |
+| `guard/contracts.py`, `guard/test_steps.py` | `rule-error` is now one of the rules instead of the only one, because the trace names the rule too. The deleted test patched a function that no longer exists. |
