@@ -157,6 +157,43 @@ first four 3-minute periods, and then at 73 to 75 MB. Its count of live objects 
 distribution keep arriving for minutes, and the snapshot interval and the retained blocks grow with the state; the
 allocator then keeps the highest peak. This was not repeated for 30 minutes on 1,000 nodes.
 
+## The final node code
+
+### 1,000 nodes for 30 minutes
+
+One run of `benchmarks/live_scale.py all-restarted-30-minutes --no-control` at 3c11862, on twelve 8-core VMs and an 8-core runner. All nodes
+lose their unsynced writes at 1,500 s and restart at 1,505 s. *Outside the restart* excludes the commands scheduled from 1,498 to 1,530 s.
+
+| Measure | Value |
+|---|---|
+| Acknowledged | All 35,994,808 commands |
+| Promises | Eight pass; the replay was not run |
+| Cores used by nodes | 30.9 |
+| Latency p50, p99, p99.9 outside the restart, ms | 878, 1,421, 1,718 |
+| The same over the whole run, ms | 880, 1,925, 12,740 |
+| After the restart: first commit; backlog drained; [recovery](mass-restart.md#problem), s | 7.6; 10.9; 12 |
+| Memory per node (PSS) on the fullest host, at 300; 900; 1,500 s, MB | 83; 89; 90 |
+| The same after the restart, MB | A peak of 95, then 93 |
+| Peak disk per node, MB | 52 |
+| Retained evidence; time of the whole command | 1.3 GB; 2,102 s |
+
+Memory is nearly flat: the mean over all hosts rose by 0.7 MB from the seventh period of 150 s to the tenth. No host was saturated, and only
+two views failed. Without a control, the verdict's liveness and recovery are `not_checked`.
+
+### 150 nodes
+
+The first three 60 s runs of `benchmarks/live_cluster.py` at 3c11862, on one 8-core VM, used 5.02, 4.90 and 4.73 cores, with medians of 937 to 957 ms and
+a p99 of 2.0 to 3.0 s. That looked like a regression, so we alternated with the previous release on the same VM:
+
+| | 66a7e1c | 3c11862 |
+|---|---|---|
+| Cores used by nodes | 4.58, 5.04, 5.14 | 4.86, 5.08, 4.95 |
+| Latency p50, ms | 937, 972, 981 | 949, 971, 962 |
+| Latency p99, ms | 2,218, 1,889, 1,902 | 1,881, 2,556, 2,530 |
+
+The cores and the medians are equal within their ranges, so the host explains them, and the target of 3.2 cores is not met. In both versions, the p99 comes
+from a spike every 10 s above a level of 1.1 s; we did not isolate its cause. It was higher at 3c11862 in two of three pairs, which decides nothing.
+
 ## What would close the gaps
 
 - Batch verification of the 16 Ed25519 signatures. We found no maintained binding that has it.

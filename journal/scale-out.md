@@ -92,6 +92,28 @@ The 35 verdicts that had been reported were all still there. Each of the 400 exp
 Its four cores would saturate near 12 experiments a second, or 750 cores. In one sample, the runner's process had 77% of a core, Ray's daemons 70%, and the VM's tunnel and agent 80%.
 The large-results test, on another VM, reached about 24 a second. Most of that cost follows the 8 MB per experiment, so the next step would be to let hosts write to shared storage.
 
+## The night with the final simulator
+
+Two runs on different sets of twelve workers, with the same runner size and warm kernels as above. The limits use the workers' CPU time in jobs and in the kernel.
+
+| Code | Time, s | Before the first job; jobs; report, s | CPU time per core, s | Longest run, s | Limit, s | Retained, GB |
+|---|---|---|---|---|---|---|
+| `3c11862`, with the set-up error below | 265 | 34; 221; 10 | 206 | 86 | 257 | 4.0 |
+| `376b78b` | 281 | 6; 265; 10 | 233 | 101 | 288 | 3.2 |
+
+Both finished 400 experiments, 20 replays and 13 replicate pairs, without a retry. Safety and liveness were `unharmed` in all, and recovery in the 360 that check it.
+Their trace digests, statuses and replicate counts are equal: in both, this prints `94086fce7158ce49dcf41c165a31f406e6b94b1e5fd9b1a720c97355d4dc3fcd`.
+
+```python
+columns = ["id", "trace_digest", "safety", "liveness", "recovery", "replicate_count"]
+table = polars.read_parquet("results.parquet").sort("id").select(columns)
+print(hashlib.sha256(table.write_csv().encode()).hexdigest())
+```
+
+The first run misses its limit, because its dependencies were in a directory that a `.pth` file named. That counts as an editable installation, so about 0.8 GB of libraries
+were scanned and copied with the Python advisor. The second had them in `site-packages`. We expected it to be 28 s faster, but the same runs took 12% more CPU time on its hosts,
+and the replicate pairs of its last two experiments ended 27 s after all other verdicts.
+
 ## Estimates
 
 Spill files were estimated as nothing. A linear fit cannot describe their thresholds, so `campaign/spill.py` follows the mechanism: the read results since the last snapshot,
