@@ -80,6 +80,19 @@ These are the CPU seconds of every run. The seeds count up from 731101, 731201 a
 | Python advisor | 83.8 to 38.0 | 89.1 to 48.1 | 93.6 to 48.6 | 0.52 |
 | Snapshots, 180 s | 21.7 to 10.2 | 24.5 to 13.2 | 27.3 to 13.7 | 0.50 |
 
+### WAN and equivocation with all changes
+
+This repeats two rows at `67aa0ef`, four arms at once, with seeds from 953101, 953201 and 953301. WAN was not timed at 1,800 s.
+
+| Arm | Pair 1 | Pair 2 | Pair 3 | Ratio over both seeds |
+|---|---|---|---|---|
+| WAN, 900 s, first seed | 191.7 to 98.3 | 191.1 to 87.9 | 152.6 to 77.2 | 0.51; 0.45 to 0.55 |
+| WAN, 900 s, second seed | 212.1 to 115.8 | 167.5 to 84.5 | 176.9 to 79.9 | |
+| Equivocation, first seed | 155.3 to 80.1 | 132.9 to 62.3 | 133.8 to 59.2 | 0.48; 0.43 to 0.53 |
+| Equivocation, second seed | 143.6 to 75.7 | 146.3 to 63.4 | 121.9 to 59.1 | |
+
+The last changes' gain is below this comparison's noise. WAN is at its goal of 0.5, not clearly below it.
+
 ## The earlier comparison
 
 This is `9f26bcb` against `66a7e1c`, on the same kind of machine. It missed both goals.
