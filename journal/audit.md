@@ -423,6 +423,8 @@ first two rows, like the earlier real power loss, say little about `fdatasync`. 
 
 ### Runs that failed
 
+The whole audit has not been repeated since 91d765b changed the baseline, and `restart-poll` has not been repeated on idle cores.
+
 A first run, at 3c11862 with the same seed, had nine workers on about six cores, which simulations shared. It was stopped after ten scenarios, of which
 two had failed. In all three failures every other check passed. No limit, load or seed was changed.
 

@@ -27,7 +27,9 @@ investigated. Recovery is `not_checked` in `steady`, which has no faults.
 
 ## The whole night
 
-At `66a7e1c` it took 1,256 s and 10.74 core-hours on the development machine's 32 idle cores.
+At `66a7e1c` it took 1,256 s and 10.74 core-hours on the development machine's 32 idle cores. At `91d765b` it took 636 s and 5.40 core-hours there, two hours later:
+0.51 and 0.50 times, which meets the goal. Each is one run. It needed 13 replicate pairs (26 runs), retained 3.2 GB instead of 3.8, and had no `harmed` or `inconclusive`
+verdict. Its trace digests and verdicts equal those of two nights over Ray.
 
 ## One arm
 
