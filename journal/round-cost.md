@@ -95,6 +95,13 @@ This repeats two rows at `67aa0ef`, four arms at once, with seeds from 953101, 9
 
 The last changes' gain is below this comparison's noise. WAN is at its goal of 0.5, not clearly below it.
 
+At 1,800 s, on one fresh seed and side by side on the busy development machine, the WAN arm took 235 CPU-s at `91d765b` against 445, or 0.53 times.
+
+## Equality and explored schedules
+
+At `13eef23`, `simulator.memoize` on and off gave equal results for 10,000 explored schedules and for 60 s of each night scenario. No violation occurred in 255,000
+schedules since the redesigns: 100,000 at `9f26bcb`, and 155,000 on fresh seeds at commits from `37192dc` to `91d765b`. Only 5,000 of them ran at that last commit.
+
 ## The earlier comparison
 
 This is `9f26bcb` against `66a7e1c`, on the same kind of machine. It missed both goals.
