@@ -102,7 +102,7 @@ def test_tail_cut_at_every_byte_of_a_reused_file_is_not_damage():
     directory = MemoryDirectory()
     store = NodeStore(directory, segment_bytes=700)
     store.initialize()
-    replaced = append_rounds(store, [1, 2, 3])
+    append_rounds(store, [1, 2, 3])
     stale = read_contents(directory)[LOG_NAME]
     store.save_checkpoint(build_checkpoint(3), build_safety(3))
     synced = [build_safety(3), *append_rounds(store, [4, 5, 6])]
@@ -116,10 +116,8 @@ def test_tail_cut_at_every_byte_of_a_reused_file_is_not_damage():
         assert (state.status, list(state.records[: len(synced)])) == ("intact", synced)
         tails.append(list(state.records[len(synced) :]))
     assert (tails[0], tails[-1][:2]) == ([], unsynced)
-    # Rounds of equal size align the frames, so replaced records reappear, which is harmless.
-    reappeared = [record for tail in tails for record in tail if record not in unsynced]
-    assert reappeared
-    assert all(record in replaced for record in reappeared)
+    # Rounds of equal size align the frames, yet no replaced record reappears.
+    assert all(tail == unsynced[: len(tail)] for tail in tails)
 
 
 def build_store_contents():

@@ -32,6 +32,17 @@ def wrap_frame(body: bytes | bytearray, digest: bytes) -> Extent:
     return Extent(_HEADER.pack(len(body), digest[:_CHECKSUM_BYTES]) + body)
 
 
+def apply_checksum_key(frame: Extent, key: bytes) -> bytes:
+    """Return the bytes of `frame` with the checksum that a reader with `key` expects."""
+    data = memoryview(frame.data if isinstance(frame.data, bytearray) else bytes(frame.data))
+    body_bytes, checksum = _HEADER.unpack_from(data)
+    return _HEADER.pack(body_bytes, _derive_checksum(checksum, key)) + data[_HEADER.size :]
+
+
+def _derive_checksum(checksum: bytes, key: bytes) -> bytes:
+    return blake3(checksum, key=key).digest(_CHECKSUM_BYTES) if key else checksum
+
+
 class FrameReader:
     """Reads a file sequentially. A value that is a whole extent is shared, not copied."""
 
@@ -40,7 +51,7 @@ class FrameReader:
         self._start = 0  # within the last of `_pending`
         self.offset = 0
 
-    def read_frame(self, decoder: "msgpack.Decoder[T]") -> T | None:
+    def read_frame(self, decoder: "msgpack.Decoder[T]", key: bytes = b"") -> T | None:
         """Return the next value, or return None and keep `offset` if no valid frame is next."""
         extent = self._peek_extent(_HEADER.size)
         if extent is None:
@@ -54,7 +65,7 @@ class FrameReader:
         if extent is None:
             return None
         body = memoryview(extent.data)[self._start + _HEADER.size : self._start + size_bytes]
-        if blake3(body).digest(_CHECKSUM_BYTES) != checksum:
+        if _derive_checksum(blake3(body).digest(_CHECKSUM_BYTES), key) != checksum:
             return None
         try:
             value = decoder.decode(body)

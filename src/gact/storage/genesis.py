@@ -11,9 +11,9 @@ from gact.errors import VersionError
 from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """The version of all files in the directory. Earlier ones are read too: version 1 lacks the status
-"old", and the requests of version 2 lack stamps."""
+"old", the requests of version 2 lack stamps, and the log's checksums of version 3 lack a key."""
 
 GENESIS_NAME = "genesis"
 

@@ -13,6 +13,8 @@ from gact.storage.genesis import GENESIS_NAME, Genesis, read_genesis, upgrade_ge
 from gact.storage.segments import (
     END_MARKER,
     SegmentScan,
+    StartMarker,
+    bind_frame,
     encode_marker,
     format_segment_name,
     list_segment_indexes,
@@ -99,7 +101,10 @@ def _find_log_damage(
         findings.append(f"a log segment from index {first_required} to {last_index} is missing")
     for index, scan in segments.items():
         is_incomplete = index < last_index and not scan.has_end_marker
-        if is_incomplete or encode_marker(marker_nonce, index).data in scan.remainder:
+        # If the first frame is damaged, the segment may have either version.
+        keys = {scan.checksum_key, StartMarker(marker_nonce, index).derive_checksum_key()}
+        markers = [bind_frame(encode_marker(marker_nonce, index), key) for key in keys]
+        if is_incomplete or any(marker.data in scan.remainder for marker in markers):
             findings.append(
                 f"{format_segment_name(index)} has a damaged synced record "
                 f"at offset {scan.valid_bytes}"
@@ -116,7 +121,8 @@ def _truncate_segments(directory: Directory, segments: dict[int, SegmentScan]) -
         if index == last_index:
             write_file(directory, name, (), scan.valid_bytes)
         elif not scan.has_end_marker:
-            write_file(directory, name, [END_MARKER], scan.valid_bytes)
+            end_marker = bind_frame(END_MARKER, scan.checksum_key)
+            write_file(directory, name, [end_marker], scan.valid_bytes)
         if any(scan.remainder[:4]):  # padding reads as a frame of length 0
             findings.append(f"truncated {name} at offset {scan.valid_bytes}")
     return findings

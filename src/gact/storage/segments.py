@@ -2,27 +2,40 @@
 
 import re
 from collections.abc import Iterable, Sequence
+from functools import partial
 
 from msgspec import Struct, msgpack
 
 from gact.consensus.messages import Proposal, WireStruct
 from gact.consensus.records import LogRecord
+from gact.crypto.hashing import hash_fields
 from gact.deferred import defer_bytes
 from gact.state.requests import RequestTable
 from gact.storage.files import Extent
-from gact.storage.frames import FrameReader, encode_frame
+from gact.storage.frames import FrameReader, apply_checksum_key, encode_frame
 
 _SEGMENT_NAME = re.compile(r"log-[0-9]{10}")
 
 
 class SyncMarker(WireStruct, frozen=True, tag=33):
-    """Starts a segment and follows each sync: every byte before it was on stable storage.
+    """Follows each sync: every byte before it was on stable storage.
 
     The nonce is private to the disk, so that a client's value cannot imitate a marker.
     """
 
     nonce: bytes
     segment_index: int  # distinguishes the markers that remain from a reused file's earlier use
+
+
+class StartMarker(SyncMarker, frozen=True, tag=35):
+    """Starts a segment, and determines the key of the checksums of all later frames.
+
+    A reused file's old bytes, which hold clients' values, follow the log. They lack that key.
+    Up to version 3, a segment starts with a `SyncMarker`, and its checksums have no key.
+    """
+
+    def derive_checksum_key(self) -> bytes:
+        return hash_fields("log segment", msgpack.encode(self))
 
 
 class EndMarker(WireStruct, frozen=True, tag=34):
@@ -36,11 +49,12 @@ class SegmentScan(Struct, frozen=True):
     valid_bytes: int  # up to the end marker or the first invalid frame
     has_end_marker: bool
     remainder: bytes  # from the first invalid frame on; empty if there is an end marker
+    checksum_key: bytes  # empty without a start marker
 
 
 END_MARKER = encode_frame(EndMarker())
 
-_Frame = LogRecord | SyncMarker | EndMarker
+_Frame = LogRecord | StartMarker | SyncMarker | EndMarker
 _DECODER: "msgpack.Decoder[_Frame]" = msgpack.Decoder(_Frame)
 
 
@@ -70,16 +84,27 @@ def encode_record(record: LogRecord, known_frame: Extent | None = None) -> tuple
     return frame, len(frame.data), 0
 
 
+def bind_frame(frame: Extent, checksum_key: bytes, is_shared: bool = False) -> Extent:
+    """Return `frame` as the segment with `checksum_key` stores it. A shared one is not copied."""
+    if not is_shared:
+        return Extent(apply_checksum_key(frame, checksum_key))
+    data = defer_bytes(partial(apply_checksum_key, frame, checksum_key), len(frame.data))
+    return Extent(data, decoded=frame.decoded or FrameReader([frame]).read_frame(_DECODER))
+
+
 def scan_segment(extents: Sequence[Extent], segment_index: int) -> SegmentScan:
     reader = FrameReader(extents)
     records: list[LogRecord] = []
     max_height = synced_bytes = valid_bytes = 0
-    while (value := reader.read_frame(_DECODER)) is not None:
+    key = b""
+    while (value := reader.read_frame(_DECODER, key)) is not None:
         if isinstance(value, EndMarker):
-            return SegmentScan(records, max_height, synced_bytes, valid_bytes, True, b"")
+            return SegmentScan(records, max_height, synced_bytes, valid_bytes, True, b"", key)
         if isinstance(value, SyncMarker):
             if value.segment_index != segment_index:
                 break
+            if isinstance(value, StartMarker):
+                key = value.derive_checksum_key()
             synced_bytes = reader.offset
         else:
             records.append(value)
@@ -87,4 +112,4 @@ def scan_segment(extents: Sequence[Extent], segment_index: int) -> SegmentScan:
             max_height = max(max_height, value.header.height)
         valid_bytes = reader.offset
     remainder = reader.peek_remainder()
-    return SegmentScan(records, max_height, synced_bytes, valid_bytes, False, remainder)
+    return SegmentScan(records, max_height, synced_bytes, valid_bytes, False, remainder, key)

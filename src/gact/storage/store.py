@@ -19,10 +19,13 @@ from gact.storage.checkpoints import (
     write_initial_checkpoint,
 )
 from gact.storage.files import Directory, Extent, File, StorageError
+from gact.storage.frames import encode_frame
 from gact.storage.genesis import GENESIS_NAME, Genesis, write_genesis
 from gact.storage.recovery import MARKER_NONCE_BYTES, recover_directory
 from gact.storage.segments import (
     END_MARKER,
+    StartMarker,
+    bind_frame,
     encode_marker,
     encode_record,
     format_segment_name,
@@ -69,6 +72,7 @@ class NodeStore:
         "_checkpoint_count",
         "_checkpoint_lock",
         "_checkpoint_segment_index",
+        "_checksum_key",
         "_closed_segments",
         "_counters",
         "_directory",
@@ -89,6 +93,7 @@ class NodeStore:
         "findings",
     )
 
+    _checksum_key: bytes  # of the open segment
     _genesis: Genesis
     _marker: Extent
 
@@ -159,9 +164,11 @@ class NodeStore:
         self._free_bytes = self._segment_bytes - last.valid_bytes
         self._max_height = last.max_height
         self._genesis, self.findings = recovery.genesis, recovery.findings
-        self._marker = encode_marker(self._genesis.marker_nonce, self._segment_index)
+        self._set_checksum_key(last.checksum_key)
         file = self._directory.open_file(format_segment_name(self._segment_index), last.valid_bytes)
         self._file = file
+        if not last.valid_bytes:
+            self._append_start_marker()
         if not 0 < last.synced_bytes == last.valid_bytes:
             self.sync_log()
         self.sync_signing_record()
@@ -177,7 +184,9 @@ class NodeStore:
                 _LOG_FRAMES.store_value(record, encoded)
         frame, size_bytes, height = encoded
         try:
-            self._file.append(frame)
+            self._file.append(
+                bind_frame(frame, self._checksum_key, self._directory.retains_extents)
+            )
         except StorageError as error:
             self._disable_writes(error)
             raise
@@ -201,7 +210,7 @@ class NodeStore:
             if self._free_bytes > 0:
                 file.sync(self._marker)
             else:
-                file.append(END_MARKER)
+                file.append(bind_frame(END_MARKER, self._checksum_key))
                 file.sync()
                 file.close()
                 self._closed_segments.append((self._segment_index, self._max_height))
@@ -292,8 +301,16 @@ class NodeStore:
             self._file = self._directory.reuse_file(spare_name, name)
         self._directory.sync()
         self._segment_index, self._free_bytes, self._max_height = index, self._segment_bytes, 0
-        self._marker = encode_marker(self._genesis.marker_nonce, index)
-        self._file.append(self._marker)
+        self._append_start_marker()
+
+    def _append_start_marker(self) -> None:
+        marker = StartMarker(self._genesis.marker_nonce, self._segment_index)
+        self._set_checksum_key(marker.derive_checksum_key())
+        self._file.append(encode_frame(marker))
+
+    def _set_checksum_key(self, key: bytes) -> None:
+        marker = encode_marker(self._genesis.marker_nonce, self._segment_index)
+        self._checksum_key, self._marker = key, bind_frame(marker, key)
 
     def _disable_writes(self, error: StorageError) -> None:
         file, self._file = self._file, _UnusableFile(str(error))
