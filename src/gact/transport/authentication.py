@@ -10,7 +10,7 @@ from blake3 import blake3
 from gact.crypto.hashing import DIGEST_BYTES, hash_fields
 from gact.transport.packets import Packet, ProtocolError
 
-_PROTOCOL_ID = b"gact\x02"  # the last byte is the version
+_PROTOCOL_ID = b"gact\x03"  # the last byte is the version
 _NONCE_BYTES = 16
 _MAC_BYTES = 16
 _ADDRESS_BYTES = 4
@@ -49,12 +49,16 @@ class Authenticator:
         fields = _FRAME_FIELDS.pack(len(packet.body), packet.is_recorded, packet.digest)
         return self.append_mac(fields)
 
+    def build_heartbeat(self) -> bytes:
+        """Return a frame without a body."""
+        return self.append_mac(bytes(_FRAME_FIELDS.size))
+
     def parse_frame_header(self, received: bytes, max_body_bytes: int) -> FrameHeader:
         self.verify_mac(received)
         header = FrameHeader(*_FRAME_FIELDS.unpack_from(received))
-        if not 0 < header.body_bytes <= max_body_bytes:
+        if header.body_bytes > max_body_bytes:
             raise ProtocolError(
-                f"the frame has {header.body_bytes} bytes; expected 1 to {max_body_bytes}"
+                f"the frame has {header.body_bytes} bytes; expected at most {max_body_bytes}"
             )
         return header
 

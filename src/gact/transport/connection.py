@@ -44,10 +44,11 @@ class ConnectionOwner(Protocol):
 
     def get_pair_key(self, peer: int) -> bytes: ...
     def register_peer(self, connection: "Connection") -> None: ...
-    def reserve_body(self, connection: "Connection", body_bytes: int) -> None: ...
+    def reserve_body(self, connection: "Connection", body_bytes: int) -> bool: ...
     def release_body(self, connection: "Connection") -> None: ...
     def finish_read(self, connection: "Connection") -> None: ...
     def reject_connection(self, connection: "Connection") -> None: ...
+    def drain_connection(self, connection: "Connection") -> None: ...
     def remove_connection(self, connection: "Connection") -> None: ...
 
 
@@ -59,13 +60,16 @@ class Connection(asyncio.BufferedProtocol):
         self.is_inbound = peer == UNKNOWN_PEER
         self.is_closed = False
         self.idle_sweep_count = 0
+        self.silent_sweep_count = 0  # since the first message that no received byte has followed
+        self.has_sent_eof = False
+        self._expects_bytes = self._needs_heartbeat = False
         self.channel: Channel | None = None  # None during the handshake
         self._owner = owner
         self._challenge = b""
         self._queued: list[Packet] = []
         self._queued_bytes = 0
         self._expected_bytes = HELLO_BYTES if self.is_inbound else CHALLENGE_BYTES
-        self._remainder = b""  # the start of a unit of at most SMALL_BODY_BYTES
+        self._remainder = b""  # the start of a unit that has no buffer of its own
         self._header: FrameHeader | None = None  # of the frame whose body is expected
         self._large_body: bytearray | None = None
         self._large_body_offset = 0
@@ -88,15 +92,42 @@ class Connection(asyncio.BufferedProtocol):
                 self._queued.append(packet)
                 self._queued_bytes += get_frame_bytes(packet)
             return
-        stream = self.stream
+        stream, self._expects_bytes = self.stream, True
         if not self.is_open or stream.get_write_buffer_size() > limit_bytes:
             return
-        self.idle_sweep_count = 0
+        self.idle_sweep_count, self._needs_heartbeat = 0, False
         header = self.channel.outgoing.build_frame_header(packet)
         if len(packet.body) <= SMALL_BODY_BYTES:
             stream.write(header + packet.body)
         else:
             stream.writelines((header, packet.body))
+
+    def record_sweep(self) -> None:
+        """Advance the deadlines, and send a heartbeat if the peer's bytes have no reply yet."""
+        is_established = self.channel is not None and self.is_open
+        if is_established and not self.stream.is_reading():  # this member delays the peer's bytes
+            self._needs_heartbeat = True
+        else:
+            self.idle_sweep_count += 1
+            self.silent_sweep_count += self._expects_bytes
+        if self.channel and is_established and self._needs_heartbeat and not self.has_sent_eof:
+            self._needs_heartbeat = False
+            if not self.has_unsent_bytes:
+                self.stream.write(self.channel.outgoing.build_heartbeat())
+
+    def send_eof(self) -> None:
+        self.has_sent_eof, self._expects_bytes = True, False
+        self.idle_sweep_count = self.silent_sweep_count = 0
+        self.stream.write_eof()
+
+    def count_missing_bytes(self) -> int:
+        return self._expected_bytes - self._large_body_offset
+
+    def resume_body(self) -> None:
+        """Receive the body for which `reserve_body` returned False."""
+        if self.is_open:
+            self._allocate_large_body()
+            self.stream.resume_reading()
 
     def abort(self) -> None:
         self.connection_lost(None)
@@ -113,7 +144,9 @@ class Connection(asyncio.BufferedProtocol):
 
     def eof_received(self) -> None:
         # The peer closed an idle connection. It still reads what is already queued here.
-        self._owner.remove_connection(self)
+        self._large_body = None
+        self._owner.release_body(self)
+        self._owner.drain_connection(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_closed = True
@@ -127,6 +160,9 @@ class Connection(asyncio.BufferedProtocol):
         return self._owner.read_buffer[len(self._remainder) :]
 
     def buffer_updated(self, nbytes: int) -> None:
+        self.silent_sweep_count, self._expects_bytes = 0, False
+        if self.channel is not None:
+            self.idle_sweep_count = 0
         try:
             if self._large_body is None:
                 self._parse_read_buffer(len(self._remainder) + nbytes)
@@ -135,6 +171,7 @@ class Connection(asyncio.BufferedProtocol):
         except ProtocolError:
             self._owner.reject_connection(self)
         else:
+            self._needs_heartbeat |= self._header is not None
             self._owner.finish_read(self)
 
     def _parse_read_buffer(self, end: int) -> None:
@@ -144,14 +181,18 @@ class Connection(asyncio.BufferedProtocol):
         while end - offset >= self._expected_bytes and not self.is_closed:
             start, offset = offset, offset + self._expected_bytes
             self._handle_unit(bytes(buffer[start:offset]))
-        if self._expected_bytes <= SMALL_BODY_BYTES:
-            self._remainder = bytes(buffer[offset:end])
-        elif not self.is_closed:
-            self._owner.reserve_body(self, self._expected_bytes)
-            self._remainder = b""
-            self._large_body = bytearray(self._expected_bytes)
-            self._large_body_offset = end - offset
-            memoryview(self._large_body)[: end - offset] = buffer[offset:end]
+        self._remainder = bytes(buffer[offset:end])
+        if self._expected_bytes > SMALL_BODY_BYTES and not self.is_closed:
+            if self._owner.reserve_body(self, self._expected_bytes):
+                self._allocate_large_body()
+            elif self.is_open:
+                self.stream.pause_reading()
+
+    def _allocate_large_body(self) -> None:
+        received, self._remainder = self._remainder, b""
+        self._large_body = bytearray(self._expected_bytes)
+        self._large_body_offset = len(received)
+        self._large_body[: len(received)] = received
 
     def _extend_large_body(self, body: bytearray, received_bytes: int) -> None:
         self._large_body_offset += received_bytes
@@ -165,14 +206,14 @@ class Connection(asyncio.BufferedProtocol):
             self._deliver_body(self._header, unit)
         elif self.channel is not None:
             max_body_bytes = self._owner.max_body_bytes
-            self._header = self.channel.incoming.parse_frame_header(unit, max_body_bytes)
-            self._expected_bytes = self._header.body_bytes
-            self.idle_sweep_count = 0
+            header = self.channel.incoming.parse_frame_header(unit, max_body_bytes)
+            if header.body_bytes:  # otherwise it is a heartbeat
+                self._header, self._expected_bytes = header, header.body_bytes
         else:
             self._complete_handshake(unit)
 
     def _deliver_body(self, header: FrameHeader, body: bytes | bytearray) -> None:
-        self._header = None
+        self._header, self._needs_heartbeat = None, True
         self._expected_bytes = FRAME_HEADER_BYTES
         self._owner.on_packet(self.peer, decode_packet(body, header.digest, header.is_recorded))
 

@@ -11,10 +11,12 @@ from gact.errors import RunError
 from gact.transport.connection import SMALL_BODY_BYTES, Connection
 from gact.transport.membership import ClusterDirectory, Endpoint
 from gact.transport.packets import Packet, ProtocolError, encode_packet
+from gact.transport.reserves import NodeReserve, SessionReserve
 
 SWEEP_INTERVAL_S = 5.0
 HANDSHAKE_SWEEP_COUNT = 2
 IDLE_SWEEP_COUNT = 6
+SILENT_SWEEP_COUNT = 3  # a peer answers received bytes within one sweep, if only by a heartbeat
 RECONNECT_DELAY_S = 0.1
 SPARE_HANDSHAKE_COUNT = 64
 # Bounds TCP's exponential backoff, so that recovery does not grow with the length of an outage.
@@ -83,13 +85,15 @@ class TcpTransport:
         self._shaper = shaper
         self._loop = asyncio.get_running_loop()
         self._max_handshake_count = len(self._membership.public_keys) + SPARE_HANDSHAKE_COUNT
-        self._max_reserved_bytes = 4 * self.max_body_bytes + config.f * (1 << 20)
+        reserve_bytes = 4 * self.max_body_bytes
+        self._node_reserve = NodeReserve(reserve_bytes + (config.f << 20), self.reject_connection)
+        self._session_reserve = SessionReserve(reserve_bytes, self.reject_connection)
         self._pair_keys: dict[int, bytes] = {}
         self._connections: set[Connection] = set()
         self._unauthenticated: dict[Connection, None] = {}  # inbound ones, oldest first
         self._inbound: dict[int, Connection] = {}
         self._routes: dict[int, Connection] = {}  # the newest connection with each peer
-        self._reserved_bytes: dict[Connection, int] = {}
+        self._draining: dict[int, Connection] = {}  # half-closed by either side
         self._written: set[Connection] = set()  # these may have unsent bytes
         self._retry_times: dict[int, float] = {}
         self._connect_tasks: set[asyncio.Task[None]] = set()
@@ -187,17 +191,24 @@ class TcpTransport:
     def _sweep_connections(self) -> None:
         self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
         for connection in list(self._connections):
-            connection.idle_sweep_count += 1
+            connection.record_sweep()
             limit = HANDSHAKE_SWEEP_COUNT if connection.channel is None else IDLE_SWEEP_COUNT
-            if connection.idle_sweep_count <= limit:
-                continue
-            is_routed = self._routes.get(connection.peer) is connection
-            if is_routed and connection.channel is not None and connection.is_open:
-                # A half-close loses no frame that the peer is sending at this moment.
-                del self._routes[connection.peer]
-                connection.stream.write_eof()
-            else:
-                connection.abort()
+            if (
+                connection.idle_sweep_count > limit
+                or connection.silent_sweep_count > SILENT_SWEEP_COUNT
+            ):
+                self._close_connection(connection)
+        self._session_reserve.reject_stalled_senders()
+
+    def _close_connection(self, connection: Connection) -> None:
+        if connection.channel is None or not connection.is_open or connection.has_sent_eof:
+            connection.abort()
+        else:  # a half-close loses no frame that the peer is sending at this moment
+            self.drain_connection(connection)
+            connection.send_eof()
+
+    def _get_reserve(self, connection: Connection) -> NodeReserve | SessionReserve:
+        return self._node_reserve if connection.peer in self._nodes else self._session_reserve
 
     # The methods below implement `ConnectionOwner`.
 
@@ -216,21 +227,15 @@ class TcpTransport:
             self._inbound[connection.peer].abort()
         self._inbound[connection.peer] = self._routes[connection.peer] = connection
 
-    def reserve_body(self, connection: Connection, body_bytes: int) -> None:
-        """Bound the memory of all partly received bodies by closing the sender of the largest."""
-        reserved = self._reserved_bytes
-        reserved[connection] = body_bytes
-        if sum(reserved.values()) > self._max_reserved_bytes:
-            largest = max(reserved, key=reserved.__getitem__)
-            if largest is connection:
-                raise ProtocolError(f"partial frames exceed {self._max_reserved_bytes} bytes")
-            self.reject_connection(largest)
+    def reserve_body(self, connection: Connection, body_bytes: int) -> bool:
+        """Return False if the connection was closed, or must wait for `resume_body`."""
+        return self._get_reserve(connection).reserve_body(connection, body_bytes)
 
     def release_body(self, connection: Connection) -> None:
-        self._reserved_bytes.pop(connection, None)
+        self._get_reserve(connection).release_body(connection)
 
     def finish_read(self, connection: Connection) -> None:
-        if self._paused is not None and connection.is_open:
+        if self._paused is not None and connection.is_open and connection.stream.is_reading():
             connection.stream.pause_reading()
             self._paused.append(connection)
 
@@ -238,11 +243,19 @@ class TcpTransport:
         self.rejected_connection_count += 1
         connection.abort()
 
+    def drain_connection(self, connection: Connection) -> None:
+        """Send no more on a half-closed connection. Each peer keeps only its latest one."""
+        if self._routes.get(connection.peer) is connection:
+            del self._routes[connection.peer]
+        if (earlier := self._draining.get(connection.peer, connection)) is not connection:
+            earlier.abort()
+        self._draining[connection.peer] = connection
+
     def remove_connection(self, connection: Connection) -> None:
         self._connections.discard(connection)
         self._written.discard(connection)
         self._unauthenticated.pop(connection, None)
         self.release_body(connection)
-        for connections_by_peer in (self._inbound, self._routes):
+        for connections_by_peer in (self._inbound, self._routes, self._draining):
             if connections_by_peer.get(connection.peer) is connection:
                 del connections_by_peer[connection.peer]

@@ -1,0 +1,139 @@
+"""Sessions cannot take the memory that nodes need, and no connection hangs or leaks."""
+
+import asyncio
+
+import pytest
+
+from gact.core.config import ClusterConfig
+from gact.transport import tcp
+from gact.transport.authentication import FRAME_HEADER_BYTES
+from gact.transport.membership import Endpoint, create_cluster_directory
+from tests.transport.support import (
+    Member,
+    RawPeer,
+    build_message,
+    run_in_event_loop,
+    start_node,
+    wait_until,
+)
+from tests.transport.test_invalid_peers import build_header
+
+SESSIONS = range(8, 68)
+
+
+@pytest.fixture
+def directory(tmp_path, listeners, monkeypatch):
+    monkeypatch.setattr(tcp, "SWEEP_INTERVAL_S", 3600)  # the tests call each sweep
+    config = ClusterConfig(
+        cluster_id=bytes(32), seed=1, node_count=8, f=0, session_count=60, max_block_bytes=1 << 20
+    )
+    endpoints = [Endpoint(*listener.getsockname()) for listener in listeners]
+    return create_cluster_directory(tmp_path / "cluster", config, endpoints)
+
+
+async def send_partial_frame(directory, node, address, build_bytes):
+    peer = await RawPeer.connect(directory, address)
+    await wait_until(lambda: address in node._inbound)
+    connection, peer.frame = node._inbound[address], build_bytes(peer)
+    peer.writer.write(peer.frame[:1000])
+    await wait_until(lambda: connection._header is not None)
+    return peer
+
+
+@run_in_event_loop
+async def test_concurrent_requests_displace_no_frame(directory, listeners):
+    node = await start_node(directory, listeners, 0)
+    messages = {1: build_message(1, 2 << 20)}
+    messages |= {address: build_message(address, 1 << 20) for address in SESSIONS}
+    peers = [
+        await send_partial_frame(directory, node, address, lambda p, m=message: p.build_frame(m))
+        for address, message in messages.items()
+    ]
+    assert node.rejected_connection_count == 0
+    bodies = [node._inbound[address]._large_body or b"" for address in SESSIONS]
+    assert sum(map(len, bodies)) <= 4 * node.max_body_bytes < len(SESSIONS) << 20
+    node.pause_reading()
+    for peer in peers:
+        peer.writer.write(peer.frame[1000:])
+    await asyncio.sleep(0.05)
+    node.resume_reading()
+    assert dict([await node.received.get() for _ in peers]) == messages
+
+
+@run_in_event_loop
+async def test_stalled_sessions_do_not_keep_their_reserve(directory, listeners):
+    node, message = await start_node(directory, listeners, 0), build_message(1, 1 << 20)
+    peers = [
+        await send_partial_frame(
+            directory, node, address, lambda peer: build_header(peer, node.max_body_bytes)
+        )
+        for address in SESSIONS[:4]
+    ]
+    peers.append(await send_partial_frame(directory, node, 20, lambda p: p.build_frame(message)))
+    peers[-1].writer.write(peers[-1].frame[1000:])
+    node._sweep_connections()
+    node._sweep_connections()
+    assert await node.received.get() == (20, message)
+    assert node.rejected_connection_count == 1
+
+
+@run_in_event_loop
+async def test_connection_that_delivers_nothing_is_replaced(directory, listeners):
+    node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
+    sender.send(0, build_message(0))
+    await node.received.get()
+    node._inbound[1].stream.pause_reading()  # the kernel still acknowledges, as a proxy does
+    for _ in range(4):
+        sender.send(0, build_message(1))
+        sender._sweep_connections()
+    assert 0 not in sender._routes
+    sender.send(0, build_message(2))
+    assert await node.received.get() == (1, build_message(2))
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+@run_in_event_loop
+async def test_connection_to_a_receiver_that_never_replies_is_kept(directory, listeners, is_paused):
+    node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
+    connection = sender.connect_peer(0)
+    await wait_until(lambda: 1 in node._inbound)
+    if is_paused:
+        node.pause_reading()
+    for index in range(20):
+        sender.send(0, build_message(index))
+        if not (is_paused and index):
+            await node.received.get()
+        sender._sweep_connections()
+        node._sweep_connections()
+        await wait_until(lambda: connection.idle_sweep_count == 0)
+    assert sender.connect_peer(0) is connection
+
+
+@run_in_event_loop
+async def test_frame_may_take_longer_than_the_idle_limit(directory, listeners):
+    node, message = await start_node(directory, listeners, 0), build_message(1, 30_000)
+    peer = await send_partial_frame(directory, node, 1, lambda peer: peer.build_frame(message))
+    connection = node._inbound[1]
+    for offset in range(1000, len(peer.frame), 1000):
+        node._sweep_connections()
+        await peer.reader.readexactly(FRAME_HEADER_BYTES)
+        peer.writer.write(peer.frame[offset : offset + 1000])
+        await wait_until(lambda: connection.idle_sweep_count == 0)
+    assert await node.received.get() == (1, message)
+
+
+@run_in_event_loop
+async def test_member_keeps_at_most_one_half_closed_connection(directory, listeners):
+    node, connections, peers = await start_node(directory, listeners, 0), [], []
+    for _ in range(5):
+        peers.append(await RawPeer.connect(directory, 8))
+        await wait_until(lambda: 8 in node._routes)
+        connections.append(node._routes[8])
+        for index in range(16):
+            node.send(8, build_message(index, 1 << 20))
+        peers[-1].writer.write_eof()
+        await wait_until(lambda: 8 not in node._routes)
+    assert [connection.is_closed for connection in connections] == [True] * 4 + [False]
+    for _ in range(tcp.IDLE_SWEEP_COUNT + 1):
+        node._sweep_connections()
+    assert connections[-1].is_closed
