@@ -198,3 +198,15 @@ async def test_timer_fires_and_a_message_to_the_node_itself_is_an_input(tmp_path
     await wait_until(lambda: node.handle_message.call_count == 2)
     assert node.handle_message.call_args.args[1:] == (0, VOTE)
     assert process.list_sent_messages() == []
+
+
+@pytest.mark.parametrize(
+    "effect", [SaveCheckpoint("checkpoint", "safety", sync=False), SaveCounters(())]
+)
+@run_in_event_loop
+async def test_thread_that_cannot_start_stops_the_node(tmp_path, monkeypatch, effect):
+    process = ScriptedProcess(tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="no thread"):
+        patch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("no thread")))
+        process.deliver_event([effect])
+        await asyncio.wait_for(process.driver.stopped, 5)

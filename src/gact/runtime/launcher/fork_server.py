@@ -10,7 +10,9 @@ import mmap
 import os
 import signal
 import socket
+import struct
 import sys
+import time
 import traceback
 from collections.abc import Callable
 from contextlib import suppress
@@ -37,7 +39,13 @@ from gact.system import read_last_line
 WaitForStart = Callable[[], int]
 JobRunner = Callable[[WaitForStart], None]
 
+_TIME_ZERO = struct.Struct("qq")  # the Unix time, and the wall clock's offset at the release
+_MIN_CLOCK_STEP_NS = 1_000_000_000  # above the time between the readings of two clocks
 _PR_SET_PDEATHSIG = 1
+
+
+def _get_clock_offset_ns() -> int:
+    return time.time_ns() - time.monotonic_ns()
 
 
 class ForkServer:
@@ -52,7 +60,7 @@ class ForkServer:
         # Children read the pipe until it closes, and then find time zero in the shared memory.
         self._release_reader, release_descriptor = os.pipe()
         self._release_writer = os.fdopen(release_descriptor, "wb")
-        self._time_zero = mmap.mmap(-1, 8)
+        self._time_zero = mmap.mmap(-1, _TIME_ZERO.size)
 
     def serve_requests(self) -> None:
         try:
@@ -106,8 +114,14 @@ class ForkServer:
                     elif request.signal_number == signal.SIGSTOP:
                         os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
             case Release():
-                self._time_zero[:] = request.time_zero_ns.to_bytes(8)
+                self._time_zero[:] = _TIME_ZERO.pack(request.time_zero_ns, _get_clock_offset_ns())
                 self._release_writer.close()
+
+    def _read_time_zero_ns(self) -> int:
+        """Return time zero on the current wall clock, which may have been set since the release."""
+        time_zero_ns, offset_ns = _TIME_ZERO.unpack(self._time_zero)
+        step_ns = _get_clock_offset_ns() - offset_ns
+        return int(time_zero_ns + (step_ns if abs(step_ns) >= _MIN_CLOCK_STEP_NS else 0))
 
     def _reap_child(self, pid: int, options: int) -> bool:
         pid, wait_status, usage = os.wait4(pid, options)
@@ -129,7 +143,7 @@ class ForkServer:
         def wait_for_start() -> int:
             self._ready_writer.send(request.name.encode())
             os.read(self._release_reader, 1)
-            return int.from_bytes(self._time_zero[:])
+            return self._read_time_zero_ns()
 
         status = 1
         try:

@@ -116,13 +116,22 @@ class NodeDisk:
             sync_files()  # saves two thread switches
             self._loop.call_soon(on_done)
         else:
-            self._last_sync = self._sync_thread.submit(self._run_job, sync_files, on_done)
+            self._last_sync = self._submit_job(self._sync_thread, sync_files, on_done)
 
     def close(self) -> None:
         """Wait for the running jobs, and cancel a waiting checkpoint."""
         self._waiting_checkpoint, self._is_closed = None, True
         self._sync_thread.shutdown()
         self._checkpoint_thread.shutdown()
+
+    def _submit_job(
+        self, thread: ThreadPoolExecutor, job: Callable[[], None], on_done: Callable[[], object]
+    ) -> Future[None]:
+        try:
+            return thread.submit(self._run_job, job, on_done)
+        except RuntimeError as error:  # the event loop would log it and keep the node running
+            self._on_error(StorageError(f"node {self._node_id} cannot write to its disk: {error}"))
+            return Future()
 
     def _run_job(self, job: Callable[[], None], on_done: Callable[[], object]) -> None:
         try:
@@ -134,8 +143,8 @@ class NodeDisk:
 
     def _sync_counters(self) -> None:
         if not self._is_closed:
-            self._last_sync = self._sync_thread.submit(
-                self._run_job, self._store.sync_signing_record, lambda: None
+            self._last_sync = self._submit_job(
+                self._sync_thread, self._store.sync_signing_record, lambda: None
             )
 
     def _record_sync(self, on_synced: Callable[[], None]) -> None:
@@ -151,7 +160,7 @@ class NodeDisk:
     def _start_checkpoint(self) -> None:
         job, self._waiting_checkpoint = self._waiting_checkpoint, None
         if job is not None:
-            self._checkpoint_thread.submit(self._run_job, job, self._finish_checkpoint)
+            self._submit_job(self._checkpoint_thread, job, self._finish_checkpoint)
 
     def _finish_checkpoint(self) -> None:
         self._is_checkpoint_scheduled = False

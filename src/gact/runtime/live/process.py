@@ -94,7 +94,7 @@ async def _serve_node(
             print(f"node {node_id}: {finding}", file=sys.stderr)
         if launch.is_first_start and directory.config.preload:
             shared.validator.genesis.state.prepare_table()
-        clock = Clock(wait_for_start())
+        clock = create_clock(launch, wait_for_start())
         faults = FaultTracker(spec, directory.path)
         disk = NodeDisk(
             node_id,
@@ -140,6 +140,12 @@ async def _serve_node(
         stack.callback(asyncio.create_task(trim_heap_after_growth(node_id % 32 / 32)).cancel)
         await transport.accept_connections(listener)
         await driver.stopped
+
+
+def create_clock(launch: NodeLaunch, time_zero_ns: int) -> Clock:
+    """A standing cluster's time zero is in the future only if the wall clock has been set back."""
+    is_standing = launch.run_directory is None
+    return Clock(min(time_zero_ns, time.time_ns()) if is_standing else time_zero_ns)
 
 
 def _predict_next_leader(schedule: LeaderSchedule, vote: Vote) -> int:
