@@ -257,8 +257,15 @@ def test_another_run_is_refused_as_a_replicate(directory, runs, source, path, ke
         write_verdict(directory)
 
 
-def test_advice_that_never_changed_a_parameter_did_no_harm(directory):
-    spec = build_experiment(TABLES | {"advisor": {"kind": "out-of-bounds"}})
+@pytest.mark.parametrize("kind", ["out-of-bounds", "silent"])
+def test_difference_needs_pairs_although_no_parameter_changed(directory, kind):
+    spec = build_experiment(TABLES | {"advisor": {"kind": kind}})
+    simulate_hidden_fault(directory / "advised", STALL, spec)
+    assert request_pairs(directory).needed_count == 2
+
+
+def test_difference_without_an_advisor_is_no_harm(directory):
+    spec = build_experiment(TABLES | {"advisor": {"kind": "none"}})
     simulate_hidden_fault(directory / "advised", STALL, spec)
     assert request_pairs(directory) is None
     verdict = write_verdict(directory)

@@ -34,8 +34,8 @@ def iterate_differences(
     mean = material.get(("latency_mean_ms", None, None))
     suspect_indexes = {index for index, pair in enumerate(pairs) if is_advice_suspect(pair[0])}
     common_result: DifferenceResult | None = None
-    is_traced = advised.promises["trace"].status == "pass"
-    if is_traced and not any(advised.advice.effect_counts.values()):
+    # No list of an advisor's effects is complete: even rejected hints use a node's time.
+    if advised.manifest.spec.advisor.kind == "none":
         common_result = "not_attributed"
     elif mean and mean.advised >= CERTAIN_RATIO * mean.control and 0 in suspect_indexes:
         common_result = "settled"

@@ -28,7 +28,7 @@ DifferenceResult = Literal[
     "rare",  # they do not, but one value under suspect advice is far beyond every control
     "settled",  # suspect advice, and a mean latency so high that no pair is needed
     "cleared",
-    "not_attributed",  # the advice never moved a parameter from its baseline
+    "not_attributed",  # there is no advisor; in 0.2.0, also if `effect_counts` were all 0
     "outlier",  # an advised value is too far beyond every control to be cleared
     "undecided",
 ]
