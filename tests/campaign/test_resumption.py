@@ -6,8 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 import gact
+from gact.campaign.jobs import JobFailure
+from gact.campaign.plan import write_plan
+from gact.campaign.progress import CampaignProgress
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.scheduling.supervisor import CampaignObserver
+from gact.campaign.summary import write_results
 from gact.evidence.documents import write_document
 from gact.experiment.recheck import recheck_experiment
 from gact.report.page import write_report
@@ -139,3 +143,75 @@ def test_verdict_of_another_run_is_an_error_row(finished_campaign, tmp_path):
     assert "was computed from another run" in error
     path.unlink()
     assert gact.run_campaign(plan, output, 2) == summary
+
+
+@pytest.fixture
+def output(finished_campaign, tmp_path):
+    return shutil.copytree(finished_campaign[1], tmp_path / "output", symlinks=True)
+
+
+@pytest.mark.parametrize(("command", "exit_status"), [("check", 3), ("replay", 0)])
+def test_verdict_that_needs_pairs_is_not_stored(finished_campaign, output, command, exit_status):
+    plan, _, summary = finished_campaign
+    (output / FIRST / "verdict.json").unlink()
+    shutil.rmtree(output / FIRST / "replicates")
+    run_gact(command, output / FIRST, exit_status=exit_status)
+    assert not (output / FIRST / "verdict.json").exists()
+    assert gact.run_campaign(plan, output, 2) == summary
+
+
+def test_copy_without_links_keeps_its_runs_and_regains_its_links(finished_campaign, output):
+    plan, _, summary = finished_campaign
+    targets = {path: path.resolve() for path in output.rglob("*") if path.is_symlink()}
+    for link in targets:
+        link.unlink()
+    run = targets[output / FIRST / "replicates/1-advised"]
+    unused, foreign = (shutil.copytree(run, run.with_name(x)) for x in ("0000-first-99", "own-1"))
+    assert gact.run_campaign(plan, output) == summary
+    assert {link: link.resolve(strict=True) for link in targets} == targets
+    assert (unused.exists(), foreign.exists()) == (False, True)
+
+
+def test_nothing_is_deleted_behind_a_linked_directory(finished_campaign, output, tmp_path):
+    (output / "replicates").symlink_to((output / "replicates").rename(tmp_path / "disk"))
+    (tmp_path / "disk/measurements").mkdir()
+    shutil.copytree(output / FIRST / "advised", tmp_path / "disk/0000-first-99")
+    expected = set((tmp_path / "disk").iterdir())
+    gact.run_campaign(finished_campaign[0], output)
+    assert set((tmp_path / "disk").iterdir()) == expected
+
+
+@pytest.mark.parametrize("name", ["trace/nodes.trace", "manifest.json"])
+def test_rebuilt_control_still_matches_finished_verdicts(finished_campaign, output, name):
+    plan, _, summary = finished_campaign
+    (output / "experiments/0001-second/verdict.json").unlink()
+    os.truncate(output / FIRST / "control" / name, 40)
+    assert gact.run_campaign(plan, output, 2) == summary
+    assert recheck_experiment(output / FIRST).verdict == read_verdict(output / FIRST)
+
+
+@pytest.fixture
+def uncontrolled_plan(tmp_path):
+    """Run a campaign without controls in `tmp_path / "output"`, and return its full plan."""
+    plan = gact.load_campaign(write_campaign(tmp_path))
+    gact.run_campaign(replace(plan, has_controls=False), tmp_path / "output", 2)
+    return plan
+
+
+def test_adding_controls_repeats_no_run_whose_trace_was_deleted(uncontrolled_plan, tmp_path):
+    output = tmp_path / "output"
+    expected = gact.load_results(output)["advised_wall_s"]
+    for path in output.glob("experiments/*/advised/trace"):
+        shutil.rmtree(path)
+    assert gact.run_campaign(uncontrolled_plan, output, 2).liveness["unharmed"] == 2
+    assert gact.load_results(output)["advised_wall_s"].equals(expected)
+    assert not list(output.glob("experiments/*/advised/trace"))
+
+
+def test_experiment_is_unfinished_until_its_control_is_added(uncontrolled_plan, tmp_path):
+    write_plan(output := tmp_path / "output", uncontrolled_plan)
+    failures = {f"{uncontrolled_plan.experiments[0].id}.verdict": JobFailure("killed")}
+    write_document(output / "progress.json", CampaignProgress(failures=failures))
+    summary = write_results(output)
+    assert (summary.failed_count, summary.pending_count, summary.exit_status) == (1, 1, 3)
+    assert "killed" in write_report(output).read_text()

@@ -221,3 +221,17 @@ def test_interrupted_replicate_is_repeated_and_gives_the_same_verdict(directory)
     )
     assert steps == {"checking", "replicate pair 1 of at most 8: control run"}
     assert verdict.harms == harms
+
+
+@pytest.mark.parametrize("missing_runs", [["replicates"], ["replicates", "control"]])
+def test_check_of_an_interrupted_run_does_not_prevent_its_resumption(
+    recorded_experiment, directory, missing_runs
+):
+    (directory / "verdict.json").unlink()
+    for name in missing_runs:
+        shutil.rmtree(directory / name)
+    (directory / "replicates/2026").mkdir(parents=True)
+    recheck_experiment(directory)
+    spec = gact.load_experiment(recorded_experiment.with_name("harmful.toml"))
+    assert gact.run_experiment(spec, directory, "sim").liveness == "harmed"
+    assert (directory / "replicates/2026").exists()

@@ -22,7 +22,7 @@ class ExperimentOutcome(Struct, frozen=True):
     experiment: PlannedExperiment
     directory: Path
     status: OutcomeStatus  # "failed": it could not be completed
-    verdict: Verdict | None = None
+    verdict: Verdict | None = None  # unless "finished", one that still lacks its control
     error: str | None = None
 
 
@@ -37,7 +37,9 @@ def read_outcomes(directory: Path) -> OutcomeSet:
     if is_campaign_directory(directory):
         plan = read_plan(directory)
         failures = read_progress(directory).failures
-        outcomes = [_read_outcome(directory, item, failures) for item in plan.experiments]
+        outcomes = [
+            _read_outcome(directory, item, failures, plan.has_controls) for item in plan.experiments
+        ]
         return OutcomeSet(plan.name, True, outcomes)
     if not (directory / VERDICT_FILE).exists():
         raise InputError(
@@ -58,11 +60,15 @@ def read_outcomes(directory: Path) -> OutcomeSet:
 
 
 def _read_outcome(
-    campaign_directory: Path, experiment: PlannedExperiment, failures: dict[str, JobFailure]
+    campaign_directory: Path,
+    experiment: PlannedExperiment,
+    failures: dict[str, JobFailure],
+    expects_control: bool,
 ) -> ExperimentOutcome:
     directory = campaign_directory / EXPERIMENTS_DIRECTORY / experiment.id
     if experiment.spec is None:
         return ExperimentOutcome(experiment, directory, "invalid", error=experiment.error)
+    verdict = None
     if (directory / VERDICT_FILE).exists():
         try:
             verdict = read_verdict(directory)
@@ -74,11 +80,12 @@ def _read_outcome(
                 f"{directory / VERDICT_FILE} was computed from another run; delete it and resume"
             )
             return ExperimentOutcome(experiment, directory, "failed", error=message)
-        return ExperimentOutcome(experiment, directory, "finished", verdict)
+        if verdict.is_complete(expects_control):
+            return ExperimentOutcome(experiment, directory, "finished", verdict)
     if failure := failures.get(get_verdict_job_id(experiment)):
         status: OutcomeStatus = "invalid" if failure.is_bad_input else "failed"
-        return ExperimentOutcome(experiment, directory, status, error=failure.message)
-    return ExperimentOutcome(experiment, directory, "pending")
+        return ExperimentOutcome(experiment, directory, status, verdict, failure.message)
+    return ExperimentOutcome(experiment, directory, "pending", verdict)
 
 
 def _is_from_another_run(verdict: Verdict, directory: Path) -> bool:

@@ -8,9 +8,11 @@ from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan, refresh_digests
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
+from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.evidence.manifest import read_replay_result
 from gact.experiment.integrity import list_mismatches
 from gact.verdict.experiment import read_verdict
+from gact.verdict.results import Verdict
 from gact.verdict.timeseries import has_intact_series
 
 
@@ -66,16 +68,27 @@ def _describe_file_change(
 
 
 def is_job_finished(job: Job, campaign_directory: Path) -> bool:
-    """A job whose outputs are damaged is not finished."""
+    """A job whose outputs are damaged is not finished, except an advised run with a verdict.
+
+    Repeating that run could replace a failed promise with a pass.
+    """
     directory = campaign_directory / job.directory
     if job.kind != "verdict":
-        has_result = job.kind == "run" or read_replay_result(directory) is not None
-        return has_result and not list_run_mismatches(directory)
+        if list_run_mismatches(directory):
+            return directory.name == ADVISED_DIRECTORY and bool(_find_verdict(directory.parent))
+        return job.kind == "run" or read_replay_result(directory) is not None
+    verdict = _find_verdict(directory)
+    if verdict is None or not verdict.is_complete(job.control_directory is not None):
+        return False
+    lacks_replay = job.replay_id and verdict.promises["replay"].status == "not_checked"
+    if has_intact_series(directory) and not lacks_replay:
+        return True
+    # Without its evidence, the verdict is kept although neither can be rebuilt.
+    return any(list_mismatches(directory, verdict).values())
+
+
+def _find_verdict(directory: Path) -> Verdict | None:
     try:
-        verdict = read_verdict(directory)
+        return read_verdict(directory)
     except GactError:
-        return False
-    if job.control_directory is not None and verdict.control is None:
-        return False
-    # Without its evidence, the verdict is kept although its time series cannot be rebuilt.
-    return has_intact_series(directory) or any(list_mismatches(directory, verdict).values())
+        return None

@@ -12,21 +12,21 @@ from gact.campaign.advisors import prepare_advisors
 from gact.campaign.backends.backend import Backend, LocalBackend
 from gact.campaign.jobs import Job
 from gact.campaign.layout import (
-    DAMAGED_INFIX,
-    EXPERIMENTS_DIRECTORY,
     LOGS_DIRECTORY,
     MISMATCH_SUFFIX,
     PLAN_BACKUP_FILE,
     PLAN_FILE,
     STAGING_DIRECTORY,
+    is_campaign_directory,
 )
+from gact.campaign.outcomes import read_outcomes
 from gact.campaign.plan import CampaignPlan, refresh_digests, write_plan
 from gact.campaign.resumption import create_copier, list_remaining_jobs
+from gact.campaign.run_links import SharedRuns
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.campaign.summary import CampaignSummary, write_results
 from gact.errors import EvidenceError
-from gact.evidence.layout import REPLICATES_DIRECTORY
 from gact.evidence.source import store_source
 from gact.experiment.output import lock_output_directory
 from gact.runtime.ray_connection import connect_to_ray
@@ -50,6 +50,9 @@ def run_campaign(
     with lock_output_directory(directory, marker_file):
         copier = create_copier(plan, directory)
         plan = refresh_digests(plan, copier, directory)
+        if is_campaign_directory(directory):
+            with suppress(OSError):  # the file system may not support symbolic links
+                SharedRuns(directory, read_outcomes(directory).outcomes).restore_links()
         jobs = list_remaining_jobs(plan, directory)
         with ExitStack() as resources:
             resources.callback(shutil.rmtree, directory / STAGING_DIRECTORY, ignore_errors=True)
@@ -74,8 +77,7 @@ def run_campaign(
                     write_results(directory)
                 raise
         summary = write_results(directory)
-        if not (summary.failed_count or summary.pending_count):
-            _delete_unused_pairs(directory)
+        SharedRuns(directory, read_outcomes(directory).outcomes).delete_unused_pairs()
         for path in sorted(directory.glob(f"{LOGS_DIRECTORY}/*{MISMATCH_SUFFIX}")):
             raise EvidenceError(
                 f"{path}: {path.read_text().strip()}; expected equal digests. A host may be "
@@ -88,15 +90,6 @@ def _attach_function(job: Job, store_fragment: Callable[..., object] | None) -> 
     if job.kind != "verdict" or store_fragment is None:
         return job
     return replace(job, function=partial(store_fragment, spec=job.spec))
-
-
-def _delete_unused_pairs(directory: Path) -> None:
-    """Idle cores ran them in case a verdict needed them."""
-    links = directory.glob(f"{EXPERIMENTS_DIRECTORY}/*/{REPLICATES_DIRECTORY}/*")
-    used_names = {link.resolve().name for link in links}
-    for path in directory.glob(f"{REPLICATES_DIRECTORY}/*"):
-        if path.name not in used_names and DAMAGED_INFIX not in path.name:
-            shutil.rmtree(path, ignore_errors=True)
 
 
 def create_backend(code_digest: str, directory: Path, ray_address: str | None) -> Backend:

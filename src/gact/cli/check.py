@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from gact.cli.options import ExperimentArgument
-from gact.errors import InputError
+from gact.errors import InputError, RunError
 from gact.report.formatting import escape_controls
 from gact.spec.verdict import VerdictSpec
 
@@ -39,6 +39,8 @@ def check_experiment(
     # Under other thresholds, such as another progress deadline, only the printed verdict counts.
     if (recheck.verdict if assignments else recheck).has_failed_promise:
         raise typer.Exit(1)
+    if not recheck.is_finished:
+        raise typer.Exit(RunError.exit_status)
 
 
 def _build_thresholds(directory: Path, assignments: list[str]) -> VerdictSpec:

@@ -1,7 +1,7 @@
 """Checks a finished experiment again, without ever weakening its stored verdict."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from itertools import count
 from pathlib import Path
 
@@ -18,14 +18,15 @@ from gact.evidence.layout import (
     REPLICATES_DIRECTORY,
     VERDICT_FILE,
 )
-from gact.evidence.manifest import ReplayResult, read_manifest
+from gact.evidence.manifest import ReplayResult, get_versions, read_manifest
 from gact.experiment.integrity import list_mismatches
 from gact.spec.verdict import VerdictSpec
 from gact.system import suppress_read_only
+from gact.verdict.assessment import Assessment
 from gact.verdict.document import build_verdict
-from gact.verdict.experiment import assess_directory, read_verdict, write_verdict
+from gact.verdict.experiment import assess_directory, read_verdict, store_assessment
 from gact.verdict.results import DIMENSIONS, Verdict
-from gact.verdict.summary import ArmSummary, compute_summary
+from gact.verdict.summary import ArmSummary, compute_summary, load_summary
 
 _PROMISE_FIELDS = {ADVISED_DIRECTORY: "promises", CONTROL_DIRECTORY: "control_promises"}
 # Every version derives the same values of these metrics from the same evidence.
@@ -36,6 +37,7 @@ class Recheck(Struct, frozen=True):
     verdict: Verdict
     stored: Verdict | None  # the verdict before this check
     notes: list[str]
+    is_finished: bool = True
 
     @property
     def has_failed_promise(self) -> bool:
@@ -59,9 +61,11 @@ def read_stored_verdict(directory: Path) -> tuple[Verdict | None, list[str]]:
         return None, [f"{error}; the verdict is recomputed from the evidence"]
 
 
-def require_intact_evidence(directory: Path, stored: Verdict | None) -> None:
-    mismatches = list_mismatches(directory, stored)
-    _reject_mismatches([message for messages in mismatches.values() for message in messages])
+def require_intact_evidence(
+    directory: Path, stored: Verdict | None, ignored_runs: Container[str] = ()
+) -> None:
+    runs = list_mismatches(directory, stored).items()
+    _reject_mismatches([text for name, texts in runs if name not in ignored_runs for text in texts])
 
 
 def recheck_experiment(
@@ -91,6 +95,12 @@ def recheck_experiment(
         verdict = _keep_replay_results(stored, verdict)
     if thresholds is not None:
         return Recheck(verdict, stored, notes)
+    if _is_unfinished(assessment, stored):
+        note = (
+            "the experiment still needs replicate pairs, so this verdict is not stored; "
+            "repeat the `gact run` or `gact campaign` command to finish it"
+        )
+        return Recheck(verdict, stored, [*notes, note], is_finished=False)
     reasons = _list_reasons_to_keep(stored, verdict) if stored else []
     if reasons:
         notes.append(f"{VERDICT_FILE} is unchanged, because {'; '.join(reasons)}")
@@ -112,18 +122,32 @@ def store_replay_results(
 ) -> None:
     """Change only the `replay` promises of `stored`. `results` is by run directory name."""
     with suppress_read_only(directory):
-        verdict = stored or write_verdict(directory)
+        if (verdict := stored) is None:
+            assessment = assess_directory(directory, load_summary)
+            if _is_unfinished(assessment, None):
+                return  # the final verdict reads the results from the run directories
+            verdict = store_assessment(directory, assessment)
         for arm in results.keys() & _PROMISE_FIELDS.keys():
             findings, field = Findings(), _PROMISE_FIELDS[arm]
             findings.checked_count = results[arm].checked_count
             if difference := results[arm].difference:
                 findings.add_violation(difference)
-            if (promises := getattr(verdict, field))["replay"].status != "fail":
+            promises = getattr(verdict, field)  # empty while the control is being added
+            if promises and promises["replay"].status != "fail":
                 verdict = replace(
                     verdict, **{field: promises | {"replay": findings.build_result()}}
                 )
         if verdict != stored:
             write_document(directory / VERDICT_FILE, verdict)
+
+
+def _is_unfinished(assessment: Assessment, stored: Verdict | None) -> bool:
+    """Whether a resumption would add pairs. The runs of other code cannot be resumed."""
+    return (
+        assessment.pair_request is not None
+        and not (stored and stored.is_complete(expects_control=True))
+        and assessment.advised.manifest.versions.code_digest == get_versions().code_digest
+    )
 
 
 def _names_control(directory: Path) -> bool:

@@ -2,23 +2,24 @@
 
 import shutil
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import get_args
 
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import create_run_copier
-from gact.errors import EvidenceError, InputError
+from gact.errors import EvidenceError, GactError, InputError
 from gact.evidence.documents import Document, read_document, write_document
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     CONTROL_DIRECTORY,
     MANIFEST_FILE,
-    REPLICATES_DIRECTORY,
     VERDICT_FILE,
+    get_pair_paths,
 )
 from gact.evidence.manifest import get_versions
 from gact.evidence.source import store_source
@@ -28,7 +29,7 @@ from gact.experiment.output import lock_output_directory, write_spec_file
 from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.schema import validate_table
-from gact.verdict.experiment import request_pairs, write_verdict
+from gact.verdict.experiment import read_verdict, request_pairs, write_verdict
 from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import Verdict
 from gact.verdict.summary import load_summary
@@ -78,7 +79,7 @@ def run_experiment(
     )
     report_progress = report_progress or (lambda fraction, step: None)
     with lock_output_directory(directory, IDENTITY_FILE):
-        _prepare_directory(directory, identity)
+        _prepare_directory(directory, identity, control)
         spec = replace(spec, advisor=copier.copy_files(spec.advisor, directory))
         write_spec_file(directory, spec)
         store_source(directory)
@@ -131,15 +132,25 @@ def _execute_arms(
             execute_run(runs[path], path, runtime, report_step, ray_address)
 
 
-def _prepare_directory(directory: Path, identity: ExperimentIdentity) -> None:
+def _prepare_directory(
+    directory: Path, identity: ExperimentIdentity, expects_control: bool
+) -> None:
     """Refuse a directory with other results, and delete the runs that did not finish."""
     runs = [directory / name for name in (ADVISED_DIRECTORY, CONTROL_DIRECTORY)]
-    runs += directory.glob(f"{REPLICATES_DIRECTORY}/*")
+    for index in count(1):  # other names in the directory of the pairs are the user's
+        pair = [directory / path for path in get_pair_paths(index)]
+        if not any(map(Path.exists, pair)):
+            break
+        runs += pair
     finished_runs = [run for run in runs if (run / MANIFEST_FILE).exists()]
     identity_path = directory / IDENTITY_FILE
     previous = read_document(identity_path, ExperimentIdentity) if identity_path.exists() else None
     has_advised_run = directory / ADVISED_DIRECTORY in finished_runs
-    if (directory / VERDICT_FILE).exists() or (has_advised_run and previous != identity):
+    has_results = (directory / VERDICT_FILE).exists()
+    if has_results and has_advised_run:
+        with suppress(GactError):  # `gact check` may have stored it before the control started
+            has_results = read_verdict(directory).is_complete(expects_control)
+    if has_results or (has_advised_run and previous != identity):
         raise InputError(
             f"{directory}: the output directory already holds results; "
             "expected a new or empty directory"

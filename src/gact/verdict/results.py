@@ -131,6 +131,10 @@ class Verdict(SealedDocument, kw_only=True):
     def has_failed_promise(self) -> bool:
         return bool(self.list_failed_promises())
 
+    def is_complete(self, expects_control: bool) -> bool:
+        """Whether its experiment is finished. A verdict that still needs pairs is not stored."""
+        return self.control is not None or not expects_control
+
     def list_failed_promises(self) -> list[str]:
         results = (*self.promises.items(), *self.control_promises.items())
         return list(dict.fromkeys(name for name, result in results if result.status == "fail"))

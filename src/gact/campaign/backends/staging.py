@@ -2,15 +2,23 @@
 
 import shutil
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
 from uuid import uuid4
+
+from msgspec import DecodeError
+from zstandard import ZstdError
 
 from gact.campaign.backends.archives import Entry, unpack_entries
 from gact.campaign.jobs import Job
 from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
 from gact.durable_files import sync_path
-from gact.evidence.layout import REPLICATES_DIRECTORY, VERDICT_FILE
+from gact.errors import GactError
+from gact.evidence.documents import write_document
+from gact.evidence.layout import ARM_SUMMARY_FILE, MANIFEST_FILE, REPLICATES_DIRECTORY, VERDICT_FILE
+from gact.evidence.manifest import read_manifest
+from gact.verdict.summary import read_summary
 
 
 def create_staging_path(campaign_directory: Path) -> Path:
@@ -23,12 +31,25 @@ def publish_directory(job: Job, source: Path, campaign_directory: Path) -> None:
     destination = campaign_directory / job.directory
     destination.parent.mkdir(parents=True, exist_ok=True)
     if destination.is_dir():
+        _restore_manifest(destination, source)
         prefix = destination.name + DAMAGED_INFIX
         destination.replace(mkdtemp(prefix=prefix, dir=destination.parent))
     source.replace(destination)
     # Another thread may have created an ancestor, and not synced it yet.
     for name in Path(job.directory).parents:
         sync_path(campaign_directory / name)
+
+
+def _restore_manifest(damaged: Path, repeated: Path) -> None:
+    """Verdicts bind a manifest with its wall times, so equal evidence keeps the original one."""
+    with suppress(GactError, FileNotFoundError, ZstdError, DecodeError):
+        try:
+            original = read_manifest(damaged)
+        except GactError:
+            original = read_summary(damaged / ARM_SUMMARY_FILE).manifest
+        current = read_manifest(repeated)
+        if (original.spec, original.file_digests) == (current.spec, current.file_digests):
+            write_document(repeated / MANIFEST_FILE, original)
 
 
 def publish_entries(job: Job, entries: Sequence[Entry], campaign_directory: Path) -> None:

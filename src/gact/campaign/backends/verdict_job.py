@@ -1,17 +1,19 @@
 """The job that links an experiment's runs, and requests replicate pairs or writes the verdict."""
 
-import os
-from collections.abc import Container, Mapping
+from collections.abc import Container
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import DecodeError
 from zstandard import ZstdError
 
 from gact.campaign.jobs import Job, JobContext, JobResult
+from gact.campaign.run_links import link_runs
 from gact.checks.run import check_replay
 from gact.durable_files import sync_path
 from gact.errors import EvidenceError, GactError
 from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
     ARM_SUMMARY_FILE,
     CONTROL_DIRECTORY,
     REPLICATES_DIRECTORY,
@@ -21,6 +23,7 @@ from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.recheck import read_stored_verdict, recheck_experiment, require_intact_evidence
 from gact.spec.loading import format_experiment
 from gact.verdict.experiment import assess_directory, store_assessment
+from gact.verdict.results import Verdict
 from gact.verdict.summary import ArmSummary, load_summary, read_summary
 
 
@@ -38,18 +41,29 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
     root = context.root_directory
     directory = root / job.directory
     control = {CONTROL_DIRECTORY: job.control_directory} if job.control_directory else {}
-    _link_runs(directory, root, control)
+    link_runs(directory, root, control)
     stored, _ = read_stored_verdict(directory)
     if stored is not None and stored.control is not None:
+        if job.replay_id:
+            return JobResult(is_unfinished=True)
         recheck_experiment(directory)  # rebuilds the time series, and keeps every finding
         return JobResult()
     _unlink_pairs(directory, ())  # those of an earlier invocation are not verified
-    _link_runs(directory, root, job.pair_directories)
+    link_runs(directory, root, job.pair_directories)
+    # After a verdict without a control, the user may have deleted the advised run's traces.
+    advised = directory / ADVISED_DIRECTORY
+    is_summarized = stored is not None and _has_bound_summary(advised, stored)
+
+    def summarize_run(run_directory: Path) -> ArmSummary:
+        if context.has_evidence and not (is_summarized and run_directory == advised):
+            return load_summary(run_directory)
+        return _read_stored_summary(run_directory)
+
     if context.has_evidence:
-        require_intact_evidence(directory, None)
-    assessment = assess_directory(
-        directory, load_summary if context.has_evidence else _read_stored_summary
-    )
+        require_intact_evidence(directory, None, [ADVISED_DIRECTORY] if is_summarized else [])
+    assessment = assess_directory(directory, summarize_run)
+    if stored is not None and stored.promises["replay"].status == "fail":
+        assessment.promises["replay"] = stored.promises["replay"]  # its own file may be lost
     if assessment.pair_request or job.replay_id:
         return JobResult(is_unfinished=True, pair_request=assessment.pair_request)
     text = format_experiment(job.spec, context.campaign_directory / job.directory)
@@ -59,22 +73,20 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
     return JobResult()
 
 
-def _link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str]) -> None:
-    for name, target in targets.items():
-        if not os.path.lexists(link := directory / name):
-            link.parent.mkdir(exist_ok=True)
-            link.symlink_to(os.path.relpath(root_directory / target, link.parent))
-            sync_path(link.parent)
-
-
 def _unlink_pairs(directory: Path, kept_names: Container[str]) -> None:
     for link in directory.glob(f"{REPLICATES_DIRECTORY}/*"):
         if link.is_symlink() and str(link.relative_to(directory)) not in kept_names:
             link.unlink()
 
 
-def _read_stored_summary(run_directory: Path) -> ArmSummary:
+def _has_bound_summary(advised_directory: Path, stored: Verdict) -> bool:
+    with suppress(GactError, OSError, ZstdError, DecodeError):
+        digest = _read_stored_summary(advised_directory).evidence_digest
+        return digest == stored.evidence_digests[ADVISED_DIRECTORY]
+    return False
 
+
+def _read_stored_summary(run_directory: Path) -> ArmSummary:
     summary = read_summary(run_directory / ARM_SUMMARY_FILE)
     expected = get_versions().code_digest, read_manifest(run_directory)
     if (summary.code_digest, summary.manifest) != expected:

@@ -1,0 +1,72 @@
+"""Links each experiment to its shared runs, and deletes the replicate runs that none uses."""
+
+import os
+import re
+import shutil
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+from gact.campaign.layout import CONTROLS_DIRECTORY
+from gact.campaign.outcomes import ExperimentOutcome
+from gact.durable_files import sync_path
+from gact.evidence.layout import (
+    CONTROL_DIRECTORY,
+    MANIFEST_FILE,
+    REPLICATES_DIRECTORY,
+    get_pair_paths,
+)
+
+_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(?P<suffix>-\d+s|)")  # of `build_pair_jobs`
+
+
+def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str]) -> None:
+    for name, target in targets.items():
+        if not os.path.lexists(link := directory / name):
+            link.parent.mkdir(exist_ok=True)
+            link.symlink_to(os.path.relpath(root_directory / target, link.parent))
+            sync_path(link.parent)
+
+
+class SharedRuns:
+    """Verdicts decide which runs are in use, because a copy of a campaign may lack its links."""
+
+    def __init__(self, directory: Path, outcomes: Sequence[ExperimentOutcome]) -> None:
+        self._directory, self._outcomes = directory, outcomes
+        self._names = defaultdict[str, list[re.Match[str]]](list)  # by experiment or control id
+        for path in directory.glob(f"{REPLICATES_DIRECTORY}/*/{MANIFEST_FILE}"):
+            if name := _RUN_NAME.fullmatch(path.parent.name):
+                self._names[name["owner"]].append(name)
+
+    def restore_links(self) -> None:
+        for outcome in self._outcomes:
+            link_runs(outcome.directory, self._directory, dict(self._list_used_runs(outcome)))
+
+    def delete_unused_pairs(self) -> None:
+        """Idle cores ran them in case a verdict needed them."""
+        parent = self._directory / REPLICATES_DIRECTORY
+        # Behind a link, another campaign with equal ids may use the runs.
+        if parent.is_symlink() or any(x.status in ("failed", "pending") for x in self._outcomes):
+            return
+        used = {Path(path).name for x in self._outcomes for _, path in self._list_used_runs(x)}
+        experiments = (outcome.experiment for outcome in self._outcomes)
+        for owner in {owner for item in experiments for owner in (item.id, item.control_id)}:
+            for name in self._names[owner]:
+                if name.string not in used:
+                    shutil.rmtree(parent / name.string, ignore_errors=True)
+
+    def _list_used_runs(self, outcome: ExperimentOutcome) -> list[tuple[str, str]]:
+        """Return the path of each link in the experiment, and of its run in the campaign."""
+        experiment, verdict = outcome.experiment, outcome.verdict
+        if verdict is None or verdict.control is None:
+            return []
+        runs = [(CONTROL_DIRECTORY, f"{CONTROLS_DIRECTORY}/{experiment.control_id}")]
+        suffixes = {name["suffix"] for name in self._names[experiment.id]}
+        for arm_index, owner in enumerate((experiment.id, experiment.control_id)):
+            for name in self._names[owner]:
+                link = get_pair_paths(int(name["index"]))[arm_index]
+                if link in verdict.evidence_digests and (
+                    name["suffix"] in suffixes or not suffixes
+                ):
+                    runs.append((link, f"{REPLICATES_DIRECTORY}/{name.string}"))
+        return runs
