@@ -4,9 +4,8 @@ import errno
 import logging
 import os
 import shutil
-import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -64,27 +63,3 @@ class Stopwatch:
         previous_s, self._last_read_s = self._last_read_s, time.monotonic()
         self._elapsed_s += min(self._last_read_s - previous_s, _MAX_STEP_S)
         return self._elapsed_s
-
-
-@contextmanager
-def monitor_suspensions() -> Iterator[Callable[[], float]]:
-    """Yield a function that returns the longest time so far in which this process did not run."""
-
-    def read_clock_s() -> float:  # native code can hold the GIL, but it uses CPU time
-        return time.monotonic() - time.process_time()
-
-    longest_s, last_sample_s, is_stopped = 0.0, read_clock_s(), threading.Event()
-
-    def sample_clock() -> None:
-        nonlocal longest_s, last_sample_s
-        while not is_stopped.wait(_MAX_STEP_S):
-            longest_s, last_sample_s = get_longest_s(), read_clock_s()
-
-    def get_longest_s() -> float:
-        return max(read_clock_s() - last_sample_s, longest_s)
-
-    threading.Thread(target=sample_clock, daemon=True).start()
-    try:
-        yield get_longest_s
-    finally:
-        is_stopped.set()

@@ -4,15 +4,16 @@ from collections.abc import Callable
 from pathlib import Path
 
 from gact.advisors.status import reject_host_failure
+from gact.checks.results import SAFETY_PROMISES
 from gact.errors import RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document
 from gact.evidence.layout import MANIFEST_FILE
 from gact.heap import request_huge_pages
+from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec, Runtime
-from gact.system import monitor_suspensions
 
-_MAX_SUSPENSION_S = 5
+_UNTIMED_PROMISES = (*SAFETY_PROMISES, "envelope")
 _MIN_HUGE_PAGE_DURATION_S = 300  # a shorter run does not repay the copying
 
 
@@ -27,41 +28,52 @@ def execute_run(
 
     Raise RunError, and leave no manifest, if a failure of the host affected the result.
     """
-    arguments = spec, run_directory, runtime, report_progress, ray_address
-    if runtime == "sim" and spec.advisor.latency != "measured":  # wall time has no effect
-        _execute_in_runtime(*arguments)
+    run_directory.mkdir(parents=True, exist_ok=True)
+    if runtime == "live":
+        from gact.runtime.launcher.experiment import run_live
+
+        failures = run_live(spec, run_directory, report_progress, ray_address)
+    elif spec.advisor.latency == "measured":
+        suspensions = SuspensionMonitor(spec)
+        suspensions.start_sampling()
+        try:
+            _simulate_run(spec, run_directory, report_progress)
+        finally:
+            failures = suspensions.stop_sampling()
+    else:  # wall time has no effect
+        _simulate_run(spec, run_directory, report_progress)
         return
-    with monitor_suspensions() as get_suspension_s:
-        _execute_in_runtime(*arguments)
-        suspension_s = get_suspension_s()
     try:
-        if suspension_s > _MAX_SUSPENSION_S:
-            raise RunError(f"the run is void, because its host was frozen for {suspension_s:.0f} s")
-        if (status_path := run_directory / ADVISOR_DIRECTORY / STATUS_FILE).exists():
-            reject_host_failure(read_document(status_path, AdvisorStatus))
-    except RunError:
+        _reject_void_run(run_directory, failures)
+    except BaseException:
         (run_directory / MANIFEST_FILE).unlink()
         raise
 
 
-def _execute_in_runtime(
-    spec: ExperimentSpec,
-    run_directory: Path,
-    runtime: Runtime,
-    report_progress: Callable[[float], None] | None,
-    ray_address: str | None,
+def _reject_void_run(run_directory: Path, host_failures: list[str]) -> None:
+    """A run is kept all the same if it breaks a promise that no host failure excuses."""
+    try:
+        if host_failures:
+            raise RunError(f"the run is void, because {host_failures[0]}")
+        if (status_path := run_directory / ADVISOR_DIRECTORY / STATUS_FILE).exists():
+            reject_host_failure(read_document(status_path, AdvisorStatus))
+    except RunError:
+        from gact.checks.run import check_run
+
+        run = check_run(run_directory)
+        statuses = {run.promises[name].status for name in _UNTIMED_PROMISES}
+        if run.lost_evidence or "fail" not in statuses:
+            raise
+
+
+def _simulate_run(
+    spec: ExperimentSpec, run_directory: Path, report_progress: Callable[[float], None] | None
 ) -> None:
-    run_directory.mkdir(parents=True, exist_ok=True)
-    if runtime == "sim":
-        from gact.runtime.sim.experiment import run_sim
+    from gact.runtime.sim.experiment import run_sim
 
-        if spec.duration_s >= _MIN_HUGE_PAGE_DURATION_S:
-            report_progress = _add_huge_page_requests(report_progress)
-        run_sim(spec, run_directory, report_progress)
-    else:
-        from gact.runtime.launcher.experiment import run_live
-
-        run_live(spec, run_directory, report_progress, ray_address)
+    if spec.duration_s >= _MIN_HUGE_PAGE_DURATION_S:
+        report_progress = _add_huge_page_requests(report_progress)
+    run_sim(spec, run_directory, report_progress)
 
 
 def _add_huge_page_requests(

@@ -30,7 +30,7 @@ class AdvisorHost:
         self._directory = Path(launch.run_directory, ADVISOR_DIRECTORY)
         self._is_recorded = launch.is_recorded
         self._is_stopped = False
-        self._group = group = start_process_group(
+        self.group = group = start_process_group(
             Path(launch.cluster_directory), Path(launch.run_directory, LOG_DIRECTORY)
         )
         try:
@@ -45,13 +45,13 @@ class AdvisorHost:
             raise
 
     def start_clock(self) -> None:
-        self._group.release_processes(time.time_ns())
+        self.group.release_processes(time.time_ns())
 
     def get_cpu_s(self) -> float:
         """Return the CPU time of the host and the advisor. Call it before `stop`."""
         cpu_s = 0.0
         with suppress(psutil.Error):
-            server = psutil.Process(self._group.server_pid)
+            server = psutil.Process(self.group.server_pid)
             for process in (server, *server.children(recursive=True)):
                 cpu_s += sum(process.cpu_times()[:4])
         return cpu_s
@@ -61,7 +61,7 @@ class AdvisorHost:
         if self._is_stopped:
             return
         self._is_stopped = True
-        with closing(self._group) as group:
+        with closing(self.group) as group:
             group.poll_events()
             # An exited process stays a zombie until the next request, so the pid is valid.
             if group.running and psutil.Process(self.pid).status() != psutil.STATUS_STOPPED:

@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections import ChainMap
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -28,6 +29,7 @@ from gact.runtime.launcher.saturation import find_saturation, list_transition_ti
 from gact.runtime.launcher.timeline import LOAD_PROCESS, Timeline
 from gact.runtime.protocol import describe_protocol
 from gact.runtime.ray_connection import connect_to_ray
+from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec
 from gact.trace.compaction import compact_journals
 from gact.transport.clock import Clock
@@ -46,8 +48,8 @@ def run_live(
     run_directory: Path,
     report_progress: Callable[[float], None] | None = None,
     ray_address: str | None = None,
-) -> None:
-    """Leave the run's evidence and manifest in `run_directory`.
+) -> list[str]:
+    """Leave the run's evidence and manifest in `run_directory`, and describe any host failures.
 
     The advisor and the load run on this host. With `ray_address`, the nodes run on Ray's hosts.
     """
@@ -80,6 +82,12 @@ def run_live(
         load.wait_until_ready(spec.live.start_timeout_s)
         resources = {"start_s": time.monotonic() - start_s}
 
+        groups = [load, advisor.group] if advisor else [load]
+        suspensions = SuspensionMonitor(
+            spec, lambda: ChainMap(*(group.list_unpaused_pids() for group in groups))
+        )
+        suspensions.start_sampling()
+        stack.callback(suspensions.stop_sampling)
         time_zero_ns = time.time_ns() + _START_DELAY_NS
         hosts.release_nodes(time_zero_ns)
         load.release_processes(time_zero_ns)
@@ -88,10 +96,12 @@ def run_live(
         if advisor is not None:
             advisor.start_clock()
         end_us = timeline.run_until_drained(load, run_directory, report_progress)
+        failures = suspensions.stop_sampling()
         resources["load_cpu_s"] = load.exits[0].cpu_s + load.get_server_cpu_s()
         resources["advisor_cpu_s"] = advisor.get_cpu_s() if advisor is not None else 0.0
         reports = hosts.stop_nodes()
 
+    failures += [f"{text} ({report.address})" for report in reports for text in report.failures]
     warnings = [warning for report in reports for warning in report.warnings]
     for warning in warnings:
         _logger.warning("warning: %s", warning)
@@ -113,10 +123,11 @@ def run_live(
         wall_s=time.monotonic() - start_s,
         cpu_s=sum(value for name, value in resources.items() if name.endswith("_cpu_s")),
         resources=resources,
-        saturation=tuple(saturation),
+        saturation=(*saturation, *failures),
         runtime_details={"warnings": warnings},
     )
     write_manifest(run_directory, manifest)
+    return failures
 
 
 def _open_hosts(

@@ -1,5 +1,6 @@
 """Runs one host's nodes of an experiment, and injects the faults that need signals or files."""
 
+import errno
 import os
 import time
 from collections.abc import Iterable, Sequence
@@ -38,12 +39,17 @@ from gact.runtime.launcher.process_locks import get_node_name
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY, LOG_DIRECTORY, get_configured_port
 from gact.runtime.live.launch import NodeLaunch
 from gact.runtime.live.status import read_status
+from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import LEADER
 from gact.spec.node_sets import format_node_set
+from gact.system import measure_free_bytes
 from gact.transport.clock import Clock
 from gact.transport.fault_targets import publish_fault_target
 from gact.transport.membership import ClusterDirectory, Endpoint, is_cluster_directory
+
+_MIN_FREE_BYTES = 1 << 16
+_FULL_DISK_MESSAGES = os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT)
 
 
 class HostAgent:
@@ -70,6 +76,7 @@ class HostAgent:
         self._next_sample_us = 0
         self._port_reservations = ExitStack()
         self._group = start_process_group(self._cluster_path, run_directory / LOG_DIRECTORY)
+        self._suspensions = SuspensionMonitor(spec, self._group.list_unpaused_pids)
 
     @cached_property
     def _cluster(self) -> ClusterDirectory:
@@ -91,6 +98,7 @@ class HostAgent:
 
     def release_nodes(self, time_zero_ns: int) -> None:
         self._clock = Clock(time_zero_ns)
+        self._suspensions.start_sampling()
         self._group.release_processes(time_zero_ns)
 
     def resume_nodes(
@@ -114,6 +122,9 @@ class HostAgent:
     def poll_nodes(self) -> None:
         self._group.poll_events()
         self._spawn_stopped_nodes()
+        for path in (self._cluster_path, self._cluster.get_data_directory(self._nodes.start)):
+            if not self._report.failures and measure_free_bytes(path.parent) < _MIN_FREE_BYTES:
+                self._report.failures.append(f"the disk of {path} was full")
         now_us = self._clock.get_time_us()
         if now_us >= self._next_sample_us:
             self._next_sample_us = now_us + SAMPLE_INTERVAL_US
@@ -127,11 +138,14 @@ class HostAgent:
         return are_caught_up(inspect_nodes(self._cluster, nodes), acknowledged_height)
 
     def stop_nodes(self) -> list[HostReport]:
+        self._report.failures += self._suspensions.stop_sampling()
         self._stopped_nodes.update(self._nodes)
         self._group.stop_processes()
         self._collect_exits()
         for node, (time_us, event) in self._failures.items():
             self._report.warnings.append(f"at {time_us / 1e6:.1f} s, {event.describe_failure()}")
+            if event.last_log_line.endswith(_FULL_DISK_MESSAGES):
+                self._report.failures.append(event.describe_failure())
             self._report.unscheduled_faults.append(
                 FaultRecord(index=-1, kind="crash", nodes=(node,), start_us=time_us, end_us=None)
             )
@@ -139,6 +153,7 @@ class HostAgent:
         return [self._report]
 
     def close(self) -> None:
+        self._suspensions.stop_sampling()
         self._group.close()
         self._port_reservations.close()
         if is_cluster_directory(self._cluster_path):

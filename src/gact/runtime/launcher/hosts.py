@@ -21,6 +21,7 @@ class HostReport(Struct, kw_only=True):
     peak_node_resident_bytes: int = 0
     unscheduled_faults: list[FaultRecord] = []
     warnings: list[str] = []  # one per unscheduled fault
+    failures: list[str] = []  # of the host itself; each makes the run void
     samples: list[HostSample] = []
 
 

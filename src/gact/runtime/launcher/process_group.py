@@ -45,6 +45,8 @@ class ProcessGroup:
         self.running: set[str] = set()
         self.exits: list[Exit] = []
         self._starting: set[str] = set()
+        self._pids: dict[str, int] = {}
+        self._paused: set[str] = set()  # by `send_signal`
         self._log_directory = log_directory
         self._is_detached = False
         self.last_pid = 0
@@ -77,10 +79,23 @@ class ProcessGroup:
         log_path = str(self._get_log_path(name))
         request = Spawn(name, job, log_path, dies_with_server, len(descriptors))
         self._send_request(request, descriptors)
+        self._pids[name] = self.last_pid
+        self._paused.discard(name)
         return self.last_pid
 
+    def list_unpaused_pids(self) -> dict[str, int]:
+        """Return the server and its children by name. Any thread may call this."""
+        names = self.running - self._paused
+        pids = {name: pid for name, pid in self._pids.copy().items() if name in names}
+        return pids | {f"fork server {self.server_pid}": self.server_pid}
+
     def send_signal(self, names: Iterable[str], signal_number: signal.Signals) -> None:
-        self._send_request(SendSignal(tuple(names), signal_number))
+        names = tuple(names)
+        if signal_number == signal.SIGSTOP:
+            self._paused.update(names)
+        self._send_request(SendSignal(names, signal_number))
+        if signal_number == signal.SIGCONT:
+            self._paused.difference_update(names)
 
     def release_processes(self, time_zero_ns: int) -> None:
         self._send_request(Release(time_zero_ns))

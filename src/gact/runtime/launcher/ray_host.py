@@ -29,6 +29,7 @@ _POLL_INTERVAL_S = 0.2
 _LIVENESS_INTERVAL_S = 1.0
 _REPORT_INTERVAL_US = 5_000_000
 _CLOCK_SAMPLE_COUNT = 8
+_MAX_SILENCE_S = 3  # a host cannot notice that it was cut off, or paused together with its clock
 _logger = logging.getLogger(__name__)
 
 
@@ -61,6 +62,7 @@ class RayHost:
         self._wakeup = threading.Event()
         self._return_deadline_s = math.inf  # finite once a stop is requested
         self._contact_us = 0
+        self._failures: list[str] = []
         self._reports = [self._create_report()]  # one per agent
 
     def submit_call(self, method: str, *arguments: object) -> "ray.ObjectRef[Any]":
@@ -96,6 +98,7 @@ class RayHost:
                 self._drive_agent(time_zero_ns, clock)
                 self.call_agent("stop_nodes")
                 self._reports[-1] = self.call_agent("get_report")
+                self._reports[-1].failures += self._failures
                 self._download_evidence()
                 return self._reports
             except (RayActorError, ray.exceptions.ObjectLostError):
@@ -120,7 +123,10 @@ class RayHost:
                 self.are_nodes_caught_up = False
                 self.call_agent("apply_transition", self._pending[0])
                 self._conditions = self._pending.popleft().conditions
+            start_s = time.monotonic()
             self.call_agent("poll_nodes")
+            if (silence_s := time.monotonic() - start_s) > _MAX_SILENCE_S:
+                self._failures.append(f"its host did not answer for {silence_s:.1f} s")
             self._contact_us = max(0, clock.get_time_us())
             if (height := self.acknowledged_height) is not None:
                 self.are_nodes_caught_up = self.call_agent("are_nodes_caught_up", height)

@@ -1,0 +1,75 @@
+"""A live run that its host disturbed is void."""
+
+import signal
+import subprocess
+import time
+from itertools import count
+
+import psutil
+import pytest
+
+from gact.checks.results import PromiseResult
+from gact.errors import RunError
+from gact.evidence.manifest import read_manifest
+from gact.experiment.runtimes import execute_run
+from gact.runtime.launcher.process_locks import find_process
+from gact.runtime.live.status import read_status
+from tests.campaign.support import GACT
+from tests.runtime.launcher.processes import wait_until
+from tests.runtime.launcher.runs import build_fast_spec
+
+pytestmark = pytest.mark.live
+
+
+def suspend_processes(processes):
+    for signal_number, duration_s in ((signal.SIGSTOP, 1.5), (signal.SIGCONT, 0)):
+        for process in processes:
+            process.send_signal(signal_number)
+        time.sleep(duration_s)
+
+
+def run_with_stopped_node(directory):
+    call_indexes = count()
+
+    def stop_node(_fraction):
+        if next(call_indexes) == 1:
+            suspend_processes([psutil.Process(find_process(directory / "cluster", "node 3"))])
+
+    execute_run(build_fast_spec(3), directory, "live", stop_node)
+
+
+def test_node_that_is_stopped_from_outside_makes_the_run_void(tmp_path):
+    with pytest.raises(RunError, match="void, because node 3 was stopped"):
+        run_with_stopped_node(tmp_path)
+    assert not (tmp_path / "manifest.json").exists()
+
+
+def test_disturbed_run_is_kept_if_it_violates_safety(tmp_path, monkeypatch):
+    monkeypatch.setattr("gact.checks.run.check_validity", lambda *_: PromiseResult("fail", 1))
+    run_with_stopped_node(tmp_path)
+    assert any("node 3 was stopped" in text for text in read_manifest(tmp_path).saturation)
+
+
+def test_scheduled_pause_is_no_host_failure(tmp_path):
+    faults = [{"kind": "pause", "nodes": "3", "window_s": [0.5, 2.5]}]
+    execute_run(build_fast_spec(3, faults=faults), tmp_path, "live")
+    assert [fault.kind for fault in read_manifest(tmp_path).faults] == ["pause"]
+
+
+def test_disk_that_is_briefly_full_makes_the_run_void(tmp_path, monkeypatch):
+    sizes = iter([1 << 30, 0])
+    target = "gact.runtime.launcher.host_agent.measure_free_bytes"
+    monkeypatch.setattr(target, lambda _: next(sizes, 1 << 30))
+    with pytest.raises(RunError, match=r"void, because the disk of .* was full"):
+        execute_run(build_fast_spec(2), tmp_path, "live")
+
+
+def test_short_freeze_makes_the_run_void(tmp_path):
+    (path := tmp_path / "run.toml").write_text("duration_s = 6\nload.rate_per_s = 100")
+    command = [*GACT, "run", path, "--output", tmp_path / "output", "--no-control"]
+    cluster = tmp_path / "output/advised/cluster"
+    with psutil.Popen(command, stderr=subprocess.PIPE, text=True) as runner:
+        wait_until(lambda: (status := read_status(cluster, 0)) and status.committed_height, 300)
+        suspend_processes([runner])
+        messages = runner.stderr.read()
+    assert runner.returncode == 3 and "its host was frozen" in messages
