@@ -54,15 +54,19 @@ def test_restored_data_directory_is_detected_and_bad_signing_records_are_rebuilt
     shutil.rmtree(directory / "nodes/0")
     shutil.copytree(backup / "nodes/0", directory / "nodes/0")
     shutil.copy(backup / "keys/1.signed", directory / "keys")
-    os.truncate(directory / "keys/2.signed", 20)
-    (directory / "keys/3.signed").unlink()
     run_command(directory, "cluster", "up")
+    for node, damage_record in ((2, lambda path: os.truncate(path, 20)), (3, os.unlink)):
+        kill_nodes(directory, [node])
+        damage_record(directory / f"keys/{node}.signed")
+        run_command(directory, "cluster", "up")
     wait_until(lambda: read_statuses(directory)[0]["is_caught_up"])
     kill_nodes(directory, [1])
     assert run_command(directory, "client", "get", "key").strip() == "value"
     logs = [(directory / f"logs/node-{node}.log").read_text() for node in range(4)]
     assert ["older than the signing record" in log for log in logs] == [True, False, False, False]
-    assert all("rebuilt the signing record" in log for log in logs[1:])
+    assert "rebuilt the signing record" in logs[1]
+    assert ["but no signing record" in log for log in logs] == [False, False, True, True]
+    assert all((directory / f"keys/{node}.signed").stat().st_size > 20 for node in (2, 3))
 
 
 def test_cluster_of_the_first_release_restarts_with_its_data_and_its_trace(directory, tmp_path):

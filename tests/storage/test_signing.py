@@ -26,7 +26,10 @@ class NodeFiles:
     def __init__(self, path):
         self.data_path, self.signing_path = path / "data", path / "0.signed"
         self.backup_path = path / "backup"
-        with closing(NodeStore(DiskDirectory(self.data_path), b"node")) as store:
+        with (
+            closing(SigningFile(self.signing_path, b"node")) as register,
+            closing(NodeStore(DiskDirectory(self.data_path), b"node", register=register)) as store,
+        ):
             store.initialize()
         self.vote_in_rounds([1, 2])
         shutil.copytree(self.data_path, self.backup_path)
@@ -92,19 +95,41 @@ def test_old_status_lasts_until_the_node_has_rejoined(files):
     assert files.recover_state().status == "intact"
 
 
-@pytest.mark.parametrize("defect", ["missing", "empty", "torn", "garbage", "behind"])
-def test_defective_record_is_rebuilt_from_the_directory(files, defect):
+@pytest.mark.parametrize("defect", ["missing", "empty", "torn", "garbage"])
+def test_rollback_is_detected_without_a_readable_record(files, defect):
     files.vote_in_rounds([3, 4])
+    files.restore_data()
     content = files.signing_path.read_bytes()
     files.signing_path.unlink()
     contents = {"empty": b"", "torn": content[:30], "garbage": content[::-1]}
     if defect != "missing":
-        files.signing_path.write_bytes(contents.get(defect, files.old_record))
+        files.signing_path.write_bytes(contents[defect])
+    assert files.recover_state().status == "old"
+    files.restore_data()  # the first start has not made up a record
+    with files.open_store() as store:
+        assert files.state.status == "old"
+        store.mark_rejoined()
+    assert files.recover_state().status == "intact"
+
+
+def test_record_that_is_behind_is_rebuilt_from_the_directory(files):
+    files.vote_in_rounds([3, 4])
+    files.signing_path.write_bytes(files.old_record)
     with files.open_store() as store:
         assert files.state.status == "intact"
         assert store.findings == ["rebuilt the signing record from the data directory"]
     files.restore_data()
     assert files.recover_state().status == "old"
+
+
+def test_starts_on_an_empty_mount_point_leave_the_volume_intact(files):
+    shutil.rmtree(files.data_path)
+    for _ in range(2):
+        with files.open_store() as store:
+            store.append(replace(build_safety(5), voted_round=0))
+            store.sync()
+    files.restore_data()
+    assert files.recover_state().status == "intact"
 
 
 def test_rollback_of_both_looks_intact(files):
@@ -132,7 +157,7 @@ def test_write_that_is_torn_at_any_byte_leaves_the_previous_record(tmp_path):
 def test_record_is_never_ahead_of_the_log_after_a_crash(kind):
     for operation_count in range(1000):
         directory, register, voted_round = MemoryDirectory(), MemoryRegister(), 0
-        NodeStore(directory).initialize()
+        NodeStore(directory, register=register).initialize()
         crashing = CrashingDirectory(directory, operation_count)
         store = NodeStore(crashing, segment_bytes=400, register=register)
         try:

@@ -1,11 +1,13 @@
 """`gact cluster` and `gact node`: a standing live cluster."""
 
+from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from gact.cli.options import SetOption
+from gact.errors import InputError
 from gact.report.formatting import escape_controls
 
 if TYPE_CHECKING:
@@ -45,25 +47,31 @@ def start_standing_cluster(
         typer.Option(help="Return only once the cluster commits and lost disks have rejoined."),
     ] = True,
     is_first_start: _FirstStart = False,
+    should_unfence: Annotated[
+        bool, typer.Option("--unfence", help="Undo `down --fence`, if no host has recovered.")
+    ] = False,
 ) -> None:
     """Create a cluster and start it, or start an existing cluster's stopped nodes."""
     from gact.runtime.launcher import inspection
     from gact.runtime.launcher.standing import cluster as standing
     from gact.runtime.launcher.standing import directory as standing_directory
-    from gact.transport.membership import ClusterDirectory, is_cluster_directory
+    from gact.runtime.launcher.standing.start_checks import set_fences
+    from gact.transport.membership import is_cluster_directory
 
-    is_new = not is_cluster_directory(directory)
-    if is_new:
-        spec = _build_spec(None, node_count, advisor, spec_path, assignments)
-        cluster = standing_directory.create_standing_cluster(directory, spec)
-        spec = standing_directory.read_settings(cluster).spec
-    else:
-        cluster = ClusterDirectory(directory)
-        stored_spec = standing_directory.read_settings(cluster).spec
-        spec = _build_spec(stored_spec, node_count, advisor, spec_path, assignments)
-        spec = standing_directory.prepare_advisor(cluster, spec)
-    nodes = inspection.list_local_nodes(cluster, host)
-    standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start)
+    with ExitStack() as locks:
+        if is_new := not is_cluster_directory(directory):
+            spec = _build_spec(None, node_count, advisor, spec_path, assignments)
+            cluster = standing_directory.create_standing_cluster(directory, spec, locks)
+            spec = standing_directory.read_settings(cluster).spec
+        else:
+            cluster = standing_directory.lock_cluster(directory, locks)
+            stored_spec = standing_directory.read_settings(cluster).spec
+            spec = _build_spec(stored_spec, node_count, advisor, spec_path, assignments)
+            spec = standing_directory.prepare_advisor(cluster, spec)
+        nodes = inspection.list_local_nodes(cluster, host)
+        if should_unfence:
+            set_fences(cluster, nodes, is_fenced=False)
+        standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start)
     typer.echo(f"{len(nodes)} of {cluster.config.node_count} nodes are up on this host.", err=True)
     _print_warnings(standing_directory.list_advisor_warnings(cluster, should_verify_copy=True))
 
@@ -120,15 +128,32 @@ def show_cluster_status(
         print(halt)
 
 
-@cluster_app.command("down")
-def stop_standing_cluster(directory: _Directory, host: _Host = None) -> None:
-    """Stop this host's processes. The data stays, and `up` restarts the cluster."""
+@cluster_app.command("paths")
+def print_data_directories(directory: _Directory, host: _Host = None) -> None:
+    """Print the current data directory of each of this host's nodes."""
     from gact.runtime.launcher.inspection import list_local_nodes
-    from gact.runtime.launcher.standing.cluster import stop_cluster
     from gact.transport.membership import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
-    process_count = stop_cluster(cluster, list_local_nodes(cluster, host))
+    print(*map(cluster.get_data_directory, list_local_nodes(cluster, host)), sep="\n")
+
+
+@cluster_app.command("down")
+def stop_standing_cluster(
+    directory: _Directory,
+    host: _Host = None,
+    should_fence: Annotated[
+        bool, typer.Option("--fence", help="Refuse to start these nodes until the next epoch.")
+    ] = False,
+) -> None:
+    """Stop this host's processes. The data stays, and `up` restarts the cluster."""
+    from gact.runtime.launcher.inspection import list_local_nodes
+    from gact.runtime.launcher.standing.cluster import fence_cluster, stop_cluster
+    from gact.transport.membership import ClusterDirectory
+
+    cluster = ClusterDirectory(directory)
+    nodes = list_local_nodes(cluster, host)
+    process_count = (fence_cluster if should_fence else stop_cluster)(cluster, nodes)
     typer.echo(f"Stopped {process_count} processes.", err=True)
 
 
@@ -144,16 +169,30 @@ def recover_standing_cluster(
             help="A copy of another host's cluster or data directory. Repeatable.",
         ),
     ] = None,
+    backup_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--restore",
+            exists=True,
+            file_okay=False,
+            help="Return to this backup, and ignore the current disks. Repeatable.",
+        ),
+    ] = None,
     accepts_loss: Annotated[
         bool,
         typer.Option("--accept-data-loss", help="Confirm that acknowledged commands may be lost."),
     ] = False,
 ) -> None:
-    """Start a new epoch of a halted, stopped cluster from its surviving disks."""
-    from gact.runtime.launcher.standing.recovery import recover_cluster
+    """Start a new epoch of a stopped cluster from its surviving disks, or from backups."""
+    from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
     from gact.transport.membership import MEMBERSHIP_FILE_NAME, ClusterDirectory
 
-    result = recover_cluster(ClusterDirectory(directory), copy_paths or (), accepts_loss)
+    if backup_paths and copy_paths:
+        raise InputError("--restore reads only backups; expected no --from beside it")
+    if backup_paths:
+        result = restore_cluster(directory, backup_paths, accepts_loss)
+    else:
+        result = recover_cluster(ClusterDirectory(directory), copy_paths or (), accepts_loss)
     epoch = result.cluster.membership.epoch
     print(*result.summary, f"Epoch {epoch} is ready, and clients must reconnect.", sep="\n")
     if result.needs_first_start:

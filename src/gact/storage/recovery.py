@@ -33,10 +33,13 @@ class DiskRecovery(Struct, frozen=True):
     rounds: SignedRounds  # of the directory and the signing record together
 
 
-def recover_directory(directory: Directory, identity: bytes, signed: SignedRounds) -> DiskRecovery:
+def recover_directory(
+    directory: Directory, identity: bytes, signed: SignedRounds | None
+) -> DiskRecovery:
     """Return the readable content of `directory`, all of which is then on stable storage.
 
     A directory that is behind `signed`, the rounds of the signing record, has been rolled back.
+    Without a readable record, nothing shows that it has not.
     """
     names = directory.list_files()
     genesis = read_genesis(directory) if GENESIS_NAME in names else None
@@ -67,9 +70,12 @@ def recover_directory(directory: Directory, identity: bytes, signed: SignedRound
     records += [record for scan in segments.values() for record in scan.records]
     safety_records = (record for record in records if isinstance(record, SafetyRecord))
     rounds = reduce(SignedRounds.add_record, safety_records, SignedRounds())
-    if genesis and genesis.status == "intact" and not findings and rounds.merge(signed) != rounds:
+    all_rounds = rounds.merge(signed or rounds)
+    is_current = signed is not None and all_rounds == rounds
+    if genesis and genesis.status == "intact" and not findings and not is_current:
         status = "old"
-        findings = [f"the data directory has {rounds}, older than the signing record's {signed}"]
+        cause = f"older than the signing record's {signed}" if signed else "but no signing record"
+        findings = [f"the data directory has {rounds}, {cause}"]
 
     if genesis is None or findings:
         # The repairs erase the evidence of the loss, so the status is stored first.
@@ -89,7 +95,7 @@ def recover_directory(directory: Directory, identity: bytes, signed: SignedRound
     directory.sync()
 
     state = RecoveredState(genesis.status, stored.checkpoint if stored else None, tuple(records))
-    return DiskRecovery(state, genesis, segments, findings, rounds.merge(signed))
+    return DiskRecovery(state, genesis, segments, findings, all_rounds)
 
 
 def _find_log_damage(

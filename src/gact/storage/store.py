@@ -108,8 +108,8 @@ class NodeStore:
 
         `register` holds the signing record. Without one, no rollback of `directory` is detected.
         """
-        self._register = register or MemoryRegister()
-        self._signing_record = SigningRecord()  # the content of the register
+        self._register = register or MemoryRegister(SigningRecord())
+        self._signing_record: SigningRecord | None = None  # the content of the register
         self._appended_rounds = self._synced_rounds = SignedRounds()
         self._counters: Counters = ()
         self._directory = directory
@@ -144,14 +144,16 @@ class NodeStore:
                 self.append(record)
             self.sync_log()
             write_initial_checkpoint(self._directory, initial)
+        self._write_signing_record()
         write_genesis(self._directory, self._genesis)
 
     def recover(self) -> RecoveredState:
         """Repair and open the store. Everything in the result is on stable storage."""
         self.close()
-        self._signing_record = signed = self._register.read_record() or SigningRecord()
-        recovery = recover_directory(self._directory, self._identity, signed.rounds)
-        if recovery.state.status == "intact":
+        self._signing_record = signed = self._register.read_record()
+        signed_rounds = signed.rounds if signed else None
+        recovery = recover_directory(self._directory, self._identity, signed_rounds)
+        if signed and recovery.state.status == "intact":
             state = replace(recovery.state, counters=signed.counters)
         else:
             state = replace(recovery.state, signed_round=recovery.rounds.get_last_round())
@@ -172,7 +174,7 @@ class NodeStore:
         if not 0 < last.synced_bytes == last.valid_bytes:
             self.sync_log()
         self.sync_signing_record()
-        if recovery.rounds != signed.rounds:
+        if state.status == "intact" and recovery.rounds != signed_rounds:
             self.findings.append("rebuilt the signing record from the data directory")
         return state
 
@@ -221,7 +223,14 @@ class NodeStore:
         self._synced_rounds = self._appended_rounds
 
     def sync_signing_record(self) -> None:
-        """Store the log's synced rounds and the counters. Another thread may append meanwhile."""
+        """Store the log's synced rounds and the counters. Another thread may append meanwhile.
+
+        A node with a lost disk signs nothing, so its record stays valid for the original disk.
+        """
+        if self._genesis.status == "intact":
+            self._write_signing_record()
+
+    def _write_signing_record(self) -> None:
         record = SigningRecord(self._synced_rounds, self._counters)
         if record != self._signing_record:
             self._register.write_record(record)
@@ -258,7 +267,8 @@ class NodeStore:
 
     def mark_rejoined(self) -> None:
         """Make later recoveries report the status "intact"."""
-        self.sync()
+        self.sync_log()
+        self._write_signing_record()
         self._genesis = replace(self._genesis, status="intact")
         try:
             write_genesis(self._directory, self._genesis)

@@ -2,7 +2,7 @@
 
 cluster.json        the `Membership`; public
 keys/ADDRESS.key    one member's secret, readable by its owner only
-keys/N.signed       the signing record of node N, which its process creates
+keys/N.signed       the signing record of node N
 locks/              one lock file per session and per node
 nodes/N/            the data directory of node N, unless `data_root` is set
 epochs/E/           after E recoveries: the nodes' keys/ and nodes/, and the initial checkpoint
@@ -45,7 +45,7 @@ class Membership(_Versioned, frozen=True, kw_only=True):
     endpoints: tuple[Endpoint, ...]  # per node; it listens on exactly this address
     public_keys: tuple[PublicKeys, ...]  # per address: nodes, then sessions
     data_root: str = "nodes"  # relative to the epoch's directory, or absolute
-    epoch: int = 0  # the number of recoveries
+    epoch: int = 0  # each recovery raises it
 
     def create_scheme(self) -> PublicKeyScheme:
         return _create_scheme(self.public_keys, self.config.node_count)
@@ -57,10 +57,17 @@ class ClusterDirectory:
     def __init__(self, path: str | os.PathLike[str], membership: Membership | None = None) -> None:
         """`membership` is one that is not stored yet."""
         self.path = Path(path).absolute()
-        self.membership = membership or _read_membership(self.path / MEMBERSHIP_FILE_NAME)
+        self.membership = membership or read_membership(self.path / MEMBERSHIP_FILE_NAME)
         self.config = self.membership.config
-        epoch = self.membership.epoch
-        self.epoch_path = self.path / "epochs" / str(epoch) if epoch else self.path
+        self.epoch_path = self.get_epoch_path(self.membership.epoch)
+
+    def get_epoch_path(self, epoch: int) -> Path:
+        return self.path / "epochs" / str(epoch) if epoch else self.path
+
+    def list_epochs(self) -> list[int]:
+        """Return the epochs that have a directory here, in ascending order."""
+        names = (path.name for path in self.path.glob("epochs/*"))
+        return sorted({0, *map(int, filter(str.isdecimal, names))})
 
     def load_private_keys(self, address: int) -> PrivateKeys:
         path = self.get_key_path(address)
@@ -149,9 +156,13 @@ def create_key(path: Path) -> PrivateKeys:
 
 
 def write_membership(path: Path, membership: Membership) -> ClusterDirectory:
-    membership = replace(membership, format_version=FORMAT_VERSION)
-    write_durably(path / MEMBERSHIP_FILE_NAME, msgspec.json.format(msgspec.json.encode(membership)))
+    write_membership_file(path / MEMBERSHIP_FILE_NAME, membership)
     return ClusterDirectory(path)
+
+
+def write_membership_file(path: Path, membership: Membership) -> None:
+    membership = replace(membership, format_version=FORMAT_VERSION)
+    write_durably(path, msgspec.json.format(msgspec.json.encode(membership)))
 
 
 def get_key_path(directory: Path, address: int) -> Path:
@@ -166,7 +177,7 @@ def _decode_membership(path: Path, content: bytes) -> Membership:
     return msgspec.json.decode(content, type=Membership)
 
 
-def _read_membership(path: Path) -> Membership:
+def read_membership(path: Path) -> Membership:
     try:
         return _decode_membership(path, path.read_bytes())
     except FileNotFoundError:

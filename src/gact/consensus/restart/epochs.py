@@ -38,6 +38,7 @@ class KeptChain(Struct, frozen=True):
     tip: ExecutedBlock
     last_round: int  # that any valid certificate entered
     has_dropped_commit: bool  # a certificate commits a block that the chain lacks
+    has_conflict: bool  # the disks hold different histories
 
 
 class SurvivingBlocks:
@@ -48,11 +49,14 @@ class SurvivingBlocks:
         self._checkpoint: Checkpoint | None = None
         self._proposals: dict[bytes, Proposal] = {}
         self._certificates: set[Certificates] = set()
+        self._offers: list[SnapshotOffer] = []
 
     def add_disk(self, state: RecoveredState) -> None:
         validator = self._shared.validator
-        if (checkpoint := state.checkpoint) and self._is_higher_checkpoint(checkpoint):
-            self._checkpoint = checkpoint
+        if (checkpoint := state.checkpoint) and self._is_valid_checkpoint(checkpoint):
+            highest = self._checkpoint or checkpoint
+            self._checkpoint = max(highest, checkpoint, key=attrgetter("snapshot.height"))
+            self._offers.append(checkpoint.offer)
             self._certificates.add(Certificates(checkpoint.offer.qc, None))
         for record in state.records:
             if isinstance(record, SafetyRecord):
@@ -82,7 +86,24 @@ class SurvivingBlocks:
             for header in map(attrgetter("header"), proposals)
         )
         last_round = max([tip.block.round, *map(get_entered_round, valid)])
-        return KeptChain(tip, last_round, has_dropped_commit)
+        headers = [proposal.header for proposal in proposals]
+        return KeptChain(tip, last_round, has_dropped_commit, self._has_conflict(headers))
+
+    def _has_conflict(self, certified: list[Header]) -> bool:
+        """Return whether a certified block fails to extend a block that was committed before it.
+
+        This also covers the blocks below the highest checkpoint, which no chain includes.
+        """
+        headers = certified + [offer.certified_header for offer in self._offers]
+        digests_by_round: dict[int, bytes] = {}
+        committed_height = 0
+        for header in sorted(headers, key=attrgetter("round")):
+            is_unique = digests_by_round.setdefault(header.round, header.digest) == header.digest
+            if not is_unique or header.height <= committed_height:
+                return True
+            if header.round == header.parent_qc.round + 1:
+                committed_height = header.height - 1
+        return False
 
     def _select_chain(self, anchor: Block, certified: list[Proposal]) -> list[Block]:
         """Return the blocks after `anchor`, oldest first."""
@@ -96,14 +117,13 @@ class SurvivingBlocks:
             chain.append(blocks[chain[-1].parent_digest])
         return chain[-2::-1]
 
-    def _is_higher_checkpoint(self, checkpoint: Checkpoint) -> bool:
+    def _is_valid_checkpoint(self, checkpoint: Checkpoint) -> bool:
         snapshot, offer = checkpoint.snapshot, checkpoint.offer
-        return (
-            (self._checkpoint is None or snapshot.height > self._checkpoint.snapshot.height)
-            and (snapshot.height, snapshot.block_digest, snapshot.chunk_digests)
-            == (offer.anchor.height, offer.anchor.digest, offer.chunk_digests)
-            and is_valid_offer(offer, self._shared)
-        )
+        return (snapshot.height, snapshot.block_digest, snapshot.chunk_digests) == (
+            offer.anchor.height,
+            offer.anchor.digest,
+            offer.chunk_digests,
+        ) and is_valid_offer(offer, self._shared)
 
 
 def count_guaranteed_copies(config: ClusterConfig, intact_count: int) -> int:

@@ -12,6 +12,7 @@ from gact.faults.conditions import ActiveFault
 from gact.faults.disks import apply_restart_disk
 from gact.storage.damage import capture_image, discard_unsynced
 from gact.storage.disk import DiskDirectory
+from gact.storage.signing_file import SigningFile
 from gact.storage.store import NodeStore
 from gact.transport.membership import ClusterDirectory
 
@@ -22,7 +23,11 @@ def initialize_disk(
     cluster: ClusterDirectory, node: int, initial: RecoveredState | None = None
 ) -> None:
     directory = DiskDirectory(cluster.get_data_directory(node))
-    with closing(NodeStore(directory, cluster.get_disk_identity(node))) as store:
+    identity = cluster.get_disk_identity(node)
+    with (
+        closing(SigningFile(cluster.get_signing_path(node), identity)) as register,
+        closing(NodeStore(directory, identity, register=register)) as store,
+    ):
         store.initialize(initial)
 
 

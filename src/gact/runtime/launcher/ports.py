@@ -4,7 +4,10 @@ import errno
 import secrets
 import socket
 from contextlib import ExitStack, suppress
+from ipaddress import IPv4Address, IPv6Address, ip_address
 from pathlib import Path
+
+import psutil
 
 from gact.errors import RunError
 from gact.system import get_cache_directory
@@ -78,11 +81,26 @@ def list_automatic_ports(count: int) -> range:
 
 
 def is_local_address(host: str) -> bool:
-    with ExitStack() as stack:
-        try:
-            return _bind_port(host, 0, stack, is_exclusive=True)
-        except RunError:
-            return False
+    """A successful `bind` does not suffice: with `ip_nonlocal_bind`, it accepts any address."""
+    try:
+        family, kind, _, _, address = socket.getaddrinfo(host, 0, type=socket.SOCK_STREAM)[0]
+        with socket.socket(family, kind) as probe:
+            probe.bind(address)
+    except OSError:
+        return False
+    bound = _parse_address(str(address[0]))
+    assigned = (
+        _parse_address(item.address)
+        for items in psutil.net_if_addrs().values()
+        for item in items
+        if item.family in (socket.AF_INET, socket.AF_INET6)
+    )
+    return bound.is_loopback or bound.is_unspecified or bound in assigned
+
+
+def _parse_address(text: str) -> IPv4Address | IPv6Address:
+    address = ip_address(text.partition("%")[0])
+    return (address.ipv4_mapped if isinstance(address, IPv6Address) else None) or address
 
 
 def _bind_port(host: str, port: int, stack: ExitStack, is_exclusive: bool) -> bool:

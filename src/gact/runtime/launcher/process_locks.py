@@ -11,6 +11,7 @@ from gact.errors import RunError
 
 ADVISOR_PROCESS = "advisor"
 METRICS_PROCESS = "metrics"
+OPERATOR_PROCESS = "cluster up"  # the lock of each command that changes the directory
 _LINUX_FLOCK = struct.Struct("hhqqi0q")  # type, whence, start, length, pid
 
 
@@ -19,15 +20,16 @@ def get_node_name(node: int) -> str:
 
 
 @contextmanager
-def hold_process_lock(cluster_path: Path, name: str) -> Iterator[None]:
+def hold_process_lock(cluster_path: Path, name: str, should_wait: bool = False) -> Iterator[None]:
     path = _get_lock_path(cluster_path, name)
     path.parent.mkdir(exist_ok=True)
     with path.open("ab") as lock_file:
         try:
-            fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.lockf(lock_file, fcntl.LOCK_EX | (0 if should_wait else fcntl.LOCK_NB))
         except BlockingIOError:
             pid = find_process(cluster_path, name)
-            raise RunError(f"{name} of {cluster_path} is already running as pid {pid}") from None
+            holder = "a `gact cluster` command" if name == OPERATOR_PROCESS else name
+            raise RunError(f"{holder} of {cluster_path} is already running as pid {pid}") from None
         yield
 
 

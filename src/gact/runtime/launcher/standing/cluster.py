@@ -19,6 +19,7 @@ from gact.runtime.launcher.process_group import STOP_TIMEOUT_S, ProcessGroup, st
 from gact.runtime.launcher.process_locks import (
     ADVISOR_PROCESS,
     METRICS_PROCESS,
+    OPERATOR_PROCESS,
     find_process,
     get_node_name,
     hold_process_lock,
@@ -28,6 +29,7 @@ from gact.runtime.launcher.standing.directory import (
     StandingSettings,
     check_compatibility,
     check_public_keys,
+    has_advisor_failed,
     read_settings,
     update_network_constants,
     write_settings,
@@ -39,12 +41,14 @@ from gact.runtime.launcher.standing.health import (
     name_nodes,
     warn_of_lost_disks,
 )
+from gact.runtime.launcher.standing.start_checks import prepare_start, set_fences
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent
+from gact.storage.inspection import read_identity
 from gact.transport.membership import ClusterDirectory, Endpoint
 
-OPERATOR_PROCESS = "cluster up"  # the lock of each command that changes the directory
+_ADVISOR_TIMEOUT_S = 10.0  # after which the nodes start without advice
 _POLL_INTERVAL_S = 0.05
 _STRAGGLER_TIMEOUT_S = 3.0
 _logger = logging.getLogger(__name__)
@@ -60,6 +64,7 @@ def start_cluster(
 ) -> None:
     """Start those of `nodes`, and of the services, that are not running.
 
+    The caller has held the lock of `lock_cluster` since before it read `cluster` and `spec`.
     `is_new` says that the caller has just created the directory, which implies `is_first_start`.
     A node that fails, or does not rejoin, raises RunError after the others have been started.
     """
@@ -67,10 +72,8 @@ def start_cluster(
     check_compatibility(cluster, spec)
     if not is_new:
         check_public_keys(cluster)
-    with (
-        hold_process_lock(cluster.path, OPERATOR_PROCESS),
-        closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group,
-    ):
+    prepare_start(cluster, nodes)
+    with closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group:
         settings = read_settings(cluster)
         if is_first_start:
             check_unused_disks(cluster, nodes)
@@ -81,44 +84,78 @@ def start_cluster(
             cluster = update_network_constants(cluster, spec)
         elif spec != settings.spec:
             raise InputError(f"{cluster.path}: run `gact cluster down` before changing settings")
+        failed_names = _list_failed_processes(cluster, nodes)
+        _stop_processes(cluster, failed_names)
+        running = {name: pid for name, pid in running.items() if name not in failed_names}
         stopped_nodes = [node for node in nodes if get_node_name(node) not in running]
         check_host_limits(spec, len(stopped_nodes), cluster.path)
         if is_new or is_first_start:
             initialize_nodes(cluster, nodes, should_ask_peers=not is_new)
-        # The advisor publishes its address before the nodes start.
-        for name, job in _build_service_jobs(cluster, spec, nodes).items():
-            if name not in running:
-                group.spawn_process(name, msgpack.encode(job), dies_with_server=False)
-        group.wait_until_ready(spec.live.start_timeout_s)
+        service_jobs = _build_service_jobs(cluster, spec, nodes)
+        jobs = {name: msgpack.encode(service_jobs[name]) for name in service_jobs.keys() - running}
+        if METRICS_PROCESS in jobs:
+            group.spawn_process(METRICS_PROCESS, jobs[METRICS_PROCESS], dies_with_server=False)
+            group.wait_until_ready(spec.live.start_timeout_s)
         failures = _spawn_nodes(cluster, spec, stopped_nodes, is_new, group)
         failures += _wait_until_ready(group, spec.live.start_timeout_s)
+        if ADVISOR_PROCESS in jobs:
+            group.spawn_process(ADVISOR_PROCESS, jobs[ADVISOR_PROCESS], dies_with_server=False)
+            if not group.wait_until(lambda: group.is_ready, _ADVISOR_TIMEOUT_S):
+                _logger.warning("warning: the nodes run without advice until the advisor is ready")
         settings.time_zero_ns = settings.time_zero_ns or time.time_ns()
         write_settings(cluster.path, settings)
         group.release_processes(settings.time_zero_ns)
-        warn_of_lost_disks([item for item in inspect_nodes(cluster, stopped_nodes) if item.pid])
+        reports = inspect_nodes(cluster, stopped_nodes)
+        warn_of_lost_disks(cluster, [report.node for report in reports if report.pid])
         if should_wait:
             failures += _wait_for_commits(cluster, nodes, group, spec.live.start_timeout_s)
+        failures += _take_failures(group)
         group.detach_processes()
+    # The group reports no exit of a node that an earlier command has started.
+    if dead_nodes := [report.node for report in inspect_nodes(cluster, nodes) if not report.pid]:
+        failures.append(f"not running: {name_nodes(dead_nodes)}")
     if failures:
-        count = sum(report.pid is not None for report in inspect_nodes(cluster, nodes))
-        summary = f"{count} of this host's {len(nodes)} nodes keep running"
+        summary = f"{len(nodes) - len(dead_nodes)} of this host's {len(nodes)} nodes keep running"
         raise RunError("\n".join([*failures, f"{summary}; see {cluster.path / LOG_DIRECTORY}"]))
 
 
 def stop_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
     """Stop `nodes`, however they were started, and the services. Return the process count."""
-    process_count = len(_find_processes(cluster, nodes))
+    return _stop_processes(cluster, list(_find_processes(cluster, nodes)))
+
+
+def fence_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
+    """Stop `nodes`, and refuse their later starts in this epoch. Return the process count."""
+    process_count = stop_cluster(cluster, nodes)  # this ends an `up` that waits
+    with hold_process_lock(cluster.path, OPERATOR_PROCESS, should_wait=True):
+        cluster = ClusterDirectory(cluster.path)
+        set_fences(cluster, nodes, is_fenced=True)
+        return process_count + stop_cluster(cluster, nodes)
+
+
+def _stop_processes(cluster: ClusterDirectory, names: Sequence[str]) -> int:
+    process_count = len(_find_pids(cluster, names))
     for signal_number in (SIGTERM, SIGKILL):
-        for pid in _find_processes(cluster, nodes).values():
+        for pid in _find_pids(cluster, names).values():
             with suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
                 os.kill(pid, SIGCONT)
         deadline_s = time.monotonic() + STOP_TIMEOUT_S
         while time.monotonic() < deadline_s:
-            if not _find_processes(cluster, nodes):
+            if not _find_pids(cluster, names):
                 return process_count
             time.sleep(_POLL_INTERVAL_S)
-    raise RunError(f"{cluster.path}: processes survived SIGKILL: {_find_processes(cluster, nodes)}")
+    raise RunError(f"{cluster.path}: processes survived SIGKILL: {_find_pids(cluster, names)}")
+
+
+def _list_failed_processes(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[str]:
+    """Name a failed advisor's host, and the nodes that write to deleted data directories."""
+    names = [
+        get_node_name(report.node)
+        for report in inspect_nodes(cluster, nodes)
+        if report.is_caught_up and read_identity(cluster.get_data_directory(report.node)) is None
+    ]
+    return [*names, ADVISOR_PROCESS] if has_advisor_failed(cluster) else names
 
 
 def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bool = False) -> None:
@@ -127,16 +164,18 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
             f"{cluster.path}: unknown node id {node}; "
             f"expected --id from 0 to {cluster.config.node_count - 1}"
         )
-    settings = read_settings(cluster)
-    check_public_keys(cluster)
-    cluster.check_private_key(node)
     with hold_process_lock(cluster.path, get_node_name(node)):
+        cluster = ClusterDirectory(cluster.path)  # a recovery may have ended before the lock
+        settings = read_settings(cluster)
+        check_public_keys(cluster)
+        cluster.check_private_key(node)
+        prepare_start(cluster, [node])
         check_host_limits(settings.spec, 1, cluster.path)
         if is_first_start:
             initialize_nodes(cluster, [node], should_ask_peers=True)
-    warn_of_lost_disks(inspect_nodes(cluster, [node]))
-    run_job = _build_node_job(cluster, settings.spec, node, is_new=False).prepare_runner()
-    run_job(lambda: settings.time_zero_ns or time.time_ns())
+        warn_of_lost_disks(cluster, [node])
+        run_job = _build_node_job(cluster, settings.spec, node, is_new=False).prepare_runner()
+        run_job(lambda: settings.time_zero_ns or time.time_ns())
 
 
 def _build_node_job(
@@ -173,7 +212,10 @@ def _build_service_jobs(
 
 
 def _find_processes(cluster: ClusterDirectory, nodes: Sequence[int]) -> dict[str, int]:
-    names = (*map(get_node_name, nodes), ADVISOR_PROCESS, METRICS_PROCESS)
+    return _find_pids(cluster, (*map(get_node_name, nodes), ADVISOR_PROCESS, METRICS_PROCESS))
+
+
+def _find_pids(cluster: ClusterDirectory, names: Sequence[str]) -> dict[str, int]:
     return {name: pid for name in names if (pid := find_process(cluster.path, name))}
 
 

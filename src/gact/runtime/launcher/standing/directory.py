@@ -1,24 +1,28 @@
 """What a standing cluster adds to a cluster directory.
 
 standing.json      the specification and time zero
+creating           present until a creation has written `cluster.json`
 advisors/          the copies of an external advisor's files
 logs/              each process's output
 trace/node-N/      the trace of node N
 """
 
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from msgspec.structs import asdict, replace
+import msgspec
+from msgspec.structs import asdict, fields, replace
 
 from gact.advisors.hosting.copies import AdvisorCopier, rebase_copy
 from gact.advisors.hosting.trial import try_advisor
 from gact.crypto.bls import verify_possession
+from gact.durable_files import sync_path
 from gact.errors import GactError, InputError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import Document, read_document, write_document
 from gact.runtime.launcher.limits import raise_descriptor_limit
 from gact.runtime.launcher.ports import register_ports, reserve_ports
+from gact.runtime.launcher.process_locks import OPERATOR_PROCESS, hold_process_lock
 from gact.runtime.launcher.provisioning import (
     LOOPBACK_ADDRESS,
     get_configured_port,
@@ -32,15 +36,16 @@ from gact.transport.membership import (
     MEMBERSHIP_FILE_NAME,
     ClusterDirectory,
     Endpoint,
-    is_cluster_directory,
     write_membership,
 )
 
 _SETTINGS_FILE = "standing.json"
+CREATION_MARKER = "creating"
 
 
 class StandingSettings(Document, kw_only=True):
-    format_version: int = 2  # version 1 has fewer keys in `spec`
+    # Version 1 has fewer keys in `spec`. Before version 3, intact data may lack a signing record.
+    format_version: int = 3
     spec: ExperimentSpec
     time_zero_ns: int = 0  # Unix time of the last start with no process running
 
@@ -54,24 +59,62 @@ def read_settings(cluster: ClusterDirectory) -> StandingSettings:
     return settings
 
 
+def read_settings_version(path: Path) -> int:
+    """Return the stored format version, or the current one if `path` has no readable settings."""
+    with suppress(OSError, msgspec.DecodeError):
+        content = (path / _SETTINGS_FILE).read_bytes()
+        return msgspec.json.decode(content, type=Document).format_version
+    return int(fields(StandingSettings)[0].default)
+
+
+def lock_cluster(path: Path, locks: ExitStack) -> ClusterDirectory:
+    """Exclude other commands until `locks` closes, and return the directory as it is then."""
+    ClusterDirectory(path)  # no lock file is created in any other directory
+    locks.enter_context(hold_process_lock(path, OPERATOR_PROCESS))
+    return ClusterDirectory(path)
+
+
 def write_settings(path: Path, settings: StandingSettings) -> None:
     write_document(path / _SETTINGS_FILE, settings)
 
 
-def create_standing_cluster(path: Path, spec: ExperimentSpec) -> ClusterDirectory:
+def create_standing_cluster(
+    path: Path, spec: ExperimentSpec, locks: ExitStack | None = None
+) -> ClusterDirectory:
+    """With `locks`, other commands stay excluded until it closes."""
     _check_faults(spec)
-    was_interrupted = (path / _SETTINGS_FILE).exists() and not is_cluster_directory(path)
-    if path.exists() and not was_interrupted and (not path.is_dir() or any(path.iterdir())):
-        raise InputError(f"--directory {path}: expected a new or empty directory")
+    _check_unused_directory(path)
     raise_descriptor_limit(spec)
-    with ExitStack() as port_reservations:
-        endpoints = _choose_endpoints(spec, port_reservations)
+    with ExitStack() as stack:
+        endpoints = _choose_endpoints(spec, stack)
         try_advisor(spec)
         path.mkdir(parents=True, exist_ok=True)
+        (locks or stack).enter_context(hold_process_lock(path, OPERATOR_PROCESS))
+        _check_unused_directory(path)  # another command may have created it meanwhile
         register_ports(range(endpoints[0].port, endpoints[-1].port + 1), path)
-    write_settings(path, StandingSettings(spec=spec))  # marks a creation that may be interrupted
-    write_settings(path, StandingSettings(spec=_copy_advisor(spec, path)))
-    return provision_cluster(spec, path, endpoints)
+        (path / CREATION_MARKER).touch()
+        sync_path(path)
+        write_settings(path, StandingSettings(spec=spec))
+        write_settings(path, StandingSettings(spec=_copy_advisor(spec, path)))
+        cluster = provision_cluster(spec, path, endpoints)
+        (path / CREATION_MARKER).unlink()
+        sync_path(path)
+        return cluster
+
+
+def _check_unused_directory(path: Path) -> None:
+    """A creation overwrites every key, so it resumes only what is marked as interrupted."""
+    names = {item.name for item in path.iterdir()} - {"locks"} if path.is_dir() else set()
+    if MEMBERSHIP_FILE_NAME not in names:
+        if CREATION_MARKER in names or names - {"advisors"} == {_SETTINGS_FILE}:
+            return
+        if _SETTINGS_FILE in names:
+            raise InputError(
+                f"--directory {path} has a cluster's keys but no {MEMBERSHIP_FILE_NAME}; restore "
+                "that file from another copy, or choose a new or empty directory"
+            )
+    if names or (path.exists() and not path.is_dir()):
+        raise InputError(f"--directory {path}: expected a new or empty directory")
 
 
 def prepare_advisor(cluster: ClusterDirectory, spec: ExperimentSpec) -> ExperimentSpec:
@@ -80,6 +123,14 @@ def prepare_advisor(cluster: ClusterDirectory, spec: ExperimentSpec) -> Experime
         return spec
     try_advisor(spec)
     return _copy_advisor(spec, cluster.path)
+
+
+def has_advisor_failed(cluster: ClusterDirectory) -> bool:
+    with suppress(GactError):
+        return read_document(
+            cluster.path / ADVISOR_DIRECTORY / STATUS_FILE, AdvisorStatus
+        ).has_failed
+    return False
 
 
 def list_advisor_warnings(cluster: ClusterDirectory, should_verify_copy: bool = False) -> list[str]:

@@ -11,9 +11,10 @@ import os
 import time
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
+from functools import reduce
 
 from gact.consensus.messages import Certificates, RestartAnswer, RestartQuery
-from gact.consensus.records import RecoveredState
+from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import build_initial_state
 from gact.consensus.shared import SharedWork
 from gact.crypto.bitmaps import has_node
@@ -47,6 +48,25 @@ def read_initial_state(cluster: ClusterDirectory) -> RecoveredState:
     return build_initial_state(stored.checkpoint)
 
 
+def is_unused(state: RecoveredState, signed: SignedRounds, initial: RecoveredState) -> bool:
+    """Return whether a node has at most waited for a quorum in the first round of its epoch."""
+    first_rounds = _compute_rounds(initial)
+    return (
+        state.status in ("empty", "intact")
+        and first_rounds.merge(signed).merge(_compute_rounds(state)) == first_rounds
+        and (state.checkpoint is None or state.checkpoint == initial.checkpoint)
+        and all(
+            isinstance(record, SafetyRecord) or record in initial.records
+            for record in state.records
+        )
+    )
+
+
+def _compute_rounds(state: RecoveredState) -> SignedRounds:
+    records = (record for record in state.records if isinstance(record, SafetyRecord))
+    return reduce(SignedRounds.add_record, records, SignedRounds(entered_round=1))
+
+
 def check_unused_disks(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
     """Refuse a node whose files show that it has run. An interrupted first start has not."""
     initial = read_initial_state(cluster)
@@ -54,12 +74,7 @@ def check_unused_disks(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
         identity = cluster.get_disk_identity(node)
         signed = read_signing_record(cluster.get_signing_path(node), identity) or SigningRecord()
         state = read_disk(cluster.get_data_directory(node), identity, signed.rounds)
-        if (
-            signed.rounds != SignedRounds()
-            or state.status not in ("empty", "intact")
-            or state.checkpoint not in (None, initial.checkpoint)
-            or any(record not in initial.records for record in state.records)
-        ):
+        if not is_unused(state, signed.rounds, initial):
             raise InputError(
                 f"{cluster.path}: --first-start is refused, because the data directory or the "
                 f"signing record of node {node} shows that it has run; {_ADVICE}"

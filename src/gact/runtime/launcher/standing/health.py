@@ -5,13 +5,20 @@ import socket
 import time
 from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from gact.errors import InputError
+from gact.errors import GactError, InputError
 from gact.runtime.launcher.inspection import NodeReport
 from gact.runtime.live.status import read_status
 from gact.spec.node_sets import format_node_set
+from gact.storage.inspection import read_disk_status
+from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import ClusterDirectory
 
+RESTORE_ADVICE = (
+    "To return the whole cluster to a backup, stop every node and run "
+    "`gact cluster recover --restore BACKUP`"
+)
 _STALL_TIMEOUT_COUNT = 5  # base timeouts without a commit
 _CONNECT_TIMEOUT_S = 2.0
 _PROBE_THREAD_COUNT = 128
@@ -22,13 +29,32 @@ def name_nodes(nodes: Collection[int]) -> str:
     return f"{'node' if len(nodes) == 1 else 'nodes'} {format_node_set(nodes)}"
 
 
-def warn_of_lost_disks(reports: Sequence[NodeReport]) -> None:
-    for status in sorted({report.disk for report in reports} - {"intact"}):
+def list_unrecorded_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> list[int]:
+    """Return those of `nodes` whose data is marked intact, but has no readable signing record."""
+    unrecorded_nodes = []
+    for node in nodes:
+        path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
+        is_intact = read_disk_status(cluster.get_data_directory(node)) == "intact"
+        with suppress(GactError):  # the node's start reports it
+            if is_intact and read_signing_record(path, identity) is None:
+                unrecorded_nodes.append(node)
+    return unrecorded_nodes
+
+
+def warn_of_lost_disks(cluster: ClusterDirectory, nodes: Iterable[int]) -> None:
+    disk_statuses = {node: read_disk_status(cluster.get_data_directory(node)) for node in nodes}
+    for node in list_unrecorded_nodes(cluster, disk_statuses):
+        disk_statuses[node] = "old"
+    advice = {
+        "empty": "; to start a new cluster instead, add --first-start",
+        "old": f". {RESTORE_ADVICE}",
+    }
+    for status in sorted(set(disk_statuses.values()) - {"intact"}):
         _logger.warning(
             "warning: %s: the disk is lost (%s), so the node abstains until it has rejoined%s",
-            name_nodes([report.node for report in reports if report.disk == status]),
+            name_nodes([node for node, item in disk_statuses.items() if item == status]),
             status,
-            "; to start a new cluster instead, add --first-start" if status == "empty" else "",
+            advice.get(status, ""),
         )
 
 
@@ -61,6 +87,8 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
     max_lost_count = config.node_count - config.quorum
     running_nodes = [report.node for report in reports if report.pid]
     remedy = "stop every node and run `gact cluster recover`"
+    if any(report.disk == "old" for report in reports):
+        remedy += f". {RESTORE_ADVICE}"
     if len(lost_nodes) > max_lost_count:
         if all(report.disk == "empty" for report in reports):
             remedy += ". If these nodes have never run, use `gact cluster up --first-start`"

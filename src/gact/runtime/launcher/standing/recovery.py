@@ -1,4 +1,4 @@
-"""`gact cluster recover`: starts a new epoch of a halted standing cluster from its disks.
+"""`gact cluster recover`: starts a new epoch of a standing cluster from its disks or its backups.
 
 The files of the new epoch are written beside the old ones, which never change. Replacing
 `cluster.json` is the last step, so an interrupted recovery has no effect and can be repeated.
@@ -9,12 +9,12 @@ import shutil
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
-from functools import reduce
 from pathlib import Path
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gact.consensus.records import RecoveredState
 from gact.consensus.restart.epochs import (
     KeptChain,
     SurvivingBlocks,
@@ -29,18 +29,36 @@ from gact.runtime.launcher.limits import raise_descriptor_limit
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
 from gact.runtime.launcher.provisioning import name_data_root
-from gact.runtime.launcher.standing.cluster import OPERATOR_PROCESS
-from gact.runtime.launcher.standing.directory import check_public_keys, read_settings
+from gact.runtime.launcher.standing.directory import check_public_keys, lock_cluster, read_settings
+from gact.runtime.launcher.standing.disk_copies import (
+    DiskCopy,
+    find_epoch,
+    find_node_files,
+    list_cluster_files,
+    read_cluster_id,
+)
 from gact.runtime.launcher.standing.first_start import read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
+from gact.runtime.launcher.standing.start_checks import (
+    EPOCH_MEMBERSHIP_FILE,
+    PREVIOUS_MEMBERSHIP_FILE,
+    check_latest_epoch,
+    mark_epoch_usable,
+    predates_signing_record,
+)
 from gact.spec.node_sets import format_node_set
 from gact.storage.checkpoints import write_initial_checkpoint
 from gact.storage.disk import DiskDirectory
 from gact.storage.files import StorageError
-from gact.storage.inspection import find_node_files, read_disk
+from gact.storage.inspection import has_store, read_disk, read_identity
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
-from gact.transport.membership import ClusterDirectory, create_key, write_membership
+from gact.transport.membership import (
+    ClusterDirectory,
+    create_key,
+    write_membership,
+    write_membership_file,
+)
 
 
 class RecoveryResult(Struct, frozen=True):
@@ -53,11 +71,8 @@ def recover_cluster(
     cluster: ClusterDirectory, copy_paths: Sequence[Path], accepts_loss: bool
 ) -> RecoveryResult:
     """`copy_paths` hold copies of the other hosts' data directories and signing records."""
-    raise_descriptor_limit(read_settings(cluster).spec)
-    check_public_keys(cluster)
-    with ExitStack() as stack:
-        stack.enter_context(hold_process_lock(cluster.path, OPERATOR_PROCESS))
-        _lock_stopped_nodes(cluster, stack)
+    with ExitStack() as locks:
+        cluster = _lock_stopped_cluster(cluster.path, locks)
         blocks = SurvivingBlocks(SharedWork(cluster.config, cluster.membership.create_scheme()))
         with suppress(InputError):  # each disk of the epoch has this state or a later one
             blocks.add_disk(read_initial_state(cluster))
@@ -66,6 +81,11 @@ def recover_cluster(
         summary = _summarize_disks(statuses, kept)
         if risk := _describe_risk(cluster, statuses.count("intact"), kept):
             summary.append(risk)
+        elif copy_paths or not _is_one_host(cluster):
+            summary.append(
+                "It has each command that was acknowledged before these disks were copied, which "
+                "is every command only if no host has run since its copy."
+            )
         else:
             summary.append("No acknowledged command is lost.")
         if risk and not accepts_loss:
@@ -74,58 +94,122 @@ def recover_cluster(
                 "or confirm with --accept-data-loss."
             )
             raise InputError("\n".join(summary))
-        # On several hosts this directory is copied, so it must not hold an intact disk.
-        is_one_host = len({endpoint.host for endpoint in cluster.membership.endpoints}) == 1
-        recovered = _create_epoch(cluster, kept, should_initialize=is_one_host)
-    return RecoveryResult(summary, recovered, needs_first_start=not is_one_host)
+        return _create_epoch(cluster, kept, summary)
 
 
-def _lock_stopped_nodes(cluster: ClusterDirectory, stack: ExitStack) -> None:
+def restore_cluster(path: Path, backup_paths: Sequence[Path], accepts_loss: bool) -> RecoveryResult:
+    """Start the new epoch from `backup_paths` alone, which may be of any one epoch."""
+    with ExitStack() as locks:
+        cluster = _lock_stopped_cluster(path, locks)
+        statuses, kept = _read_backups(cluster, backup_paths)
+        summary = _summarize_disks(statuses, kept)
+        summary += filter(None, [_describe_dropped_commits(kept)])
+        summary.append("A restore discards every command that was acknowledged after the backups.")
+        if not accepts_loss:
+            summary.append("Nothing was changed. Confirm with --accept-data-loss.")
+            raise InputError("\n".join(summary))
+        return _create_epoch(cluster, kept, summary)
+
+
+def _lock_stopped_cluster(path: Path, stack: ExitStack) -> ClusterDirectory:
+    cluster = lock_cluster(path, stack)
+    raise_descriptor_limit(read_settings(cluster).spec)
+    check_public_keys(cluster)
+    check_latest_epoch(cluster)
     nodes = range(cluster.config.node_count)
     running_nodes = {node for node in nodes if find_process(cluster.path, get_node_name(node))}
     if running_nodes := running_nodes | find_listening_nodes(cluster, nodes):
         raise InputError(
             f"{cluster.path}: {name_nodes(running_nodes)} must be stopped; run "
-            "`gact cluster down` on every host before you copy their disks and recover"
+            "`gact cluster down --fence` on every host before you copy their disks and recover"
         )
     for node in nodes:
         stack.enter_context(hold_process_lock(cluster.path, get_node_name(node)))
+    return cluster
 
 
 def _read_disks(
     cluster: ClusterDirectory, copy_paths: Sequence[Path], blocks: SurvivingBlocks
 ) -> list[str]:
     """Add every readable disk to `blocks`, and return each node's best status."""
-    nodes = range(cluster.config.node_count)
-    data_paths = {node: [cluster.get_data_directory(node)] for node in nodes}
-    signing_paths = {node: [cluster.get_signing_path(node)] for node in nodes}
-    identities = {node: cluster.get_disk_identity(node) for node in nodes}
+    files = list_cluster_files(cluster)
     for root in copy_paths:
-        if not (found := find_node_files(root, identities)):
+        found = find_node_files(root, cluster.config.node_count)
+        disks = [
+            disk
+            for disk in found.disks
+            if read_identity(disk.path) in (None, cluster.get_disk_identity(disk.node))
+        ]
+        if not (disks or _read_signed_rounds(cluster, found.signing_paths)):
             raise InputError(
                 f"--from {root}: it holds no data directory or signing record of {cluster.path}, "
                 f"which is in epoch {cluster.membership.epoch}"
             )
-        for node, path in found:
-            (data_paths if path.is_dir() else signing_paths)[node].append(path)
-    statuses = []
-    for node in nodes:
-        records, node_statuses = [], []
-        for path in signing_paths[node]:
-            with suppress(InputError, StorageError):
-                records.append(read_signing_record(path, identities[node]))
-        rounds = (record.rounds for record in records if record)
-        signed = reduce(SignedRounds.merge, rounds, SignedRounds())
-        for path in filter(os.path.lexists, data_paths[node]):
-            try:
-                state = read_disk(path, identities[node], signed)
-            except (InputError, StorageError):
-                node_statuses.append("unreadable")
-            else:
-                blocks.add_disk(state)
-                node_statuses.append(state.status)
-        statuses.append(max(node_statuses, key="intact".__eq__, default="not found"))
+        files.disks.extend(disks)
+        files.signing_paths.extend(found.signing_paths)
+    signed_rounds = _read_signed_rounds(cluster, files.signing_paths)
+    statuses = ["not found"] * cluster.config.node_count
+    for disk in files.disks:
+        signed = signed_rounds.get(disk.node)
+        state = _read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
+        status: str = state.status if state else "unreadable"
+        if state:
+            blocks.add_disk(state)
+        if status == "intact" and disk.is_stale:
+            status = "copied from another host"
+        elif status == "intact" and not (signed or predates_signing_record(cluster, disk.node)):
+            status = "without a signing record"
+        if statuses[disk.node] != "intact":
+            statuses[disk.node] = status
     return statuses
+
+
+def _read_signed_rounds(
+    cluster: ClusterDirectory, paths: Sequence[Path]
+) -> dict[int, SignedRounds]:
+    """Merge each node's readable signing records of the current epoch."""
+    nodes_by_name = {str(node): node for node in range(cluster.config.node_count)}
+    rounds: dict[int, SignedRounds] = {}
+    for path in paths:
+        if (node := nodes_by_name.get(path.stem)) is not None:
+            with suppress(InputError, StorageError):
+                if record := read_signing_record(path, cluster.get_disk_identity(node)):
+                    rounds[node] = record.rounds.merge(rounds.get(node, record.rounds))
+    return rounds
+
+
+def _read_copy(disk: DiskCopy, identity: bytes, signed: SignedRounds) -> RecoveredState | None:
+    with suppress(InputError, StorageError):
+        return read_disk(disk.path, identity, signed)
+    return None
+
+
+def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[list[str], KeptChain]:
+    disks: list[DiskCopy] = []
+    for root in paths:
+        found = find_node_files(root, cluster.config.node_count).disks
+        if not any(has_store(disk.path) for disk in found):
+            raise InputError(f"--restore {root}: expected data directories named by node id in it")
+        disks += found
+    cluster_id = read_cluster_id(disks, len(cluster.config.cluster_id))
+    config = replace(cluster.config, cluster_id=cluster_id)
+    source = ClusterDirectory(cluster.path, replace(cluster.membership, config=config))
+    statuses, blocks = ["not found"] * config.node_count, None
+    for disk in disks:
+        state = _read_copy(disk, source.get_disk_identity(disk.node), SignedRounds())
+        if statuses[disk.node] != "intact":
+            statuses[disk.node] = state.status if state else "unreadable"
+        if state and blocks is None and (shared := find_epoch(cluster, cluster_id, state)):
+            blocks = SurvivingBlocks(shared)
+        if state and blocks:
+            blocks.add_disk(state)
+    if blocks is None:
+        raise InputError(f"--restore: no backup is readable and of an epoch of {cluster.path}")
+    kept = blocks.execute_highest_chain()
+    if "intact" not in statuses and (kept.has_dropped_commit or kept.tip.block.height == 0):
+        message = "Nothing was changed: the backups are incomplete. Add another node's backup."
+        raise InputError("\n".join([*_summarize_disks(statuses, kept), message]))
+    return statuses, kept
 
 
 def _summarize_disks(statuses: list[str], kept: KeptChain) -> list[str]:
@@ -141,10 +225,18 @@ def _summarize_disks(statuses: list[str], kept: KeptChain) -> list[str]:
     ]
 
 
-def _describe_risk(cluster: ClusterDirectory, intact_count: int, kept: KeptChain) -> str | None:
-    copy_count = count_guaranteed_copies(cluster.config, intact_count)
+def _describe_dropped_commits(kept: KeptChain) -> str | None:
+    if kept.has_conflict:
+        return "Acknowledged commands may be lost: the disks hold conflicting histories."
     if kept.has_dropped_commit:
         return "Acknowledged commands may be lost: a certificate commits a block outside it."
+    return None
+
+
+def _describe_risk(cluster: ClusterDirectory, intact_count: int, kept: KeptChain) -> str | None:
+    copy_count = count_guaranteed_copies(cluster.config, intact_count)
+    if risk := _describe_dropped_commits(kept):
+        return risk
     if copy_count == 0:
         return "Acknowledged commands may be lost: the lost disks may have held the only copies."
     if copy_count <= cluster.config.f:
@@ -155,18 +247,33 @@ def _describe_risk(cluster: ClusterDirectory, intact_count: int, kept: KeptChain
     return None
 
 
+def _is_one_host(cluster: ClusterDirectory) -> bool:
+    return len({endpoint.host for endpoint in cluster.membership.endpoints}) == 1
+
+
+def _choose_epoch(cluster: ClusterDirectory) -> int:
+    """Return an epoch without a directory. Only one that can never have run is deleted."""
+    epoch = cluster.list_epochs()[-1]
+    path = cluster.get_epoch_path(epoch)
+    names = set(os.listdir(path))
+    was_interrupted = PREVIOUS_MEMBERSHIP_FILE in names and EPOCH_MEMBERSHIP_FILE not in names
+    if epoch > cluster.membership.epoch and was_interrupted:
+        shutil.rmtree(path)
+        return epoch
+    return max(epoch, cluster.membership.epoch) + 1
+
+
 def _create_epoch(
-    previous: ClusterDirectory, kept: KeptChain, should_initialize: bool
-) -> ClusterDirectory:
+    previous: ClusterDirectory, kept: KeptChain, summary: list[str]
+) -> RecoveryResult:
     config = replace(previous.config, cluster_id=os.urandom(32))
-    membership = replace(previous.membership, config=config, epoch=previous.membership.epoch + 1)
+    membership = replace(previous.membership, config=config, epoch=_choose_epoch(previous))
     if Path(membership.data_root).is_absolute():
         data_root = name_data_root(Path(membership.data_root).parent, config)
         membership = replace(membership, data_root=data_root)
     cluster = ClusterDirectory(previous.path, membership)
-    if cluster.epoch_path.exists():
-        shutil.rmtree(cluster.epoch_path)  # of an interrupted recovery
     cluster.get_key_path(0).parent.mkdir(mode=0o700, parents=True)
+    write_membership_file(cluster.epoch_path / PREVIOUS_MEMBERSHIP_FILE, previous.membership)
     signers = [create_key(cluster.get_key_path(node)) for node in range(config.node_count)]
     node_keys = [signer.derive_public_keys() for signer in signers]
     public_keys = (*node_keys, *membership.public_keys[config.node_count :])
@@ -174,7 +281,11 @@ def _create_epoch(
     shared = SharedWork(config, cluster.membership.create_scheme())
     initial = build_initial_state(build_epoch_checkpoint(kept, shared, signers))
     write_initial_checkpoint(DiskDirectory(cluster.epoch_path), initial)
-    for node in range(config.node_count) if should_initialize else ():
+    # On several hosts this directory is copied, so it must not hold an intact disk.
+    nodes = range(config.node_count if _is_one_host(cluster) else 0)
+    for node in nodes:
         initialize_disk(cluster, node, initial)
     sync_path(cluster.path)
-    return write_membership(cluster.path, cluster.membership)
+    cluster = write_membership(cluster.path, cluster.membership)
+    mark_epoch_usable(cluster, nodes)
+    return RecoveryResult(summary, cluster, needs_first_start=not nodes)

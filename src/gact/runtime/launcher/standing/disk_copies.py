@@ -1,0 +1,131 @@
+"""Finds the nodes' files in copies and backups, and the epoch that wrote them."""
+
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from gact.consensus.records import RecoveredState, SafetyRecord
+from gact.consensus.shared import SharedWork
+from gact.errors import InputError
+from gact.runtime.launcher.standing.start_checks import (
+    EPOCH_MEMBERSHIP_FILE,
+    PREVIOUS_MEMBERSHIP_FILE,
+    has_run_in_directory,
+)
+from gact.storage.inspection import has_store, read_identity
+from gact.transport.membership import (
+    ClusterDirectory,
+    Membership,
+    is_cluster_directory,
+    read_membership,
+)
+
+
+class DiskCopy(Struct, frozen=True):
+    node: int
+    path: Path
+    is_stale: bool = False  # another host's node, which has not run in this cluster directory
+
+
+class NodeFiles(Struct, frozen=True):
+    disks: list[DiskCopy] = field(default_factory=list)
+    signing_paths: list[Path] = field(default_factory=list)
+
+
+def list_cluster_files(cluster: ClusterDirectory) -> NodeFiles:
+    """Return the files that the nodes of `cluster` would open."""
+    hosts = [endpoint.host for endpoint in cluster.membership.endpoints]
+    nodes = range(len(hosts))
+    own_hosts = {hosts[node] for node in nodes if has_run_in_directory(cluster.path, node)}
+    disks = [
+        DiskCopy(node, path, is_stale=hosts[node] not in (own_hosts or hosts))
+        for node in nodes
+        if os.path.lexists(path := cluster.get_data_directory(node))
+    ]
+    return NodeFiles(disks, list(map(cluster.get_signing_path, nodes)))
+
+
+def find_node_files(root: Path, node_count: int) -> NodeFiles:
+    """Search `root`. Of a cluster directory, only the files of `list_cluster_files` count."""
+    nodes_by_name = {str(node): node for node in range(node_count)}
+    files, visited_paths = NodeFiles(), set()
+    paths_by_identity: dict[bytes, Path] = {}
+    for parent, directory_names, names in os.walk(root, followlinks=True):
+        path = Path(os.path.abspath(parent))
+        if path.resolve() in visited_paths:
+            directory_names.clear()
+            continue
+        visited_paths.add(path.resolve())
+        if copy := _open_self_contained_copy(path):
+            directory_names.clear()
+            own_files = list_cluster_files(copy)
+            files.disks.extend(disk for disk in own_files.disks if disk.node < node_count)
+            files.signing_paths.extend(own_files.signing_paths)
+            continue
+        files.signing_paths.extend(path / name for name in names if name.endswith(".signed"))
+        if (node := nodes_by_name.get(path.name)) is not None and has_store(path):
+            identity = read_identity(path)
+            if identity and paths_by_identity.setdefault(identity, path) != path:
+                raise InputError(
+                    f"{root} holds two data directories of node {node}, "
+                    f"{paths_by_identity[identity]} and {path}; expected a directory with one"
+                )
+            files.disks.append(DiskCopy(node, path))
+    return files
+
+
+def _open_self_contained_copy(path: Path) -> ClusterDirectory | None:
+    """With `live.data_directory`, a copy's `cluster.json` names the original's data."""
+    with suppress(InputError):
+        if is_cluster_directory(path):
+            copy = ClusterDirectory(path)
+            return None if Path(copy.membership.data_root).is_absolute() else copy
+    return None
+
+
+def read_cluster_id(disks: Sequence[DiskCopy], id_bytes: int) -> bytes:
+    """Raise InputError unless all of `disks` that state an epoch state the same one."""
+    identities = ((read_identity(disk.path), disk.path) for disk in disks)
+    paths_by_id = {identity[:id_bytes]: path for identity, path in identities if identity}
+    if not paths_by_id:
+        raise InputError("--restore: no data directory of the backups has a readable genesis file")
+    if len(paths_by_id) > 1:
+        raise InputError(
+            f"--restore: {' and '.join(map(str, paths_by_id.values()))} are of different epochs "
+            "or clusters; expected the backups of one epoch"
+        )
+    return next(iter(paths_by_id))
+
+
+def find_epoch(
+    cluster: ClusterDirectory, cluster_id: bytes, state: RecoveredState
+) -> SharedWork | None:
+    """Return the verifier of the epoch of `cluster` in which `state` was stored, if it has one."""
+    config = replace(cluster.config, cluster_id=cluster_id)
+    for membership in _read_memberships(cluster):
+        if membership.config.cluster_id == cluster_id:
+            return SharedWork(config, membership.create_scheme())
+    # Recoveries of version 0.2.0 kept only an epoch's private keys, and not its cluster id.
+    qcs = [item.certificates.high_qc for item in state.records if isinstance(item, SafetyRecord)]
+    for epoch in cluster.list_epochs() if qcs and qcs[-1].round else ():
+        earlier = ClusterDirectory(cluster.path, replace(cluster.membership, epoch=epoch))
+        with suppress(InputError):
+            nodes = range(config.node_count)
+            keys = tuple(earlier.load_private_keys(node).derive_public_keys() for node in nodes)
+            keys += cluster.membership.public_keys[config.node_count :]
+            scheme = replace(cluster.membership, public_keys=keys).create_scheme()
+            if (shared := SharedWork(config, scheme)).verifier.is_valid_qc(qcs[-1]):
+                return shared
+    return None
+
+
+def _read_memberships(cluster: ClusterDirectory) -> Iterator[Membership]:
+    yield cluster.membership
+    for name in (PREVIOUS_MEMBERSHIP_FILE, EPOCH_MEMBERSHIP_FILE):
+        for path in cluster.path.glob(f"epochs/*/{name}"):
+            with suppress(InputError):
+                yield read_membership(path)

@@ -1,0 +1,176 @@
+"""What must hold, and be on disk, before a node of a standing cluster starts.
+
+keys/N.fenced              in an epoch's directory: node N must not start in that epoch
+epochs/E/previous.json     the `cluster.json` that epoch E replaced; a recovery writes it first
+epochs/E/membership.json   the `cluster.json` of epoch E, written once the epoch may run
+"""
+
+from collections.abc import Sequence
+from contextlib import closing, suppress
+from pathlib import Path
+
+from gact.durable_files import sync_path
+from gact.errors import GactError, InputError
+from gact.runtime.launcher.ports import is_local_address
+from gact.runtime.launcher.process_locks import hold_process_lock
+from gact.runtime.launcher.standing.directory import (
+    CREATION_MARKER,
+    read_settings,
+    read_settings_version,
+    write_settings,
+)
+from gact.runtime.launcher.standing.first_start import is_unused, read_initial_state
+from gact.runtime.launcher.standing.health import RESTORE_ADVICE, list_unrecorded_nodes, name_nodes
+from gact.storage.inspection import has_store, read_disk
+from gact.storage.signing import SignedRounds, SigningRecord
+from gact.storage.signing_file import SigningFile
+from gact.transport.membership import (
+    MEMBERSHIP_FILE_NAME,
+    ClusterDirectory,
+    get_key_path,
+    write_membership_file,
+)
+
+EPOCH_MEMBERSHIP_FILE = "membership.json"
+PREVIOUS_MEMBERSHIP_FILE = "previous.json"
+_FIRST_RECORDED_VERSION = 3  # of the settings
+
+
+def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+    """Raise InputError, with every disk unchanged, unless `nodes` may start on this machine."""
+    _check_addresses(cluster, nodes)
+    check_latest_epoch(cluster)
+    if fenced_nodes := [node for node in nodes if _get_fence_path(cluster, node).exists()]:
+        raise InputError(
+            f"{cluster.path}: `gact cluster down --fence` has stopped {name_nodes(fenced_nodes)} "
+            f"in epoch {cluster.membership.epoch}; finish the recovery, or, if no host has run "
+            "`gact cluster recover` since, use `gact cluster up --unfence`"
+        )
+    with hold_process_lock(cluster.path, "start checks", should_wait=True):
+        _upgrade_signing_records(cluster)
+        _check_signing_records(cluster, nodes)
+        (cluster.path / CREATION_MARKER).unlink(missing_ok=True)
+        mark_epoch_usable(cluster, nodes)
+
+
+def set_fences(cluster: ClusterDirectory, nodes: Sequence[int], is_fenced: bool) -> None:
+    for node in nodes:
+        if is_fenced:
+            _get_fence_path(cluster, node).touch()
+        else:
+            _get_fence_path(cluster, node).unlink(missing_ok=True)
+    sync_path(_get_fence_path(cluster, 0).parent)
+
+
+def check_latest_epoch(cluster: ClusterDirectory) -> None:
+    for epoch in reversed(cluster.list_epochs()):
+        path = cluster.get_epoch_path(epoch) / EPOCH_MEMBERSHIP_FILE
+        if epoch > cluster.membership.epoch and path.exists():
+            raise InputError(
+                f"{cluster.path / MEMBERSHIP_FILE_NAME} is of epoch {cluster.membership.epoch}, "
+                f"which epoch {epoch} has replaced; copy {path} over it"
+            )
+
+
+def mark_epoch_usable(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+    """Keep a recovery from reusing the epoch's directory, and earlier epochs from starting."""
+    if cluster.membership.epoch == 0:
+        return
+    if not (path := cluster.epoch_path / EPOCH_MEMBERSHIP_FILE).exists():
+        write_membership_file(path, cluster.membership)
+    create_first_epoch_records(cluster, nodes)
+
+
+def create_first_epoch_records(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+    """Create `keys/N.signed`, empty if it is missing, so that a start notices its deletion."""
+    for node in nodes:
+        _get_first_record_path(cluster, node).touch(0o600)
+    sync_path(_get_first_record_path(cluster, 0).parent)
+
+
+def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
+    """Return whether the version that last ran in the directory had given `node` no record yet.
+
+    The data cannot show this, because a restored backup of that version looks the same.
+    """
+    version = read_settings_version(cluster.path)
+    if version == 1 and cluster.membership.epoch == 0:
+        return True
+    return (
+        version < _FIRST_RECORDED_VERSION
+        and bool(list_unrecorded_nodes(cluster, [node]))
+        and _is_initial(cluster, node)
+    )
+
+
+def has_run_in_directory(path: Path, node: int) -> bool:
+    """A copy for a replacement host omits `status/`, in every epoch."""
+    return (path / "status" / str(node)).exists()
+
+
+def _upgrade_signing_records(cluster: ClusterDirectory) -> None:
+    """A record without rounds is raised to the data's at the node's start."""
+    if read_settings_version(cluster.path) >= _FIRST_RECORDED_VERSION:
+        return
+    for node in range(cluster.config.node_count):
+        if predates_signing_record(cluster, node):
+            path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
+            with closing(SigningFile(path, identity)) as register:
+                if register.read_record() is None:
+                    register.write_record(SigningRecord())
+    write_settings(cluster.path, read_settings(cluster))
+
+
+def _check_addresses(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+    for host in {cluster.membership.endpoints[node].host for node in nodes}:
+        if not is_local_address(host):
+            raise InputError(
+                f"{cluster.path}: cannot listen on {host}, which is not an address of this machine"
+            )
+
+
+def _check_signing_records(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+    unrecorded_nodes = list_unrecorded_nodes(cluster, nodes)
+    if len(unrecorded_nodes) > cluster.config.node_count - cluster.config.quorum:
+        raise InputError(
+            f"{cluster.path}: no signing record shows that the data of "
+            f"{name_nodes(unrecorded_nodes)} is current, which leaves less than a quorum. "
+            f"Nothing was changed. {RESTORE_ADVICE}; to keep this data, `gact cluster recover`."
+        )
+    for node in nodes if cluster.membership.epoch else ():
+        record_path = _get_first_record_path(cluster, node)
+        signing_path = cluster.get_signing_path(node)
+        if record_path.exists() or not has_store(cluster.get_data_directory(node)):
+            continue
+        if not signing_path.exists() or _is_initial(cluster, node):
+            continue
+        prefix = (
+            f"{record_path} was deleted, but the cluster is in epoch {cluster.membership.epoch}"
+        )
+        if has_store(data_path := cluster.path / "nodes" / str(node)):
+            raise InputError(
+                f"{prefix}, which does not read {data_path}. Nothing was changed. "
+                f"{RESTORE_ADVICE}; otherwise, remove {data_path.parent}."
+            )
+        if not has_run_in_directory(cluster.path, node):
+            raise InputError(
+                f"{prefix}, whose data was copied from another host. On a replacement host, "
+                f"remove {cluster.get_data_directory(node).parent} and "
+                f"{signing_path.with_name('*.signed')} too."
+            )
+
+
+def _is_initial(cluster: ClusterDirectory, node: int) -> bool:
+    with suppress(GactError):
+        path, signed = cluster.get_data_directory(node), SignedRounds()
+        state = read_disk(path, cluster.get_disk_identity(node), signed)
+        return is_unused(state, signed, read_initial_state(cluster))
+    return False
+
+
+def _get_fence_path(cluster: ClusterDirectory, node: int) -> Path:
+    return cluster.get_key_path(node).with_suffix(".fenced")
+
+
+def _get_first_record_path(cluster: ClusterDirectory, node: int) -> Path:
+    return get_key_path(cluster.path, node).with_suffix(".signed")
