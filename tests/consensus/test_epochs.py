@@ -45,6 +45,18 @@ def test_missing_block_ends_the_chain_and_reports_the_later_commits():
     assert (kept.tip.block.height, kept.has_dropped_commit) == (3, True)
 
 
+def test_conflict_below_the_highest_checkpoint_is_reported():
+    network, disk = run_network(snapshot_interval_block_count=4)
+    other = ScriptedNetwork(snapshot_interval_block_count=4)
+    other.submit_requests(other.build_request())
+    other.run_to_round(10)
+    network.run_to_round(30)
+    disks = [network.disks[0].recover_synced(), disk]
+    assert not keep_chain(network, *disks).has_conflict
+    kept = keep_chain(network, *disks, other.disks[0].recover_synced())
+    assert kept.has_conflict and not kept.has_dropped_commit
+
+
 def test_forged_certificate_payload_and_checkpoint_are_ignored():
     network, disk = run_network(snapshot_interval_block_count=4)
     expected = keep_chain(network, disk)
