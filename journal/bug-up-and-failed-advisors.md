@@ -8,4 +8,7 @@
 
 **Fix.** The nodes wait at most 10 s for it. `up` restarts the host process if its status shows a failure.
 
-**Test.** `test_up_restarts_a_dead_advisor_and_outlasts_a_hung_one`. **Cost.** With a slower `setup`, the first rounds have no advice.
+A busy `live.metrics_port` blocked the nodes in the same way; `up` now reports it after they have started.
+
+**Tests.** `test_busy_metrics_port_fails_up_after_the_nodes_have_started`,
+ `test_up_restarts_a_dead_advisor_and_outlasts_a_hung_one`. **Cost.** With a slower `setup`, the first rounds have no advice.

@@ -10,7 +10,7 @@ from tests.audit.results import CheckResult
 ACCEPTED_VERDICTS = ("applied", "shadow_accepted", "superseded")
 _RANGES = {"timeout_ms": "timeout_envelope_ms", "batch_limit": "batch_limit_envelope"}
 _LIST_LENGTHS = {"leader_order": "max_leader_order_length", "peers": "max_peer_count"}
-_HINT_FIELDS = {"observed_round", "nodes", "call_delay_ms", *_RANGES, *_LIST_LENGTHS}
+_HINT_FIELDS = {"observed_round", "nodes", "call_delay_ms", "call_age_ms", *_RANGES, *_LIST_LENGTHS}
 _OPERATORS = {
     "<": operator.lt,
     "<=": operator.le,
@@ -281,4 +281,4 @@ def check_sent_hints(rows, answers):
 
 def _encode_hint(hint):
     """Ignore `call_delay_ms`, which gact adds."""
-    return json.dumps(hint | {"call_delay_ms": None}, sort_keys=True)
+    return json.dumps(hint | {"call_delay_ms": None, "call_age_ms": None}, sort_keys=True)

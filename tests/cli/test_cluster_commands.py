@@ -129,6 +129,14 @@ def test_up_restarts_a_dead_advisor_and_outlasts_a_hung_one(directory, tmp_path,
     assert '"ok"' in (directory / "advisor/status.json").read_text()
 
 
+def test_busy_metrics_port_fails_up_after_the_nodes_have_started(directory):
+    run_command(directory, "cluster", "down")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        option = f"--set=live.metrics_port={listener.getsockname()[1]}"
+        assert "metrics" in run_command(directory, "cluster", "up", option, expected_status=3)
+    assert all(row["pid"] for row in read_statuses(directory))
+
+
 def test_up_fails_if_a_node_of_an_earlier_command_dies(directory, monkeypatch):
     monkeypatch.setattr(standing, "warn_of_lost_disks", lambda *_: kill_nodes(directory, [1]))
     cluster = ClusterDirectory(directory)

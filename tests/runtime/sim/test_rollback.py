@@ -57,6 +57,12 @@ def test_rollback_of_both_beyond_f_forks_the_log(tmp_path, seed):
     assert run.promises["agreement"].status == "fail"
 
 
+@pytest.mark.xfail(strict=True, reason="undetectable: journal/bug-whole-directory-rollback.md")
+def test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement(tmp_path):
+    run = run_fork_attempt(tmp_path, 0, rollback_signing_record=True, heal_s=1e6)
+    assert run.promises["agreement"].status == "pass"
+
+
 def test_run_that_ends_halted_does_not_pass(tmp_path):
     run = run_and_check(
         tmp_path,

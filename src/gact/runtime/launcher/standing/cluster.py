@@ -95,7 +95,6 @@ def start_cluster(
         jobs = {name: msgpack.encode(service_jobs[name]) for name in service_jobs.keys() - running}
         if METRICS_PROCESS in jobs:
             group.spawn_process(METRICS_PROCESS, jobs[METRICS_PROCESS], dies_with_server=False)
-            group.wait_until_ready(spec.live.start_timeout_s)
         failures = _spawn_nodes(cluster, spec, stopped_nodes, is_new, group)
         failures += _wait_until_ready(group, spec.live.start_timeout_s)
         if ADVISOR_PROCESS in jobs:
