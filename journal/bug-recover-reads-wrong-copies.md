@@ -12,9 +12,11 @@ took each copy for current.
 Two certified blocks of one round, or a later one at a committed height, are a conflict and need `--accept-data-loss`. Data
 counts as intact only beside its signing record. With copies, the summary states what they show: the commands up to the copy.
 
-**Limit.** A copy of a stopped host equals, byte for byte, a backup that was made before the host ran again. No check of the
-copy can tell them apart.
+**Limit.** A copy of a stopped host equals, byte for byte, a backup that was made before the host ran again. The procedure
+therefore begins with `down --fence`, and on a fenced host `recover` counts only copies that have the fence too. After a plain
+`down` it cannot tell them apart.
 
-**Tests.** `test_recovery_counts_no_disk_that_was_copied_with_a_directory`, `test_conflict_below_the_highest_checkpoint_is_reported`.
+**Tests.** `test_recovery_of_a_fenced_cluster_counts_no_earlier_copy`,
+`test_recovery_counts_no_disk_that_was_copied_with_a_directory`, `test_conflict_below_the_highest_checkpoint_is_reported`.
 
 **Cost.** `--from` with data directories alone needs the copies of `keys/` too, or the confirmation.

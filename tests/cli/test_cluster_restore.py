@@ -122,6 +122,23 @@ def test_recovery_counts_no_disk_that_was_copied_with_a_directory(tmp_path):
         assert "intact: 0,2-3" in output and "only if no host has run since its copy" in output
 
 
+def test_recovery_of_a_fenced_cluster_counts_no_earlier_copy(tmp_path):
+    with ExitStack() as stack:
+        hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
+        hosts.start_first_time()
+        for node, directory in enumerate(hosts.directories):
+            hosts.run_command(node, "down")
+            shutil.copytree(directory, tmp_path / f"backups/host-{node}")
+            hosts.run_command(node, "down", "--fence")
+        directory, *others = hosts.directories
+        source = f"--from={tmp_path / 'backups'}"
+        error = run_command(directory, "cluster", "recover", source, expected_status=2)
+        assert "intact: 0; copied before `down --fence`: 1-3" in error
+        run_command(directory, "cluster", "recover", *(f"--from={path}" for path in others))
+        shutil.copy(directory / "cluster.json", others[0])
+        assert "epochs/1 is missing" in hosts.run_command(1, "up", expected_status=2).stderr
+
+
 @pytest.mark.parametrize("release", ["99cec7e", "66a7e1c"])
 def test_backup_of_an_earlier_release_is_restored_only_into_a_new_epoch(tmp_path, release):
     shutil.unpack_archive(ROOT / f"tests/compatibility/fixtures/cluster-{release}.tar.xz", tmp_path)

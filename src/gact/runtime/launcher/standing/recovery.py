@@ -43,6 +43,7 @@ from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
     PREVIOUS_MEMBERSHIP_FILE,
     check_latest_epoch,
+    has_fence,
     mark_epoch_usable,
     predates_signing_record,
 )
@@ -148,6 +149,9 @@ def _read_disks(
         files.disks.extend(disks)
         files.signing_paths.extend(found.signing_paths)
     signed_rounds = _read_signed_rounds(cluster, files.signing_paths)
+    # Once the operator has fenced this host, a copy without a fence is from before the procedure.
+    is_fenced = any(map(has_fence, list_cluster_files(cluster).signing_paths))
+    fenced_nodes = _read_signed_rounds(cluster, list(filter(has_fence, files.signing_paths))).keys()
     statuses = ["not found"] * cluster.config.node_count
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
@@ -159,6 +163,8 @@ def _read_disks(
             status = "copied from another host"
         elif status == "intact" and not (signed or predates_signing_record(cluster, disk.node)):
             status = "without a signing record"
+        elif status == "intact" and is_fenced and signed and disk.node not in fenced_nodes:
+            status = "copied before `down --fence`"
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
     return statuses

@@ -33,6 +33,7 @@ from gact.transport.membership import (
 
 EPOCH_MEMBERSHIP_FILE = "membership.json"
 PREVIOUS_MEMBERSHIP_FILE = "previous.json"
+_FENCE_SUFFIX = ".fenced"
 _FIRST_RECORDED_VERSION = 3  # of the settings
 
 
@@ -40,7 +41,11 @@ def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
     """Raise InputError, with every disk unchanged, unless `nodes` may start on this machine."""
     _check_addresses(cluster, nodes)
     check_latest_epoch(cluster)
-    if fenced_nodes := [node for node in nodes if _get_fence_path(cluster, node).exists()]:
+    if not cluster.epoch_path.is_dir():
+        raise InputError(
+            f"{cluster.epoch_path} is missing; copy it from the directory of `gact cluster recover`"
+        )
+    if fenced_nodes := [node for node in nodes if has_fence(cluster.get_signing_path(node))]:
         raise InputError(
             f"{cluster.path}: `gact cluster down --fence` has stopped {name_nodes(fenced_nodes)} "
             f"in epoch {cluster.membership.epoch}; finish the recovery, or, if no host has run "
@@ -51,6 +56,10 @@ def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
         _check_signing_records(cluster, nodes)
         (cluster.path / CREATION_MARKER).unlink(missing_ok=True)
         mark_epoch_usable(cluster, nodes)
+
+
+def has_fence(signing_path: Path) -> bool:
+    return signing_path.with_suffix(_FENCE_SUFFIX).exists()
 
 
 def set_fences(cluster: ClusterDirectory, nodes: Sequence[int], is_fenced: bool) -> None:
@@ -169,7 +178,7 @@ def _is_initial(cluster: ClusterDirectory, node: int) -> bool:
 
 
 def _get_fence_path(cluster: ClusterDirectory, node: int) -> Path:
-    return cluster.get_key_path(node).with_suffix(".fenced")
+    return cluster.get_key_path(node).with_suffix(_FENCE_SUFFIX)
 
 
 def _get_first_record_path(cluster: ClusterDirectory, node: int) -> Path:
