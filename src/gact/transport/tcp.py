@@ -3,12 +3,14 @@
 import asyncio
 import socket
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Protocol
 
 from gact.consensus.messages import Message
 from gact.crypto.hashing import hash_fields
 from gact.errors import RunError
 from gact.transport.connection import SMALL_BODY_BYTES, Connection
+from gact.transport.host_names import get_host_addresses
 from gact.transport.membership import ClusterDirectory, Endpoint
 from gact.transport.packets import Packet, ProtocolError, encode_packet
 from gact.transport.reserves import NodeReserve, SessionReserve
@@ -169,16 +171,22 @@ class TcpTransport:
         delay_s = self._retry_times.pop(connection.peer, 0.0) - self._loop.time()
         if delay_s > 0:
             await asyncio.sleep(delay_s)
-        try:
-            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-                stream, _ = await self._loop.create_connection(
-                    lambda: connection, endpoint.host, endpoint.port
-                )
-            if connection.is_open:
-                _limit_retransmission(stream.get_extra_info("socket"))
-        except OSError:
-            self._retry_times[connection.peer] = self._loop.time() + RECONNECT_DELAY_S
-            connection.abort()
+        host = get_host_addresses(endpoint.host)
+        for address in await host.resolve_addresses():
+            if connection.is_closed or hasattr(connection, "stream"):
+                break
+            with suppress(OSError):
+                async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                    stream, _ = await self._loop.create_connection(
+                        lambda: connection, address, endpoint.port
+                    )
+                if connection.is_open:
+                    _limit_retransmission(stream.get_extra_info("socket"))
+                host.prefer_address(address)
+                return
+        host.start_lookup()
+        self._retry_times[connection.peer] = self._loop.time() + RECONNECT_DELAY_S
+        connection.abort()
 
     def _create_inbound_connection(self) -> Connection:
         if len(self._unauthenticated) >= self._max_handshake_count:

@@ -1,0 +1,53 @@
+"""Resolves host names once for a whole process, so that a slow name server delays no reconnect."""
+
+import asyncio
+import ipaddress
+import os
+import socket
+import threading
+from concurrent.futures import Future
+from contextlib import suppress
+from functools import cache
+
+
+class HostAddresses:
+    """The last known addresses of one host."""
+
+    def __init__(self, host: str) -> None:
+        self._host = host
+        self._addresses: list[str] = []
+        with suppress(ValueError):
+            self._addresses = [str(ipaddress.ip_address(host))]
+        self._is_numeric = bool(self._addresses)
+        self._lookup: Future[None] = Future()
+        self._lookup.set_result(None)
+
+    async def resolve_addresses(self) -> list[str]:
+        """Return an empty list if no lookup has succeeded yet."""
+        if not self._addresses:
+            self.start_lookup()
+            await asyncio.wrap_future(self._lookup)
+        return self._addresses
+
+    def prefer_address(self, address: str) -> None:
+        self._addresses = sorted(self._addresses, key=lambda item: item != address)
+
+    def start_lookup(self) -> None:
+        if self._is_numeric or not self._lookup.done():
+            return
+        lookup: Future[None] = Future()
+        lookup.set_running_or_notify_cancel()  # a cancelled waiter then leaves it running
+        # An executor refuses work once the main thread has returned.
+        with suppress(RuntimeError):  # at the limit of threads, the next connect tries again
+            threading.Thread(target=self._run_lookup, args=[lookup], daemon=True).start()
+            self._lookup = lookup
+
+    def _run_lookup(self, lookup: Future[None]) -> None:
+        with suppress(OSError, ValueError):
+            results = socket.getaddrinfo(self._host, None, type=socket.SOCK_STREAM)
+            self._addresses = [str(result[4][0]) for result in results]
+        lookup.set_result(None)
+
+
+get_host_addresses = cache(HostAddresses)
+os.register_at_fork(after_in_child=get_host_addresses.cache_clear)  # a child has no lookup thread
