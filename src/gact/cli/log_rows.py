@@ -1,5 +1,6 @@
 """The rows of `gact log`. The trace has no command bytes, so they are rebuilt from the seed."""
 
+import sys
 from collections.abc import Iterator
 from itertools import count
 
@@ -8,6 +9,7 @@ from msgspec import Struct
 from gact.cli.rows import SelectedTrace
 from gact.errors import InputError, RunError
 from gact.evidence.clients import get_evidence_path
+from gact.evidence.entries import CommittedBlock
 from gact.load.catalog import RequestCatalog
 from gact.state.columns import read_commands
 from gact.trace.queries import select_commits
@@ -37,8 +39,28 @@ class CommandRow(Struct, gc=False):
     value: str | None
 
 
-def iterate_block_rows(trace: SelectedTrace, node: int | None) -> Iterator[BlockRow]:
+def _iterate_commits(
+    trace: SelectedTrace, node: int | None
+) -> Iterator[tuple[int, CommittedBlock, int]]:
+    """Warn wherever a node's heights are not consecutive."""
+    last_heights: dict[int, int] = {}
     for row_node, block, time_us in select_commits(trace.segments, node):
+        height = block.header.height
+        last_height = last_heights.get(row_node, height - 1)
+        last_heights[row_node] = height
+        if height != last_height + 1:
+            description = (
+                f"heights {last_height + 1} to {height - 1} have no row, as after a snapshot"
+                if height > last_height
+                else f"the earlier rows of heights {height} to {last_height} are superseded, as "
+                "after a restore or a lost disk"
+            )
+            print(f"warning: node {row_node}: {description}", file=sys.stderr)
+        yield row_node, block, time_us
+
+
+def iterate_block_rows(trace: SelectedTrace, node: int | None) -> Iterator[BlockRow]:
+    for row_node, block, time_us in _iterate_commits(trace, node):
         header = block.header
         yield BlockRow(
             node=row_node,
@@ -57,7 +79,7 @@ def iterate_command_rows(trace: SelectedTrace, node: int | None) -> Iterator[Com
     if not get_evidence_path(trace.directory).exists():
         raise InputError("--commands: only the commands of an experiment's load can be rebuilt")
     catalog = RequestCatalog(trace.directory, trace.spec)
-    for row_node, block, _ in select_commits(trace.segments, node):
+    for row_node, block, _ in _iterate_commits(trace, node):
         height, positions = block.header.height, count(block.header.first_position)
         for span in block.spans:
             for sequence in range(span.first_sequence, span.last_sequence + 1):

@@ -6,7 +6,8 @@ import os
 import signal
 import sys
 import traceback
-from typing import Annotated
+from contextlib import suppress
+from typing import Annotated, NoReturn
 
 import typer
 
@@ -95,24 +96,39 @@ def _run_command() -> None:
         raise
 
 
+def _configure_output() -> None:
+    if isinstance(getattr(sys.stdout, "buffer", None), io.RawIOBase):
+        # With PYTHONUNBUFFERED, a partial write would drop the remaining bytes without an error.
+        sys.stdout = os.fdopen(sys.stdout.fileno(), "w", 1, sys.stdout.encoding, closefd=False)
+    if isinstance(sys.stdout, io.TextIOWrapper):  # cron may have an ASCII locale
+        sys.stdout.reconfigure(errors="backslashreplace")
+
+
+def _exit_with_error(message: str, exit_status: int) -> NoReturn:
+    """A stream that cannot be written, here or at the last flush, must not change the status."""
+    with suppress(OSError):
+        print(message, end="", file=sys.stderr)
+    for stream in filter(None, (sys.stdout, sys.stderr)):
+        try:
+            stream.flush()
+        except OSError:
+            os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+    sys.exit(exit_status)
+
+
 def main() -> None:
     # SIGTERM runs the same clean-up as Ctrl-C.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # no command uses its thread pool
-    if isinstance(sys.stdout, io.TextIOWrapper):  # cron may have an ASCII locale
-        sys.stdout.reconfigure(errors="backslashreplace")
+    _configure_output()
     _show_log_messages()
     try:
         _run_command()
-    except BrokenPipeError:
-        # The reader, such as `head`, has exited. The interpreter's last flush must not fail too.
-        for stream in (sys.stdout, sys.stderr):
-            os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
-        sys.exit(128 + signal.SIGPIPE)
+    except BrokenPipeError:  # the reader, such as `head`, has exited
+        _exit_with_error("", 128 + signal.SIGPIPE)
     except (GactError, OSError) as error:
-        print(f"gact: {escape_controls(str(error))}", file=sys.stderr)
-        sys.exit(error.exit_status if isinstance(error, GactError) else RunError.exit_status)
+        exit_status = error.exit_status if isinstance(error, GactError) else RunError.exit_status
+        _exit_with_error(f"gact: {escape_controls(str(error))}\n", exit_status)
     except Exception:
         # The interpreter's own exit status, 1, would read as a failed promise.
-        traceback.print_exc()
-        sys.exit(RunError.exit_status)
+        _exit_with_error(traceback.format_exc(), RunError.exit_status)
