@@ -336,3 +336,17 @@ def test_classes_in_the_manual_run(tmp_path):
     run = check_run(tmp_path / "run")
     assert {item.status for name, item in run.promises.items() if name != "replay"} == {"pass"}
     assert 400 < run.plugin_metrics["LongestWaitMs"] < 2000
+
+
+def test_plugin_that_exits_is_treated_as_one_that_raises(tmp_path):
+    code = "import sys\nclass Exits:\n  check_run = measure_run = lambda *_: sys.exit()\n"
+    run_sim(build_spec(tmp_path, code, {"checkers": ["lab.py:Exits"]}), tmp_path / "checker")
+    assert check_run(tmp_path / "checker").promises["Exits"].status == "fail"
+    run_sim(build_spec(tmp_path, code, {"metrics": ["lab.py:Exits"]}), tmp_path / "metric")
+    with pytest.raises(RunError, match="raised SystemExit"):
+        check_run(tmp_path / "metric")
+    code += RULE.format(result=False, state="sys.exit()")
+    with pytest.raises(RunError, match="raised SystemExit"):
+        run_sim(build_spec(tmp_path, code, {"rules": ["lab.py:Rule"]}), tmp_path / "rule")
+    with pytest.raises(InputError, match="cannot be created: SystemExit"):
+        build_spec(tmp_path, code + "sys.exit()", {"rules": ["lab.py:Rule"]})

@@ -82,7 +82,7 @@ def _run_checker(loader: PluginLoader, target: str, evidence: RunEvidence) -> Pr
             findings.checked_count += 1
             if violation is not None:
                 findings.add_violation(str(violation))
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         findings.add_violation(f"the plug-in {target!r} raised {error!r}")
     return findings.build_result()
 
@@ -91,7 +91,7 @@ def _run_metric(loader: PluginLoader, target: str, evidence: RunEvidence) -> flo
     metric = loader.create_plugin(target)
     try:
         value, repeated = (float(metric.measure_run(evidence)) for _ in range(2))
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         raise RunError(f"the plug-in {target!r} raised {error!r} in measure_run") from error
     if not (isfinite(value) and value >= 0):
         raise RunError(f"the plug-in {target!r} measured {value}; expected a finite value from 0")

@@ -62,7 +62,7 @@ class _Plugin(Struct, frozen=True, eq=False):
         for _ in range(2):
             try:
                 results.append(function(*arguments))
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 results.append(_Failure(repr(error)))
         try:
             is_pure = results[:1] == results[1:]

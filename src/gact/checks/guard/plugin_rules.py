@@ -98,7 +98,7 @@ class PluginRuleChecker:
         node, outcome = decisions.nodes.item(row), decisions.get_outcome(row)
         try:
             state, problems = self._evaluate_rules(node, state, facts, outcome)
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             problems = [f"a plug-in's rule cannot be evaluated again: {error!r}"]
         for problem in problems:
             self._findings.add_violation(problem, decisions.times_us[row])
@@ -135,7 +135,7 @@ class PluginRuleChecker:
         """The trace lacks the text of an exception, so the note reports the first one."""
         try:
             return bool(self._rules[name].is_forbidden(*arguments))
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             note = f"the rule {name} raised {repr(error)[:200]}, which rejects the hint"
             self._findings.note = self._findings.note or note
             return True

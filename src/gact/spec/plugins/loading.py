@@ -30,7 +30,7 @@ class PluginLoader:
             raise InputError(f"plugins.sources lacks the code of {target!r}")
         try:
             plugin = getattr(self._load_module(module), name)()
-        except Exception as error:
+        except (Exception, SystemExit) as error:
             raise InputError(f"the plug-in {target!r} cannot be created: {error!r}") from error
         if missing := [item for item in self._attributes[target] if not hasattr(plugin, item)]:
             raise InputError(f"the plug-in {target!r} lacks {', '.join(missing)}")
