@@ -121,3 +121,37 @@ def test_sync_advances_from_an_abandoned_tip(value_bytes):
     network.run_until_commits()
     assert network.list_sent(SyncResponse)
     assert not network.has_fork()
+
+
+@pytest.mark.parametrize("is_anchor_held", [True, False])
+@pytest.mark.parametrize("value_bytes", [1, 600_000])
+def test_sync_advances_from_an_abandoned_tip_above_a_snapshot(is_anchor_held, value_bytes):
+    """The tip of round 9 is a child or a rival of the anchor, which has round and height 6."""
+    network = ScriptedNetwork(7, snapshot_interval_block_count=6, snapshot_interval_bytes=1 << 30)
+    anchor_leader, lagging = network.get_leader(2), network.get_leader(3)
+    network.run_until(lambda: network.nodes[anchor_leader].get_status().round == 6)
+    network.drop_messages(lambda _, destination, __: destination == lagging and not is_anchor_held)
+    network.run_until(lambda: network.nodes[anchor_leader].get_status().round == 7)
+    if is_anchor_held:
+        network.drop_messages(lambda _, __, message: type(message) is Vote and message.round == 7)
+    else:
+        network.drop_messages(lambda sender, destination, _: anchor_leader in (sender, destination))
+    network.run_until(lambda: network.get_replica(lagging).tree.tip.round == 9)
+    network.drop_messages(lambda sender, destination, _: lagging in (sender, destination))
+    submit_block(network, value_bytes)
+    others = [node for node in range(7) if node != lagging]
+    network.run_until(lambda: all(network.disks[node].checkpoint for node in others))
+    anchor, tree = (
+        network.disks[others[0]].checkpoint.offer.anchor,
+        network.get_replica(lagging).tree,
+    )
+    assert tree.committed.round < anchor.round < tree.tip.round
+    assert bool(tree.find_block(anchor.digest)) == is_anchor_held
+    for node in others:
+        network.stop_node(node)
+    for node in others[2:]:
+        network.start_node(node)  # it now lacks the blocks up to the anchor
+    network.drop_messages(lambda *_: False)
+    network.run_until_commits()
+    assert bool(network.list_trace_events("snapshot_installed", lagging)) != is_anchor_held
+    assert not network.has_fork()

@@ -11,11 +11,15 @@ from tests.verification.cluster import (
     Phase,
     Setup,
     get_byzantine_node,
+    get_fixtures,
 )
 
 ROUND_MS = 400
 VIEW_CHANGE_MS = 3600
 """Long enough for a round, a baseline timeout, and a commit in the next view."""
+
+FIRST_QC_MS = 2000
+"""Long enough for a baseline timeout and one QC of the next view, but not for its next proposal."""
 
 PARTITIONS = [*combinations(INSTANCES, 1), *combinations(INSTANCES, 2)]
 """Every division of the five instances into two groups, by its smaller group."""
@@ -116,6 +120,17 @@ def list_restart_phases(setup):
     ]
 
 
+def list_abandoned_tip_phases(setup):
+    """Two leaders are cut off with their last QCs, and a restart drops the others' old blocks."""
+    first, second = (get_fixtures()[0].get_leader(view) for view in (1, 2))
+    restarts = tuple((node, "intact") for node in list_correct_nodes(setup) if node != second)
+    return [
+        Phase(FIRST_QC_MS, (first,)),
+        Phase(VIEW_CHANGE_MS + ROUND_MS, (second,)),
+        Phase(ROUND_MS, (second,), restarts=restarts),
+    ]
+
+
 def list_operator_phases(setup, replaced_status="empty"):
     """A host is replaced while the twins forget their votes; two disks are wiped; a recovery."""
     correct, twins = list_correct_nodes(setup), (get_byzantine_node(setup), SECOND_TWIN)
@@ -149,6 +164,7 @@ MODELS = {
     "parameters": Model(list_parameter_phases),
     "signals": Model(list_signal_phases, stale_qc_round=1),
     "restarts": Model(list_restart_phases),
+    "abandoned-tips": Model(list_abandoned_tip_phases),
     "operator": Model(list_operator_phases),
     "mixed": Model(list_mixed_phases),
 }

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from gact.consensus.messages import (
     ChunkQuery,
     ChunkResponse,
+    Header,
     SnapshotOffer,
     SyncQuery,
     SyncResponse,
@@ -114,6 +115,13 @@ class Download:
         source = self.pool.sources.get(peer)
         return source is not None and source.find_query(query_id) is not None
 
+    def request_descendants(self, peer: int, digest: bytes, query_id: int) -> None:
+        """Continue the query `query_id` after the held block `digest`, instead of the tip."""
+        replica = self._replica
+        certificates, height = replica.entry.certificates, replica.tree.committed.height
+        query = SyncQuery(certificates, digest, height, query_id=query_id)
+        replica.effects.append(Send(peer, query))
+
     def record_blocks(self, sender: int, response: SyncResponse, is_valid: bool) -> None:
         """Account for a response after its valid blocks have been stored."""
         source = self.pool.sources.get(sender)
@@ -125,7 +133,7 @@ class Download:
         headers = [proposal.header for proposal in response.proposals]
         height, tip_height = query.heights.start, self._replica.tree.tip.height
         is_delivered = height <= tip_height or (
-            height > tip_height + 1 and height == headers[0].height
+            not self._is_after_tip(height) and height == headers[0].height
         )
         if not query.heights or not is_delivered:
             return  # the query times out, which delays the retry
@@ -137,12 +145,19 @@ class Download:
 
     def record_offer(self, sender: int, offer: SnapshotOffer) -> None:
         source, height = self.pool.sources.get(sender), offer.anchor.height
-        if (
-            source is None
-            or height <= source.snapshot_height
-            or offer.anchor.round <= self._replica.tree.tip.round
-            or not is_valid_offer(offer, self._replica.shared)
-        ):
+        if source is None:
+            return
+        if not self._is_missing_anchor(offer.anchor):
+            # The source knows no child of an abandoned tip, but it has those of its anchor.
+            for query in reversed(source.abandoned_queries + source.queries):
+                if self._is_after_tip(query.heights.start):
+                    self.request_descendants(sender, offer.anchor.digest, query.query_id)
+                    break
+            return
+        is_repeated = height <= source.snapshot_height and (
+            self._state.transfer or self._state.newer_offer
+        )
+        if is_repeated or not is_valid_offer(offer, self._replica.shared):
             return
         source.snapshot_height = height
         self.pool.record_refusal(source)
@@ -170,10 +185,19 @@ class Download:
             return None
         self.pool.record_response(source, query, len(response.chunk))
         checkpoint = transfer.build_checkpoint()
-        if checkpoint is None or checkpoint.offer.anchor.round <= self._replica.tree.tip.round:
+        if checkpoint is None or not self._is_missing_anchor(checkpoint.offer.anchor):
             return None
         self._state.newer_offer_us = self._now_us
         return checkpoint
+
+    def _is_missing_anchor(self, anchor: Header) -> bool:
+        """The tip does not decide this: an abandoned branch can pass the anchor's round."""
+        tree = self._replica.tree
+        return anchor.round > tree.committed.round and tree.find_block(anchor.digest) is None
+
+    def _is_after_tip(self, height: int) -> bool:
+        """Return whether the block at `height` is requested as the tip's child."""
+        return self._state.transfer is None and height == self._replica.tree.tip.height + 1
 
     def _update_transfer(self) -> None:
         """Switch to the newest offer, unless a source still delivers what precedes it.
@@ -182,13 +206,17 @@ class Download:
         switch, so that a transfer of any duration finishes.
         """
         tree, offer = self._replica.tree, self._state.newer_offer
-        if self._state.transfer and self._state.transfer.offer.anchor.round <= tree.tip.round:
+        if self._state.transfer and not self._is_missing_anchor(self._state.transfer.offer.anchor):
             self._replace_transfer(None)
         base = self._state.transfer.offer.anchor if self._state.transfer else tree.tip.header
-        if offer is None or offer.anchor.round <= base.round:
+        if (
+            offer is None
+            or not self._is_missing_anchor(offer.anchor)
+            or (self._state.transfer and offer.anchor.round <= base.round)
+        ):
             self._state.newer_offer = None
             return
-        if self.pool.has_delivering_source(base.height):
+        if self.pool.has_delivering_source(min(base.height, offer.anchor.height - 1)):
             if self._now_us < self._state.newer_offer_us + self._state.switch_delay_us:
                 return
             self._state.switch_delay_us *= 2
@@ -235,7 +263,7 @@ class Download:
             tree.tip.digest,
             tree.committed.height,
             # The tip may be on an abandoned branch, so the source decides what follows it.
-            first_height=0 if heights.start == tree.tip.height + 1 else heights.start,
+            first_height=0 if self._is_after_tip(heights.start) else heights.start,
             block_count=len(heights),
             max_bytes=max_bytes,
             query_id=self._state.query_id,

@@ -13,7 +13,7 @@ from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
 from gact.consensus.sync import server as sync_server
 from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
-from gact.core.effects import Send, TraceEvent
+from gact.core.effects import TraceEvent
 from gact.core.local import read_exact
 from gact.crypto.hashing import DIGEST_BYTES
 
@@ -48,11 +48,7 @@ def _handle_sync_response(replica: Replica, response: messages.SyncResponse) -> 
         and last is not tree.tip
     ):
         # The tip is on an abandoned branch, and the source's branch has not passed it yet.
-        certificates = replica.entry.certificates
-        query = messages.SyncQuery(
-            certificates, last.digest, tree.committed.height, query_id=response.query_id
-        )
-        replica.effects.append(Send(sender, query))
+        download.request_descendants(sender, last.digest, response.query_id)
 
 
 def _add_blocks(replica: Replica, response: messages.SyncResponse) -> bool:
