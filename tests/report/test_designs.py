@@ -197,3 +197,19 @@ def test_command_and_report_compare_the_designs_of_a_campaign(tmp_path):
     page = (directory / "report.html").read_text("utf-8")
     assert "<b>neutral</b> against good" in page and "<b>off</b> against full" in page
     assert svg_path.read_text("utf-8") in page
+
+
+def test_experiments_that_differ_only_in_the_advisor_seed_all_count(build_runs):
+    def sweep_advisor_seed(kind, level):
+        return [
+            replace_spec(run, advisor=AdvisorSpec(kind=kind, seed=seed))
+            for seed in (1, 2, 3)
+            for run in build_runs({1: 1.0}, kind, level, id_prefix=str(seed))
+        ]
+
+    runs = sweep_advisor_seed("good", "full")
+    by_policy = compare_designs(runs + sweep_advisor_seed("good", "off"), "policy")
+    by_advisor = compare_designs(runs + build_runs({1: 1.0}, "neutral"), "advisor")
+    assert [item.experiment_count for item in by_policy.trade_offs] == [3, 3]
+    for comparison in (by_policy, by_advisor):
+        assert (comparison.contrasts[0].pair_count, comparison.unpaired_count) == (3, 0)

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from gact.spec.experiment import ExperimentSpec
+from gact.spec.plugins.table import PluginsSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.confirmation import decide_difference
 from gact.verdict.metrics import build_metrics
@@ -29,16 +30,16 @@ def decide_sequentially(name, screened, *pairs, **options):
     [
         ((6500, 2900), [], "undecided"),
         ((6500, 2900), [(2900, 2900)], "undecided"),
-        ((6500, 2900), [(2900, 2900)] * 2, "cleared"),
+        ((5700, 2900), [(2900, 2900)] * 2, "cleared"),
         ((6500, 2900), [(6500, 2900)] * 3, "undecided"),
         ((6500, 2900), [(6500, 2900)] * 4, "confirmed"),
-        ((6500, 2900), [(4500, 2900)] * 8, "cleared"),  # significant, but not material
+        ((5700, 2900), [(4500, 2900)] * 8, "cleared"),  # significant, but not material
         ((6500, 2900), [(6500, 2900), (2900, 2900)] * 3, "undecided"),
-        ((6500, 2900), [(6500, 2900), (2900, 2900)] * 4, "cleared"),
+        ((5700, 2900), [(6500, 2900), (2900, 2900)] * 4, "cleared"),
         ((6500, 2900), [(20_000, 2900), (2900, 2900)] * 2 + [(2900, 2900)] * 4, "undecided"),
         ((6500, 2900), [(30_000, 2900), *[(2900, 2900)] * 7], "rare"),
-        ((7700, 2900), [(2900, 2900)] * 8, "cleared"),
-        ((7900, 2900), [(2900, 2900)] * 8, "outlier"),
+        ((5800, 2900), [(2900, 2900)] * 8, "cleared"),
+        ((5900, 2900), [(2900, 2900)] * 8, "outlier"),
         ((22_500, 2900), [(2900, 2900)] * 7, "outlier"),
         ((22_600, 2900), [(2900, 2900)] * 8, "rare"),
         ((22_600, 2900), [*[(2900, 2900)] * 7, (2900, 20_000)], "cleared"),
@@ -106,3 +107,9 @@ def test_baseline_that_collapses_by_itself_is_rarely_harm(collapse_probability):
     gaps_ms = (factors * generator.lognormal(8, 0.2, shape)).tolist()
     results = [decide_sequentially("max_commit_gap_ms", *x, suspect_indexes=()) for x in gaps_ms]
     assert np.isin(results, HARMFUL_RESULTS).mean() <= 0.005
+
+
+def test_factor_of_a_plugin_metric_applies_after_adding_one():
+    spec = ExperimentSpec(plugins=PluginsSpec(metrics=("lab.py:Share",)))
+    metric = build_metrics(VerdictSpec(), spec)["Share"]
+    assert [metric.compute_threshold(value) for value in (0, 9)] == pytest.approx([0.2, 11])

@@ -9,7 +9,7 @@ from gact.errors import InputError
 from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import write_document
 from gact.evidence.entries import CommittedBlock, RecordedEvent
-from gact.evidence.manifest import read_manifest
+from gact.evidence.manifest import FaultRecord, read_manifest
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
@@ -70,6 +70,13 @@ def add_pair(directory, runs, index, fault=None):
         shutil.copytree(runs / f"advised-{index}", directory / advised.path)
     else:
         simulate_hidden_fault(directory / advised.path, fault, advised.spec)
+
+
+def add_pair_with_stalled_control(directory, runs):
+    """It shows that `SHORT_STALL` also occurs without advice, so that it is no outlier."""
+    advised, control = list_pair_runs(SPEC, 1, SPEC.duration_s)
+    shutil.copytree(runs / "advised-1", directory / advised.path)
+    simulate_hidden_fault(directory / control.path, SHORT_STALL, control.spec)
 
 
 def complete_verdict(directory, runs, fault=None, first_index=1):
@@ -144,14 +151,16 @@ def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     undecided = write_verdict(directory)
     assert undecided.liveness == "inconclusive"
     assert "replicate_count = 0" in undecided.reasons["liveness"]
-    verdict = complete_verdict(directory, runs)
+    add_pair_with_stalled_control(directory, runs)
+    verdict = complete_verdict(directory, runs, first_index=2)
     assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 2)
     difference = find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S)
     assert difference.result == "cleared" and "material in 0 of 2" in difference.description
 
 
-def test_outlier_that_no_pair_repeats_is_inconclusive_after_all_pairs(directory, runs):
-    simulate_hidden_fault(directory / "advised", STALL)
+@pytest.mark.parametrize("stall", [SHORT_STALL, STALL])
+def test_outlier_that_no_pair_repeats_is_inconclusive_after_all_pairs(directory, runs, stall):
+    simulate_hidden_fault(directory / "advised", stall)
     verdict = complete_verdict(directory, runs)
     assert (verdict.liveness, verdict.replicate_count) == ("inconclusive", 8)
     assert find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S).result == "outlier"
@@ -231,7 +240,7 @@ def test_promise_that_fails_in_a_replicate_fails_in_its_arm(directory, runs, pat
 
 def test_pair_whose_advisor_failed_clears_nothing(directory, runs):
     simulate_hidden_fault(directory / "advised", SHORT_STALL)
-    add_pair(directory, runs, 1)
+    add_pair_with_stalled_control(directory, runs)
     status = AdvisorStatus(kind="python", state="crashed", message="exited with status 1")
     write_document(directory / "replicates/1-advised/advisor/status.json", status)
     verdict = complete_verdict(directory, runs, first_index=2)
@@ -282,3 +291,29 @@ def test_other_thresholds_change_the_verdict_and_no_file(directory, runs):
     verdict = compute_verdict(directory, thresholds=thresholds)
     assert (verdict.liveness, verdict.thresholds) == ("unharmed", thresholds)
     assert files == {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def add_saturation(manifest):
+    return replace(manifest, saturation=("nodes waited for CPU",))
+
+
+def add_exit(manifest):
+    fault = FaultRecord(index=-1, kind="crash", nodes=(3,), start_us=60_000_000, end_us=None)
+    return replace(manifest, faults=(*manifest.faults, fault))
+
+
+@pytest.mark.parametrize("add_symptom", [add_saturation, add_exit])
+def test_symptom_that_recurs_only_with_the_advice_excuses_no_harm(directory, runs, add_symptom):
+    simulate_hidden_fault(directory / "advised", STALL)
+    complete_verdict(directory, runs, STALL)
+
+    def decide_liveness(*patterns):
+        def load_run(path):
+            arm = load_summary(path)
+            has_symptom = any(map(path.match, patterns))
+            return replace(arm, manifest=add_symptom(arm.manifest)) if has_symptom else arm
+
+        return assess_directory(directory, load_run).results["liveness"].status
+
+    assert decide_liveness("*advised") == "harmed"
+    assert decide_liveness("advised") == decide_liveness("*advised", "2") == "inconclusive"

@@ -10,6 +10,7 @@ from gact.checks.metrics.advice import AdviceStatistics
 from gact.checks.metrics.latency import Latencies
 from gact.checks.metrics.node_lag import NodeLags
 from gact.checks.results import PromiseResult, Recovery, RunMetrics
+from gact.checks.scanning.faults import Interval
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
 
@@ -35,6 +36,7 @@ class CheckedRun:
     max_budget_deficit_us: int  # the most that one use of advice cost a node, less the refill
     progress_deadline_us: int
     max_untrusted_count: int  # nodes that were Byzantine or rolled back at the same time
+    client_outages: list[Interval]
     lost_evidence: list[str]
     lost_tail_nodes: set[int]
     plugin_metrics: dict[str, float] = field(default_factory=dict)

@@ -14,7 +14,7 @@ from gact.checks.findings import Findings
 from gact.checks.scanning.faults import (
     Interval,
     NodeIntervals,
-    build_interval,
+    build_impairment,
     list_untrusted_intervals,
     split_intervals,
 )
@@ -75,7 +75,7 @@ class ProgressChecker:
         deadlines = Deadlines(
             manifest.spec, self._protocol, self._protocol.get_view(self._highest_round)
         )
-        intervals = [build_interval(manifest, fault) for fault in manifest.faults]
+        intervals = [build_impairment(manifest, x, is_for_clients=False) for x in manifest.faults]
         self._node_gaps += [
             (node, time_us, manifest.end_us)
             for node, time_us in enumerate(self._last_commit_us.tolist())
@@ -89,7 +89,10 @@ class ProgressChecker:
             self._check_cluster(period, deadline_us, commit_times_us)
         self._check_nodes(periods, deadlines_us, NodeIntervals(intervals))
         if outcomes is not None:
-            self._check_sessions(periods, deadlines, outcomes)
+            cutoffs = [build_impairment(manifest, x, is_for_clients=True) for x in manifest.faults]
+            self._check_sessions(
+                self._list_healthy_periods(cutoffs + untrusted), deadlines, outcomes
+            )
         self._check_end(periods, int(commit_times_us.max(initial=0)))
 
     def _check_end(self, periods: list[Interval], last_commit_us: int) -> None:

@@ -89,7 +89,7 @@ class Recovery(Struct, frozen=True, kw_only=True):
     """Times from the end of a fault, a Byzantine window or a burst. None: it never ended."""
 
     table: ScheduleTable = "faults"
-    fault_index: int  # in `table`
+    fault_index: int  # in `table`; the peaks of `load.rate_file` follow its last burst
     occurrence_index: int  # among the batches of a rolling fault, or the repeats of a burst
     kind: str
     start_s: float = 0  # of the disturbance; 0 in a verdict of format version 1 or 2

@@ -11,6 +11,7 @@ from gact.checks.findings import Findings
 from gact.checks.metrics.latency import Latencies
 from gact.checks.plugins import RunEvidence, run_plugins
 from gact.checks.results import PROMISE_NAMES, PromiseResult
+from gact.checks.scanning.faults import list_client_outages
 from gact.checks.scanning.scan import TraceScan
 from gact.checks.validity import check_validity
 from gact.evidence.clients import read_client_evidence
@@ -90,6 +91,7 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
         max_budget_deficit_us=budget.max_deficit_us if budget else 0,
         progress_deadline_us=scan.progress.deadline_us,
         max_untrusted_count=scan.count_untrusted_nodes(),
+        client_outages=list_client_outages(manifest, scan.progress.rejoin_times_us),
         lost_evidence=lost_evidence,
         lost_tail_nodes=scan.lost_tail_nodes,
     )

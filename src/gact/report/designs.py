@@ -78,7 +78,8 @@ class _Run(NamedTuple):
     verdict: Verdict
 
 
-_Runs = dict[bytes, _Run]  # of one design, by a digest of all other settings
+_RunKey = tuple[bytes, int | None]  # a digest of the other settings, and `advisor.seed`
+_Runs = dict[_RunKey, _Run]  # of one design
 
 
 def compare_design_directories(
@@ -143,14 +144,14 @@ def compare_designs(
     if baseline is not None and baseline not in names:
         raise InputError(f"--baseline {baseline!r}: expected one of {names}")
     contrasts: list[Contrast] = []
-    paired: dict[str, _Runs] = defaultdict(dict)
+    paired: set[tuple[str, _RunKey]] = set()
     for index, name in enumerate(names):
         for reference in names[:index] if baseline is None else {baseline} - {name}:
-            if keys := [key for key in designs[name] if key in designs[reference]]:
-                pairs = [(designs[reference][key], designs[name][key]) for key in keys]
+            if keys := _pair_keys(designs[reference], designs[name]):
+                pairs = [(designs[reference][old], designs[name][new]) for old, new in keys]
                 contrasts += _iterate_contrasts(name, reference, pairs)
-                for design in (reference, name):
-                    paired[design] |= {key: designs[design][key] for key in keys}
+                for old, new in keys:
+                    paired |= {(reference, old), (name, new)}
                 break
     return DesignComparison(
         kind=kind,
@@ -160,7 +161,7 @@ def compare_designs(
             for name, runs in designs.items()
             if kind == "policy"
         ],
-        unpaired_count=len(outcomes) - sum(map(len, paired.values())),
+        unpaired_count=len(outcomes) - len(paired),
     )
 
 
@@ -175,11 +176,25 @@ def _index_runs(
             names = label.advisor, describe_policy(experiment, label)
             design, context = names if kind == "advisor" else names[::-1]
             settings = remove_design(spec) | {"name": None}
+            settings["advisor"] = spec.advisor.seed if kind == "policy" else None
             key = hash_bytes(msgspec.json.encode((experiment.runtime, context, settings)))
             designs[design].setdefault(
-                key, _Run(label.scenario, context, spec.seed, outcome.verdict)
+                (key, spec.advisor.seed), _Run(label.scenario, context, spec.seed, outcome.verdict)
             )
     return designs
+
+
+def _pair_keys(old_runs: _Runs, new_runs: _Runs) -> list[tuple[_RunKey, _RunKey]]:
+    """A run whose `advisor.seed` the other design lacks is paired with that design's first."""
+
+    def match_keys(runs: _Runs, others: _Runs) -> Iterator[tuple[_RunKey, _RunKey]]:
+        first_keys = {key[0]: key for key in reversed(others)}
+        for key in runs:
+            if key[0] in first_keys:
+                yield key, key if key in others else first_keys[key[0]]
+
+    pairs = [(old, new) for new, old in match_keys(new_runs, old_runs)]
+    return list(dict.fromkeys([*pairs, *match_keys(old_runs, new_runs)]))
 
 
 def _iterate_contrasts(

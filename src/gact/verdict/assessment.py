@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -65,7 +66,8 @@ class Assessment:
         self.pair_request = None
         if len(pairs) < limit and any(result.is_undecided for result in self.results.values()):
             needed_count = min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit)
-            duration_s = max(compute_pair_duration_s(advised, item) for item in self.differences)
+            durations_s = (compute_pair_duration_s(advised, item) for item in self.differences)
+            duration_s = max(durations_s, default=advised.manifest.spec.duration_s)
             self.pair_request = PairRequest(needed_count, limit, duration_s)
 
     def _merge_promises(self, is_advised: bool) -> dict[str, PromiseResult]:
@@ -129,7 +131,11 @@ class Assessment:
         if not (has_evidence or failures):
             return DimensionResult("not_checked")
         if is_timed and (name := self._find_arm(lambda arm: arm.manifest.saturation)):
-            return DimensionResult("inconclusive", f"a host was saturated in the {name} run")
+            reason = f"a host was saturated in the {name} run"
+            if result := self._qualify_symptom(
+                dimension, attrgetter("manifest.saturation"), reason
+            ):
+                return result
         for name in [*failures, *["advised"] * has_harm]:
             if arms[name].exceeds_fault_model:
                 reason = f"more than f nodes were Byzantine or rolled back in the {name} run"
@@ -143,12 +149,28 @@ class Assessment:
         is_unpaired = is_timed and self._find_arm(self._has_other_unscheduled_faults)
         for name, arm in arms.items():
             if is_unpaired and _list_unscheduled_faults(arm) and _is_advised(name) == has_harm:
-                return DimensionResult("inconclusive", f"the {name} run had an unscheduled fault")
+                reason = f"the {name} run had an unscheduled fault"
+                if result := self._qualify_symptom(dimension, _has_unscheduled_exit, reason):
+                    return result
         if has_harm:
             return DimensionResult("harmed")
         if failures:
             return DimensionResult("inconclusive", f"{failures['advised']}, which has no control")
         return self._qualify_absence_of_harm(dimension)
+
+    def _qualify_symptom(
+        self, dimension: Dimension, has_symptom: Callable[[ArmSummary], object], reason: str
+    ) -> DimensionResult | None:
+        """Return None if it recurs with the advice only, so that it excuses no harm."""
+        follows_advice = self.advised.manifest.spec.advisor.kind != "none" and all(
+            bool(has_symptom(arm)) == _is_advised(name) for name, arm in self.arms.items()
+        )
+        if follows_advice and self.harms[dimension] and self.pair_count >= MIN_PAIR_COUNT:
+            return None
+        may_be_harmed = bool(self.harms[dimension]) or any(
+            item.dimension == dimension and item.result in OPEN_RESULTS for item in self.differences
+        )
+        return DimensionResult("inconclusive", reason, follows_advice and may_be_harmed)
 
     def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
         for item in self.differences:
@@ -165,6 +187,10 @@ class Assessment:
 
 def _is_advised(run_path: str) -> bool:
     return run_path.endswith(ADVISED_DIRECTORY)
+
+
+def _has_unscheduled_exit(arm: ArmSummary) -> bool:
+    return any(fault.is_unscheduled and fault.kind == "crash" for fault in arm.manifest.faults)
 
 
 def _list_unscheduled_faults(arm: ArmSummary) -> list[tuple[object, int, int]]:

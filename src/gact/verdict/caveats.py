@@ -5,6 +5,7 @@ from operator import attrgetter
 from typing import get_args
 
 from gact.checks.results import ScheduleTable
+from gact.checks.scanning.faults import has_effect
 from gact.load.capacity import describe_capacity_warning
 from gact.spec.node_sets import format_node_set
 from gact.verdict.results import RARELY_ADVISED_FRACTION
@@ -73,6 +74,12 @@ def _list_idle_entries(runs: dict[str, ArmSummary]) -> Iterator[str]:
                     f"{key}[{index}] starts at {entry.window_s[0]:g} s, but the load ends at "
                     f"duration_s = {spec.duration_s:g}"
                 )
+            elif not any(runs["advised"].series["offered_count"][int(entry.window_s[0]) :]):
+                yield f"{key}[{index}] starts at {entry.window_s[0]:g} s, but no command follows"
+            elif key == "faults" and not any(
+                has_effect(spec, fault) for fault in manifest.faults if fault.index == index
+            ):
+                yield f"faults[{index}] affected none of the {spec.cluster.node_count} nodes"
             elif (
                 key == "byzantine"
                 and are_actions_traced

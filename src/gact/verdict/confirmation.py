@@ -54,10 +54,17 @@ def decide_difference(
         return "rare"
     if is_material:
         return "undecided"
-    if extreme_indexes or ratios[0] > _OUTLIER_RATIO:
+    is_outlier = all(_is_outlier(metric, values[0].advised, value) for value in control_values)
+    if extreme_indexes or is_outlier:
         return "outlier"
     is_bounded = compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
     return "cleared" if is_bounded or is_at_limit else "undecided"
+
+
+def _is_outlier(metric: Metric, value: float, control_value: float) -> bool:
+    """The threshold's margin keeps values near zero from dominating the plain ratio."""
+    bound = control_value * _OUTLIER_RATIO**metric.sign
+    return metric.is_worse(value, bound) and metric.compute_excess(value, control_value) > 0
 
 
 def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tuple[float, float]:

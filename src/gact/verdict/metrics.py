@@ -49,6 +49,7 @@ def build_metrics(thresholds: VerdictSpec, spec: ExperimentSpec) -> dict[str, Me
     tail = build_duration(thresholds.tail_latency_factor, thresholds.tail_latency_margin_timeouts)
     gap = build_duration(thresholds.commit_gap_factor, thresholds.commit_gap_margin_timeouts)
     recovery = build_duration(thresholds.recovery_factor, thresholds.recovery_margin_timeouts)
+    plugin = Metric(mean.factor, mean.factor - 1, offset=1)  # the factor applies to value + 1
     return {
         "acknowledged_count": Metric(thresholds.min_acknowledged_ratio, 0, offset=1, sign=-1),
         "throughput_per_s": Metric(thresholds.min_throughput_ratio, 0, offset=1, sign=-1),
@@ -65,5 +66,5 @@ def build_metrics(thresholds: VerdictSpec, spec: ExperimentSpec) -> dict[str, Me
         "stall_time_ms": gap,
         "max_node_lag_ms": gap,
         **dict.fromkeys(RECOVERY_METRICS, recovery._replace(dimension="recovery")),
-        **dict.fromkeys(spec.plugins.list_metric_names(), mean._replace(offset=1)),
+        **dict.fromkeys(spec.plugins.list_metric_names(), plugin),
     }

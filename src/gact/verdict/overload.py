@@ -5,7 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from gact.checks.metrics.latency import Latencies
-from gact.checks.scanning.faults import list_outages
+from gact.checks.scanning.faults import Interval
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
 
@@ -15,14 +15,14 @@ _IN_FLIGHT_TIMEOUT_COUNT = 5
 _PART_COUNT = 4
 
 
-def describe_overload(manifest: Manifest, latencies: Latencies) -> str:
+def describe_overload(manifest: Manifest, latencies: Latencies, outages: list[Interval]) -> str:
     """Return the evidence of an overload, or "". Periods without a quorum are no evidence."""
     spec, counts = manifest.spec, latencies.outcomes.command_count
     timeout_us = 1000 * spec.cluster.base_timeout_ms
     starts_us, waits_us = latencies.scheduled_us, latencies.finished_us - latencies.scheduled_us
     in_flight_us = _IN_FLIGHT_TIMEOUT_COUNT * timeout_us
     is_counted = latencies.is_acknowledged | latencies.is_expired | (waits_us > in_flight_us)
-    for outage in list_outages(manifest):
+    for outage in outages:
         is_counted &= (starts_us < outage.start_us - in_flight_us) | (starts_us > outage.end_us)
     offered_count = counts[is_counted].sum()
     acknowledged_count = counts[is_counted & latencies.is_acknowledged].sum()

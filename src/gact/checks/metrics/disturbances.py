@@ -6,10 +6,11 @@ from math import ceil
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.checks.results import ScheduleTable
-from gact.checks.scanning.faults import Interval, build_interval
+from gact.checks.scanning.faults import Interval, build_interval, has_effect
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
 
@@ -27,7 +28,7 @@ def iterate_disturbances(manifest: Manifest) -> Iterator[Disturbance]:
     all_nodes = frozenset(range(spec.cluster.node_count))
     counts: Counter[int] = Counter()
     for fault in manifest.faults:
-        if not fault.is_unscheduled:
+        if not fault.is_unscheduled and has_effect(spec, fault):
             interval = build_interval(manifest, fault)
             yield Disturbance("faults", fault.index, counts[fault.index], fault.kind, interval)
             counts[fault.index] += 1
@@ -44,6 +45,10 @@ def iterate_disturbances(manifest: Manifest) -> Iterator[Disturbance]:
             )
             interval = Interval(start_us, end_us, all_nodes)
             yield Disturbance("load.bursts", index, repeat, "burst", interval)
+    peaks_s = replace(spec.load, bursts=()).list_burst_windows_s(spec.duration_s)
+    for index, (start_s, end_s) in enumerate(peaks_s):
+        interval = Interval(convert_to_us(start_s), convert_to_us(end_s), all_nodes)
+        yield Disturbance("load.bursts", len(spec.load.bursts), index, "peak", interval)
 
 
 class QuorumClock:

@@ -135,6 +135,5 @@ def _needs_recovery(manifest: Manifest, disturbance: Disturbance) -> bool:
     if disturbance.table == "faults":
         return True
     return disturbance.interval.end_us < convert_to_us(spec.duration_s) and (
-        disturbance.table == "byzantine"
-        or spec.load.bursts[disturbance.entry_index].rate_multiplier > 1
+        disturbance.kind != "burst" or spec.load.bursts[disturbance.entry_index].rate_multiplier > 1
     )

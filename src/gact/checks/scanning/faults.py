@@ -84,7 +84,9 @@ def get_affected_nodes(spec: ExperimentSpec, fault: FaultRecord) -> frozenset[in
     nodes = frozenset(fault.nodes)
     if fault.kind != "partition":
         return nodes
-    sides = [frozenset(spec.resolve_nodes(group)) for group in spec.faults[fault.index].groups]
+    groups = [frozenset(spec.resolve_nodes(group)) for group in spec.faults[fault.index].groups]
+    # A node that several groups list belongs to the last of them.
+    sides = [group.difference(*groups[index:]) for index, group in enumerate(groups, 1)]
     sides = sides or [nodes, frozenset(range(spec.cluster.node_count)) - nodes]
     return frozenset().union(*sorted(sides, key=len)[:-1])
 
@@ -92,6 +94,30 @@ def get_affected_nodes(spec: ExperimentSpec, fault: FaultRecord) -> frozenset[in
 def build_interval(manifest: Manifest, fault: FaultRecord) -> Interval:
     end_us = manifest.end_us if fault.end_us is None else fault.end_us
     return Interval(fault.start_us, end_us, get_affected_nodes(manifest.spec, fault))
+
+
+def has_effect(spec: ExperimentSpec, fault: FaultRecord) -> bool:
+    """Whether the scheduled `fault` hit a node, or separated two groups."""
+    return bool(get_affected_nodes(spec, fault) if spec.faults[fault.index].groups else fault.nodes)
+
+
+def build_impairment(manifest: Manifest, fault: FaultRecord, is_for_clients: bool) -> Interval:
+    """Return the interval in which `fault` excuses a lack of commits, or of acknowledgements.
+
+    A message or an fsync that starts in the window is delayed in full. A partition without groups
+    cuts its nodes off from the clients, even if they are the larger side.
+    """
+    start_us, end_us, nodes = build_interval(manifest, fault)
+    if fault.kind in ("latency", "slow_disk"):
+        entry = manifest.spec.faults[fault.index]
+        end_us += round(1000 * (entry.delay_ms + entry.jitter_ms))
+    elif (
+        is_for_clients
+        and fault.kind == "partition"
+        and not manifest.spec.faults[fault.index].groups
+    ):
+        nodes = frozenset(fault.nodes)
+    return Interval(start_us, end_us, nodes)
 
 
 def split_intervals(intervals: list[Interval], end_us: int) -> list[Interval]:
@@ -123,8 +149,16 @@ def list_untrusted_intervals(
         Interval(convert_to_us(item.window_s[0]), end_us, frozenset(spec.resolve_nodes(item.nodes)))
         for item in spec.byzantine
     ]
+    rollbacks = list_rollbacks(manifest.faults) if rollbacks is None else rollbacks
+    return intervals + _list_rollback_intervals(rollbacks, rejoin_times_us, end_us)
+
+
+def _list_rollback_intervals(
+    rollbacks: list[FaultRecord], rejoin_times_us: dict[int, list[int]], end_us: int
+) -> list[Interval]:
+    intervals = []
     sorted_times_us = {node: sorted(times_us) for node, times_us in rejoin_times_us.items()}
-    for fault in list_rollbacks(manifest.faults) if rollbacks is None else rollbacks:
+    for fault in rollbacks:
         for node in fault.nodes:
             times_us = sorted_times_us.get(node, [])
             index = bisect_right(times_us, fault.start_us)
@@ -136,6 +170,21 @@ def list_untrusted_intervals(
 def list_outages(manifest: Manifest) -> list[Interval]:
     """Return the intervals in which too many nodes are stopped or cut off for a quorum."""
     faults = [fault for fault in manifest.faults if fault.kind in STOPPING_KINDS]
-    parts = split_intervals([build_interval(manifest, fault) for fault in faults], manifest.end_us)
+    return _select_outages(manifest, [build_interval(manifest, fault) for fault in faults])
+
+
+def list_client_outages(
+    manifest: Manifest, rejoin_times_us: dict[int, list[int]]
+) -> list[Interval]:
+    """Return the intervals in which the clients reach no quorum of nodes that may vote."""
+    faults = [fault for fault in manifest.faults if fault.kind in STOPPING_KINDS]
+    intervals = [build_impairment(manifest, fault, is_for_clients=True) for fault in faults]
+    detected = [x for x in list_rollbacks(manifest.faults) if not is_undetectable(manifest, x)]
+    intervals += _list_rollback_intervals(detected, rejoin_times_us, manifest.end_us)
+    return _select_outages(manifest, intervals)
+
+
+def _select_outages(manifest: Manifest, intervals: list[Interval]) -> list[Interval]:
+    parts = split_intervals(intervals, manifest.end_us)
     node_count, f = manifest.spec.cluster.node_count, manifest.spec.cluster.get_f()
     return [part for part in parts if 2 * len(part.nodes) >= node_count - f]

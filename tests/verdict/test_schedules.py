@@ -1,0 +1,56 @@
+"""Verdicts on schedules that test nothing, or that rightly stall a correct cluster."""
+
+import pytest
+from msgspec.structs import replace
+
+from gact.checks.run import check_run
+from gact.evidence.manifest import read_manifest
+from gact.verdict.experiment import write_verdict
+from tests.trace.builders import simulate_experiment, update_manifest
+
+
+@pytest.mark.parametrize(
+    ("fault", "rate_per_s"),
+    [
+        ({"nodes": "f-1"}, 100),
+        ({"kind": "partition", "groups": ["f", "all"]}, 100),
+        ({"nodes": "1"}, 0),
+    ],
+)
+def test_fault_without_nodes_or_load_tests_nothing(tmp_path, fault, rate_per_s):
+    faults, load = [fault | {"window_s": [4, 6]}], {"rate_per_s": rate_per_s}
+    verdict = write_verdict(simulate_experiment(tmp_path, duration_s=12, faults=faults, load=load))
+    assert "no scheduled fault took place" in verdict.untested_reasons[0]
+    assert "unharmed" not in (verdict.liveness, verdict.recovery)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"kind": "partition", "nodes": "0-2", "window_s": [5, 115]},
+        {"kind": "slow_disk", "nodes": "all", "window_s": [10, 20], "delay_ms": 60_000},
+        {"kind": "latency", "nodes": "all", "window_s": [10, 20], "delay_ms": 60_000},
+    ],
+)
+def test_progress_excuses_a_stall_only_as_long_as_its_fault_acts(tmp_path, fault):
+    run = simulate_experiment(tmp_path, False, duration_s=125, faults=[fault]) / "advised"
+    assert check_run(run).promises["progress"].status == "pass"
+    manifest = read_manifest(run)
+    spec = replace(manifest.spec, faults=(replace(manifest.spec.faults[0], delay_ms=200.0),))
+    update_manifest(run, spec=spec, faults=(replace(manifest.faults[0], end_us=20_000_000),))
+    assert check_run(run).promises["progress"].status == "fail"
+
+
+def test_halt_after_too_many_lost_disks_is_no_baseline_defect(tmp_path):
+    faults = [{"nodes": "f+1", "restart_disk": "empty", "window_s": [10, 12]}]
+    simulate_experiment(tmp_path, duration_s=25, drain_timeout_s=5, faults=faults)
+    assert write_verdict(tmp_path).liveness == "inconclusive"
+
+
+def test_peak_of_a_rate_file_has_a_recovery(tmp_path):
+    rows = (f"{second},{2800 if second in (12, 13) else 100}\n" for second in range(36))
+    (path := tmp_path / "rates.csv").write_text("time_s,rps\n" + "".join(rows))
+    load = {"rate_per_s": 250, "rate_file": str(path)}
+    verdict = write_verdict(simulate_experiment(tmp_path, duration_s=36, load=load))
+    assert [(item.start_s, item.end_s) for item in verdict.recoveries["advised"]] == [(12, 14)]
+    assert verdict.recovery != "not_checked"
