@@ -82,12 +82,13 @@ def test_pair_is_full_if_a_shorter_run_has_other_phases_or_another_load(early_cr
 
 def test_plugin_metric_below_one_is_confirmed_and_reported_with_its_values(tmp_path):
     (tmp_path / "lab.py").write_text(LATE_FRACTION)
-    thresholds = TOLERANT_RUN | {"mean_latency_factor": 3, "recovery_factor": 1000}
+    thresholds = TOLERANT_RUN | {"mean_latency_factor": 1.01, "recovery_factor": 1000}
     plugins = {"metrics": [f"{tmp_path}/lab.py:LateFraction"]}
     table = EARLY_CRASH | {"duration_s": 50, "verdict": thresholds, "plugins": plugins}
     (tmp_path / "experiment.toml").write_text(tomli_w.dumps(table))
     spec = load_experiment(tmp_path / "experiment.toml")
-    [harm] = run_experiment(spec, tmp_path / "output", "sim").harms
+    harms = run_experiment(spec, tmp_path / "output", "sim").harms
+    [harm] = (item for item in harms if item.metric == "LateFraction")
     assert 0.01 < harm.advised < 0.2
     assert f"LateFraction is {harm.advised} against the control's 0 " in harm.description
     page = write_report(tmp_path / "output").read_text("utf-8")
