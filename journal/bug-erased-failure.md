@@ -1,0 +1,13 @@
+# Adding controls erased a failed promise
+
+Found by a model's independent test of the campaigns.
+
+**Symptom.** A run whose trace was deleted was repeated, and passed.
+
+**Cause.** It counted as damaged.
+
+**Fix.** An advised run with a verdict is never repeated; its bound summary is used.
+
+**Test.** `tests/campaign/test_resumption.py`
+
+**Cost.** Without that summary, the experiment is an error row.
