@@ -151,10 +151,10 @@ CASES = {
         "stayed in baseline mode after a streak of 20",
     ),
     "streak-from-a-single-hint": (
-        injected.count_any_success_toward_the_streak,
+        injected.count_any_evaluation_toward_the_streak,
         SINGLE_HINT,
         "fallback",
-        "node 2 entered advised mode",
+        "is in advised mode after 19 consecutive misses",
     ),
 }
 

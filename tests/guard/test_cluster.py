@@ -29,7 +29,8 @@ def test_single_hint_is_no_streak_for_a_node_that_catches_up(tmp_path):
         advisor={"kind": "python", "target": "single_hint.py:SingleHint"},
         faults=[{"kind": "pause", "nodes": "2", "window_s": [4, 20]}],
     )
-    assert verdict.advice.verdict_counts["shadow_accepted"] == 16
+    assert verdict.advice.verdict_counts["shadow_accepted"] == 15
+    assert verdict.advice.rejection_counts == {"late": 1}  # at the paused node
     assert verdict.advised.mode_switch_count == 0
 
 

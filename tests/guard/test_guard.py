@@ -27,6 +27,27 @@ def test_values_are_held_through_two_misses():
     assert outcomes[-1].mode_reason == "consecutive-misses"
 
 
+@pytest.mark.parametrize("delay_ms", range(0, 401, 50))
+def test_silence_causes_the_fallback_at_the_third_evaluation(delay_ms):
+    driver = GuardDriver().enter_advised_mode(delay_ms=delay_ms)
+    assert [driver.evaluate().mode for _ in range(3)] == ["advised", "advised", "baseline"]
+
+
+def test_hint_that_is_accepted_in_a_miss_does_not_cover_the_next_evaluation():
+    driver = GuardDriver(level="envelope-only").enter_advised_mode()
+    driver.send_hint(350)
+    driver.advise_round(delay_ms=350, timeout_ms=1)
+    driver.evaluate()
+    assert driver.advise_round(timeout_ms=1).mode == "baseline"
+
+
+@pytest.mark.parametrize("delay_ms", range(0, 801, 50))
+def test_one_answer_in_two_rounds_never_completes_a_streak(delay_ms):
+    driver = GuardDriver()
+    for _ in range(30):
+        assert driver.advise_round(delay_ms=delay_ms).mode == driver.evaluate().mode == "baseline"
+
+
 def test_fallback_happens_while_a_round_is_stalled():
     driver = GuardDriver().enter_advised_mode()
     modes = [driver.evaluate("timeout", 2000).mode for _ in range(3)]
@@ -44,7 +65,7 @@ def test_uneven_rounds_of_a_leader_keep_the_streak():
     for _ in range(7):  # three of each four evaluations have a hint
         for delay_ms, elapsed_ms in [(400, 778), (300, 400), (300, 400), (300, 22)]:
             driver.send_hint(delay_ms)
-            assert driver.evaluate(elapsed_ms=elapsed_ms).is_success
+            assert driver.evaluate(elapsed_ms=elapsed_ms).is_success == (delay_ms < elapsed_ms)
     assert driver.guard.mode == "advised"
 
 
@@ -52,8 +73,9 @@ def test_evaluation_without_a_hint_does_not_extend_the_streak():
     driver = GuardDriver()
     driver.send_hint()
     outcomes = [driver.evaluate(elapsed_ms=2) for _ in range(40)]
-    assert {(outcome.is_success, outcome.mode) for outcome in outcomes} == {(True, "baseline")}
-    assert [driver.advise_round().mode for _ in range(19)] == ["baseline"] * 18 + ["advised"]
+    assert [outcome.is_success for outcome in outcomes] == [True] + [False] * 39
+    assert {outcome.mode for outcome in outcomes} == {"baseline"}
+    assert [driver.advise_round().mode for _ in range(20)] == ["baseline"] * 19 + ["advised"]
 
 
 def test_repeated_hint_extends_the_streak_once():

@@ -58,28 +58,42 @@ def test_pending_age_counts_from_the_last_failed_view(elapsed_ms, expected_mode)
     assert driver.evaluate("qc", elapsed_ms, oldest_pending_age_us=10**8).mode == expected_mode
 
 
-@pytest.mark.parametrize(("elapsed_ms", "is_success"), [(200, True), (201, False)])
-def test_hint_covers_one_round_interval_and_the_grace_period(elapsed_ms, is_success):
+@pytest.mark.parametrize(
+    ("elapsed_ms", "call_age_ms", "streak_count"), [(200, 400, 2), (201, 400, 1), (200, 401, 1)]
+)
+def test_miss_is_retracted_only_for_a_punctual_answer(elapsed_ms, call_age_ms, streak_count):
     driver = GuardDriver()
     driver.advise_round(delay_ms=100)
-    assert driver.evaluate("qc", elapsed_ms).is_success == is_success
+    driver.send_hint(300, call_age_ms=call_age_ms)
+    assert not driver.evaluate("qc", elapsed_ms).is_success
+    assert driver.evaluate().is_success
+    assert driver.guard.state.mode.streak_count == streak_count
 
 
-@pytest.mark.parametrize(("elapsed_ms", "is_success"), [(100, True), (101, False)])
-def test_tc_may_overtake_the_answer_to_a_timeout_by_the_grace_period(elapsed_ms, is_success):
-    driver = GuardDriver()
+@pytest.mark.parametrize(("elapsed_ms", "miss_bits"), [(100, 0), (101, 0b10)])
+def test_tc_may_overtake_the_answer_to_a_timeout_by_the_grace_period(elapsed_ms, miss_bits):
+    driver = GuardDriver().enter_advised_mode()
     driver.send_hint()
     assert driver.evaluate("timeout", 2000).is_success
-    assert driver.evaluate("tc", elapsed_ms).is_success == is_success
+    driver.send_hint(200, call_delay_ms=2000)
+    assert not driver.evaluate("tc", elapsed_ms).is_success
+    assert driver.evaluate().is_success
+    assert driver.guard.state.mode.miss_bits == miss_bits
 
 
-@pytest.mark.parametrize(("delay_ms", "expected"), [(800, ()), (801, ("late",))])
-def test_skipped_round_counts_as_observed_at_the_entry_to_a_later_one(delay_ms, expected):
+def test_timeout_does_not_restart_the_deadline():
+    driver = GuardDriver()
+    driver.send_hint(2200)
+    driver.evaluate("timeout", 2000)
+    assert driver.evaluate("tc").hint_decisions[0].rules == ("late",)
+
+
+def test_hint_for_a_skipped_round_is_late():
     driver = GuardDriver()
     driver.send_hint(5000, observed_round=3)
-    assert driver.evaluate("qc", 5000, round=5).hint_decisions[0].rules == ()
-    driver.send_hint(delay_ms, observed_round=3)
-    assert driver.evaluate("qc", 900, round=6).hint_decisions[0].rules == expected
+    assert driver.evaluate("qc", 5000, round=5).hint_decisions[0].rules == ("late",)
+    driver.send_hint(observed_round=3)
+    assert driver.evaluate("qc", round=6).hint_decisions[0].rules == ("late",)
 
 
 @pytest.mark.parametrize("observed_round", [-1, 0])

@@ -174,8 +174,8 @@ def test_invalid_policy_is_refused(keys, message):
 def test_guard_off_rejects_only_values_that_consensus_cannot_represent(fields, expected):
     driver = GuardDriver(level="off", max_hint_count=1)
     driver.send_hint(**fields)
-    outcome = driver.advise_round()
-    assert (outcome.hint_decisions[0].rules, outcome.excess_count) == (expected, 1)
+    outcome = driver.advise_round(**fields)
+    assert [item.rules for item in outcome.hint_decisions] == [expected] * 2
     assert outcome.mode == ("baseline" if expected else "advised")
 
 

@@ -61,7 +61,13 @@ def test_fields_are_added_through_the_table_alone(tmp_path):
 
 
 def test_hint_has_no_value_that_the_table_lacks():
-    assert Hint.__struct_fields__ == ("observed_round", "nodes", *HINT_FIELD_NAMES, "call_delay_ms")
+    assert Hint.__struct_fields__ == (
+        "observed_round",
+        "nodes",
+        *HINT_FIELD_NAMES,
+        "call_delay_ms",
+        "call_age_ms",
+    )
 
 
 def test_field_needs_an_envelope_that_contains_its_baseline():

@@ -20,6 +20,8 @@ class _HostKeys(Struct, frozen=True, kw_only=True):
 
     # From the first report of `observed_round` to the advisor's call.
     call_delay_ms: Annotated[int, Meta(ge=0, le=2**31 - 1)] = 0
+    # From the advisor's observation to the delivery, if above a round interval or the deadline.
+    call_age_ms: _Integer = 0
 
 
 @add_hint_attributes(_list_attributes)

@@ -73,7 +73,7 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     """What an evaluation decided. Value: the observation's `previous_round_us`."""
 
     hints: tuple[HintRecord, ...]
-    excess_count: Integer  # hints that the full mailbox dropped
+    excess_count: Integer  # lines that were only counted
     mode: Literal["advised", "baseline"]
     mode_reason: str
     timeout_ms: Integer

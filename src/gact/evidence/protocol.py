@@ -10,9 +10,12 @@ from gact.spec.experiment import ExperimentSpec
 Feature = Literal[
     "cost-budgets",
     "distinct-streak",  # only a hint for a new round extends the success streak
+    "entry-dated-hints",  # a hint's age counts from the entry into its round, and from its call
     "guard-inputs",  # the trace has every input of the guard, and its balances
     "late-timer-records",  # a node reports each event that runs after its deadline
     "signing-record",  # a node detects an old data directory
+    "strict-misses",  # each evaluation without an accepted hint is a miss
+    "timed-omissions",  # an evaluation accounts for exactly the lines that have arrived
     "timeout-signals",  # a shortened timeout needs a quorum
 ]
 

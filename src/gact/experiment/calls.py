@@ -154,7 +154,8 @@ def _list_decisions(
         received = decode_hint(line)
         if received.hint is None:
             return None
-        received = replace(received, hint=replace(received.hint, nodes="all", call_delay_ms=0))
+        hint = replace(received.hint, nodes="all", call_delay_ms=0, call_age_ms=0)
+        received = replace(received, hint=hint)
         return compact_hint(manifest.spec, received).hint
 
     calls_by_hint: dict[Hint | None, list[int]] = defaultdict(list)

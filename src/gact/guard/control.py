@@ -23,6 +23,16 @@ MatchRules = Callable[[ReceivedHint], tuple[str, ...]]
 _UNGUARDED = ModeState("advised", "guard-off")
 
 
+class OvertakenCall(Struct, frozen=True, gc=False):
+    """The latest evaluation was a miss, but its call's answer was not due yet.
+
+    A leader's QC and a TC follow their advisor calls within milliseconds.
+    """
+
+    round: int
+    streak_count: int  # before the miss
+
+
 class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
     mode: ModeState = ModeState()
     # Those of `Policy.baselines` and of `Policy.rules`; empty before the first evaluation.
@@ -33,6 +43,7 @@ class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
     usage: Usage = Usage()
     history: BlockHistory = BlockHistory()
     is_timeout_held: bool = False  # a view timed out, and no block has committed since
+    overtaken: OvertakenCall | None = None
 
 
 class Review(Struct, frozen=True, gc=False):
@@ -64,7 +75,8 @@ def review_hints(
     excess_count: int,
     match_rules: MatchRules,
 ) -> Review:
-    rate_rules = ("rate",) if excess_count and policy.spec.level != "off" else ()
+    is_flood = excess_count > 0 or len(hints) > policy.spec.max_hint_count
+    rate_rules = ("rate",) if is_flood and policy.spec.level != "off" else ()
     rules = tuple(
         [
             tuple(sorted({*names, *rate_rules, *match_rules(hint)}))
@@ -77,8 +89,34 @@ def review_hints(
     return Review(hints, rules, index, observed_round, any(rules) or bool(rate_rules))
 
 
-def is_successful(review: Review, measurement: Measurement) -> bool:
-    return not review.has_rejection and (review.accepted_index >= 0 or measurement.has_recent_hint)
+def is_successful(review: Review) -> bool:
+    return not review.has_rejection and review.accepted_index >= 0
+
+
+def find_overtaken_call(
+    state: ControlState, review: Review, measurement: Measurement
+) -> OvertakenCall | None:
+    if measurement.has_recent_hint and not review.has_rejection:
+        return OvertakenCall(state.usage.round, state.mode.streak_count)
+    return None
+
+
+def _retract_overtaken_miss(policy: Policy, state: ControlState, review: Review) -> ModeState:
+    """Restore the streak and the miss window if `review` accepts the punctual answer."""
+    call = state.overtaken
+    if (
+        call is not None
+        and is_successful(review)
+        and any(
+            item.hint
+            and item.hint.observed_round <= call.round
+            and 1000 * item.hint.call_age_ms <= policy.round_interval_us
+            for item in review.hints
+        )
+    ):
+        miss_bits = state.mode.miss_bits & ~1
+        return replace(state.mode, streak_count=call.streak_count, miss_bits=miss_bits)
+    return state.mode
 
 
 def select_mode(
@@ -89,8 +127,8 @@ def select_mode(
     was_timeout_shortened = state.usage.timeout_ms < state.usage.baseline_timeout_ms
     alarm = detect_alarm(policy, measurement, was_timeout_shortened)
     is_counted = measurement.facts.trigger == "qc" and review.observed_round > state.observed_round
-    is_success = is_successful(review, measurement)
-    return advance_mode(policy.mode_limits, state.mode, is_success, is_counted, alarm)
+    mode = _retract_overtaken_miss(policy, state, review)
+    return advance_mode(policy.mode_limits, mode, is_successful(review), is_counted, alarm)
 
 
 def select_hint(

@@ -41,7 +41,8 @@ def evaluate_advice(
     match_age = partial(measurements.match_age_rules, policy, state.usage, measurement, environment)
     age_rules = list(map(match_age, hints, arrivals_us))
     review = control.review_hints(policy, hints, age_rules, excess_count, rules.match_rules)
-    if review.accepted_index >= 0:
+    is_success = control.is_successful(review)
+    if is_success and review.observed_round >= state.usage.round:  # no answer is outstanding
         arrival_us = arrivals_us[review.accepted_index]
         measurements.record_accepted_hint(policy, arrival_us, observation.time_us, environment)
 
@@ -66,12 +67,13 @@ def evaluate_advice(
         control.build_usage(state.usage, facts, parameters, baseline, events.omitted_block_count),
         history,
         is_timeout_held,
+        control.find_overtaken_call(state, review, measurement),
     )
     min_timeout_ms, min_batch_limit = rules.compute_bounds()
     outcome = Outcome(
         hint_decisions=control.list_hint_decisions(review, mode.mode),
         excess_count=excess_count,
-        is_success=control.is_successful(review, measurement),
+        is_success=is_success,
         mode=mode.mode,
         mode_reason=mode.reason,
         parameters=parameters,

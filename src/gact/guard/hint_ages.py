@@ -1,9 +1,9 @@
-"""The times of a node's latest evaluations, by which the rule "late" dates a hint."""
+"""The times of a node's latest round entries, by which the rule "late" dates a hint."""
 
 from gact.core.environment import Environment, Register, Table
 from gact.guard.policy import MAX_HISTORY_LENGTH, Policy
 
-# Ring buffers. They also hold the current evaluation, which dates no hint.
+# Ring buffers, with one entry per round. They also hold the current round.
 _ROUNDS = Table("evaluation_rounds", MAX_HISTORY_LENGTH + 2)
 _TIMES = Table("evaluation_times_us", MAX_HISTORY_LENGTH + 2)
 _INDEX = Register("evaluation_index")
@@ -11,28 +11,30 @@ _INDEX = Register("evaluation_index")
 
 def record_evaluation(
     policy: Policy, round_number: int, time_us: int, environment: Environment
-) -> None:
-    index = environment[_INDEX] = (environment[_INDEX] + 1) % (policy.history_length + 2)
-    environment.store_value(_ROUNDS, index, round_number)
-    environment.store_value(_TIMES, index, time_us)
+) -> int:
+    """Record a round's first evaluation. Return that of the previous evaluation's round."""
+    index = environment[_INDEX]
+    previous_entry_us: int = environment.load_value(_TIMES, index)
+    if environment.load_value(_ROUNDS, index) != round_number:
+        index = environment[_INDEX] = (index + 1) % (policy.history_length + 2)
+        environment.store_value(_ROUNDS, index, round_number)
+        environment.store_value(_TIMES, index, time_us)
+    return previous_entry_us
 
 
 def is_late(
     policy: Policy, observed_round: int, earliest_us: int, environment: Environment
 ) -> bool:
-    """Whether this node's last observation of `observed_round` precedes `earliest_us`.
+    """Whether this node entered `observed_round` before `earliest_us`, or cannot date it.
 
-    A round that the node skipped counts as observed when it entered a later one.
+    A round that the node skipped may be arbitrarily old.
     """
-    is_earlier, length = False, policy.history_length + 2
-    for age in range(1, length):
+    length = policy.history_length + 2
+    for age in range(length):
         index = (environment[_INDEX] - age) % length
         round_number = environment.load_value(_ROUNDS, index)
-        if round_number == 0:  # there were fewer evaluations since the start
+        if round_number == 0 or round_number < observed_round:  # 0: before the node's start
             break
-        if round_number < observed_round:
-            return is_earlier
-        is_earlier = environment.load_value(_TIMES, index) < earliest_us
         if round_number == observed_round:
-            return is_earlier
+            return bool(environment.load_value(_TIMES, index) < earliest_us)
     return True

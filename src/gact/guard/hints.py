@@ -1,6 +1,7 @@
 """The decoder of hints, which accepts any bytes."""
 
 import re
+from collections.abc import Sequence
 
 import msgspec
 from msgspec import Struct
@@ -52,8 +53,24 @@ def decode_hint(raw: bytes) -> ReceivedHint:
         )
 
 
-def set_call_delay(received: ReceivedHint, call_delay_ms: int) -> ReceivedHint:
-    """Overwrite the field, so that an advisor cannot extend its own deadline."""
-    if received.hint is None or received.hint.call_delay_ms == call_delay_ms:
+def set_call_delay(
+    received: ReceivedHint, call_delay_ms: int, call_age_ms: int = 0
+) -> ReceivedHint:
+    """Overwrite the host's keys, so that an advisor cannot extend its own deadline."""
+    if received.hint is None:
         return received
-    return decode_hint(msgspec.json.encode(replace(received.hint, call_delay_ms=call_delay_ms)))
+    hint = replace(received.hint, call_delay_ms=call_delay_ms, call_age_ms=call_age_ms)
+    return received if hint == received.hint else decode_hint(msgspec.json.encode(hint))
+
+
+def separate_omissions(
+    hints: Sequence[ReceivedHint], arrivals_us: Sequence[int], max_hint_count: int
+) -> tuple[tuple[ReceivedHint, ...], tuple[int, ...], int]:
+    """Return the lines that get a verdict, their arrival times, and the number of the others."""
+    indexes = [index for index, hint in enumerate(hints) if not hint.omitted_count]
+    del indexes[2 * max_hint_count :]
+    return (
+        tuple([hints[index] for index in indexes]),
+        tuple([arrivals_us[index] for index in indexes]),
+        sum([hint.omitted_count or 1 for hint in hints]) - len(indexes),
+    )

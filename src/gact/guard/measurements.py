@@ -44,11 +44,11 @@ class Measurement(Struct, frozen=True):
     facts: Facts
     is_pending_too_old: bool
     is_session_omitted: bool
-    has_recent_hint: bool  # an earlier evaluation accepted a hint of the last round interval
+    has_recent_hint: bool  # this evaluation has no hint, but may have overtaken a punctual one
     changes: BalanceChanges
     # These are local integers.
     balances_us: Balances
-    previous_time_us: int  # of the previous evaluation
+    previous_entry_us: int  # when the node entered the previous evaluation's round
 
 
 def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
@@ -72,7 +72,7 @@ def measure_interval(
     if events.wait_sums is not None and "cost-budget" in policy.enabled_rules:
         excess_wait = waits.measure_excess_wait(events.wait_sums, policy.group_count, environment)
     interval, readings = describe_interval(usage, observation, excess_wait)
-    coarse, (previous_time_us, longest_ms, *balances_us), _ = environment.call_routine(
+    coarse, (previous_entry_us, longest_ms, *balances_us), _ = environment.call_routine(
         METER, _close_interval, (policy, interval), readings
     )
     # Outside this range, the backlog does not change the bound on the batch limit.
@@ -98,14 +98,16 @@ def measure_interval(
         slow_round_ms=coarse.slow_round_ms,
         longest_round_ms=int(longest_ms) if policy.has_plugins else longest_ms,
     )
+    has_recent_hint = not has_hints and observation.time_us <= environment[_RECENT_HINT_END]
+    environment[_RECENT_HINT_END] = _RECENT_HINT_END.initial
     return Measurement(
         facts=facts,
         is_pending_too_old=coarse.is_pending_too_old,
         is_session_omitted=events.is_session_omitted,
-        has_recent_hint=not has_hints and observation.time_us <= environment[_RECENT_HINT_END],
+        has_recent_hint=has_recent_hint,
         changes=coarse.changes,
         balances_us=Balances(*balances_us),
-        previous_time_us=previous_time_us,
+        previous_entry_us=previous_entry_us,
     )
 
 
@@ -122,9 +124,11 @@ def match_age_rules(
         return ()
     if hint.observed_round > measurement.facts.round:
         return ("future-round",)
+    if usage.round == 0 or hint.call_age_ms > policy.spec.advice_deadline_ms:
+        return ("late",)
     earliest_us = arrival_us - (hint.call_delay_ms * 1000 + policy.advice_deadline_us)
-    if hint.observed_round == usage.round > 0:
-        is_late = measurement.previous_time_us < earliest_us
+    if hint.observed_round == usage.round:
+        is_late = measurement.previous_entry_us < earliest_us
     else:
         arguments = (hint.observed_round, earliest_us)
         is_late, _, _ = environment.call_routine(METER, _match_late_rule, policy, arguments)
@@ -134,10 +138,9 @@ def match_age_rules(
 def record_accepted_hint(
     policy: Policy, arrival_us: int, time_us: int, environment: Environment
 ) -> None:
-    """The hint covers one round interval, or else this evaluation, and then a grace period.
+    """Set the time until which the next evaluation may overtake a punctual advisor's answer.
 
-    A leader's QC and a TC follow their advisor calls within milliseconds. Without the grace period,
-    a punctual advisor would miss whenever the certificate overtakes its answer.
+    That is one round interval after `arrival_us`, or else `time_us`, and then a grace period.
     """
     end_us = get_maximum(arrival_us + policy.round_interval_us, time_us)
     environment[_RECENT_HINT_END] = end_us + policy.hint_grace_us
@@ -163,7 +166,7 @@ def _close_interval(
     (policy, interval), readings = item, Readings(*arguments)
     now_us, previous_time_us = readings.time_us, environment[_EVALUATION_TIME]
     environment[_EVALUATION_TIME] = now_us
-    hint_ages.record_evaluation(policy, readings.round, now_us, environment)
+    previous_entry_us = hint_ages.record_evaluation(policy, readings.round, now_us, environment)
     balances_us, changes = accounting.charge_budgets(
         policy, interval, readings, now_us - previous_time_us, environment
     )
@@ -188,7 +191,7 @@ def _close_interval(
         and now_us - environment[_CERTIFIED_SINCE] > policy.max_pending_age_us,
         changes=changes,
     )
-    return state, coarse, (previous_time_us, longest_ms, *balances_us), ()
+    return state, coarse, (previous_entry_us, longest_ms, *balances_us), ()
 
 
 def _round_up_ms(duration_us: int) -> int:

@@ -25,7 +25,7 @@ class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     """The time-independent part of a decision. Nodes that decide alike share one object."""
 
     hint_decisions: tuple[HintDecision, ...]  # in order of arrival; empty if advice is missing
-    excess_count: int  # hints that the full mailbox dropped
+    excess_count: int  # lines that were only counted
     is_success: bool
     mode: Mode
     mode_reason: str  # the cause of the latest mode switch, or "start"

@@ -1,6 +1,6 @@
 """Executes one node's step function on plain integers, for a live process and for replay."""
 
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from typing import Any
@@ -35,7 +35,7 @@ from gact.core.environment import (
     Timer,
 )
 from gact.core.local import check_index, check_integer, check_integers
-from gact.guard.hints import ReceivedHint
+from gact.guard.hints import ReceivedHint, separate_omissions
 from gact.node.inputs import Input, Start, TimerExpiry, tabulate_submit
 from gact.node.interface import NodeStatus
 from gact.node.step import Logic
@@ -64,7 +64,6 @@ class NodeEnvironment(Environment):
         self._max_hint_count = logic.policy.spec.max_hint_count
         self._hints: tuple[ReceivedHint, ...] = ()
         self._arrivals_us: tuple[int, ...] = ()
-        self._excess_count = 0
 
     def __getitem__(self, register: Register) -> int:
         return self.scope.registers.get(register, register.initial)
@@ -126,23 +125,25 @@ class NodeEnvironment(Environment):
     def deliver_hint(self, arrival_us: int, hint: ReceivedHint) -> None:
         """Queue `hint` for the first evaluation at or after `arrival_us`.
 
-        The mailbox is FIFO: a hint arrives no earlier than those queued before it.
+        The mailbox is FIFO: a hint arrives no earlier than those queued before it. The excess among
+        simultaneous hints is stored as a count, and a live node's link bounds the others.
         """
-        if hint.omitted_count or len(self._hints) == self._max_hint_count:
-            self._excess_count += hint.omitted_count or 1
-        else:
-            self._hints += (hint,)
-            self._arrivals_us += (max((arrival_us, *self._arrivals_us[-1:])),)
+        arrival_us = max((arrival_us, *self._arrivals_us[-1:]))
+        start = bisect_left(self._arrivals_us, arrival_us)
+        hints = (*self._hints[start:], hint)
+        hints, _, count = separate_omissions(hints, [arrival_us] * len(hints), self._max_hint_count)
+        if count:
+            hints += (ReceivedHint(b"", None, "", omitted_count=count),)
+        self._hints = self._hints[:start] + hints
+        self._arrivals_us = self._arrivals_us[:start] + (arrival_us,) * len(hints)
 
     def take_hints(self) -> tuple[tuple[ReceivedHint, ...], tuple[int, ...], int]:
         if not self.scope.has_mailbox:
             return (), (), 0
         hints, arrivals_us = self._hints, self._arrivals_us
         count = bisect_right(arrivals_us, self.now_us)
-        excess_count = self._excess_count if count == len(hints) else 0
         self._hints, self._arrivals_us = hints[count:], arrivals_us[count:]
-        self._excess_count -= excess_count
-        return hints[:count], arrivals_us[:count], excess_count
+        return separate_omissions(hints[:count], arrivals_us[:count], self._max_hint_count)
 
 
 class Node:

@@ -56,9 +56,12 @@ def describe_protocol(spec: ExperimentSpec) -> ProtocolConstants:
         features=(
             "cost-budgets",
             "distinct-streak",
+            "entry-dated-hints",
             "guard-inputs",
             "late-timer-records",
             "signing-record",
+            "strict-misses",
+            "timed-omissions",
             "timeout-signals",
         ),
     )

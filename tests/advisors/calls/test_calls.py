@@ -32,25 +32,21 @@ def test_dead_leader_causes_no_miss_even_on_a_node_whose_timer_did_not_fire(tmp_
     assert all(group.evaluate_node(node, 2_430_000, trigger="tc").is_success for node in NODES)
 
 
-@pytest.mark.parametrize(("faulty_count", "is_occupied"), [(2, False), (3, True)])
+@pytest.mark.parametrize(("faulty_count", "expected_mode"), [(2, "advised"), (3, "baseline")])
 def test_false_timeouts_of_f_nodes_do_not_occupy_the_advisor(
-    tmp_path, monkeypatch, faulty_count, is_occupied
+    tmp_path, monkeypatch, faulty_count, expected_mode
 ):
     monkeypatch.setattr(
         "gact.advisors.hosting.latency.LatencyModel.draw_latency_us", lambda self: 250_000
     )
     group = GuardGroup(tmp_path, kind="neutral")
-    outcomes = []
     for _ in range(60):
-        outcomes += group.run_round()[3:]
+        outcomes = group.run_round()
         for node in range(faulty_count):
             group.evaluate_node(node, group.round * 400_000 + 390_000, trigger="timeout")
     group.advisor.close()
-    is_applied = [
-        [hint.verdict for hint in item.hint_decisions] == ["applied"] for item in outcomes
-    ]
-    assert all(is_applied[len(outcomes) // 2 :]) != is_occupied
-    assert (read_status(tmp_path)["call_count"] == 60) != is_occupied
+    assert {outcome.mode for outcome in outcomes[3:]} == {expected_mode}
+    assert (read_status(tmp_path)["call_count"] == 60) == (faulty_count == 2)
 
 
 def test_one_node_cannot_cause_calls_or_growth_with_future_rounds(tmp_path):

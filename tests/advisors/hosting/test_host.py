@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from functools import partial
 from pathlib import Path
 
@@ -18,7 +19,6 @@ from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.status import AdvisorStartError
-from gact.guard.hints import decode_hint
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 from tests.advisors.builders import (
     NODES,
@@ -61,7 +61,7 @@ async def exchange_rounds(directory, round_count, frame_count=1):
             lines = [await asyncio.wait_for(queue.get(), 60) for queue in queues]
     for link in links:
         link.close()
-    return list(map(decode_hint, lines))
+    return lines
 
 
 @pytest.mark.parametrize("advisor", [{"kind": "good"}, create_command(ECHO_COMMAND)])
@@ -81,6 +81,57 @@ def test_lines_beyond_the_limit_reach_each_node_as_a_count(tmp_path, start_host,
     start_host(**create_command(source))
     frames = asyncio.run(exchange_rounds(tmp_path, 3, frame_count=17))
     assert [item.omitted_count for item in frames] == [line_count - 16] * len(NODES)
+
+
+def test_node_gets_a_padded_hint_only_in_compact_form(tmp_path, start_host, monkeypatch):
+    source = """while input(): print('{"observed_round":1,"nodes":"%sall"}\\n' % ("f," * 5000))"""
+    start_host(**create_command(source))
+    monkeypatch.delattr("gact.spec.experiment.resolve_node_set")
+    assert {item.hint.nodes for item in asyncio.run(exchange_rounds(tmp_path, 1))} == {"0-6"}
+
+
+@pytest.mark.parametrize(("length", "error"), [(300, "malformed"), (20_000, "size")])
+def test_line_whose_prefix_is_a_hint_keeps_its_error(tmp_path, start_host, length, error):
+    source = f"""while input(): print('{{"observed_round":1}}'.ljust({length}) + '?\\n')"""
+    start_host(**create_command(source))
+    frames = asyncio.run(exchange_rounds(tmp_path, 1))
+    assert {(len(item.raw), item.hint, item.error) for item in frames} == {(256, None, error)}
+
+
+def test_latency_of_a_waiting_call_counts_from_its_start(tmp_path, start_host):
+    host = start_host(kind="neutral", latency={"p50_ms": 300, "p99_ms": 300, "p999_ms": 300})
+
+    async def measure_two_calls_s():
+        drivers, queue = [GuardDriver(node) for node in NODES], asyncio.Queue()
+        links = [AdvisorLink(tmp_path, node, queue.put_nowait) for node in NODES]
+        while any(link._stream is None for link in links):
+            await asyncio.sleep(0.01)
+        start_s = time.monotonic()
+        for _ in range(2):
+            for driver, link in zip(drivers, links, strict=True):
+                link.send_decision(driver.decision)
+                driver.evaluate()
+        for _ in range(2 * len(NODES)):
+            await asyncio.wait_for(queue.get(), 60)
+        return time.monotonic() - start_s
+
+    duration_s = asyncio.run(measure_two_calls_s())
+    host.stop()
+    assert duration_s + 0.01 > sum(answer.latency_us for answer in read_answers(tmp_path)) / 1e6
+
+
+def test_link_connects_to_a_host_that_starts_later(tmp_path, start_host):
+    async def connect_link():
+        link = AdvisorLink(tmp_path, 0, print)
+        await asyncio.sleep(0)
+        (tmp_path / "hidden").rename(tmp_path / LINK_FILE)
+        async with asyncio.timeout(30):
+            while link._stream is None:
+                await asyncio.sleep(0.01)
+
+    start_host(kind="good")
+    (tmp_path / LINK_FILE).rename(tmp_path / "hidden")
+    asyncio.run(connect_link())
 
 
 def test_paused_advisor_answers_after_its_window(tmp_path, start_host):

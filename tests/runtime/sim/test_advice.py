@@ -1,5 +1,6 @@
 """A node that is behind, and so runs ahead of the event queue, delays no call and loses no hint."""
 
+import json
 from collections import defaultdict
 
 import pytest
@@ -47,7 +48,10 @@ def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path):
         for entry, _ in records[node]:
             has_synced |= isinstance(entry, entries.LogSync)
             if isinstance(entry, entries.RecordedOutcome):
-                hint_count += sum(not hint.rules for hint in entry.hints)
+                hint_count += len(entry.hints)
+                for hint in entry.hints:
+                    is_late = json.loads(hint.raw).get("call_age_ms", 0) > 800
+                    assert hint.rules == ("late",) * (is_late and node < 3)
                 assert hint_count == evaluation_count or not has_synced
                 evaluation_count, has_synced = evaluation_count + 1, False
         assert hint_count > 15
@@ -99,3 +103,23 @@ def test_answer_that_races_with_a_certificate_is_no_miss(tmp_path, latency_ms):
         assert not all(outcome.hints for outcome in outcomes[1:])
         assert outcomes[-1].mode == "advised"
     assert check_run(tmp_path).promises["fallback"].status == "pass"
+
+
+@pytest.mark.parametrize("hint_count", [5, 12, 40])
+def test_evaluation_accounts_for_whole_answers_of_a_slow_advisor(tmp_path, hint_count):
+    advisor = {
+        "kind": "scripted",
+        "phases": [{"hint_count": hint_count}],
+        "latency": dict.fromkeys(["p50_ms", "p99_ms", "p999_ms"], 900),
+    }
+    run_sim(build_spec(duration_s=15, cluster={"node_count": 4}, advisor=advisor), tmp_path)
+    counts = {
+        (len(entry.hints), entry.excess_count)
+        for records in read_records(tmp_path).values()
+        for entry, _ in records
+        if isinstance(entry, entries.RecordedOutcome)
+    }
+    row_count = min(hint_count, 16)
+    assert (row_count, hint_count - row_count) in counts
+    assert counts <= {(min(n * hint_count, 16), max(n * hint_count - 16, 0)) for n in range(3)}
+    assert all(result.status != "fail" for result in check_run(tmp_path).promises.values())

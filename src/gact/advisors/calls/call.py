@@ -18,7 +18,7 @@ from gact.advisors.calls.call_kernels import (
 )
 from gact.arrays import IntArray
 from gact.core.environment import NEVER
-from gact.guard.hints import ReceivedHint, decode_hint, encode_omission
+from gact.guard.hints import ReceivedHint, decode_hint, encode_omission, set_call_delay
 from gact.native.loader import KernelModule
 
 # One event may hold two evaluations, and both have run before the first is observed. A hint must
@@ -26,6 +26,17 @@ from gact.native.loader import KernelModule
 MIN_DELAY_US = 2
 
 _KERNELS = KernelModule(call_kernels.__name__)
+
+
+def compute_age_ms(age_us: int, threshold_us: int) -> int:
+    """Return `age_us` rounded up, or 0 unless it exceeds `threshold_us`."""
+    return -(-age_us // 1000) if age_us > threshold_us else 0
+
+
+def _set_call_age(received: ReceivedHint, age_ms: int) -> ReceivedHint:
+    if received.hint is None or age_ms <= received.hint.call_age_ms:
+        return received
+    return set_call_delay(received, received.hint.call_delay_ms, age_ms)
 
 
 class Deliveries(Struct, frozen=True):
@@ -41,12 +52,18 @@ class Call:
     """It is due when `due_count` nodes have reported, and takes reports until `expiry_us`."""
 
     def __init__(
-        self, node_count: int, round_number: int, due_count: int, is_timeout: bool
+        self,
+        node_count: int,
+        round_number: int,
+        due_count: int,
+        is_timeout: bool,
+        round_interval_us: int,
     ) -> None:
         self.round = round_number
         self.is_timeout = is_timeout
         self.expiry_us = NEVER
         self.due_us: int | None = None  # the time of its observation
+        self.round_start_us = 0  # once it is due: the first report of an entry into its round
         self.ready_us = 0  # when the answer is available
         self._node_count = node_count
         self._due_count = due_count
@@ -54,6 +71,9 @@ class Call:
         self._queues: Queues = np.empty((2, node_count), np.int32)
         self._max_length = 0  # no node's queue is longer
         self._hints: list[ReceivedHint] = []
+        self._observation_times_us: list[int] = []  # per entry of `_hints`
+        self._oldest_observation_us = NEVER
+        self._round_interval_us = round_interval_us
         self._may_have_omitted = False
 
     def add_reporters(self, reports: IntArray, start: int, due_round: int) -> int:
@@ -82,8 +102,18 @@ class Call:
     def get_first_report_us(self) -> int:
         return self._table.item(FIRST_REPORT_TIME - TOTAL_COUNT)
 
-    def add_hint(self, hint: ReceivedHint, copy_count: int, targets: IntArray, limit: int) -> int:
-        """Queue copies up to `limit` hints per node. Return how many reach at least one node."""
+    def add_hint(
+        self,
+        hint: ReceivedHint,
+        copy_count: int,
+        targets: IntArray,
+        limit: int,
+        observed_us: int = NEVER,
+    ) -> int:
+        """Queue copies up to `limit` hints per node. Return how many reach at least one node.
+
+        The hint's age counts from `observed_us`.
+        """
         self._may_have_omitted |= self._max_length + copy_count > limit
         self._max_length = max(self._max_length, min(self._max_length + copy_count, limit))
         if self._max_length > len(self._queues):
@@ -101,6 +131,8 @@ class Call:
         )
         if added_count:
             self._hints.append(hint)
+            self._observation_times_us.append(observed_us)
+            self._oldest_observation_us = min(self._oldest_observation_us, observed_us)
         return added_count
 
     def count_undecoded_lines(self, line_count: int) -> None:
@@ -128,4 +160,16 @@ class Call:
         count = _KERNELS.dequeue_hints(
             self._table, self._node_count, self._queues, self.ready_us, MIN_DELAY_US, rows
         )
-        return Deliveries(rows[:count], self._hints) if count else None
+        return self._mark_overdue_hints(rows[:count]) if count else None
+
+    def _mark_overdue_hints(self, rows: IntArray) -> Deliveries:
+        """Set `call_age_ms`: a lagging node cannot tell a hint's age from its own evaluations."""
+        if rows[:, 1].max() - self._oldest_observation_us <= self._round_interval_us:
+            return Deliveries(rows, self._hints)
+        indexes: dict[tuple[int, int], int] = {}
+        for row, (_, arrival_us, index) in enumerate(rows.tolist()):
+            age_us = arrival_us - self._observation_times_us[index]
+            age_ms = compute_age_ms(age_us, self._round_interval_us)
+            rows[row, 2] = indexes.setdefault((index, age_ms), len(indexes))
+        hints = [_set_call_age(self._hints[index], age_ms) for index, age_ms in indexes]
+        return Deliveries(rows, hints)

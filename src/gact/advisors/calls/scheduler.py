@@ -7,13 +7,15 @@ import numpy as np
 
 from gact.advisors.answers import count_repeats
 from gact.advisors.calls import call_kernels, report_kernels
-from gact.advisors.calls.call import Call
+from gact.advisors.calls.call import Call, compute_age_ms
 from gact.advisors.calls.report_layout import REPORT_KIND, REPORT_TIME, TIMEOUT_REPORT
 from gact.advisors.calls.reports import LatestReports
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
 from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
+from gact.core.environment import NEVER
+from gact.guard.hint_compaction import compact_hint
 from gact.guard.hints import ReceivedHint, decode_hint, set_call_delay
 from gact.guard.records import Decision
 from gact.native.loader import load_kernels
@@ -67,12 +69,14 @@ class CallScheduler:
         self._deadline_us = spec.guard.advice_deadline_ms * 1000
         self._node_count = config.node_count
         self._round_interval_us = config.round_interval_us
-        # More than the mailbox holds, so that a flood shows in each node's trace.
+        # More than the rule "rate" admits, so that a flood shows in each node's trace.
         self._max_hint_count = 2 * spec.guard.max_hint_count
         self._calls: dict[int, Call] = {}
         self._due_rounds = deque([0], maxlen=_LIVE_ROUND_COUNT)
-        self._timeout_call = Call(config.node_count, -1, self._timeout_count, is_timeout=True)
-        self._resolve_nodes = spec.resolve_nodes
+        self._timeout_call = self._build_call(-1, is_timeout=True)
+        self._round_start_us = 0  # the first report of the latest due round
+        self._due_times_us: dict[int, int] = {}  # of the latest call of each recent round
+        self._spec = spec
         self._node_sets: dict[str, IntArray] = {}
 
     def add_reports(
@@ -102,6 +106,11 @@ class CallScheduler:
                     call.expiry_us = due_us + self._round_interval_us
                 else:
                     self._due_rounds.append(call.round)
+                    self._round_start_us = call.get_first_report_us()
+                call.round_start_us = self._round_start_us
+                self._due_times_us[call.round] = due_us
+                if len(self._due_times_us) > _RETAINED_CALL_COUNT:
+                    del self._due_times_us[next(iter(self._due_times_us))]
                 observation = self.latest.build_observation(
                     due_us, call.round, min(self._due_rounds), call.is_timeout
                 )
@@ -126,8 +135,12 @@ class CallScheduler:
             except ValueError:
                 received = decode_hint(b"invalid nodes: " + received.raw)
                 targets = self._list_targets(received)
-            delayed = set_call_delay(received, self._compute_delay_ms(call, received))
-            added_count = call.add_hint(delayed, count, targets, self._max_hint_count)
+            # The nodes get only the compact form, so their work does not depend on any padding.
+            compact = compact_hint(self._spec, received)
+            observed_us = self._find_observation_time_us(call, received)
+            age_ms = compute_age_ms(ready_us - observed_us, self._deadline_us)
+            delayed = set_call_delay(compact, self._compute_delay_ms(call, received), age_ms)
+            added_count = call.add_hint(delayed, count, targets, self._max_hint_count, observed_us)
             if self._tracker is not None:
                 self._tracker.count_hint(received, count)
                 self._tracker.status.undelivered_count += count - added_count
@@ -135,17 +148,27 @@ class CallScheduler:
     def _compute_delay_ms(self, call: Call, received: ReceivedHint) -> int:
         """Return how long the first reporter waited for the call, if that risks a `late` verdict.
 
-        The wait for the other reports is not the advisor's response time.
+        The wait for the other reports, or for a timeout, is not the advisor's response time.
         """
         if (
             call.due_us is None
             or received.hint is None
             or received.hint.observed_round != call.round
             or call.ready_us - call.due_us > self._deadline_us
-            or call.ready_us - call.get_first_report_us() <= self._deadline_us * 3 // 4
+            or call.ready_us - call.round_start_us <= self._deadline_us * 3 // 4
         ):
             return 0
-        return -((call.get_first_report_us() - call.due_us) // 1000)
+        return -((call.round_start_us - call.due_us) // 1000)
+
+    def _find_observation_time_us(self, call: Call, received: ReceivedHint) -> int:
+        """Return the latest time at which the advisor can have observed the hint's round."""
+        if call.due_us is None or received.hint is None:
+            return NEVER
+        observed_round = received.hint.observed_round
+        if observed_round >= call.round:
+            return call.due_us
+        times_us = [us for number, us in self._due_times_us.items() if number >= observed_round]
+        return min([call.due_us, *times_us])
 
     def _list_targets(self, received: ReceivedHint) -> IntArray:
         """All nodes get a malformed hint."""
@@ -154,7 +177,7 @@ class CallScheduler:
             if nodes not in self._node_sets:
                 if len(self._node_sets) >= _RETAINED_NODE_SET_COUNT:
                     self._node_sets.clear()
-                self._node_sets[nodes] = np.array(self._resolve_nodes(nodes), np.int64)
+                self._node_sets[nodes] = np.array(self._spec.resolve_nodes(nodes), np.int64)
             return self._node_sets[nodes]
         targets = [nodes] if isinstance(nodes, int) else sorted(set(nodes))
         if targets and (targets[0] < 0 or targets[-1] >= self._node_count):
@@ -166,7 +189,7 @@ class CallScheduler:
         call = self._timeout_call
         is_new = round_number != call.round or now_us > call.expiry_us
         if is_new and round_number == self._due_rounds[-1]:
-            self._timeout_call = Call(self._node_count, round_number, self._timeout_count, True)
+            self._timeout_call = self._build_call(round_number, is_timeout=True)
         return self._timeout_call
 
     def _create_call(self, round_number: int) -> Call:
@@ -174,5 +197,9 @@ class CallScheduler:
         if len(calls) >= _RETAINED_CALL_COUNT:
             lowest, highest = min(calls), max(calls)
             del calls[lowest if due_round - lowest >= highest - due_round else highest]
-        calls[round_number] = Call(self._node_count, round_number, self._majority_count, False)
+        calls[round_number] = self._build_call(round_number, is_timeout=False)
         return calls[round_number]
+
+    def _build_call(self, round_number: int, is_timeout: bool) -> Call:
+        due_count = self._timeout_count if is_timeout else self._majority_count
+        return Call(self._node_count, round_number, due_count, is_timeout, self._round_interval_us)

@@ -8,14 +8,18 @@ from gact.checks.scanning.compiled import kernels
 from gact.checks.scanning.decisions import Decisions
 from gact.checks.scanning.kernels import UNDELIVERED_EXCESS, UNDELIVERED_HINT, UNRECORDED_HINTS
 from gact.evidence.entries import Delivery, RecordedOutcome
+from gact.evidence.protocol import Feature
 from gact.spec.experiment import ExperimentSpec
 
 
 class DeliveryChecker:
     """`replay_mailboxes` in `kernels.py` has the rules, and describes the arrays."""
 
-    def __init__(self, spec: ExperimentSpec, findings: Findings) -> None:
+    def __init__(
+        self, spec: ExperimentSpec, features: tuple[Feature, ...], findings: Findings
+    ) -> None:
         self._capacity = spec.guard.max_hint_count
+        self._has_timed_omissions = "timed-omissions" in features
         self._findings = findings
         self._mailboxes = np.zeros((spec.cluster.node_count, 3), np.int64)
         self._pending = np.zeros((0, 2), np.int64)
@@ -24,7 +28,7 @@ class DeliveryChecker:
         segment = decisions.segment
         delivery_count = len(segment.find_rows(Delivery))
         self._findings.checked_count += delivery_count
-        entry_hints = segment.map_entries(Delivery, lambda delivery: hash(delivery.raw))
+        entry_hints = segment.map_entries(Delivery, lambda delivery: _hash_hint(delivery.raw))
         entry_hints += segment.map_entries(RecordedOutcome, lambda outcome: len(outcome.hints))
         drop_counts = segment.map_entries(Delivery, lambda item: count_omitted_lines(item.raw))
         drop_counts += segment.map_entries(RecordedOutcome, lambda outcome: outcome.excess_count)
@@ -38,9 +42,10 @@ class DeliveryChecker:
             segment.entry_tags,
             entry_hints,
             drop_counts,
-            decisions.map_hints(lambda hint: hash(hint.raw)),
+            decisions.map_hints(lambda hint: _hash_hint(hint.raw)),
             decisions.hint_arrivals_us,
             self._capacity,
+            self._has_timed_omissions,
             self._mailboxes,
             self._pending,
             queue,
@@ -53,6 +58,11 @@ class DeliveryChecker:
         ):
             message = f"node {node} {_describe_problem(outcome, kind, detail)}"
             self._findings.add_violation(message, segment.values[row - 1])
+
+
+def _hash_hint(raw: bytes) -> int:
+    """The kernel reserves negative keys for counts of omitted lines."""
+    return hash(raw) % 2**63
 
 
 def _describe_problem(outcome: RecordedOutcome, kind: int, detail: int) -> str:

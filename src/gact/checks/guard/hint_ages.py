@@ -19,7 +19,10 @@ class HintAgeChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
         self._deadline_ms = manifest.spec.guard.advice_deadline_ms
-        self._history_length = manifest.get_protocol().hint_history_length
+        protocol = manifest.get_protocol()
+        self._is_entry_dated = "entry-dated-hints" in protocol.features
+        # A history of round entries also holds the current round.
+        self._history_length = protocol.hint_history_length + self._is_entry_dated
         shape = manifest.spec.cluster.node_count, 1 + 2 * (self._history_length + 1)
         self._history = np.zeros(shape, np.int64)
 
@@ -30,6 +33,8 @@ class HintAgeChecker:
         )
         # A hint that is not dated may be neither certainly late nor certainly timely.
         is_late = observed_us < decisions.hint_arrivals_us - 1000 * deadlines_ms
+        call_ages_ms = decisions.map_hints(lambda hint: parse_hint(hint.raw).get("call_age_ms", 0))
+        is_late |= call_ages_ms > self._deadline_ms
         is_timely = is_dated & ~is_late
         is_accepted = decisions.map_hints(lambda hint: hint.verdict != "rejected", np.bool_)
         is_called_late = decisions.map_hints(lambda hint: "late" in hint.rules, np.bool_)
@@ -58,6 +63,7 @@ class HintAgeChecker:
             observed_rounds,
             self._history,
             self._history_length,
+            self._is_entry_dated,
             np.empty(self._history.shape[1] + 2 * len(decisions.rows), np.int64),
             observed_us,
             is_dated.view(np.uint8),

@@ -17,6 +17,7 @@ _FIELD_TYPES: dict[str, tuple[type, ...]] = {
     **{field.name: (int, _NULL) for field in NUMBER_FIELDS},
     **{field.name: (list, _NULL) for field in NODE_LIST_FIELDS},
     "call_delay_ms": (int,),
+    "call_age_ms": (int,),
 }
 
 

@@ -26,11 +26,13 @@ def count_in_window(
     node_count: int,
     column: IntArray,
     is_reset: ByteArray,
+    retracts_previous: ByteArray,
     length: int,
     state: IntArray,
 ) -> int:
     """Replace `column` by its sum over the last `length` rows after the latest reset row.
 
+    A row with `retracts_previous` sets the value of the row before it to 0.
     A node's state is its row count, its sum and a ring buffer of `length` values.
     """
     for node in range(node_count):
@@ -40,6 +42,10 @@ def count_in_window(
             if is_reset[row]:
                 count = total = 0
             else:
+                if retracts_previous[row] and count > 0:
+                    cell = offset + 2 + (count - 1) % length
+                    total -= state[cell]
+                    state[cell] = 0
                 cell = offset + 2 + count % length
                 total += column[row] - (state[cell] if count >= length else 0)
                 state[cell] = column[row]

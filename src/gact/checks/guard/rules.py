@@ -55,7 +55,7 @@ class HintRules:
         """
         if hint["observed_round"] > case.observation.round:
             yield "future-round", f"the node is only in round {case.observation.round}"
-        if case.outcome.excess_count:
+        if case.outcome.excess_count or len(case.outcome.hints) > self._guard.max_hint_count:
             yield "rate", "the advisor sent more than max_hint_count hints"
         yield from self._match_envelopes(hint)
         for name in self._match_builtin_rules(case, hint):

@@ -93,6 +93,7 @@ def find_observation_times(
     observed_rounds: IntArray,
     history: IntArray,
     history_length: int,
+    is_entry_dated: int,
     buffer: IntArray,
     observed_us: IntArray,
     is_dated: ByteArray,
@@ -101,6 +102,9 @@ def find_observation_times(
 
     `observed_us` receives that time, or NEVER. It is only an upper bound unless `is_dated`, since a
     node cannot date an observation that precedes its start or its history.
+
+    With `is_entry_dated`, only a round's first evaluation counts, and a round without one is
+    infinitely old.
 
     `history` holds a count per node, and then the (round, time) of its `history_length + 1` latest
     evaluations. `buffer` has space for those pairs and for all of one node's rows.
@@ -113,6 +117,9 @@ def find_observation_times(
         for row in range(bounds[node], bounds[node + 1]):
             if is_start[row]:
                 count = 0
+            if is_entry_dated and (count == 0 or buffer[2 * count - 2] != rounds[row]):
+                buffer[2 * count], buffer[2 * count + 1] = rounds[row], times_us[row]
+                count += 1
             for _ in range(hint_counts[row]):
                 anchor = count - 1
                 while anchor >= 0 and buffer[2 * anchor] > observed_rounds[hint]:
@@ -120,10 +127,13 @@ def find_observation_times(
                 is_exact = anchor >= 0 and buffer[2 * anchor] == observed_rounds[hint]
                 observation = anchor if is_exact else anchor + 1
                 observed_us[hint] = buffer[2 * observation + 1] if observation < count else _NEVER
-                is_dated[hint] = anchor >= 0 and count - anchor <= history_length
+                is_dated[hint] = anchor >= is_start[row] and count - anchor <= history_length
+                if is_entry_dated and not is_exact:
+                    observed_us[hint] = -_NEVER
                 hint += 1
-            buffer[2 * count], buffer[2 * count + 1] = rounds[row], times_us[row]
-            count += 1
+            if not is_entry_dated:
+                buffer[2 * count], buffer[2 * count + 1] = rounds[row], times_us[row]
+                count += 1
         retained_count = history[offset - 1] = min(count, history_length + 1)
         _copy_words(buffer, 2 * (count - retained_count), history, offset, 2 * retained_count)
     return 0
@@ -140,6 +150,7 @@ def replay_mailboxes(
     hint_hashes: IntArray,
     hint_arrivals_us: IntArray,
     capacity: int,
+    has_timed_omissions: int,
     mailboxes: IntArray,
     carried: IntArray,
     queue: IntArray,
@@ -152,7 +163,8 @@ def replay_mailboxes(
 
     A mailbox is (pending count, dropped count, has overflowed). The pending hints' (hash, arrival
     time) are read from `carried` and left in `queue`, by node. A dropped hint has no verdict, and
-    no excess count covers it yet.
+    no excess count covers it yet. With `has_timed_omissions`, a count of omitted lines is queued
+    too, negated, and no excess count may lag.
     """
     hint = carried_start = queue_start = problem_count = 0
     for node in range(node_count):
@@ -164,10 +176,15 @@ def replay_mailboxes(
             index = indexes[row]
             if entry_tags[index] == _START:
                 head, dropped_count, has_overflowed = tail, 0, False
-            elif entry_tags[index] == _DELIVERY and entry_drop_counts[index]:
+            elif (
+                entry_tags[index] == _DELIVERY
+                and entry_drop_counts[index]
+                and not has_timed_omissions
+            ):
                 dropped_count, has_overflowed = dropped_count + entry_drop_counts[index], True
             elif entry_tags[index] == _DELIVERY:
-                queue[tail], queue[tail + 1] = entry_hints[index], values[row]
+                key = -entry_drop_counts[index] if entry_drop_counts[index] else entry_hints[index]
+                queue[tail], queue[tail + 1] = key, values[row]
                 tail += 2
             elif entry_tags[index] == _OUTCOME:
                 time_us, kind, detail = values[row - 1], 0, 0
@@ -181,7 +198,8 @@ def replay_mailboxes(
                     while head < tail and not (
                         queue[head] == key and queue[head + 1] <= arrival_us
                     ):
-                        head, dropped_count = head + 2, dropped_count + 1
+                        has_overflowed |= queue[head] < 0
+                        head, dropped_count = head + 2, dropped_count + max(1, -queue[head])
                     if head == tail or arrival_us > time_us:
                         kind, detail, dropped_count = UNDELIVERED_HINT, position, 0
                         break
@@ -189,10 +207,11 @@ def replay_mailboxes(
                 hint += entry_hints[index]
                 if not kind:
                     while head < tail and queue[head + 1] <= time_us:
-                        head, dropped_count = head + 2, dropped_count + 1
+                        has_overflowed |= queue[head] < 0
+                        head, dropped_count = head + 2, dropped_count + max(1, -queue[head])
                     dropped_count -= entry_drop_counts[index]
                     # After an overflow the excess count may lag until the mailbox is empty.
-                    if head == tail or not has_overflowed:
+                    if has_timed_omissions or head == tail or not has_overflowed:
                         is_needless = entry_drop_counts[index] != 0 and not has_overflowed
                         kind, detail = (
                             _classify_drops(dropped_count, is_needless),

@@ -84,7 +84,9 @@ class TraceScan:
         self._decision_checks = [
             self.advice.add_decisions,
             TraceChecker(manifest, findings["trace"]).check_decisions,
-            DeliveryChecker(spec, findings["trace"]).check_decisions,
+            DeliveryChecker(
+                spec, manifest.get_protocol().features, findings["trace"]
+            ).check_decisions,
             TimerChecker(manifest, findings["trace"]).check_decisions,
             ChoiceChecker(manifest, findings["trace"]).check_decisions,
             self._proposals.check_decisions,

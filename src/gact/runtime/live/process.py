@@ -21,8 +21,6 @@ from gact.core.config import NO_NODE
 from gact.core.views import get_last_round, get_view
 from gact.errors import RunError
 from gact.evidence.layout import get_journal_path
-from gact.guard.hint_compaction import compact_hint
-from gact.guard.hints import decode_hint
 from gact.native.loader import load_declared_kernels
 from gact.runtime.live.construction import create_node
 from gact.runtime.live.disk import NodeDisk
@@ -128,11 +126,7 @@ async def _serve_node(
         shaper = LinkShaper(spec, node_id, directory.path, clock)
         transport: TcpTransport = TcpTransport(directory, node_id, driver.receive_packet, shaper)
         stack.callback(transport.close)
-        link = AdvisorLink(
-            directory.path,
-            node_id,
-            lambda raw: driver.receive_hint(compact_hint(spec, decode_hint(raw))),
-        )
+        link = AdvisorLink(directory.path, node_id, driver.receive_hint)
         stack.callback(link.close)
         nonce = None if launch.is_first_start else os.urandom(_NONCE_BYTES)
         driver.start(transport, link.send_decision, recovered, nonce)

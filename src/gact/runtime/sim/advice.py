@@ -4,7 +4,7 @@ Mailboxes are timed, so the reports can wait until one makes a call due, or unti
 its mailbox again.
 """
 
-from functools import lru_cache, partial
+from functools import partial
 
 import numpy as np
 
@@ -14,22 +14,17 @@ from gact.advisors.hosting.sim import SimAdvisor
 from gact.advisors.observation import Observation
 from gact.core.environment import NEVER
 from gact.evidence import entries
-from gact.guard.hint_compaction import compact_hint
 from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.runtime.sim.objects import ObjectTable
-from gact.spec.experiment import ExperimentSpec
 
 
 class AdviceDriver:
-    def __init__(
-        self, spec: ExperimentSpec, advisor: SimAdvisor | None, kernel: Kernel, objects: ObjectTable
-    ) -> None:
+    def __init__(self, advisor: SimAdvisor | None, kernel: Kernel, objects: ObjectTable) -> None:
         self.wakeup_us = NEVER  # when `start_waiting_call` is due
         self._advisor = advisor
         self._kernel = kernel
         self._objects = objects
-        self._compact_hint = lru_cache(spec.cluster.node_count)(partial(compact_hint, spec))
         if advisor is not None:
             advisor.schedule_wakeup = partial(setattr, self, "wakeup_us")
 
@@ -66,10 +61,12 @@ class AdviceDriver:
         object_ids = np.empty((len(hints), 2), np.int64)
         is_sparse = 16 * len(hints) > row_count  # as with a hint per node: most are not in `rows`
         for index in set(deliveries.rows[:, 2].tolist()) if is_sparse else range(len(hints)):
-            hint = self._compact_hint(hints[index])
-            object_ids[index, 0] = hint_id = objects.intern_object(hint)
+            hint = hints[index]
+            object_ids[index, 0] = objects.intern_object(hint)
             object_ids[index, 1] = objects.intern_object(entries.Delivery(hint.get_traced_bytes()))
-            objects.set_costs(hint_id, hint.omitted_count, 0, False)
         kernel.reserve_space(row_count)
+        added_count = np.bincount(deliveries.rows[:, 0]).max()
+        pending_count = kernel.arrays.processes["hint_count"].max()
+        kernel.grow_array("mailboxes", int(pending_count + added_count), axis=1)
         deliveries.write_rows(object_ids, kernel.grow_array("effects", row_count))
         kernel.call(loop.DELIVER_HINTS, 0, row_count)

@@ -29,6 +29,7 @@ from gact.core.local import (
     select_value,
 )
 from gact.crypto.tokens import TokenScheme
+from gact.guard.hints import separate_omissions
 from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.layout import ADDRESS_BITS, NONE
 from gact.runtime.sim.kernel.machine import Exit, Kernel
@@ -262,13 +263,12 @@ class SimEnvironment(Environment):
         kernel, tape = self._kernel, self.tape
         while (event := kernel.call(loop.READ_MAILBOX))[0] == layout.NEEDS_ADVISOR:
             self._runtime.process_reports()
-        hint_count, excess_count = event[3:5]
-        self.words += (layout.TAKE_HINTS, hint_count, excess_count, 0)
+        hint_count = event[3]
+        self.words += (layout.TAKE_HINTS, hint_count, 0, 0)
         if tape is not None:
             int(tape.add_load(layout.LOAD_MAILBOX, layout.HINT_COUNT, 0, hint_count))
-            int(tape.add_load(layout.LOAD_MAILBOX, layout.EXCESS_COUNT, 0, excess_count))
         if not hint_count:
-            return (), (), excess_count
+            return (), (), 0
         rows = kernel.arrays.mailboxes[self._node, :hint_count].tolist()
         if tape is not None:
             for index, row in enumerate(rows):
@@ -276,7 +276,7 @@ class SimEnvironment(Environment):
                 row[1] = tape.add_load(layout.LOAD_MAILBOX, layout.HINT_ARRIVAL, index, row[1])
         object_ids, arrivals_us = zip(*rows, strict=True)
         hints = tuple(map(self._runtime.objects.items.__getitem__, object_ids))
-        return hints, arrivals_us, excess_count
+        return separate_omissions(hints, arrivals_us, kernel.max_hint_count)
 
     def _add_column(self, item: Register | Table | Routine) -> int:
         column = self._kernel.add_column(NONE if self._call is None else self._call.column, item)

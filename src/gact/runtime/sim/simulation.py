@@ -102,7 +102,7 @@ class Simulation:
         costs = CostModel(spec.hardware.cpu, node_count)
         self._network = Network(kernel, spec)
         self._clients = ClientDriver(self.generator, kernel, objects, costs)
-        self._advice = AdviceDriver(spec, advisor, kernel, objects)
+        self._advice = AdviceDriver(advisor, kernel, objects)
         self.disks = Disks(kernel, objects, config.seed)
         self._spiller = Spiller(run_directory, config.snapshot_interval_bytes)
         self.slots: list[dict[Slot[Any], Any]] = [{} for _ in range(node_count)]

@@ -63,13 +63,14 @@ class BuiltinCaller(LiveCaller):
 
     def _start_call(self, call: Call, observation: Observation) -> None:
         self._is_answering = True
+        start_us = self._router.get_time_us()  # later than the observation if the call has waited
         try:
             answer = self._compute_answer(observation)
         except ScriptedFailure as failure:
             self._on_failure(failure)
             return
         self._router.record_answer(answer)
-        delay_us = answer.time_us + answer.latency_us - self._router.get_time_us()
+        delay_us = start_us + answer.latency_us - self._router.get_time_us()
         self._loop.call_later(max(0, delay_us) / 1e6, self._finish_call, call, answer)
 
     def _finish_call(self, call: Call, answer: Answer) -> None:
@@ -113,7 +114,10 @@ class ExternalCaller(LiveCaller):
             self._router.route_omissions(earlier_call)
         self._open_answer(observation)
         self._latest_round = observation.round
-        self._calls[observation.round] = call, observation
+        # Without an empty line, nothing tells a slow answer from that to the round's next call.
+        is_unanswered = self._sent_s is not None and observation.round in self._calls
+        if not is_unanswered or self._advisor.is_idle(has_answered=False):
+            self._calls[observation.round] = call, observation
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
         self._sent_s = time.monotonic()
@@ -152,10 +156,14 @@ class ExternalCaller(LiveCaller):
             self._pause_reading(self._flood_pause_s)
 
     def _route_line(self, line: bytes) -> None:
-        """A line that answers no recent call goes to the nodes of the latest due one."""
+        """A line that answers no recent call belongs to the latest one.
+
+        If the advisor does not read its input, that is the latest due call.
+        """
         hint = decode_hint(line).hint
         answered = None if hint is None else self._calls.get(hint.observed_round)
-        call, observation = answered or self._queue.waiting or self._calls[self._latest_round]
+        waiting = self._queue.waiting if self._advisor.has_unread_input() else None
+        call, observation = answered or waiting or self._calls[self._latest_round]
         answer = self._open_answer(observation)
         if not answer.lines:
             answer.latency_us = self._router.get_time_us() - answer.time_us

@@ -14,8 +14,9 @@ from gact.advisors.hosting.live.wire import (
     LINK_FILE,
     FrameStream,
     LinkSettings,
+    decode_hint_frame,
 )
-from gact.guard.hints import MAX_HINT_BYTES
+from gact.guard.hints import MAX_HINT_BYTES, ReceivedHint
 from gact.guard.records import Decision
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 
@@ -23,9 +24,11 @@ RECONNECT_DELAY_S = 1.0
 
 
 class AdvisorLink:
-    """Create it in a running event loop. Without a link file in `cluster_path` it is inert."""
+    """Create it in a running event loop. It connects once `cluster_path` has a link file."""
 
-    def __init__(self, cluster_path: Path, node_id: int, on_hint: Callable[[bytes], None]) -> None:
+    def __init__(
+        self, cluster_path: Path, node_id: int, on_hint: Callable[[ReceivedHint], None]
+    ) -> None:
         self._path = cluster_path / LINK_FILE
         self._node_id = node_id
         self._on_hint = on_hint
@@ -33,7 +36,7 @@ class AdvisorLink:
         self._unsent: Decision | None = None
         self._frame_count = 0  # since the last evaluation
         self._has_evaluated = asyncio.Event()
-        self._task = asyncio.create_task(self._maintain_link()) if self._path.exists() else None
+        self._task = asyncio.create_task(self._maintain_link())
 
     def send_decision(self, decision: Decision) -> None:
         self._frame_count = 0
@@ -49,8 +52,7 @@ class AdvisorLink:
         self._stream.send_frame(msgspec.msgpack.encode(report))
 
     def close(self) -> None:
-        if self._task is not None:
-            self._task.cancel()
+        self._task.cancel()
 
     async def _maintain_link(self) -> None:
         while True:
@@ -72,7 +74,7 @@ class AdvisorLink:
             if self._unsent is not None:
                 self.send_decision(self._unsent)
             while True:
-                self._on_hint(await stream.receive_frame(MAX_HINT_BYTES + 1))
+                self._on_hint(decode_hint_frame(await stream.receive_frame(MAX_HINT_BYTES + 1)))
                 self._frame_count += 1
                 if self._frame_count >= settings.max_frame_count:
                     self._has_evaluated.clear()

@@ -10,6 +10,7 @@ from gact.advisors.calls.call import Call
 from gact.advisors.calls.reports import encode_report
 from gact.advisors.calls.scheduler import CallScheduler
 from gact.advisors.hosting.live.server import LinkServer
+from gact.advisors.hosting.live.wire import encode_hint_frame
 from gact.advisors.observation import Observation
 from gact.advisors.observation_log import ObservationWriter
 from gact.advisors.status import StatusTracker
@@ -73,7 +74,7 @@ class HintRouter:
     def _send_hints(self, call: Call) -> None:
         if deliveries := call.take_deliveries():
             for node, _, index in deliveries.rows.tolist():
-                self._server.send_hint(node, deliveries.hints[index].raw)
+                self._server.send_hint(node, encode_hint_frame(deliveries.hints[index]))
 
     def record_answer(self, answer: Answer) -> None:
         if self._writer is not None:

@@ -63,14 +63,14 @@ QUERY, IMMEDIATE = 32, 64
     CHECK_INDEX,  # left: the length that `right` must be below
     LOAD_TABLE,  # left: the table's column
     LOOK_UP,  # left: the offset in `constants`
-    LOAD_MAILBOX,  # left: one of the four codes below; right: the hint's index
+    LOAD_MAILBOX,  # left: one of the three codes below; right: the hint's index
     PASS_ARGUMENT,  # target: its index
     CALL,  # target: the first of the values that get its log row; left: a `Call` in `objects`
     SPECIFIC,  # Python executes this step for each node
     RETURN,  # target: the next state; then `left` effects, and `right` rows of (position, value)
     SHIFT_RIGHT,  # only `instructions` writes this
 ) = range(19)
-HINT_COUNT, EXCESS_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(4)
+HINT_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(3)
 # A query's code is QUERY with the accepted results of comparing `left` to `right`. After any other
 # result, the program continues at the instruction `target`.
 LESS, EQUAL, GREATER = 1, 2, 4
@@ -180,7 +180,7 @@ PROCESS = _create_dtype(
     # and it starts no work at or after `hold_us`.
     "state clock_us hold_us deadline_us timer_us later_timer_us reported_round "
     "unsynced_bytes fsync_delay_us busy_until_us last_arrival_us bulk_end_us bulk_queued_us "
-    "excess_count checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
+    "checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
     "evaluation_us report_end",
     "disk_bytes_per_us",
     "hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "

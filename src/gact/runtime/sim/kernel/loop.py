@@ -29,7 +29,7 @@ MAX_INPUT_DELAY_US = 10_000_000
     DELIVER_HINTS,  # row count
     TRANSMIT_SUBMISSIONS,  # row count
     PUSH_SUBMISSIONS,  # node, object
-    READ_MAILBOX,  # the exit has the counts of hints and of excess ones, for the input and state
+    READ_MAILBOX,  # the exit has the count of arrived hints instead of the input
     MARK_OBJECTS,
     CLEAR_REPORTS,  # due round, missing timeout count; the time is `timeout_expiry_us`
 ) = range(14)
@@ -89,7 +89,6 @@ def write_exit(arrays: Arrays, command: int, reason: int) -> None:
     if command == READ_MAILBOX:
         now_us = values[layout.NOW_VALUE]
         arrays.exit[3] = read_mailbox(arrays, run.node, layout.HINT_COUNT, 0, now_us)
-        arrays.exit[4] = read_mailbox(arrays, run.node, layout.EXCESS_COUNT, 0, now_us)
 
 
 def lacks_space(arrays: Arrays) -> bool:

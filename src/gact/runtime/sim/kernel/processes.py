@@ -55,14 +55,14 @@ def perform_write(
     elif code == layout.CLEAR_TABLE:
         clear_table(arrays, node, column=first)
     elif code == layout.TAKE_HINTS:
-        remove_hints(arrays, node, count=first, excess_count=second)
+        remove_hints(arrays, node, count=first)
     else:
         return False
     return True
 
 
 def deliver_hints(arrays: Arrays, count: int) -> None:
-    """Deliver rows of (node, arrival time, hint, trace entry), as `NodeEnvironment` does."""
+    """Deliver rows of (node, arrival time, hint, trace entry). The mailboxes must have space."""
     for row in range(count):
         node, hint = arrays.effects[row, 0], arrays.effects[row, 2]
         process = arrays.processes[node]
@@ -72,20 +72,15 @@ def deliver_hints(arrays: Arrays, count: int) -> None:
         time_us = max(arrays.effects[row, 1], process.evaluation_us + 2)
         arrival_us, index = convert_to_local_us(arrays, node, time_us), process.hint_count
         add_trace_row(arrays, node, arrays.effects[row, 3], arrival_us)
-        omitted_count = arrays.objects[hint].size_bytes
-        if omitted_count or index == arrays.mailboxes.shape[1]:
-            process.excess_count += max(omitted_count, 1)
-            continue
         if index:
             arrival_us = max(arrival_us, arrays.mailboxes[node, index - 1, 1])
         arrays.mailboxes[node, index, 0], arrays.mailboxes[node, index, 1] = hint, arrival_us
         process.hint_count += 1
 
 
-def remove_hints(arrays: Arrays, node: int, count: int, excess_count: int) -> None:
+def remove_hints(arrays: Arrays, node: int, count: int) -> None:
     process = arrays.processes[node]
     process.hint_count -= count
-    process.excess_count -= excess_count
     for index in range(process.hint_count):
         for column in range(2):
             arrays.mailboxes[node, index, column] = arrays.mailboxes[node, count + index, column]
@@ -112,7 +107,7 @@ def stop_node(arrays: Arrays, node: int) -> None:
         arrays.holder_counts[process.state] -= 1
     process.state, process.deadline_us = NONE, NEVER
     process.incarnation += 1
-    process.held_bytes = process.hint_count = process.excess_count = process.unsynced_bytes = 0
+    process.held_bytes = process.hint_count = process.unsynced_bytes = 0
     while process.held_first != NONE:
         index = process.held_first
         process.held_first = arrays.events[index].next

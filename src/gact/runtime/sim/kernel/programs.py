@@ -204,6 +204,4 @@ def read_mailbox(arrays: Arrays, node: int, field: int, index: int, now_us: int)
     process, count = arrays.processes[node], 0
     while count < process.hint_count and arrays.mailboxes[node, count, 1] <= now_us:
         count += 1
-    if field == layout.HINT_COUNT:
-        return count
-    return int(process.excess_count) if count == process.hint_count else 0
+    return count
