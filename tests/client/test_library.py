@@ -96,6 +96,10 @@ def test_each_client_locks_its_own_session(directory):
 def test_timed_out_put_precedes_later_calls(directory):
     statuses = json.loads(run_gact("cluster", "status", "--json", "--directory", directory).stdout)
     with gact.Client(directory, timeout_s=3) as client:
+        for _ in range(20):  # a client signs no put before its first acknowledgement
+            with suppress(TimeoutError):
+                client.get(b"late")
+                break
         with ExitStack() as stack:
             for status in statuses:
                 os.kill(status["pid"], signal.SIGSTOP)

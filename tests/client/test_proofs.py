@@ -54,7 +54,7 @@ def test_certified_child_of_a_later_round_is_no_commit_proof(network):
 
 
 def test_each_part_of_read_results_is_checked(network):
-    reply = network.list_sent(ReadResults)[0]
+    reply = network.list_sent(ReadResults)[-1]
     proof, entries = reply.proof, reply.proof.entries
     forgeries = [
         replace(reply, proof=replace(proof, entries=replace(entries, values=b"w"))),

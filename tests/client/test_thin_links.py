@@ -19,7 +19,7 @@ def test_only_a_single_command_makes_a_request_larger_than_a_batch(egress_bytes_
     puts = [add_command(queue, b"k", bytes(size)) for size in sizes]
     network.run_until(puts[-1].done, 60)
     network.run_for(1)  # followers commit one round after the leader
-    assert [len(value) for _, value in network.list_committed_commands()] == sizes
+    assert [len(value) for _, value in network.list_committed_commands()[1:]] == sizes
     requests = network.list_committed_requests()
     assert [item.command_count for item in requests if item.size_bytes > batch_bytes] == [1]
     assert batch_bytes <= max(egress_bytes_per_s // 32, 2048)

@@ -1,9 +1,11 @@
 """`gact.AsyncClient`: linearizable puts and gets on a standing cluster."""
 
 import asyncio
+import fcntl
 import os
 import secrets
 import time
+from contextlib import suppress
 from typing import Self
 
 from gact.client.command_queue import CommandQueue, PendingCommand
@@ -11,7 +13,7 @@ from gact.client.network import NetworkDriver
 from gact.client.pacing import compute_committable_bytes
 from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
-from gact.errors import InputError, RunError
+from gact.errors import GactError, InputError, RunError
 from gact.native.loader import load_declared_kernels
 from gact.state.columns import MAX_KEY_BYTES
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
@@ -20,6 +22,7 @@ from gact.transport.membership import ClusterDirectory
 
 DEFAULT_TIMEOUT_S = 60.0
 MAX_VALUE_BYTES = 1 << 20
+MEMBERSHIP_CHECK_INTERVAL_S = 0.25
 
 
 class ClientTimeoutError(RunError, TimeoutError):
@@ -41,6 +44,7 @@ class AsyncClient:
         if not timeout_s > 0:
             raise InputError(f"timeout_s = {timeout_s}: expected a positive number of seconds")
         self._timeout_s = timeout_s
+        self._process_id = os.getpid()
         self._directory = cluster = ClusterDirectory(directory)
         self.session, self._lock_file = cluster.acquire_session()
         config = cluster.config
@@ -50,8 +54,14 @@ class AsyncClient:
         self._queue = CommandQueue(shared, self.session, signer, secrets.randbits(63))
         self._driver: NetworkDriver | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
+        self._membership_timer: asyncio.TimerHandle | None = None
         self._open_commands: set[PendingCommand] = set()
         self._failure: Exception | None = None
+
+    @property
+    def is_inherited(self) -> bool:
+        """Whether this is a forked copy. The session and the sockets are the parent process's."""
+        return os.getpid() != self._process_id
 
     async def put(self, key: bytes, value: bytes) -> None:
         """Return once a commit certificate proves that the put is in the log."""
@@ -64,6 +74,8 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Fail the open calls, close the connections and release the session."""
+        if self.is_inherited:
+            return
         self._shut_down(RunError("the client is closed; a put that was open may still commit"))
         await asyncio.sleep(0)  # the loop closes the sockets in its next iteration
 
@@ -76,8 +88,8 @@ class AsyncClient:
     async def _execute_command(self, key: bytes, value: bytes | None) -> bytes | None:
         _check_bytes("key", key, MAX_KEY_BYTES)
         command = PendingCommand(key, value, asyncio.get_running_loop().create_future())
-        _check_command_size(self._directory.config, command.size_bytes - COMMAND_OVERHEAD_BYTES)
         driver = self._get_driver()
+        _check_command_size(self._directory.config, command.size_bytes - COMMAND_OVERHEAD_BYTES)
         self._open_commands.add(command)
         self._queue.add_command(command)
         driver.update_timer()
@@ -91,24 +103,52 @@ class AsyncClient:
             self._queue.withdraw_command(command)
 
     def _get_driver(self) -> NetworkDriver:
+        if self.is_inherited:
+            raise RuntimeError("an AsyncClient does not survive a fork: create one in each process")
+        if self._failure is None:
+            self._loop = self._loop or asyncio.get_running_loop()
+            if self._loop is not asyncio.get_running_loop():
+                raise RuntimeError("this AsyncClient belongs to the event loop of its first call")
+            if self._membership_timer is None:
+                self._reload_membership()
         if self._failure is not None:
             raise self._failure.with_traceback(None)
         if self._driver is None:
-            self._loop = asyncio.get_running_loop()
             clock, shapers = Clock(time.time_ns()), {self.session: None}
             self._driver = NetworkDriver(
                 self._queue, self._directory, shapers, clock, self._shut_down
             )
-        elif self._loop is not asyncio.get_running_loop():
-            raise RuntimeError("this AsyncClient belongs to the event loop of its first call")
         return self._driver
+
+    def _reload_membership(self) -> None:
+        """Adopt the current size limits, or fail all calls if the cluster has a new epoch."""
+        self._membership_timer = asyncio.get_running_loop().call_later(
+            MEMBERSHIP_CHECK_INTERVAL_S, self._handle_membership_timer
+        )
+        previous = self._directory
+        with suppress(GactError):  # the nodes can serve this client without the file
+            self._directory = ClusterDirectory(previous.path)
+        if self._directory.config.cluster_id != previous.config.cluster_id:
+            self._shut_down(
+                RunError(
+                    f"{previous.path}: the cluster was restored, recovered or created again, and "
+                    f"is now in epoch {self._directory.membership.epoch}; create a new client. "
+                    "A put that was open may or may not have committed"
+                )
+            )
+
+    def _handle_membership_timer(self) -> None:
+        self._membership_timer = None
+        if self._open_commands:
+            self._reload_membership()
 
     def _build_timeout_error(self, command: PendingCommand) -> ClientTimeoutError:
         may_commit = command.value is not None and not self._queue.withdraw_command(command)
         outcome = "the put may still commit" if may_commit else "nothing was changed"
         error = ClientTimeoutError(
             f"{self._directory.path}: no certified answer within {self._timeout_s:g} s, and "
-            f"{outcome}; `gact cluster status` shows whether a quorum of nodes is running"
+            f"{outcome}; `gact cluster status` shows whether a quorum of nodes is running. "
+            "After a restore or recovery, each client's host needs the new cluster.json"
         )
         error.may_commit = may_commit
         return error
@@ -119,6 +159,7 @@ class AsyncClient:
         self._failure = failure
         if self._driver is not None:
             self._driver.close()
+        fcntl.flock(self._lock_file, fcntl.LOCK_UN)  # a forked child keeps the file open
         self._lock_file.close()
         for command in self._open_commands:
             if not command.future.done():

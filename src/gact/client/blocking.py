@@ -24,7 +24,6 @@ class Client:
     ) -> None:
         self._client = AsyncClient(directory, timeout_s=timeout_s)
         self.session = self._client.session
-        self._process_id = os.getpid()
         self._lock = threading.Lock()  # no call is scheduled after the request to stop
         self._loop = asyncio.new_event_loop()
         stop_event = asyncio.Event()
@@ -47,6 +46,8 @@ class Client:
 
     def close(self) -> None:
         """Fail the open calls, close the connections and release the session."""
+        if self._client.is_inherited:
+            return
         with self._lock:
             self._request_stop()
         self._thread.join()
@@ -58,7 +59,7 @@ class Client:
         self.close()
 
     def _run_call(self, call: Coroutine[Any, Any, _Result]) -> _Result:
-        if os.getpid() != self._process_id:
+        if self._client.is_inherited:
             call.close()
             raise RuntimeError("a Client does not survive a fork: create one in each process")
         with self._lock:

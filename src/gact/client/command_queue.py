@@ -94,7 +94,7 @@ class CommandQueue:
             self._answer_gets(entry)
 
     def handle_lost_results(self, session: int, sequence: int) -> None:
-        self._repeat_gets(self._open_gets.pop(sequence))
+        self._repeat_gets(self._open_gets.pop(sequence, []))
 
     def _answer_gets(self, entry: ResultEntry) -> None:
         results = iter(split_values(entry.value_lengths, entry.values))
@@ -113,20 +113,32 @@ class CommandQueue:
 
     def _may_cut_request(self) -> bool:
         open_bytes: int = self._sessions.rows.item(self._session, session_row.OPEN_BYTES)
-        return bool(self._unsigned) and open_bytes < self._config.max_run_bytes // 2
+        if not self._unsigned or open_bytes >= self._config.max_run_bytes // 2:
+            return False
+        return not self._signed or self._may_sign_command(next(iter(self._unsigned)))
+
+    def _may_sign_command(self, command: PendingCommand) -> bool:
+        """Until a request of this owner commits, `Sessions.take_over` may sign each one again."""
+        is_head_own = self._sessions.rows.item(self._session, session_row.IS_HEAD_OWN)
+        return command.value is None or bool(is_head_own)
 
     def _cut_request(self, now_us: int) -> None:
         commands: list[PendingCommand] = []
         size_bytes = REQUEST_OVERHEAD_BYTES
         for command in islice(self._unsigned, self._config.max_run_command_count):
             size_bytes += command.size_bytes
-            if size_bytes > self._batch_bytes and commands:
+            if (size_bytes > self._batch_bytes and commands) or not self._may_sign_command(command):
                 break
             commands.append(command)
         for command in commands:
             del self._unsigned[command]
+        self._sign_request(now_us, commands)
+
+    def _sign_request(self, now_us: int, commands: list[PendingCommand]) -> None:
+        """A request cannot be empty, so one without `commands` gets a random key."""
         self._signed.append(commands)
-        columns = build_commands([(command.key, command.value) for command in commands])
+        pairs = [(command.key, command.value) for command in commands]
+        columns = build_commands(pairs or [(self._owner_nonce.to_bytes(16), None)])
         unsigned = Request(self._session, 0, ZERO_DIGEST, self._owner_nonce, columns, b"")
         self._router.append_requests(now_us, describe_requests([unsigned]))
 

@@ -48,16 +48,17 @@ class Sessions:
     def take_over(self, head: IntArray) -> None:
         """Adopt a higher committed `head_row` that is not in its session's own chain.
 
-        It is a previous owner's. That owner cannot have extended a request of this one, so another
-        request has the sequence of the first open one, and none of them can ever commit. They are
-        signed again on the new head.
+        The open requests are signed again on the new head. A concurrent owner may have extended
+        them, so they can commit twice: a caller that shares its keys signs no put until
+        IS_HEAD_OWN is set.
         """
         session = head.item(head_row.SESSION)
         if self.rows[session, session_row.IS_HEAD_OWN]:
             raise SessionConflictError(
                 f"session {session}: "
                 f"another process committed request {head[head_row.SEQUENCE]} while this "
-                "one owned the session; give each host the keys of different sessions"
+                "one owned the session, so an open put may or may not have committed; "
+                "give each host the keys of different sessions"
             )
         indexes = np.arange(len(self.requests))
         own = self.get_range(session, session_row.OPEN_COUNT)

@@ -1,0 +1,77 @@
+"""A client that outlives its process, its epoch or its size limits. No node runs."""
+
+import asyncio
+import multiprocessing
+
+import pytest
+from msgspec.structs import replace
+
+import gact
+from gact.core.config import ClusterConfig
+from gact.errors import InputError, RunError
+from gact.transport.membership import Endpoint, create_cluster_directory, write_membership
+from gact.transport.tcp import bind_listener
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+FORK_CONTEXT = multiprocessing.get_context("fork")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    config = ClusterConfig(cluster_id=bytes(32), seed=1, node_count=4, f=1, session_count=1)
+    with bind_listener(Endpoint("127.0.0.1", 0), 0) as listener:
+        yield create_cluster_directory(tmp_path, config, [Endpoint(*listener.getsockname())] * 4)
+
+
+def update_config(cluster, **changes):
+    config = replace(cluster.config, **changes)
+    write_membership(cluster.path, replace(cluster.membership, config=config))
+
+
+def test_forked_client_refuses_calls_and_leaves_the_session_locked(cluster):
+    client = gact.AsyncClient(cluster.path, timeout_s=1)
+
+    def use_client():
+        with pytest.raises(RuntimeError, match="does not survive a fork"):
+            asyncio.run(client.put(b"k", b"v"))
+        asyncio.run(client.close())
+
+    child = FORK_CONTEXT.Process(target=use_client)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    with pytest.raises(RunError, match="in use"):
+        gact.AsyncClient(cluster.path)
+    asyncio.run(client.close())
+
+
+def test_close_releases_the_session_while_a_forked_child_runs(cluster):
+    client, stop_event = gact.AsyncClient(cluster.path), FORK_CONTEXT.Event()
+    child = FORK_CONTEXT.Process(target=stop_event.wait)
+    child.start()
+    try:
+        asyncio.run(client.close())
+        gact.Client(cluster.path).close()
+    finally:
+        stop_event.set()
+        child.join()
+
+
+def test_new_epoch_fails_open_and_later_calls(cluster):
+    async def use_client():
+        async with gact.AsyncClient(cluster.path, timeout_s=10) as client:
+            open_call = asyncio.create_task(client.get(b"k"))
+            await asyncio.sleep(0)
+            update_config(cluster, cluster_id=bytes([1]) * 32)
+            for call in (open_call, client.put(b"k", b"v")):
+                with pytest.raises(RunError, match="create a new client"):
+                    await call
+
+    asyncio.run(use_client())
+
+
+def test_open_client_adopts_a_lowered_bandwidth(cluster):
+    with gact.Client(cluster.path, timeout_s=1) as client:
+        update_config(cluster, egress_bytes_per_s=62_500)
+        with pytest.raises(InputError, match="at most"):
+            client.put(b"k", bytes(1 << 20))
