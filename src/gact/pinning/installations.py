@@ -51,13 +51,17 @@ def is_installed_program(name: str, directory: Path) -> bool:
 
 def list_installed_paths(argv: Sequence[str], directory: Path) -> list[Path]:
     """Return the system's libraries and the installations of the programs that `argv` can start."""
-    paths = [Path(prefix, name) for prefix in _SYSTEM_PREFIXES for name in _PREFIX_ENTRIES]
-    paths += [Path(name) for pattern in _SYSTEM_PATTERNS for name in glob(pattern)]
+    paths = list_system_paths()
     for program in (*list_programs(argv, directory), *list_default_programs()):
         for path in _follow_links(program):
             paths += _list_installation(path)
         paths += list_site_directories(program)
     return [path for path in paths if os.path.exists(path)]
+
+
+def list_system_paths() -> list[Path]:
+    paths = [Path(prefix, name) for prefix in _SYSTEM_PREFIXES for name in _PREFIX_ENTRIES]
+    return paths + [Path(name) for pattern in _SYSTEM_PATTERNS for name in glob(pattern)]
 
 
 def list_programs(argv: Sequence[str], directory: Path) -> list[Path]:

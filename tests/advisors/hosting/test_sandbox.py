@@ -294,7 +294,9 @@ input()
 with multiprocessing.get_context("forkserver").Pool(2) as pool:
     print(*pool.map(numpy.linalg.norm, [[3, 4]]), end="\\n\\n")
 """
-    assert run_one_call(tmp_path, **create_command(f"print()\n{source}")) == ["5.0"]
+    write_files(tmp_path, {"data: a, b/table": ""})
+    keys = create_command(f"print()\n{source}")
+    assert run_one_call(tmp_path, read_paths=["data: a, b"], **keys) == ["5.0"]
 
 
 def test_scratch_directory_that_cannot_be_listed_counts_as_full(tmp_path, monkeypatch):
@@ -302,3 +304,46 @@ def test_scratch_directory_that_cannot_be_listed_counts_as_full(tmp_path, monkey
     assert not supervisor._is_scratch_full(policy)
     monkeypatch.setattr(os, "scandir", Mock(side_effect=PermissionError))
     assert supervisor._is_scratch_full(policy)
+
+
+@pytest.mark.parametrize("is_bound_late", [False, True])
+@pytest.mark.parametrize("socket_type", [socket.SOCK_STREAM, socket.SOCK_DGRAM])
+def test_socket_below_read_paths_is_unreachable(tmp_path, mechanisms, socket_type, is_bound_late):
+    with TemporaryDirectory() as data, socket.socket(socket.AF_UNIX, socket_type) as server:
+        source = f"""
+import socket
+input()
+try:
+    socket.socket(socket.AF_UNIX, {socket_type}).connect({data!r} + "/socket")
+except OSError:
+    print("unreachable", end="\\n\\n")
+"""
+
+        def start_server():
+            server.bind(f"{data}/socket")
+            if socket_type == socket.SOCK_STREAM:
+                server.listen()
+
+        if not is_bound_late:
+            start_server()
+        group = GuardGroup(tmp_path, read_paths=[data], **create_command(source))
+        if is_bound_late:
+            start_server()
+        group.run_and_close(1)
+        assert next(read_answers(tmp_path)).lines == [b"unreachable"]
+        with pytest.raises(InputError, match="expected a file or a directory"):
+            GuardGroup(tmp_path, read_paths=[f"{data}/socket"], **create_command(source))
+
+
+def test_directory_that_cannot_be_overlaid_denies_unix_sockets(tmp_path):
+    """The kernel refuses a lower layer that has mounts below it, as /sys does."""
+    require_mechanisms("namespaces")
+    source = """
+import socket
+input()
+try:
+    socket.socket(socket.AF_UNIX)
+except PermissionError:
+    print("denied", end="\\n\\n")
+"""
+    assert run_one_call(tmp_path, read_paths=["/sys"], **create_command(source)) == ["denied"]

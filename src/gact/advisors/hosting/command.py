@@ -17,7 +17,7 @@ from gact.errors import InputError
 from gact.evidence.advisor_status import SandboxMechanism
 from gact.pinning.copies import CopyIndex
 from gact.pinning.installations import get_search_path as get_search_path
-from gact.pinning.installations import get_user_base, list_installed_paths
+from gact.pinning.installations import get_user_base, list_installed_paths, list_system_paths
 from gact.pinning.packages import PYTHON_PATH, has_own_package, list_unpinned_modules
 from gact.pinning.sources import translate_path
 from gact.spec.advisor import AdvisorSpec
@@ -143,7 +143,7 @@ def _build_policy(
     scratch_directory: str,
 ) -> SandboxPolicy:
     for name in spec.read_paths:
-        if not os.path.exists(name):
+        if not os.path.exists(name) or Path(name).is_socket() or Path(name).is_fifo():
             raise InputError(f"advisor.read_paths = {name!r}: expected a file or a directory")
     names = (*spec.read_paths, *(_NETWORK_FILES if spec.allow_network else ()))
     unique_paths = {*paths, *map(Path, filter(os.path.exists, names))}
@@ -171,6 +171,11 @@ def _build_policy(
         mechanisms=mechanisms,
         scratch_directory=scratch_directory,
         mounts=omit_nested(sources) | overlays,
+        system_paths=tuple(
+            str(path)
+            for path in map(Path.resolve, list_system_paths())
+            if not any(Path(name).resolve().is_relative_to(path) for name in spec.read_paths)
+        ),
         links=omit_nested(_find_links([*unique_paths, *map(Path, aliases)])),
         allow_network=spec.allow_network,
         max_memory_bytes=spec.max_memory_bytes,

@@ -39,13 +39,13 @@ def confine_supervisor(policy: SandboxPolicy, argv: list[str]) -> list[str]:
     """Confine process 1 of the namespaces, if there are any. Return the advisor's command."""
     if not policy.has_namespaces:
         return argv
-    _build_root(policy)
+    exposed_paths = _build_root(policy).difference(policy.system_paths)
     # The kernel refuses further user namespaces after a chroot, so capabilities cannot be regained.
     os.chroot(NEW_ROOT)
     os.chdir("/")
     if "landlock" in policy.mechanisms:
         _restrict_files(["/"], policy.scratch_directory)
-    filter_system_calls(policy)
+    filter_system_calls(policy, are_host_sockets_hidden=not exposed_paths)
     return [*_DROP_CAPABILITIES_ARGV, *argv]
 
 
@@ -58,7 +58,7 @@ def confine_advisor(policy: SandboxPolicy) -> None:
         # Landlock also denies access to the memory and files of processes outside its domain.
         _restrict_files(["/proc", *policy.mounts.values()], policy.scratch_directory)
         _drop_capabilities()
-        filter_system_calls(policy)
+        filter_system_calls(policy, are_host_sockets_hidden=False)
         limits[resource.RLIMIT_FSIZE] = policy.max_scratch_bytes
     for name, limit in limits.items():
         hard_limit = resource.getrlimit(name)[1]
@@ -66,8 +66,8 @@ def confine_advisor(policy: SandboxPolicy) -> None:
             resource.setrlimit(name, (limit, limit))
 
 
-def _build_root(policy: SandboxPolicy) -> None:
-    """A path that is not mounted does not exist, which also hides the host's Unix sockets."""
+def _build_root(policy: SandboxPolicy) -> set[str]:
+    """Return the directories in which the host's Unix sockets are reachable."""
     _run_mount("--types", "tmpfs", "root", NEW_ROOT)
     scratch_options = f"size={policy.max_scratch_bytes},nr_inodes={MAX_SCRATCH_FILE_COUNT}"
     version = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -79,12 +79,18 @@ def _build_root(policy: SandboxPolicy) -> None:
     for path in ("/proc", SCRATCH_DIRECTORY):
         os.mkdir(NEW_ROOT + path)
     mounts = policy.mounts | {device: device for device in _DEVICES}
+    exposed_paths = set()
     for path, source in mounts.items():
         target = Path(NEW_ROOT + path)
         target.parent.mkdir(parents=True, exist_ok=True)
         if os.path.isdir(source):
             target.mkdir(exist_ok=True)
-        else:
+            # A nested mount is part of the copy, which has no sockets.
+            if mounts.keys().isdisjoint(map(str, Path(path).parents)):
+                if _mount_overlay(source, target):
+                    continue
+                exposed_paths.add(path)
+        elif not target.exists():
             target.touch()
         options = f"rbind,{_format_read_only_options(source)}"
         entries.append(f"{_escape_path(source)} {_escape_path(str(target))} none {options}")
@@ -103,6 +109,20 @@ def _build_root(policy: SandboxPolicy) -> None:
             _run_mount("--options", f"remount,bind,{_format_read_only_options(path)}", path)
             if not os.statvfs(path).f_flag & os.ST_RDONLY:
                 raise OSError(f"{path} was not mounted read-only")
+    return exposed_paths
+
+
+def _mount_overlay(source: str, target: Path) -> bool:
+    """Return whether the kernel permits it: from Linux 5.11, and without mounts below `source`.
+
+    A read-only bind mount does not prevent `connect`. An overlay has inodes of its own, so a socket
+    or a named pipe in it is not the host's, even if the host creates it later.
+    """
+    # Without an upper layer, two lower ones are required. The empty `target` is the second.
+    layers = (re.sub(rb"[\\:,]", rb"\\\g<0>", os.fsencode(path)) for path in (source, target))
+    flags = ctypes.c_ulong(os.ST_RDONLY | os.ST_NOSUID | os.ST_NODEV)  # equal to the MS_ flags
+    options = b"lowerdir=" + b":".join(layers)
+    return not ctypes.CDLL(None).mount(b"overlay", os.fsencode(target), b"overlay", flags, options)
 
 
 def _run_mount(*arguments: str) -> None:

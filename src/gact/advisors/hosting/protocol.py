@@ -16,6 +16,7 @@ class SandboxPolicy(Struct, frozen=True, kw_only=True):
     mechanisms: tuple[SandboxMechanism, ...]
     scratch_directory: str
     mounts: dict[str, str]  # read-only; from the path in the sandbox to the path on the host
+    system_paths: tuple[str, ...]  # the mounts that hold only the system's software
     links: dict[str, str]  # from the path of a symbolic link to its target
     allow_network: bool
     max_memory_bytes: int

@@ -35,11 +35,11 @@ _F_SETOWN_EX, _FIOSETOWN, _SIOCSPGRP, _FS_IOC_SETFLAGS = 15, 0x8901, 0x8902, 0x4
 _PR_SET_DUMPABLE = 4  # it would hide the process's memory from the supervisor
 
 
-def filter_system_calls(policy: SandboxPolicy) -> None:
+def filter_system_calls(policy: SandboxPolicy, *, are_host_sockets_hidden: bool) -> None:
     rules = pyseccomp.SyscallFilter(pyseccomp.ALLOW)
     for name in _ABSENT_CALLS:
         _deny_call(rules, errno.ENOSYS, name)
-    _filter_sockets(rules, policy)
+    _filter_sockets(rules, policy, are_host_sockets_hidden)
     if not policy.has_namespaces:
         _filter_host_access(rules)
     rules.load()
@@ -50,11 +50,13 @@ def _deny_call(rules: pyseccomp.SyscallFilter, error: int, name: str, *condition
         rules.add_rule(pyseccomp.ERRNO(error), name, *conditions)
 
 
-def _filter_sockets(rules: pyseccomp.SyscallFilter, policy: SandboxPolicy) -> None:
+def _filter_sockets(
+    rules: pyseccomp.SyscallFilter, policy: SandboxPolicy, are_host_sockets_hidden: bool
+) -> None:
     """A network namespace does not isolate every family, such as AF_VSOCK."""
-    is_isolated = policy.has_namespaces and not policy.allow_network
+    is_isolated = are_host_sockets_hidden and not policy.allow_network
     families = {socket.AF_UNIX} if is_isolated else set()
-    if is_isolated or policy.allow_network:
+    if policy.has_namespaces or policy.allow_network:
         families |= {socket.AF_INET, socket.AF_INET6, socket.AF_NETLINK}
     if not is_isolated:  # an unconnected socket could address the host's Unix sockets
         for socket_type in (socket.SOCK_DGRAM, socket.SOCK_RAW):
