@@ -81,11 +81,36 @@ def test_mode_switches_are_recomputed(script, expected):
     assert trace_checks.check_modes(build_trace(script), SPEC).has_passed == expected
 
 
-@pytest.mark.parametrize(("delay_us", "expected"), [(200_000, True), (200_001, False)])
-def test_hint_covers_a_round_interval_and_a_quarter(delay_us, expected):
+@pytest.mark.parametrize("delay_us", [1, 200_000, 200_001])
+def test_hint_covers_no_later_evaluation(delay_us):
     rows = build_trace("ssSMMM")
     rows[4]["time_us"] = rows[3]["time_us"] + delay_us
+    assert trace_checks.check_modes(rows, SPEC).violations
+
+
+@pytest.mark.parametrize(
+    ("delay_us", "fields", "expected"),
+    [
+        (200_000, {"observed_round": 2}, True),
+        (200_001, {"observed_round": 2}, False),
+        (200_000, {"observed_round": 3}, False),
+        (200_000, {"observed_round": 2, "call_age_ms": 401}, False),
+    ],
+)
+def test_only_a_punctual_overtaken_answer_restores_the_streak(delay_us, fields, expected):
+    rows = build_trace("ssmS")
+    rows[3]["time_us"] = rows[2]["time_us"] + delay_us
+    rows[4]["hint"] |= fields
     assert trace_checks.check_modes(rows, SPEC).has_passed == expected
+
+
+@pytest.mark.parametrize(("number", "trigger"), [(1, "timeout"), (3, "tc")])
+def test_accepted_hint_for_a_repeated_or_skipped_round_fails(number, trigger):
+    rows = build_trace("sms")
+    rows[2] |= {"round": number, "trigger": trigger, "time_us": 2_400_000}
+    rows[3] |= {"round": 5, "time_us": 2_800_000, "arrival_us": 2_500_000}
+    rows[3]["hint"]["observed_round"] = min(number, 2)
+    assert trace_checks.check_envelope(rows, SPEC).violations
 
 
 @pytest.mark.parametrize(
@@ -131,6 +156,7 @@ def test_success_at_a_timeout_does_not_extend_the_streak():
         {"leader_order": [1, 1]},
         {"observed_round": 0},
         {"observed_round": 9},
+        {"call_age_ms": 801},
         {"unknown": 1},
     ],
 )

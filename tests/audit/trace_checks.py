@@ -1,6 +1,7 @@
 """Recomputes the guard's decisions from `gact trace`, as docs/guide/policies.md states them."""
 
 import json
+import math
 import operator
 from collections import defaultdict
 from itertools import groupby, pairwise
@@ -88,9 +89,9 @@ def check_envelope(rows, spec):
     guard, checked_count, violations = spec["guard"], 0, []
     forbid_names = {rule["name"] for rule in guard["forbid"]}
     for process in group_processes(rows):
-        observed_us = {}
+        entry_times_us = {}
         for evaluation in process:
-            observed_us[evaluation[0]["round"]] = evaluation[0]["time_us"]
+            entry_times_us.setdefault(evaluation[0]["round"], evaluation[0]["time_us"])
             for row in (row for row in evaluation if row["verdict"] != "missing"):
                 checked_count += 1
                 broken = list_broken_rules(row["hint"], row, spec)
@@ -100,17 +101,19 @@ def check_envelope(rows, spec):
                     continue
                 if len(evaluation) + row["excess_count"] > guard["max_hint_count"]:
                     broken.append("rate")
-                if "malformed" not in broken:
-                    # A round that the node skipped is no younger than the next one that it saw.
-                    hint_round = row["hint"]["observed_round"]
-                    times_us = [us for number, us in observed_us.items() if number >= hint_round]
-                    age_us = row["arrival_us"] - min(times_us, default=0)
-                    age_us -= 1000 * row["hint"].get("call_delay_ms", 0)
-                    if age_us > 1000 * guard["advice_deadline_ms"]:
-                        broken.append("late")
+                if "malformed" not in broken and _is_late(row, entry_times_us, guard):
+                    broken.append("late")
                 if broken:
                     violations.append(f"accepted despite {broken}: {row}")
     return CheckResult(checked_count, violations)
+
+
+def _is_late(row, entry_times_us, guard):
+    """A round that the node skipped may be arbitrarily old."""
+    hint = row["hint"]
+    age_ms = (row["arrival_us"] - entry_times_us.get(hint["observed_round"], -math.inf)) / 1000
+    age_ms = max(age_ms - hint.get("call_delay_ms", 0), hint.get("call_age_ms", 0))
+    return age_ms > guard["advice_deadline_ms"]
 
 
 def check_parameters(rows, spec):
@@ -148,27 +151,54 @@ def check_parameters(rows, spec):
     return CheckResult(checked_count, violations)
 
 
+def _list_accepted_rows(evaluation):
+    return [row for row in evaluation if row["verdict"] in ACCEPTED_VERDICTS]
+
+
+def _is_success(evaluation):
+    return _list_accepted_rows(evaluation) == evaluation and not evaluation[0]["excess_count"]
+
+
+def _is_overtaken_miss(process, index, interval_us):
+    """Whether the evaluation at `index` only preceded a punctual answer, which the next one has."""
+    if index < 2:
+        return False
+    earlier, before, miss, after = process[index - 2 : index + 2]
+    if not (_is_success(before) and _is_success(after)):
+        return False
+    end_us = max(before[-1]["arrival_us"] + interval_us, before[-1]["time_us"]) + interval_us // 4
+    return (
+        (miss[0]["verdict"], miss[0]["excess_count"]) == ("missing", 0)
+        and before[-1]["hint"]["observed_round"] >= earlier[0]["round"]
+        and miss[0]["time_us"] <= end_us
+        and any(
+            row["hint"]["observed_round"] <= before[0]["round"]
+            and 1000 * row["hint"].get("call_age_ms", 0) <= interval_us
+            for row in after
+        )
+    )
+
+
 def check_modes(rows, spec):
     guard, checked_count, violations = spec["guard"], 0, []
     interval_us = 1000 * spec["cluster"]["min_round_interval_ms"]
     fallback_count = guard["fallback_round_count"]
     window_limit = guard["miss_window_limit"] or 2 * fallback_count
     for process in group_processes(rows):
-        mode, streak, miss_count, window, covered_us = "baseline", 0, 0, [], float("-inf")
+        mode, streak, previous_streak, miss_count, window = "baseline", 0, 0, 0, []
         highest_round = -1
-        for evaluation in process:
+        for index, evaluation in enumerate(process):
             checked_count += 1
             row = evaluation[-1]
-            accepted = [item for item in evaluation if item["verdict"] in ACCEPTED_VERDICTS]
-            if accepted:
-                covered_us = max(accepted[-1]["arrival_us"] + interval_us, row["time_us"])
-            has_advice = row["time_us"] <= covered_us + interval_us // 4
-            has_rejection = any(item["verdict"] == "rejected" for item in evaluation)
-            is_miss = has_rejection or row["excess_count"] > 0 or not has_advice
+            if _is_overtaken_miss(process, index - 1, interval_us):
+                streak, window = previous_streak, window and [*window[:-1], False]
+            is_miss = not _is_success(evaluation)
             miss_count = miss_count + 1 if is_miss else 0
-            hint_round = max((item["hint"]["observed_round"] for item in accepted), default=-1)
+            accepted = _list_accepted_rows(evaluation)
+            hint_round = accepted[-1]["hint"]["observed_round"] if accepted else -1
             extends_streak = row["trigger"] == "qc" and hint_round > highest_round
             highest_round = max(highest_round, hint_round)
+            previous_streak = streak
             streak = 0 if is_miss or mode == "advised" else streak + extends_streak
             window = [*window, is_miss] if mode == "advised" else []
             window_miss_count = sum(window[-guard["miss_window_round_count"] :])

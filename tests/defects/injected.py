@@ -156,6 +156,9 @@ forgive_debt = change_arguments(
     lambda policy, balances, *rest: (policy, tuple(max(item, 0) for item in balances), *rest),
 )
 lose_debt_at_restart = change_arguments(budgets, "restore_balances", lambda _: ((),))
+count_any_success_toward_the_streak = change_arguments(
+    control, "advance_mode", lambda *arguments: (*arguments[:3], True, *arguments[4:])
+)
 count_any_evaluation_toward_the_streak = change_arguments(
     control,
     "advance_mode",

@@ -34,6 +34,14 @@ SINGLE_HINT = {
     },
     **inject_fault("pause", "2", (4, 20)),
 }
+REPEATED_HINT = {
+    "duration_s": 25,
+    "guard": {"advice_deadline_ms": 60_000},
+    "advisor": {
+        "kind": "python",
+        "target": f"{Path(__file__).with_name('single_hint.py')}:RepeatedHint",
+    },
+}
 SCALED_RULE = "hint.timeout_ms < 0.8 * observation.baseline_timeout_ms"
 
 
@@ -151,6 +159,12 @@ CASES = {
         "stayed in baseline mode after a streak of 20",
     ),
     "streak-from-a-single-hint": (
+        injected.count_any_success_toward_the_streak,
+        REPEATED_HINT,
+        "fallback",
+        "node 2 entered advised mode",
+    ),
+    "streak-from-evaluations-without-a-hint": (
         injected.count_any_evaluation_toward_the_streak,
         SINGLE_HINT,
         "fallback",

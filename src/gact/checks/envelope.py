@@ -66,7 +66,8 @@ class EnvelopeChecker:
     def _check_rejected_hint(self, decisions: Decisions, case: Case, record: HintRecord) -> None:
         rules, hint = set(record.rules) - self._unchecked_rules, parse_hint(record.raw)
         may_be_prefix = len(record.raw) >= self._protocol.traced_prefix_bytes
-        if not hint or (may_be_prefix and rules & DECODER_RULES):
+        has_later_key = "call_age_ms" in hint and "entry-dated-hints" not in self._protocol.features
+        if not hint or ((may_be_prefix or has_later_key) and rules & DECODER_RULES):
             return
         rules -= dict(self._rules.match_hint(decisions, case, hint, np.all)).keys()
         for rule in sorted(rules):

@@ -70,7 +70,7 @@ def get_versions() -> Versions:
 class Manifest(SealedDocument, kw_only=True):
     """Written last: a run directory without a manifest is an unfinished run."""
 
-    format_version: int = 2
+    format_version: int = 3
     runtime: Literal["live", "sim"]
     spec: ExperimentSpec
     end_us: int  # when the drain ended
@@ -97,8 +97,10 @@ class Manifest(SealedDocument, kw_only=True):
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
-        upgrade_spec_table(table["spec"])
-        table["runtime_details"].setdefault("warnings", []).append(VERSION_1_WARNING)
+        """Format 2 only has fewer `protocol.features`."""
+        if version == 1:
+            upgrade_spec_table(table["spec"])
+            table["runtime_details"].setdefault("warnings", []).append(VERSION_1_WARNING)
 
 
 class ReplayResult(SealedDocument, kw_only=True):

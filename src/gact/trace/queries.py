@@ -14,6 +14,7 @@ from gact.evidence.entries import (
     NO_WINDOW_BYTES,
     Balance,
     CommittedBlock,
+    HintRecord,
     Observation,
     RecordedOutcome,
 )
@@ -187,13 +188,14 @@ def _list_hints(
     if not outcome.hints:
         return [(0, None, "missing", ())] if verdict in (None, "missing") else []
     return [
-        (len(outcome.hints) - index, _decode_raw_hint(hint.raw), hint.verdict, hint.rules)
+        (len(outcome.hints) - index, _decode_hint_record(hint), hint.verdict, hint.rules)
         for index, hint in enumerate(outcome.hints)
         if verdict in (None, hint.verdict)
     ]
 
 
-def _decode_raw_hint(raw: bytes) -> Any:
-    if decode_hint(raw).hint is None:
-        return raw.decode(errors="backslashreplace")
-    return msgspec.json.decode(raw)
+def _decode_hint_record(record: HintRecord) -> Any:
+    """A key that the recording version did not know leaves the hint malformed."""
+    if "unknown-field" in record.rules or decode_hint(record.raw).hint is None:
+        return record.raw.decode(errors="backslashreplace")
+    return msgspec.json.decode(record.raw)

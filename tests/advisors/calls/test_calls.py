@@ -40,12 +40,17 @@ def test_false_timeouts_of_f_nodes_do_not_occupy_the_advisor(
         "gact.advisors.hosting.latency.LatencyModel.draw_latency_us", lambda self: 250_000
     )
     group = GuardGroup(tmp_path, kind="neutral")
+    outcomes = []
     for _ in range(60):
-        outcomes = group.run_round()
+        outcomes += group.run_round()[3:]
         for node in range(faulty_count):
             group.evaluate_node(node, group.round * 400_000 + 390_000, trigger="timeout")
     group.advisor.close()
-    assert {outcome.mode for outcome in outcomes[3:]} == {expected_mode}
+    is_applied = [
+        [hint.verdict for hint in item.hint_decisions] == ["applied"] for item in outcomes
+    ]
+    assert all(is_applied[len(outcomes) // 2 :]) == (faulty_count == 2)
+    assert {outcome.mode for outcome in outcomes[len(outcomes) // 2 :]} == {expected_mode}
     assert (read_status(tmp_path)["call_count"] == 60) == (faulty_count == 2)
 
 

@@ -1,14 +1,15 @@
 """A node that is behind, and so runs ahead of the event queue, delays no call and loses no hint."""
 
-import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import pytest
 
 from gact.advisors.answers import read_answers
 from gact.checks.run import check_run
 from gact.evidence import entries
+from gact.evidence.manifest import read_manifest
 from gact.runtime.sim.experiment import run_sim
+from gact.trace.queries import iterate_decision_rows
 from tests.runtime.sim.runs import build_spec
 from tests.trace.builders import read_records
 
@@ -40,7 +41,7 @@ def test_call_is_due_when_most_nodes_have_entered_the_round(tmp_path, nodes, hos
 
 
 def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path):
-    run_sim(build_slow_spec("0-2", duration_s=15), tmp_path)
+    run_sim(build_slow_spec("0-2", duration_s=15, guard={"advice_deadline_ms": 15_000}), tmp_path)
     records = read_records(tmp_path)
     assert check_run(tmp_path).metrics.max_node_lag_ms > 3_000
     for node in range(NODE_COUNT):
@@ -48,13 +49,24 @@ def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path):
         for entry, _ in records[node]:
             has_synced |= isinstance(entry, entries.LogSync)
             if isinstance(entry, entries.RecordedOutcome):
-                hint_count += len(entry.hints)
-                for hint in entry.hints:
-                    is_late = json.loads(hint.raw).get("call_age_ms", 0) > 800
-                    assert hint.rules == ("late",) * (is_late and node < 3)
+                hint_count += sum(not hint.rules for hint in entry.hints)
                 assert hint_count == evaluation_count or not has_synced
                 evaluation_count, has_synced = evaluation_count + 1, False
         assert hint_count > 15
+
+
+def test_slow_node_rejects_exactly_the_hints_that_arrive_after_the_deadline(tmp_path):
+    run_sim(build_slow_spec("0-2", duration_s=15, hardware={"clock_drift_ppm": 0}), tmp_path)
+    call_times_us = {item.round: item.time_us for item in read_answers(tmp_path)}
+    hint_counts, late_nodes = Counter(), set()
+    for row in iterate_decision_rows(tmp_path, read_manifest(tmp_path)):
+        if row.hint is not None:
+            is_late = row.arrival_us - call_times_us[row.hint["observed_round"]] > 800_000
+            assert row.rules == ("late",) * is_late
+            hint_counts[row.node] += 1
+            late_nodes |= {row.node} if is_late else set()
+    assert late_nodes == {0, 1, 2}
+    assert min(hint_counts[node] for node in range(NODE_COUNT)) > 15
 
 
 def test_slow_nodes_do_not_mask_harmful_advice(tmp_path):

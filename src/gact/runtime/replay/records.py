@@ -7,8 +7,9 @@ from gact.core.effects import Multicast, Send, Transmission
 from gact.crypto.hashing import hash_fields
 from gact.state.commands import Commands, Request
 
-FORMAT_VERSION = 2
-"""Version 1, which is read too, lacks `HintInput.error` and the signing record's fields."""
+FORMAT_VERSION = 3
+"""Earlier versions are read too. Version 2 lacks a hint's `call_age_ms`, and version 1 also
+`HintInput.error` and the signing record's fields."""
 MESSAGE_KEY_BYTES = 16
 FINGERPRINT_BYTES = 16
 
