@@ -36,7 +36,8 @@ class ScriptedLogic(CorrectLogic):
     """Gives consensus whatever parameters the test sets."""
 
     def __init__(self, shared):
-        super().__init__(shared, build_policy(GuardSpec(), shared.config))
+        guard_spec = GuardSpec(timeout_envelope_ms=(50, 6000))
+        super().__init__(shared, build_policy(guard_spec, shared.config))
         self.parameters = Parameters(2000, 10_000, NO_NODE, ())
 
     def evaluate_guard(self, state, observation, environment, output):
@@ -75,6 +76,7 @@ class ScriptedNetwork:
         self.disks = [Disk() for _ in range(node_count)]
         self.nodes = {}
         self.now_us = 0
+        self.delay_us = 1_000
         self.transcript = []  # (time_us, node, effect)
         self.drop_messages(lambda sender, destination, message: False)
         self._queue = []
@@ -213,7 +215,8 @@ class ScriptedNetwork:
             if isinstance(effect, Transmission):
                 for destination in list_destinations(effect, node, self.config.node_count):
                     for message in self.intercept(node, destination, effect.message):
-                        item = (self.now_us + 1_000, next(self._order), node, destination, message)
+                        arrival_us = self.now_us + self.delay_us
+                        item = (arrival_us, next(self._order), node, destination, message)
                         heapq.heappush(self._queue, item)
             elif isinstance(effect, effects.Persist):
                 disk.records.append(effect.record)

@@ -38,7 +38,9 @@ def install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
 
 def add_proposal(replica: Replica, proposal: Proposal) -> None:
     """Store a verified proposal, and vote for it if it is the current round's."""
-    if _admit_proposal(replica, proposal, None) and replica.orphans.orphans:
+    if _admit_proposal(replica, proposal, None) and (
+        replica.orphans.certified or replica.orphans.uncertified
+    ):
         link_orphans(replica)
     if len(replica.tree.blocks) > _PRUNING_BLOCK_COUNT:
         replica.tree = block_tree.prune_abandoned_blocks(replica.tree)

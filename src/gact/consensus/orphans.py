@@ -1,5 +1,8 @@
 """Proposals whose parent is missing. A lagging node keeps them, so that it fetches only the gap."""
 
+from bisect import bisect_left
+from operator import attrgetter
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -9,6 +12,8 @@ MAX_UNCERTIFIED_COUNT = 8
 _MIN_CAPACITY_BYTES = 64 << 20
 _CAPACITY_BLOCK_COUNT = 16
 _OVERHEAD_BYTES = 2 << 10
+_CHILD_CANDIDATE_COUNT = 8
+_get_round = attrgetter("round")
 
 
 class Orphan(Struct, frozen=True, cache_hash=True):
@@ -21,16 +26,26 @@ class Orphan(Struct, frozen=True, cache_hash=True):
 
 
 class OrphanPool(Struct, frozen=True, cache_hash=True):
-    """Certified proposals are bounded in bytes, and the highest are evicted first."""
+    """Certified proposals are bounded in bytes, and the highest are evicted first.
 
-    orphans: tuple[Orphan, ...] = ()  # by ascending round
+    There can be tens of thousands of them, so an insertion never iterates over them.
+    """
+
+    certified: tuple[Orphan, ...] = ()  # by ascending round
+    uncertified: tuple[Orphan, ...] = ()  # by ascending round
+    certified_bytes: int = 0
     extra_capacity_bytes: int = 0
 
+    @property
+    def orphans(self) -> list[Orphan]:
+        return sorted(self.certified + self.uncertified, key=_get_round)
+
     def is_full(self, max_block_bytes: int) -> bool:
-        return self._get_free_bytes(max_block_bytes) < max_block_bytes + _OVERHEAD_BYTES
+        free_bytes = self._get_capacity_bytes(max_block_bytes) - self.certified_bytes
+        return free_bytes < max_block_bytes + _OVERHEAD_BYTES
 
     def list_certified_headers(self) -> list[Header]:
-        return [orphan.proposal.header for orphan in self.orphans if orphan.qc is not None]
+        return [orphan.proposal.header for orphan in self.certified]
 
     def add_proposal(
         self, proposal: Proposal, qc: QuorumCertificate | None, max_block_bytes: int
@@ -38,42 +53,38 @@ class OrphanPool(Struct, frozen=True, cache_hash=True):
         """`qc` and the proposal's parent QC are verified."""
         header, pool = proposal.header, self
         digest, size_bytes = header.digest, header.payload_bytes + _OVERHEAD_BYTES
-        if all(orphan.digest != digest for orphan in self.orphans):
+        # A round has one certified block. A child that is not among these is fetched with its QC.
+        index = bisect_left(self.certified, header.round, key=_get_round)
+        nearby = self.certified[index : index + _CHILD_CANDIDATE_COUNT] + self.uncertified
+        if all(orphan.digest != digest for orphan in nearby):
             added = Orphan(digest, header.round, header.parent_qc, size_bytes, proposal, None)
-            orphans = sorted((*self.orphans, added), key=lambda orphan: orphan.round)
-            pool = replace(self, orphans=tuple(orphans)).apply_qc(header.parent_qc, max_block_bytes)
-        child_qcs = (
-            item.parent_qc for item in self.orphans if item.parent_qc.block_digest == digest
-        )
+            pool = replace(self, uncertified=(*sorted((*self.uncertified, added), key=_get_round),))
+            pool = pool.apply_qc(header.parent_qc, max_block_bytes)
+        child_qcs = (item.parent_qc for item in nearby if item.parent_qc.block_digest == digest)
         if qc := qc or next(child_qcs, None):
             pool = pool.apply_qc(qc, max_block_bytes)
-        uncertified = [orphan for orphan in pool.orphans if orphan.qc is None]
-        return pool.remove_digests(
-            {orphan.digest for orphan in uncertified[:-MAX_UNCERTIFIED_COUNT]}
-        )
+        return replace(pool, uncertified=pool.uncertified[-MAX_UNCERTIFIED_COUNT:])
 
     def apply_qc(self, qc: QuorumCertificate, max_block_bytes: int) -> "OrphanPool":
-        digest = qc.block_digest
-        if not any(orphan.digest == digest and orphan.qc is None for orphan in self.orphans):
+        orphan = next((item for item in self.uncertified if item.digest == qc.block_digest), None)
+        if orphan is None:
             return self
-        orphans, free_bytes = [], self._get_capacity_bytes(max_block_bytes)
-        for orphan in self.orphans:
-            if orphan.digest == digest:
-                orphan = replace(orphan, qc=qc)
-            if orphan.qc is None or (free_bytes := free_bytes - orphan.size_bytes) >= 0:
-                orphans.append(orphan)
-        return replace(self, orphans=tuple(orphans))
+        index = bisect_left(self.certified, orphan.round, key=_get_round)
+        certified = [*self.certified[:index], replace(orphan, qc=qc), *self.certified[index:]]
+        size_bytes = self.certified_bytes + orphan.size_bytes
+        while size_bytes > self._get_capacity_bytes(max_block_bytes):
+            size_bytes -= certified.pop().size_bytes
+        uncertified = tuple([item for item in self.uncertified if item is not orphan])
+        return OrphanPool(tuple(certified), uncertified, size_bytes, self.extra_capacity_bytes)
 
     def remove_digests(self, digests: set[bytes]) -> "OrphanPool":
         if not digests:
             return self
-        orphans = tuple([orphan for orphan in self.orphans if orphan.digest not in digests])
-        return replace(self, orphans=orphans)
+        certified = tuple([item for item in self.certified if item.digest not in digests])
+        uncertified = tuple([item for item in self.uncertified if item.digest not in digests])
+        size_bytes = sum([item.size_bytes for item in certified])
+        return OrphanPool(certified, uncertified, size_bytes, self.extra_capacity_bytes)
 
     def _get_capacity_bytes(self, max_block_bytes: int) -> int:
         capacity_bytes = max(_MIN_CAPACITY_BYTES, _CAPACITY_BLOCK_COUNT * max_block_bytes)
         return capacity_bytes + self.extra_capacity_bytes
-
-    def _get_free_bytes(self, max_block_bytes: int) -> int:
-        certified_bytes = sum([item.size_bytes for item in self.orphans if item.qc is not None])
-        return self._get_capacity_bytes(max_block_bytes) - certified_bytes

@@ -32,6 +32,7 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     session_count: int
     round_interval_us: int = 400_000
     base_timeout_us: int = 2_000_000
+    max_timeout_us: int = 6_000_000  # of a round
     # (region index, host index) per node, for grouping the relay tree. Empty: one location.
     locations: tuple[tuple[int, int], ...] = ()
     # Per node, the declared delay that its location adds to a command while it leads. Empty: none.
@@ -63,6 +64,11 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     @cached_property
     def resend_interval_us(self) -> int:
         return max(1_000, self.base_timeout_us // 4)
+
+    @cached_property
+    def max_query_timeout_us(self) -> int:
+        """The longest wait for a sync response. It exceeds any round trip that allows a commit."""
+        return max(3 * self.base_timeout_us, self.max_timeout_us)
 
     @cached_property
     def source_stride(self) -> int:

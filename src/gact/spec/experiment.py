@@ -181,6 +181,7 @@ def build_cluster_config(
         session_count=spec.load.session_count,
         round_interval_us=cluster.min_round_interval_ms * 1000,
         base_timeout_us=cluster.base_timeout_ms * 1000,
+        max_timeout_us=spec.guard.timeout_envelope_ms[1] * 1000,
         locations=locations if len(set(locations)) > 1 else (),
         max_run_command_count=min(MAX_REQUEST_COMMAND_COUNT, spec.guard.batch_limit_envelope[0]),
         max_run_bytes=cluster.max_run_bytes,

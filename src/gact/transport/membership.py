@@ -24,7 +24,7 @@ from gact.crypto.keys import SECRET_BYTES, PrivateKeys, PublicKeys, PublicKeySch
 from gact.durable_files import write_durably
 from gact.errors import InputError, RunError, VersionError
 
-FORMAT_VERSION = 2  # version 1 has no epoch
+FORMAT_VERSION = 3  # version 1 has no epoch, and version 2 has fewer constants
 MEMBERSHIP_FILE_NAME = "cluster.json"
 
 # Cached, like the decoded file, so that forked nodes share what their fork server has built.

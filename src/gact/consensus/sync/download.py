@@ -1,6 +1,6 @@
 """One catch-up: which blocks and chunks a lagging node queries, and from which source."""
 
-from itertools import islice, takewhile
+from itertools import count, islice, takewhile
 
 from msgspec.structs import replace
 
@@ -12,7 +12,6 @@ from gact.consensus.messages import (
     SyncQuery,
     SyncResponse,
 )
-from gact.consensus.orphans import OrphanPool
 from gact.consensus.records import Checkpoint
 from gact.consensus.replica import Replica
 from gact.consensus.sync import short as sync_short
@@ -27,6 +26,7 @@ from gact.core.local import read_exact
 from gact.state.snapshots import CHUNK_BYTES
 
 _INITIAL_SWITCH_TIMEOUT_COUNT = 8
+_MAX_PREFETCHED_GAP_BLOCK_COUNT = 512
 _ORPHAN_BYTES_PER_CHUNK = 4 * CHUNK_BYTES  # the blocks of two snapshot intervals
 
 
@@ -45,7 +45,15 @@ class _MissingHeights:
         round_count = 0 if is_full else max(0, high_qc_round - top.round)
         self._max_height = top.height + round_count
         self._max_known_height = top.height + min(1, round_count)
-        if transfer is None:
+        self._min_height = self.base_height + 1
+        if transfer is not None:
+            # Sources lease these blocks together with the snapshot, so a long gap can follow it.
+            gap_start = next(item for item in count(self._min_height) if item not in self.covered)
+            above_gap = (item for item in self.covered if item > gap_start)
+            gap_end = min(above_gap, default=self._max_height + 1)
+            if gap_end - gap_start > _MAX_PREFETCHED_GAP_BLOCK_COUNT:
+                self._min_height = gap_end
+        else:
             # An orphan at this height is on another branch than the tip.
             self.covered.discard(self.base_height + 1)
             self._max_known_height = max(self._max_known_height, self.base_height + 1)
@@ -53,7 +61,7 @@ class _MissingHeights:
 
     def find_range(self, max_count: int, snapshot_height: int = 0, tip_height: int = 0) -> range:
         """Return the lowest missing heights that a source with these two heights can send."""
-        start = max(self.base_height, snapshot_height) + 1
+        start = max(self._min_height, snapshot_height + 1)
         while start in self.covered:
             start += 1
         if start > max(self._max_known_height, tip_height):
@@ -79,7 +87,8 @@ def create_download_state(replica: Replica) -> DownloadState:
 class Download:
     """Operates on `state` during one step.
 
-    Blocks precede chunks, so that those after a snapshot are held when it is complete.
+    Blocks precede chunks, so that those after a snapshot are held when it is complete. A long gap
+    waits for the snapshot, because its blocks could not be committed before that.
     """
 
     def __init__(self, replica: Replica, state: DownloadState) -> None:
@@ -222,11 +231,11 @@ class Download:
             self._state.switch_delay_us *= 2
         self._state.newer_offer = None
         self._replace_transfer(SnapshotTransfer(offer, self._state.transfer))
-        orphans = [
-            item for item in self._replica.orphans.orphans if item.round > offer.anchor.round
-        ]
+        pool = self._replica.orphans
+        obsolete = {item.digest for item in pool.orphans if item.round <= offer.anchor.round}
         extra_bytes = _ORPHAN_BYTES_PER_CHUNK * len(offer.chunk_digests)
-        self._replica.orphans = OrphanPool(tuple(orphans), extra_bytes)
+        pool = pool.remove_digests(obsolete)
+        self._replica.orphans = replace(pool, extra_capacity_bytes=extra_bytes)
 
     def _replace_transfer(self, transfer: SnapshotTransfer | None) -> None:
         self._state.transfer = transfer
@@ -253,8 +262,8 @@ class Download:
     def _request_blocks(self, source: SyncSource, missing: _MissingHeights) -> PendingQuery | None:
         replica, tree = self._replica, self._replica.tree
         max_bytes = min(source.query_bytes, replica.config.max_block_bytes)
-        count = min(max(1, max_bytes // self._state.block_bytes), MAX_RESPONSE_BLOCK_COUNT)
-        heights = missing.find_range(count, source.snapshot_height, source.tip_height)
+        max_count = min(max(1, max_bytes // self._state.block_bytes), MAX_RESPONSE_BLOCK_COUNT)
+        heights = missing.find_range(max_count, source.snapshot_height, source.tip_height)
         if not heights:
             return None
         missing.covered.update(heights)

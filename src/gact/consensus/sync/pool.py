@@ -13,9 +13,8 @@ from gact.core.local import read_exact
 _MAX_ACTIVE_COUNT = 8
 _MAX_KNOWN_COUNT = 32
 _RETRIES_PER_TIMEOUT = 8
-_MAX_BACKOFF = 16
+_MAX_LINEAR_BACKOFF = 16
 _MAX_HEDGE_COUNT = 3
-_MAX_TIMEOUT_RETRY_COUNT = 24
 _SHARED_LINK_RETRY_COUNT = 4
 
 
@@ -117,7 +116,7 @@ class SourcePool:
         source.record_response(latency_us, size_bytes, max_queueing_us=self.retry_us // 2)
         sources.record_delay(self._replica, source.peer, source.min_latency_us)
         self._state.window = self._state.window.add_response(query, size_bytes, source.latency_us)
-        self._state.backoff = max(1, self._state.backoff - 1)
+        self._state.backoff = max(1, min(self._state.backoff - 1, _MAX_LINEAR_BACKOFF))
 
     def record_refusal(self, source: SyncSource) -> None:
         """Take a first round-trip sample from an offer, which names no query."""
@@ -140,7 +139,10 @@ class SourcePool:
         expired = [source for source, due_us in self._list_deadlines() if due_us <= now_us]
         if not expired:
             return
-        state.backoff = min(state.backoff + 1, _MAX_BACKOFF)
+        # The round trip may be many base timeouts, so the backoff ends by doubling.
+        backoff = state.backoff + 1 if state.backoff < _MAX_LINEAR_BACKOFF else 2 * state.backoff
+        max_backoff = 2 * self._replica.config.max_query_timeout_us // (3 * self.retry_us)
+        state.backoff = max(1, min(backoff, max_backoff))
         state.window = state.window.add_timeout(expired[0].queries[0], self.count_queued_bytes())
         for source in expired:
             self.record_failure(source)
@@ -168,8 +170,9 @@ class SourcePool:
             timeout_us += self.estimate_transfer_us(query.queued_bytes + query.size_bytes)
         if self._has_shared_links:  # the answers to the host's other nodes may precede this one
             timeout_us += _SHARED_LINK_RETRY_COUNT * self.retry_us
-        return min(timeout_us, self.retry_us * _MAX_TIMEOUT_RETRY_COUNT)
+        return min(timeout_us, self._replica.config.max_query_timeout_us)
 
     def _estimate_latency_us(self) -> int:
         delay_us = read_exact(sources.estimate_delay_us(self._replica))
-        return delay_us or self._state.window.round_trip_us
+        delay_us = delay_us or self._state.window.round_trip_us
+        return min(delay_us, self._replica.config.max_query_timeout_us // 2)

@@ -5,13 +5,12 @@ from gact.consensus.replica import Replica
 from gact.core.environment import Register
 
 CURRENT_GENERATION = -1
-_LEASE_TIMEOUT_COUNT = 4  # a query times out after at most three
 _LEASES = tuple(Register(f"{name}_lease_expiry_us") for name in ("oldest", "newest", "current"))
 
 
 def renew_lease(replica: Replica, index: int) -> None:
     """`index` is CURRENT_GENERATION, or one of `tree.retained_generations`."""
-    duration_us = _LEASE_TIMEOUT_COUNT * replica.config.base_timeout_us
+    duration_us = replica.config.max_query_timeout_us + replica.config.base_timeout_us
     replica.environment[_LEASES[index]] = replica.environment.now_us + duration_us
 
 

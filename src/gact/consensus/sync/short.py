@@ -11,6 +11,7 @@ from gact.consensus.sync.pool import get_retry_us
 from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
 from gact.core.effects import Send
 from gact.core.environment import Register
+from gact.core.local import get_minimum
 
 MAX_SHORT_GAP_ROUND_COUNT = 8
 _MAX_ATTEMPT_COUNT = 2
@@ -45,7 +46,9 @@ def send_queries(replica: Replica) -> int | None:
         source = environment[register] = sources.select_source(replica, attempt)
         replica.effects.append(Send(source, query))
     environment[ATTEMPT_COUNT], environment[_QUERY_TIME] = count + 1, environment.now_us
-    return environment.now_us + (count + 1) * retry_us + 2 * sources.estimate_delay_us(replica)
+    # The estimate may stem from a pause. A late response counts even after a download has started.
+    delay_us = get_minimum(2 * sources.estimate_delay_us(replica), config.base_timeout_us)
+    return environment.now_us + (count + 1) * retry_us + delay_us
 
 
 def record_progress(replica: Replica) -> None:

@@ -170,7 +170,7 @@ def check_compatibility(cluster: ClusterDirectory, spec: ExperimentSpec) -> None
 
 
 def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) -> ClusterDirectory:
-    """Store the constants that follow `[network]`. No block or signature depends on them."""
+    """Store the constants that follow `[network]` and `[guard]`. No block or signature depends on them."""
     membership = cluster.membership
     derived = build_cluster_config(spec, host_indexes=list_host_indexes(membership.endpoints))
     config = replace(
@@ -178,6 +178,7 @@ def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) ->
         locations=derived.locations,
         leader_delays_us=derived.leader_delays_us,
         egress_bytes_per_s=derived.egress_bytes_per_s,
+        max_timeout_us=derived.max_timeout_us,
     )
     if config == cluster.config:
         return cluster
