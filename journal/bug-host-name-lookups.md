@@ -9,7 +9,7 @@ Separately, an open `Client` only timed out once the program's main thread had r
 ran on the default executor, which refuses work after the main thread.
 
 **Fix.** `transport/host_names.py` looks each name up once per process, on a thread of its own, and again in the
-background after a failed connect. Each address gets its own timeout, and the one that worked is tried first.
+background at each connect: a refresh only after a failed one kept an old address that still accepted connections. Each address gets its own timeout, and the one that worked is tried first.
 
 **Tests.** `tests/transport/test_host_names.py`.
 

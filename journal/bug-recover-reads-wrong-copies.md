@@ -14,9 +14,10 @@ counts as intact only beside its signing record. With copies, the summary states
 
 **Limit.** A copy of a stopped host equals, byte for byte, a backup that was made before the host ran again. The procedure
 therefore begins with `down --fence`, and on a fenced host `recover` counts only copies that have the fence too. After a plain
-`down` it cannot tell them apart.
+`down` it notices old copies only if a surviving signing record is more than a view ahead of them.
 
 **Tests.** `test_recovery_of_a_fenced_cluster_counts_no_earlier_copy`,
+`test_recovery_counts_no_copies_that_are_older_than_a_signing_record`,
 `test_recovery_counts_no_disk_that_was_copied_with_a_directory`, `test_conflict_below_the_highest_checkpoint_is_reported`.
 
 **Cost.** `--from` with data directories alone needs the copies of `keys/` too, or the confirmation.

@@ -139,6 +139,28 @@ def test_recovery_of_a_fenced_cluster_counts_no_earlier_copy(tmp_path):
         assert "epochs/1 is missing" in hosts.run_command(1, "up", expected_status=2).stderr
 
 
+def test_recovery_counts_no_copies_that_are_older_than_a_signing_record(tmp_path):
+    with ExitStack() as stack:
+        hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
+        hosts.start_first_time()
+        directory = hosts.directories[0]
+        for node in range(4):
+            hosts.run_command(node, "down")
+        for node in (1, 2, 3):
+            shutil.copytree(hosts.directories[node], tmp_path / f"backups/host-{node}")
+        for node in range(4):
+            hosts.run_command(node, "up", "--no-wait")
+        for index in range(4):
+            put_value(directory, f"after the backups {index}")
+        for node in range(4):
+            hosts.run_command(node, "down")
+        shutil.rmtree(directory / "nodes")
+        source = f"--from={tmp_path / 'backups'}"
+        error = run_command(directory, "cluster", "recover", source, expected_status=2)
+        assert "the copies are not current" in error
+        run_command(directory, "cluster", "recover", *(f"--from={x}" for x in hosts.directories))
+
+
 @pytest.mark.parametrize("release", ["99cec7e", "66a7e1c"])
 def test_backup_of_an_earlier_release_is_restored_only_into_a_new_epoch(tmp_path, release):
     shutil.unpack_archive(ROOT / f"tests/compatibility/fixtures/cluster-{release}.tar.xz", tmp_path)

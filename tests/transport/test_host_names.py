@@ -68,3 +68,16 @@ async def test_changed_address_is_used_after_a_failed_connect(directory, listene
     server.addresses = ["127.0.0.1"]
     await wait_until(lambda: sender.connect_peer(0).channel is not None)
     await assert_delivery(sender, node)
+
+
+@run_in_event_loop
+async def test_changed_address_is_used_although_the_old_one_accepts(directory, listeners, server):
+    node, server.addresses = await start_node(directory, listeners, 0), ["127.0.0.2"]
+    port = directory.membership.endpoints[0].port
+    async with await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.2", port):
+        sender = server.create_sender(directory)
+        connection = sender.connect_peer(0)
+        await wait_until(lambda: connection.is_closed)
+        server.addresses = ["127.0.0.1"]
+        await wait_until(lambda: sender.connect_peer(0).channel is not None)
+        await assert_delivery(sender, node)

@@ -23,16 +23,16 @@ class HostAddresses:
         self._lookup.set_result(None)
 
     async def resolve_addresses(self) -> list[str]:
-        """Return an empty list if no lookup has succeeded yet."""
+        """Return an empty list if no lookup has succeeded yet. Each call refreshes later ones."""
+        self._start_lookup()
         if not self._addresses:
-            self.start_lookup()
             await asyncio.wrap_future(self._lookup)
         return self._addresses
 
     def prefer_address(self, address: str) -> None:
         self._addresses = sorted(self._addresses, key=lambda item: item != address)
 
-    def start_lookup(self) -> None:
+    def _start_lookup(self) -> None:
         if self._is_numeric or not self._lookup.done():
             return
         lookup: Future[None] = Future()
@@ -45,7 +45,8 @@ class HostAddresses:
     def _run_lookup(self, lookup: Future[None]) -> None:
         with suppress(OSError, ValueError):
             results = socket.getaddrinfo(self._host, None, type=socket.SOCK_STREAM)
-            self._addresses = [str(result[4][0]) for result in results]
+            addresses, preferred = [str(result[4][0]) for result in results], self._addresses[:1]
+            self._addresses = sorted(addresses, key=lambda item: item not in preferred)
         lookup.set_result(None)
 
 

@@ -184,7 +184,6 @@ class TcpTransport:
                     _limit_retransmission(stream.get_extra_info("socket"))
                 host.prefer_address(address)
                 return
-        host.start_lookup()
         self._retry_times[connection.peer] = self._loop.time() + RECONNECT_DELAY_S
         connection.abort()
 

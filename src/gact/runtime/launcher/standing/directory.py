@@ -170,7 +170,7 @@ def check_compatibility(cluster: ClusterDirectory, spec: ExperimentSpec) -> None
 
 
 def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) -> ClusterDirectory:
-    """Store the constants that follow `[network]` and `[guard]`. No block or signature depends on them."""
+    """Store the constants that follow `[network]` and `[guard]`. No signature depends on them."""
     membership = cluster.membership
     derived = build_cluster_config(spec, host_indexes=list_host_indexes(membership.endpoints))
     config = replace(

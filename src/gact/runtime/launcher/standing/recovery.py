@@ -23,6 +23,7 @@ from gact.consensus.restart.epochs import (
     count_guaranteed_copies,
 )
 from gact.consensus.shared import SharedWork
+from gact.core.views import get_view
 from gact.durable_files import sync_path
 from gact.errors import InputError
 from gact.runtime.launcher.limits import raise_descriptor_limit
@@ -77,10 +78,10 @@ def recover_cluster(
         blocks = SurvivingBlocks(SharedWork(cluster.config, cluster.membership.create_scheme()))
         with suppress(InputError):  # each disk of the epoch has this state or a later one
             blocks.add_disk(read_initial_state(cluster))
-        statuses = _read_disks(cluster, copy_paths, blocks)
+        statuses, entered_round = _read_disks(cluster, copy_paths, blocks)
         kept = blocks.execute_highest_chain()
         summary = _summarize_disks(statuses, kept)
-        if risk := _describe_risk(cluster, statuses.count("intact"), kept):
+        if risk := _describe_risk(cluster, statuses.count("intact"), kept, entered_round):
             summary.append(risk)
         elif copy_paths or not _is_one_host(cluster):
             summary.append(
@@ -131,8 +132,11 @@ def _lock_stopped_cluster(path: Path, stack: ExitStack) -> ClusterDirectory:
 
 def _read_disks(
     cluster: ClusterDirectory, copy_paths: Sequence[Path], blocks: SurvivingBlocks
-) -> list[str]:
-    """Add every readable disk to `blocks`, and return each node's best status."""
+) -> tuple[list[str], int]:
+    """Add every readable disk to `blocks`.
+
+    Return each node's best status, and the highest round that a signing record shows as entered.
+    """
     files = list_cluster_files(cluster)
     for root in copy_paths:
         found = find_node_files(root, cluster.config.node_count)
@@ -167,7 +171,7 @@ def _read_disks(
             status = "copied before `down --fence`"
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
-    return statuses
+    return statuses, max((item.entered_round for item in signed_rounds.values()), default=0)
 
 
 def _read_signed_rounds(
@@ -239,7 +243,9 @@ def _describe_dropped_commits(kept: KeptChain) -> str | None:
     return None
 
 
-def _describe_risk(cluster: ClusterDirectory, intact_count: int, kept: KeptChain) -> str | None:
+def _describe_risk(
+    cluster: ClusterDirectory, intact_count: int, kept: KeptChain, entered_round: int
+) -> str | None:
     copy_count = count_guaranteed_copies(cluster.config, intact_count)
     if risk := _describe_dropped_commits(kept):
         return risk
@@ -249,6 +255,12 @@ def _describe_risk(cluster: ClusterDirectory, intact_count: int, kept: KeptChain
         return (
             f"Acknowledged commands may be lost, but only if Byzantine nodes or unnoticed "
             f"rollbacks have changed at least {copy_count} of the {intact_count} intact disks."
+        )
+    # A quorum had stored a round of the same or the previous view, and one of those disks is here.
+    if get_view(entered_round) > get_view(kept.last_round) + 1:
+        return (
+            f"Acknowledged commands may be lost: the copies are not current. They end in round "
+            f"{kept.last_round}, but a signing record shows round {entered_round}."
         )
     return None
 
