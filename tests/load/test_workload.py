@@ -3,8 +3,9 @@ import pytest
 from msgspec import convert
 
 from gact.crypto.hashing import hash_fields
+from gact.evidence.clients import ClientEvidence
 from gact.load import sampling
-from gact.load.workload import Workload
+from gact.load.workload import Workload, build_recorded_workload
 from gact.spec.experiment import ExperimentSpec, build_cluster_config, build_control_spec
 from gact.state import request_row
 from gact.state.columns import read_commands
@@ -95,6 +96,23 @@ def test_poisson_counts_have_equal_mean_and_variance():
 def test_uniform_arrivals_offer_the_exact_rate():
     spec = build_spec({"arrivals": "uniform", "session_count": 1})
     assert count_arrivals(spec, 0.1).tolist() == [2000] * 100
+
+
+@pytest.mark.parametrize("exponent", [0, 0.8, 2])
+def test_uniform_arrivals_of_many_sessions_offer_the_rate_in_each_second(exponent):
+    load = {"arrivals": "uniform", "rate_per_s": 100, "session_count": 4096}
+    counts = count_arrivals(build_spec(load | {"client_zipf_exponent": exponent}, duration_s=30), 1)
+    assert counts.sum() == pytest.approx(3000, rel=0.01)
+    assert 80 < counts.min() <= counts.max() < 120
+
+
+def test_stored_uniform_load_without_phases_is_rebuilt_as_it_ran():
+    load = {"arrivals": "uniform", "rate_per_s": 100, "session_count": 4096}
+    spec = build_spec(load | {"client_zipf_exponent": 0}, duration_s=30)
+    workload = build_recorded_workload(spec, ClientEvidence([], True, has_session_phases=False))
+    schedules = (item for session in range(4096) for item in workload.iterate_schedules(session))
+    assert sum(item.bounds[-1] for item in schedules) == 4096
+    assert workload != Workload(spec)
 
 
 def test_bursts_repeat_overlap_and_pause():

@@ -16,7 +16,7 @@ from gact.core.config import MAX_RESULT_BYTES
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
 from gact.evidence.clients import ClientEvidence, SessionEvidence, read_client_evidence
 from gact.evidence.entries import CommittedBlock
-from gact.load.workload import CommandChunk, Workload, list_schedules
+from gact.load.workload import CommandChunk, Workload, build_recorded_workload, list_schedules
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.load import LoadSpec
 from gact.state import request_row
@@ -116,7 +116,7 @@ class _Replica:
     def __init__(self, spec: ExperimentSpec, evidence: ClientEvidence, log: _Log) -> None:
         # For each executed span, the count and the digest of its results.
         self.result_counts, self.result_digests = np.zeros((2, len(log.spans)), np.int64)
-        workload, self._log = Workload(spec, evidence.has_value_pool), log
+        workload, self._log = build_recorded_workload(spec, evidence), log
         self._sent = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
         self._content = create_content_scheme(evidence.content_hash)
         self._tails = view_heads(pack_heads([SessionHead()] * len(self._sent))).copy()

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from itertools import pairwise
+from operator import attrgetter
 from pathlib import Path
 
 import numpy as np
@@ -16,10 +17,11 @@ from gact.state.content_schemes import create_content_scheme
 from gact.state.requests import RequestTable
 from gact.state.results import ResultTable
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """Covers the generated workload too: change it when a specification yields other commands.
 
-Version 1, which is read too, lacks the fields of `_Frame` that have a default.
+Earlier versions are read too. Version 1 lacks the fields of `_Frame` that have a default, and
+version 2 the last of them.
 """
 
 # Each table is a list of int64 rows whose first column is the session.
@@ -30,6 +32,7 @@ EXPIRY_COLUMNS = ("session", "sequence", "request_index")
 STAMP_COLUMNS = ("session", "stamp")  # one row for each signed request
 
 _FRAME_ROW_COUNT = 4_096
+_get_model = attrgetter("content_hash", "has_value_pool", "has_session_phases")
 
 Table = dict[str, IntArray]
 
@@ -42,6 +45,7 @@ class _Frame(Struct, frozen=True):
     stamps: bytes = b""
     content_hash: ContentHash = "blake3"  # of the requests in the log, and of the results here
     has_value_pool: bool = False  # see `Workload`
+    has_session_phases: bool = False
 
 
 class SessionEvidence(Struct, frozen=True):
@@ -63,6 +67,7 @@ class ClientEvidence(Struct, frozen=True):
     is_complete: bool  # False if the load generator was killed, or its file is damaged
     content_hash: ContentHash = "blake3"
     has_value_pool: bool = True
+    has_session_phases: bool = True
 
     def find_acknowledged_height(self) -> int:
         return max(int(item.acknowledgements["height"].max(initial=0)) for item in self.sessions)
@@ -126,6 +131,7 @@ class EvidenceWriter:
             _encode_table(self._stamps.take_rows()),
             self._content_hash,
             has_value_pool=True,
+            has_session_phases=True,
         )
         self._result_digests = []
         self._file.append_frame(bytes([FORMAT_VERSION]) + msgpack.encode(frame))
@@ -170,7 +176,7 @@ def read_client_evidence(run_directory: Path, session_count: int) -> ClientEvide
     counts = signed_counts or [int(table["sequence"].max(initial=0)) for table in acknowledgements]
     stamps = [table["stamp"] for table in stamp_tables]
     sessions = list(map(SessionEvidence, acknowledgements, results, expiries, counts, stamps))
-    model = (frames[0].content_hash, frames[0].has_value_pool) if frames else ()
+    model = _get_model(frames[0]) if frames else ()
     return ClientEvidence(sessions, signed_counts is not None, *model)
 
 

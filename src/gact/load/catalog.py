@@ -8,7 +8,7 @@ import numpy as np
 
 from gact.evidence.clients import read_client_evidence
 from gact.load.arrivals import RequestSchedule
-from gact.load.workload import CommandChunk, Workload
+from gact.load.workload import CommandChunk, build_recorded_workload
 from gact.spec.experiment import ExperimentSpec
 from gact.state.commands import Commands
 
@@ -19,7 +19,7 @@ class RequestCatalog:
     def __init__(self, run_directory: Path, spec: ExperimentSpec) -> None:
         session_count = spec.load.session_count
         evidence = read_client_evidence(run_directory, session_count)
-        self._workload, self._evidence = Workload(spec, evidence.has_value_pool), evidence.sessions
+        self._workload, self._evidence = build_recorded_workload(spec, evidence), evidence.sessions
         self._iterators = list(map(self._workload.iterate_schedules, range(session_count)))
         self._schedules: list[list[RequestSchedule]] = [[] for _ in range(session_count)]
         self._get_chunk = lru_cache(_CACHED_CHUNKS_PER_SESSION * session_count)(self._build_chunk)

@@ -9,7 +9,7 @@ from msgspec.structs import astuple
 
 from gact.arrays import IntArray
 from gact.evidence.clients import SessionEvidence, read_client_evidence
-from gact.load.workload import Workload, list_schedules
+from gact.load.workload import Workload, build_recorded_workload, list_schedules
 from gact.spec.experiment import ExperimentSpec
 
 
@@ -30,8 +30,8 @@ def _iterate_request_outcomes(
     run_directory: Path, spec: ExperimentSpec
 ) -> Iterator[RequestOutcomes]:
     """Yield the rows of each session in turn, in scheduled order."""
-    workload = Workload(spec)
     evidence = read_client_evidence(run_directory, spec.load.session_count)
+    workload = build_recorded_workload(spec, evidence)
     for session, session_evidence in enumerate(evidence.sessions):
         offered = _tabulate_offered_requests(workload, session)
         row_count = offered.shape[1]

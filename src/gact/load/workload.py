@@ -12,6 +12,7 @@ import numpy as np
 from msgspec import Struct
 
 from gact.arrays import IntArray
+from gact.evidence.clients import ClientEvidence
 from gact.load import sampling
 from gact.load.arrivals import RateProfile, RequestSchedule
 from gact.load.compiled import kernels
@@ -27,6 +28,9 @@ _KEY_LENGTH = KEY_BYTES.to_bytes(2, "little")
 _MAX_CHUNK_BYTES = 512 << 10
 _MAX_TOTAL_CHUNK_BYTES = 64 << 20  # for one chunk of each session
 _POOL_PERIOD_BYTES = 65_521  # a prime, so that equally long values start at every offset
+# Between the uniform arrivals of successive sessions. The golden ratio spreads any range of them
+# evenly over one gap, so that the rounding errors of their counts cancel.
+_PHASE_STEP = round(MEAN_GAP * (sqrt(5) - 1) / 2)
 
 
 class CommandChunk(Struct, frozen=True, eq=False):
@@ -43,13 +47,20 @@ class CommandChunk(Struct, frozen=True, eq=False):
 class Workload:
     """Specifications that offer the same load, such as a run's and its control's, compare equal."""
 
-    def __init__(self, spec: ExperimentSpec, has_value_pool: bool = True) -> None:
-        """Without a pool, each chunk has its own stream of values, as in stored earlier runs."""
+    def __init__(
+        self, spec: ExperimentSpec, has_value_pool: bool = True, has_session_phases: bool = True
+    ) -> None:
+        """The flags are False in stored earlier runs.
+
+        Without a pool, each chunk has its own stream of values. Without phases, each session's
+        uniform arrivals start after half a gap.
+        """
         load, config = spec.load, build_cluster_config(spec)
         regions = spec.network.resolve_settings().regions
         self.population = build_population(load, regions)
         self._seed = spec.seed
         self._has_value_pool = has_value_pool
+        self._phase_step = _PHASE_STEP * (has_session_phases and load.arrivals == "uniform")
         self._load = load
         self._profile = RateProfile(load, spec.duration_s)
         sizes = load.list_command_sizes()
@@ -63,7 +74,8 @@ class Workload:
         chunk_bytes = min(_MAX_CHUNK_BYTES, _MAX_TOTAL_CHUNK_BYTES // load.session_count)
         self._chunk_command_limit = 1 + int(chunk_bytes / load.compute_mean_size_bytes())
         self._key_lengths = _KEY_LENGTH * self._request_command_limit
-        self._inputs = (spec.seed, spec.duration_s, load, regions, self._request_command_limit)
+        derived = self._request_command_limit, self._phase_step
+        self._inputs = (spec.seed, spec.duration_s, load, regions, *derived)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Workload) and self._inputs == other._inputs
@@ -137,7 +149,12 @@ class Workload:
         if self._load.arrivals == "poisson":
             stream = ("arrivals", self._seed, session, command_index)
             return sampling.draw_arrivals(stream, start, count)
-        return start + (MEAN_GAP if command_index else MEAN_GAP // 2) + MEAN_GAP * np.arange(count)
+        phase = (MEAN_GAP // 2 + session * self._phase_step) % MEAN_GAP
+        return start + (MEAN_GAP if command_index else phase) + MEAN_GAP * np.arange(count)
+
+
+def build_recorded_workload(spec: ExperimentSpec, evidence: ClientEvidence) -> Workload:
+    return Workload(spec, evidence.has_value_pool, evidence.has_session_phases)
 
 
 @lru_cache(1)  # a verdict reads the same schedules twice for each arm

@@ -79,6 +79,16 @@ def test_paused_node_does_nothing_and_then_reads_its_input(tmp_path):
     assert seconds == {0, 3}
 
 
+def test_pause_from_time_zero_is_no_restart(tmp_path):
+    def measure_recovery_ms(start_s):
+        fault = {"kind": "pause", "nodes": "f+1", "window_s": [start_s, 5]}
+        run = run_and_check(tmp_path / str(start_s), duration_s=14, faults=[fault])
+        assert all(result.status != "fail" for result in run.promises.values())
+        return run.recoveries[0].first_commit_ms
+
+    assert measure_recovery_ms(0) == pytest.approx(measure_recovery_ms(0.001), abs=100)
+
+
 @pytest.mark.parametrize(("pause_s", "expected_us"), [(2.5, 2_300_000), (2.2, 2_199_999)])
 def test_restarted_node_starts_after_its_restart_time(tmp_path, pause_s, expected_us):
     faults = [

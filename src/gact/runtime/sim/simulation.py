@@ -311,7 +311,9 @@ class Simulation:
         self._resume_held_effects()
         for node in paused_nodes - conditions.paused_nodes:
             kernel.group_held_input(node)
-        unavailable = conditions.down_nodes | conditions.paused_nodes | conditions.full_disk_nodes
+        unavailable = conditions.down_nodes | conditions.full_disk_nodes
+        if now_us:  # the first start precedes a pause from time 0
+            unavailable |= conditions.paused_nodes
         stopped_nodes = np.flatnonzero(processes["state"] == NONE).tolist()
         self._start_nodes([node for node in stopped_nodes if node not in unavailable])
         kernel.call(loop.RESUME_NODES, now_us)
