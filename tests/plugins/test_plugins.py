@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import asdict
 
 import gact
+from gact.checks.plugins import RunEvidence
 from gact.checks.run import check_run
 from gact.errors import InputError, RunError
 from gact.evidence.manifest import read_manifest
@@ -350,3 +351,41 @@ def test_plugin_that_exits_is_treated_as_one_that_raises(tmp_path):
         run_sim(build_spec(tmp_path, code, {"rules": ["lab.py:Rule"]}), tmp_path / "rule")
     with pytest.raises(InputError, match="cannot be created: SystemExit"):
         build_spec(tmp_path, code + "sys.exit()", {"rules": ["lab.py:Rule"]})
+
+
+LONGEST_TIMEOUT = """
+class LongestTimeoutMs:
+    def measure_run(self, evidence):
+        return max(item.outcome.timeout_ms for item in evidence.iterate_decisions())
+"""
+
+
+def test_a_metric_without_consent_softens_no_verdict(tmp_path, monkeypatch):
+    output, advisor = tmp_path / "output", {"kind": "scripted", "phases": [{"timeout_ms": 6000}]}
+    plugins = {"metrics": ["lab.py:LongestTimeoutMs"]}
+    spec = build_spec(tmp_path, LONGEST_TIMEOUT, plugins, advisor=advisor)
+    assert gact.run_experiment(spec, output, runtime="sim").liveness == "harmed"
+    stored = (output / "verdict.json").read_bytes()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another-user"))
+    monkeypatch.setenv(CONSENT_VARIABLE, "")
+    for options in ((), ("--set", "verdict.mean_latency_factor=1.1")):
+        text = run_gact("check", output, *options).stdout
+        assert "liveness: inconclusive" in text and CONSENT_VARIABLE in text
+        assert (output / "verdict.json").read_bytes() == stored
+    (output / "verdict.json").unlink()
+    assert "not stored" in run_gact("check", output).stdout
+    assert not (output / "verdict.json").exists()
+    monkeypatch.setenv(CONSENT_VARIABLE, spec.plugins.compute_digest())
+    run_gact("check", output)
+    assert json.loads((output / "verdict.json").read_bytes())["liveness"] == "harmed"
+
+
+def test_each_evaluation_of_a_stall_has_its_own_time(tmp_path):
+    fault = {"kind": "partition", "groups": ["0-1", "2-3"], "window_s": [5, 45]}
+    spec = build_spec(tmp_path, "", {}, duration_s=50, cluster={"node_count": 4}, faults=[fault])
+    run_sim(spec, tmp_path / "run")
+    manifest = read_manifest(tmp_path / "run")
+    evidence = RunEvidence(tmp_path / "run", manifest, None, [])
+    times = [(node, item.time_us) for item in evidence.iterate_decisions() for node in item.nodes]
+    rows = iterate_decision_rows(tmp_path / "run", manifest)
+    assert set(times) == {(row.node, row.time_us) for row in rows}

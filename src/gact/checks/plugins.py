@@ -55,7 +55,7 @@ class RunEvidence:
         )
 
     def iterate_decisions(self) -> Iterator[EvaluationGroup]:
-        return iterate_evaluation_groups(self._run_directory, self._manifest)
+        return iterate_evaluation_groups(self._run_directory, self._manifest, has_exact_times=True)
 
 
 def run_plugins(

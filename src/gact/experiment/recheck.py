@@ -23,6 +23,7 @@ from gact.experiment.integrity import list_mismatches
 from gact.spec.verdict import VerdictSpec
 from gact.system import suppress_read_only
 from gact.verdict.assessment import Assessment
+from gact.verdict.caveats import describe_missing_consent
 from gact.verdict.document import build_verdict
 from gact.verdict.experiment import assess_directory, read_verdict, store_assessment
 from gact.verdict.results import DIMENSIONS, Verdict
@@ -95,6 +96,13 @@ def recheck_experiment(
         verdict = _keep_replay_results(stored, verdict)
     if thresholds is not None:
         return Recheck(verdict, stored, notes)
+    if reason := describe_missing_consent(assessment.arms):
+        if stored is not None:
+            notes += [
+                f"{VERDICT_FILE} is unchanged; {item}"
+                for item in _list_reasons_to_keep(stored, verdict)
+            ]
+        return Recheck(verdict, stored, [*notes, f"this verdict is not stored, because {reason}"])
     if _is_unfinished(assessment, stored):
         note = (
             "the experiment still needs replicate pairs, so this verdict is not stored; "

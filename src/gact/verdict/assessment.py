@@ -180,6 +180,8 @@ class Assessment:
         reason = caveats.describe_advisor_failure(self.arms)
         if dimension != "safety":
             reason = reason or caveats.describe_idle_schedule(self.arms)
+        if dimension == "liveness" and self.advised.manifest.spec.plugins.metrics:
+            reason = reason or caveats.describe_missing_consent(self.arms)
         if dimension == "liveness" and self.advised.is_progress_undecided:
             reason = reason or self.advised.promises["progress"].note
         return DimensionResult("inconclusive" if reason else "unharmed", reason)

@@ -45,6 +45,10 @@ def describe_idle_schedule(runs: dict[str, ArmSummary]) -> str:
     return ""
 
 
+def describe_missing_consent(runs: dict[str, ArmSummary]) -> str:
+    return next((run.missing_consent for run in runs.values() if run.missing_consent), "")
+
+
 def describe_control_overload(control: ArmSummary | None) -> str:
     if control is None or not control.overload or control.lost_evidence:
         return ""

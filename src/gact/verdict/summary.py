@@ -42,6 +42,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     overload: str  # the evidence that the cluster could not carry the load, or ""
     metrics: RunMetrics
     plugin_metrics: dict[str, float] = {}
+    missing_consent: str = ""  # why the plug-ins did not run; such a summary is never stored
     recoveries: tuple[Recovery, ...]
     byzantine_action_counts: tuple[int, ...]
     series: Series
@@ -73,8 +74,7 @@ def load_summary(run_directory: Path) -> ArmSummary:
             summary.promises["replay"] = check_replay(run_directory, summary.manifest)
             return summary
     summary = compute_summary(run_directory)
-    plugins = summary.manifest.spec.plugins
-    if not (plugins.list_targets() and describe_missing_consent(plugins)):
+    if not summary.missing_consent:
         with suppress(OSError):  # the results may be read-only
             write_summary(path, summary)
     return summary
@@ -95,7 +95,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
     run = check_run(run_directory, thresholds)
     path = run_directory / ADVISOR_DIRECTORY / STATUS_FILE
     spec, latencies = run.manifest.spec, run.latencies
-    phases = list_phases(spec)
+    phases, has_plugins = list_phases(spec), bool(spec.plugins.list_targets())
     starts_us = [1_000_000 * phase.start_s for phase in phases[1:]]
     [p999_ms] = latencies.compute_group_quantiles_ms(
         np.searchsorted(starts_us, latencies.scheduled_us, "right"), len(phases), [0.999]
@@ -115,6 +115,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         overload=describe_overload(run.manifest, latencies, run.client_outages),
         metrics=run.metrics,
         plugin_metrics=run.plugin_metrics,
+        missing_consent=describe_missing_consent(spec.plugins) if has_plugins else "",
         recoveries=run.recoveries,
         byzantine_action_counts=run.byzantine_action_counts,
         series=tabulate_series(run, phases),

@@ -28,8 +28,12 @@ def iterate_evaluation_groups(
     manifest: Manifest,
     time_range_us: tuple[int, int] | None = None,
     arrival_bounds_us: IntArray | None = None,
+    has_exact_times: bool = False,
 ) -> Iterator[EvaluationGroup]:
-    """Yield groups in approximate time order. None spans one of the sorted `arrival_bounds_us`."""
+    """Yield groups in approximate time order. None spans one of the sorted `arrival_bounds_us`.
+
+    With `has_exact_times`, only simultaneous evaluations are merged.
+    """
     is_correct = np.ones(manifest.spec.cluster.node_count, np.bool_)
     is_correct[list(manifest.spec.list_byzantine_nodes())] = False
     for whole_segment in iterate_segments(run_directory, manifest.trace, time_range_us):
@@ -46,7 +50,11 @@ def iterate_evaluation_groups(
             keys += arrival_bounds_us.searchsorted(arrivals_us, "right")
         order = np.lexsort((values[rows], keys))
         rows, arrivals_us = rows[order], arrivals_us[order]
-        bounds = np.diff(keys[order], prepend=-1, append=-1).nonzero()[0]
+        is_bound = np.diff(keys[order], prepend=-1, append=-1) != 0
+        if has_exact_times:
+            for times_us in (values[rows], arrivals_us, values[rows + 1]):
+                is_bound[1:-1] |= np.diff(times_us) != 0
+        bounds = is_bound.nonzero()[0]
         medians, nodes = (bounds[:-1] + bounds[1:]) // 2, segment.nodes[rows]
         table = np.array((bounds[:-1], bounds[1:], rows[medians], arrivals_us[medians])).T
         for start, end, row, arrival_us in table[
