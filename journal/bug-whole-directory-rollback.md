@@ -13,7 +13,13 @@
 A and B have the same files and receive the same messages in both, so they commit in the second too, beside the first block. A false
 first start is the case in which S is the initial state. Only storage that cannot be rolled back, or more than 3f + 1 nodes, separates them.
 
-**Not built.** A node could abstain when a peer shows its signature above its stored rounds. That peer's answer already makes it
-abstain through the view after that certificate, and in the second execution no such peer answers.
+**Failed attempt.** A node that found its own vote in a QC above its stored rounds stopped counting its own answer to its restart
+query. That closed the case in which a peer with such a QC answers, but not the second execution, where none does. It also halted
+a cluster for good that recovers today: one such node beside one lost disk, in `test_restored_node_signs_nothing_until_the_partition_heals`.
 
-**Test.** `test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement` is expected to fail.
+**Fixed part.** Directories of different times gave two histories, and no message. A node now compares each fetched chain and each
+offered snapshot with its committed log. With a proof of a conflict it traces `commit_conflict`, and in a standing cluster it
+exits with a message. A snapshot above its log in both round and height carries no such proof, and replaces that log.
+
+**Tests.** `test_nodes_with_two_histories_report_the_conflict`. `test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement` is
+expected to fail.

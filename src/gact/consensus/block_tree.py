@@ -127,6 +127,22 @@ def _commit_block(
     return tree, [result.commit for result in results]
 
 
+def has_conflict(tree: BlockTree, certified: Sequence[Header]) -> bool:
+    """Return whether the verified chain `certified` proves that another log was committed.
+
+    With at most f faults, each certified block of a later round extends the committed one.
+    """
+    committed, first = tree.committed, certified[0]
+    if any(item.round > committed.round and item.height <= committed.height for item in certified):
+        return True
+    parent = tree.get_committed_block(first.height - 1)
+    if parent is None or parent.block.digest == first.parent_qc.block_digest:
+        return False
+    return any(
+        item.round > committed.round or item.round == item.parent_qc.round + 1 for item in certified
+    )
+
+
 def prune_abandoned_blocks(tree: BlockTree) -> BlockTree:
     """Drop the blocks that no recent block extends.
 

@@ -1,5 +1,6 @@
 """Admission of proposals to the block tree, and what follows when a block is certified."""
 
+from collections.abc import Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -8,11 +9,11 @@ from gact.consensus import block_tree, safety_rules
 from gact.consensus.blocks import Block, may_carry_payload
 from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.mempool import requests as mempool
-from gact.consensus.messages import Proposal, QuorumCertificate
+from gact.consensus.messages import Header, Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint, RecoveredState
 from gact.consensus.replica import Replica
 from gact.consensus.sync.retention import retire_generation
-from gact.core.effects import Persist, Send
+from gact.core.effects import Persist, Send, TraceEvent
 
 _PRUNING_BLOCK_COUNT = 16
 _MAX_BLOCKS_PER_ROUND = 2
@@ -50,6 +51,13 @@ def add_certified_proposal(replica: Replica, proposal: Proposal, qc: QuorumCerti
     """Store the proposal of the verified `qc`. The caller then calls `link_orphans`."""
     if not _admit_proposal(replica, proposal, qc):
         apply_qc(replica, qc)
+
+
+def report_conflict(replica: Replica, certified: Sequence[Header]) -> bool:
+    """Trace and return whether the verified chain `certified` contradicts the node's log."""
+    if is_conflict := block_tree.has_conflict(replica.tree, certified):
+        replica.effects.append(TraceEvent("commit_conflict", certified[0].height))
+    return is_conflict
 
 
 def link_orphans(replica: Replica) -> None:

@@ -13,6 +13,7 @@ from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
 from gact.consensus.sync import server as sync_server
 from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
+from gact.consensus.sync.snapshot_transfer import is_valid_offer
 from gact.core.effects import TraceEvent
 from gact.core.local import read_exact
 from gact.crypto.hashing import DIGEST_BYTES
@@ -62,11 +63,17 @@ def _add_blocks(replica: Replica, response: messages.SyncResponse) -> bool:
             return False
         rounds.adopt_entry(replica, verifier.get_entry(Certificates(qc, None)))
         chain.add_certified_proposal(replica, proposal, qc)
-    return True
+    return not chain.report_conflict(replica, [proposal.header for proposal in proposals])
 
 
 def _handle_snapshot_offer(replica: Replica, offer: messages.SnapshotOffer) -> None:
     if sync.has_download(replica):
+        anchor, committed = offer.anchor, replica.tree.committed
+        # Two committed blocks of one log are in the same order by round and by height.
+        is_unordered = (anchor.round > committed.round) != (anchor.height > committed.height)
+        if is_unordered and is_valid_offer(offer, replica.shared):
+            replica.effects.append(TraceEvent("commit_conflict", anchor.height))
+            return
         download = sync.open_download(replica)
         download.record_offer(read_exact(replica.environment.sender), offer)
         sync.continue_download(replica, download)

@@ -14,7 +14,8 @@ from msgspec.structs import asdict
 
 from gact.consensus.messages import Proposal, Vote
 from gact.consensus.records import RecoveredState
-from gact.core.effects import Effect, Transmission
+from gact.core.effects import Effect, TraceEvent, Transmission
+from gact.errors import RunError
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
 from gact.node.interface import NodeInterface
@@ -54,6 +55,7 @@ class NodeDriver:
         inputs: InputRecorder | None,
         publish_status: Callable[[ProcessStatus], None],
         on_vote: Callable[[Vote], None] = lambda vote: None,
+        stops_on_conflict: bool = False,
     ) -> None:
         self._node_id = node_id
         self._other_nodes = (*range(node_id + 1, node_count), *range(node_id))
@@ -64,6 +66,7 @@ class NodeDriver:
         self._inputs = inputs
         self._publish_status = publish_status
         self._on_vote = on_vote
+        self._stops_on_conflict = stops_on_conflict
         self._pid = os.getpid()
         self._loop = asyncio.get_running_loop()
         self._inbox: deque[tuple[int, Packet]] = deque()
@@ -175,9 +178,21 @@ class NodeDriver:
                 record_output(self._journal, self._node_id, now_us, effect)
                 if isinstance(effect, Decision):
                     self._publish_decision(effect)
+                elif type(effect) is TraceEvent and effect.kind == "commit_conflict":
+                    self._handle_conflict(effect.value)
         if effects:
             self._update_status()
         return fingerprints
+
+    def _handle_conflict(self, height: int) -> None:
+        if self._stops_on_conflict:
+            self._journal.flush()
+            raise RunError(
+                f"node {self._node_id} and a peer have committed conflicting logs, at or below "
+                f"height {height}: directories were restored from different times, or more than f "
+                "nodes are faulty. If the other nodes commit, replace this node's disk to adopt "
+                "their log; otherwise stop every node and run `gact cluster recover`"
+            )
 
     def _update_status(self) -> None:
         status = self._node.get_status()

@@ -120,6 +120,7 @@ async def _serve_node(
             inputs=inputs,
             publish_status=status.write_status,
             on_vote=connect_before_leading,
+            stops_on_conflict=launch.run_directory is None,  # an experiment's checker reports it
         )
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.stop)
