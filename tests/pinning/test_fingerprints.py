@@ -15,6 +15,10 @@ def root(tmp_path, monkeypatch):
     (tmp_path / "model/linked").symlink_to("../blob")
     (tmp_path / "model/current").symlink_to("lib")
     (tmp_path / "model" / os.fsdecode(b"\xff")).touch()
+    names = ("model/results/standing.json", "model/results/weights", "checkpoint/weights")
+    write_files(tmp_path, dict.fromkeys(names, "1"))
+    (tmp_path / "model/latest").symlink_to("../checkpoint")
+    (tmp_path / "checkpoint/cycle").symlink_to(".")
     os.mkfifo(tmp_path / "pipe")
     (tmp_path / "model/pipe").symlink_to("../pipe")
     return tmp_path / "model"
@@ -43,6 +47,8 @@ def replace_link(path):
         ("lib/a.py", os.unlink),
         ("lib/new.py", lambda path: path.touch()),
         ("current", replace_link),
+        ("results/weights", write_with_old_time),
+        ("latest/weights", write_with_old_time),
     ],
 )
 def test_change_is_found(root, name, change_file):
@@ -62,14 +68,21 @@ def test_restored_file_is_a_change_during_the_run_only(root):
     assert compute_digest(root) == digest
 
 
-def test_caches_results_hard_links_and_the_host_do_not_matter(root):
+def test_caches_hard_links_and_the_host_do_not_matter(root):
     snapshot = MetadataSnapshot(str(root))
     digest = snapshot.compute_digest()
     root.with_name("link").hardlink_to(root / "weights")
-    write_files(root, dict.fromkeys(("lib/__pycache__/a.pyc", "out/standing.json", ".git/x"), ""))
+    write_files(root, dict.fromkeys(("lib/__pycache__/a.pyc", ".git/x"), ""))
     assert snapshot.find_change(digest) is None
     other = shutil.copytree(root, root.with_name("b"), symlinks=True, copy_function=shutil.copyfile)
     assert compute_digest(other) == digest
+
+
+def test_incomplete_snapshot_omits_results_and_linked_directories(root):
+    snapshot = MetadataSnapshot(str(root), is_complete=False)
+    digest = snapshot.compute_digest()
+    write_files(root, {"results/weights": "2", "latest/weights": "2"})
+    assert snapshot.find_change(digest) is None
 
 
 @pytest.mark.parametrize(("resolution_ns", "is_cached"), [(0, True), (10**15, False)])

@@ -2,9 +2,10 @@ import stat
 
 import pytest
 
+from gact.errors import InputError
 from gact.pinning.copies import Copier
 from gact.pinning.program import Program
-from gact.pinning.sources import find_sources
+from gact.pinning.sources import find_sources, require_pinned_parameters
 from tests.advisors.builders import write_files
 
 SIBLINGS = ("env.sh", "plot.py", "tool.js", "analysis.R", "node_modules/a/index.js", "notes.txt")
@@ -49,11 +50,29 @@ def test_private_file_is_copied_only_if_listed_and_modes_are_kept(tmp_path, argv
     assert copy_program(tmp_path, argv, files=("keys.py",)) == copied | {"keys.py": 0o600}
 
 
-def test_private_script_gets_the_private_modules_that_it_names(tmp_path):
-    write_files(tmp_path, {"main.py": "import helper", "helper.py": "", "keys.py": ""})
-    for path in tmp_path.iterdir():
-        path.chmod(0o600)
-    assert copy_program(tmp_path, ("python3", "main.py")) == {"main.py": 0o600, "helper.py": 0o600}
+@pytest.mark.parametrize("files", [(), (".",), ("package",)])
+def test_private_script_or_listed_directory_copies_no_other_private_file(tmp_path, files, caplog):
+    private_names = ("main.py", "keys.py", ".env", "package/.env")
+    sources = dict.fromkeys(private_names, "import keys, package")
+    write_files(tmp_path, sources | {"package/__init__.py": ""})
+    for name in private_names:
+        (tmp_path / name).chmod(0o600)
+    copied = copy_program(tmp_path, ("python3", "-u", "main.py"), files=files)
+    assert copied.keys() == {"main.py", "package/__init__.py"}
+    assert "keys.py' is not copied" in caplog.text
+
+
+@pytest.mark.parametrize("name", ["token", "keys.py"])
+@pytest.mark.parametrize("arguments", ["main.py {}", "main.py --key={}", "-m main --key {}"])
+def test_private_file_in_an_argument_must_be_listed(tmp_path, arguments, name):
+    write_files(tmp_path, {"main.py": "", name: ""})
+    (tmp_path / name).chmod(0o600)
+    argv = ("python3", *arguments.format(tmp_path / name).split())
+    program = Program(table="lab", directory=str(tmp_path), argv=argv)
+    with pytest.raises(InputError, match=r"lab\.argv.*lab\.files"):
+        require_pinned_parameters(program, find_sources(program, None))
+    assert copy_program(tmp_path, argv, read_paths=(name,)).keys() == {"main.py"}
+    assert copy_program(tmp_path, argv, files=(name,)).keys() == {"main.py", name}
 
 
 def test_existing_copy_follows_a_corrected_mode(tmp_path):

@@ -75,13 +75,26 @@ def test_no_value_in_argv_reaches_the_page_or_the_tables(tmp_path):
         "runtime": "sim",
         "retry_count": 0,
         "set": {"duration_s": 5, "load.rate_per_s": 100, "advisor.kind": "command"},
-        "experiments": [{"sweep": {"advisor.argv": commands}}],
+        "experiments": [
+            {"sweep": {"advisor.argv": commands}},
+            {
+                "set": {"advisor.argv": commands[0]},
+                "cases": [{"advisor.argv.3": "private-7"}, {"advisor.argv[4]": "private-8"}],
+            },
+        ],
     }
     path, output = tmp_path / "campaign.toml", tmp_path / "output"
     path.write_text(tomli_w.dumps(campaign))
     gact.run_campaign(gact.load_campaign(path), output, 2)
     results = gact.load_results(output)
-    assert results["status"].to_list() == ["finished", "finished", "failed", "invalid"]
+    assert results["status"].to_list() == [
+        "finished",
+        "finished",
+        "failed",
+        "invalid",
+        "finished",
+        "finished",
+    ]
     assert results["advisor"][1].endswith("-u model.py --api-key=<redacted> (variant 2)")
     assert "exited with status 1" in results["error"][2]
 

@@ -24,6 +24,7 @@ from gact.experiment.identity import compute_input_digest
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.guard import GuardSpec
 from gact.spec.loading import build_experiment, override_experiment_table, read_table
+from gact.spec.redaction import is_argv_key
 from gact.spec.schema import Table, convert_table
 
 FULL_GUARD = "full"
@@ -247,7 +248,7 @@ def _build_id(index: int, experiment: PlannedExperiment) -> str:
             words += re.findall(r":(\w+)", text)  # the class names
         elif key == "guard.disabled_rules" and text != "[]":
             words.append(f"without {text}")
-        elif not text.startswith("["):
+        elif not (text.startswith("[") or is_argv_key(key)):
             words.append(prefix + text)
     slug = re.sub(r"[^a-z0-9]+", "-", "-".join(words).lower())[:_MAX_SLUG_LENGTH].strip("-")
     return f"{index:04}-{slug or 'experiment'}"

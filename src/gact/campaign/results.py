@@ -14,10 +14,10 @@ from gact.campaign.plan import PlannedExperiment
 from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS, Recovery, RunMetrics
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.redaction import REDACTED, redact_argv, redact_quotations
+from gact.spec.redaction import REDACTED, is_argv_key, redact_argv, redact_quotations
+from gact.spec.schema import KeyPath, parse_key
 from gact.verdict.results import DIMENSIONS, Harm, Verdict
 
-ARGV_PARAMETER = "advisor.argv"
 ARMS = ("advised", "control")
 _MESSAGE_COLUMNS = ("error", "warnings", "untested_reasons")
 _REDACTED_ERROR = "The error may quote advisor.argv, so only `gact status` prints it."
@@ -92,11 +92,14 @@ def list_statuses(verdict: Verdict) -> list[str]:
 
 
 def redact_parameters(experiment: PlannedExperiment) -> dict[str, str]:
-    """Return the case and sweep values, with a swept `advisor.argv` redacted."""
-    if ARGV_PARAMETER not in experiment.parameters:
-        return experiment.parameters
+    """Return the case and sweep values, with `advisor.argv` and its entries redacted."""
     argv = redact_argv(experiment.spec.advisor.argv) if experiment.spec else (REDACTED,)
-    return experiment.parameters | {ARGV_PARAMETER: msgspec.json.encode(argv).decode()}
+    texts: dict[KeyPath, str] = {(index,): item for index, item in enumerate(argv)}
+    texts[()] = msgspec.json.encode(argv).decode()
+    return {
+        key: texts.get(parse_key(key)[2:], REDACTED) if is_argv_key(key) else text
+        for key, text in experiment.parameters.items()
+    }
 
 
 def _build_rows(outcomes: Sequence[ExperimentOutcome]) -> list[dict[str, Any]]:
@@ -111,8 +114,9 @@ def _build_rows(outcomes: Sequence[ExperimentOutcome]) -> list[dict[str, Any]]:
     for _, argv, variants in commands:
         variants.setdefault(argv, len(variants) + 1)
     for row, argv, variants in commands:
-        for column in ("advisor", f"sweep.{ARGV_PARAMETER}"):
-            if column in row and len(variants) > 1:
+        for column in row if len(variants) > 1 else ():
+            group, _, key = column.partition(".")
+            if column == "advisor" or (group == "sweep" and is_argv_key(key)):
                 row[column] += f" (variant {variants[argv]})"
     return rows
 

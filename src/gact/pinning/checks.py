@@ -1,45 +1,48 @@
-"""Verifies, on the host that runs a copy, what the copy uses in place."""
+"""Verifies, on the host that runs a copy, its files and what it uses in place."""
+
+from pathlib import Path
 
 from gact.errors import InputError
-from gact.pinning.copies import CopyIndex
+from gact.pinning.copies import CopyIndex, fingerprint_copy, require_installations
 from gact.pinning.fingerprints import MetadataSnapshot
-from gact.pinning.packages import find_environment, list_package_versions
+from gact.pinning.packages import find_environment
 from gact.pinning.program import Program
 
 
 class InPlaceCheck:
     """Create it before a run, and call `require_unchanged` afterwards. Both raise InputError."""
 
-    def __init__(self, program: Program, index: CopyIndex) -> None:
+    def __init__(self, program: Program, root: Path, index: CopyIndex) -> None:
         self._table, self._index = program.table, index
         self.site_directories = find_environment(program).site_directories
-        self._require_versions()
+        require_installations(self._table, index, self.site_directories)
+        self._root = str(root)
         self._snapshots: list[tuple[MetadataSnapshot, str]] = []
-        read_paths = map(str, map(program.locate_path, program.read_paths))
+        self._add_snapshot(MetadataSnapshot(self._root), fingerprint_copy(root, index))
+        read_paths = list(map(str, map(program.locate_path, program.read_paths)))
         for path in dict.fromkeys((*read_paths, *index.fingerprints)):
-            snapshot = MetadataSnapshot(path)
-            digest = snapshot.compute_digest()
-            if index.fingerprints.get(path, digest) != digest:
-                raise self._build_error(f"the files in {path} are not those that were pinned")
-            self._snapshots.append((snapshot, digest))
+            is_complete = index.has_complete_fingerprints and path not in index.in_place_paths
+            self._add_snapshot(MetadataSnapshot(path, is_complete), index.fingerprints.get(path))
 
     def require_unchanged(self) -> None:
-        self._require_versions()
+        require_installations(self._table, self._index, self.site_directories)
         for snapshot, digest in self._snapshots:
             if path := snapshot.find_change(digest):
-                raise self._build_error(f"{path} changed during the run")
+                raise self._build_error(snapshot, f"{path} changed during the run")
 
-    def _require_versions(self) -> None:
-        versions = list_package_versions(self.site_directories)
-        for name, expected in self._index.package_versions.items():
-            if (version := versions.get(name, "")) != expected:
-                raise InputError(
-                    f"the package {name} has version {version!r}; expected "
-                    f"{expected!r}, as when the {self._table} was pinned. Install that version, "
-                    "or start again from the original experiment file"
-                )
+    def _add_snapshot(self, snapshot: MetadataSnapshot, expected_digest: str | None) -> None:
+        digest = snapshot.compute_digest()
+        if expected_digest not in (None, digest):
+            cause = f"the files in {snapshot.path} are not those that were pinned"
+            raise self._build_error(snapshot, cause)
+        self._snapshots.append((snapshot, digest))
 
-    def _build_error(self, cause: str) -> InputError:
+    def _build_error(self, snapshot: MetadataSnapshot, cause: str) -> InputError:
+        if snapshot.path == self._root:
+            return InputError(
+                f"{cause}. The copy of the {self._table} must not be edited; restore it, or start "
+                "again from the original experiment file"
+            )
         return InputError(
             f"{cause}. {self._table}.read_paths and installed search paths are read "
             "in place, and must be the same in every run and on every host; restore them, or "

@@ -9,7 +9,8 @@ import logging
 import os
 import shutil
 import stat
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
+from functools import cache
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -22,8 +23,9 @@ from msgspec.structs import replace
 from gact.durable_files import rename_durably
 from gact.errors import InputError, RunError
 from gact.evidence.documents import Document, read_document, write_document
-from gact.pinning.fingerprints import MetadataSnapshot, hash_file
-from gact.pinning.packages import find_environment, list_package_versions
+from gact.pinning.commands import hash_command
+from gact.pinning.fingerprints import MetadataSnapshot, fingerprint_files, hash_file
+from gact.pinning.packages import find_environment, hash_local_packages, list_package_versions
 from gact.pinning.program import Program
 from gact.pinning.sources import FILES_DIRECTORY, Sources
 
@@ -33,7 +35,7 @@ _logger = logging.getLogger(__name__)
 
 
 class CopyIndex(Document, kw_only=True):
-    format_version: int = 2
+    format_version: int = 3
     working_directory: str
     aliases: dict[str, str]
     file_digests: dict[str, str]
@@ -42,13 +44,18 @@ class CopyIndex(Document, kw_only=True):
     in_place_paths: tuple[str, ...] = ()
     fingerprints: dict[str, str] = field(default_factory=dict)  # of those and of `read_paths`
     package_versions: dict[str, str] = field(default_factory=dict)  # of the imported ones
+    package_digests: dict[str, str] = field(default_factory=dict)  # see `hash_local_packages`
+    command_digests: dict[str, str] = field(default_factory=dict)  # see `find_commands`
+    has_complete_fingerprints: bool = False  # of `read_paths`; from format 3 on
 
     def compute_digest(self) -> str:
-        """Empty parts are omitted, so a copy of format 1 keeps its digest."""
+        """Empty parts are omitted, so a copy of an earlier format keeps its digest."""
         search_paths = {key: names for key, names in (self.search_paths or {}).items() if names}
         parts = (search_paths, self.fingerprints, self.package_versions)
         content = (self.working_directory, self.aliases, self.file_digests)
-        encoded = msgspec.json.encode(content + parts * any(parts), order="deterministic")
+        digests = (self.package_digests, self.command_digests)
+        values = content + parts * any(parts) + digests * any(digests)
+        encoded = msgspec.json.encode(values, order="deterministic")
         return blake3(encoded).hexdigest()
 
 
@@ -64,16 +71,24 @@ class Copier:
 
     def __init__(self) -> None:
         self._file_digests: dict[Path, str] = {}
-        self._fingerprints: dict[str, str] = {}
+        self._fingerprints: dict[tuple[str, bool], str] = {}
+        self._hash_command = cache(hash_command)
         self._copied_paths: dict[Path, Path] = {}
         self._complete_roots: set[Path] = set()
 
-    def build_pin(self, program: Program, sources: Sources) -> Pin:
+    def build_pin(
+        self, program: Program, sources: Sources, has_complete_fingerprints: bool = True
+    ) -> Pin:
         for path in set(sources.paths_by_name.values()).difference(self._file_digests):
             self._file_digests[path] = hash_file(path)
         paths = [*map(str, map(program.locate_path, program.read_paths)), *sources.in_place_paths]
-        for name in set(paths).difference(self._fingerprints):
-            self._fingerprints[name] = MetadataSnapshot(name).compute_digest()
+        # Results may be written below a search path, such as ".".
+        keys = [
+            (path, has_complete_fingerprints and path not in sources.in_place_paths)
+            for path in paths
+        ]
+        for key in set(keys).difference(self._fingerprints):
+            self._fingerprints[key] = MetadataSnapshot(*key).compute_digest()
         directories = find_environment(program).site_directories if sources.distributions else []
         versions = list_package_versions(directories)
         index = CopyIndex(
@@ -85,19 +100,23 @@ class Copier:
             },
             search_paths=sources.search_paths,
             in_place_paths=sources.in_place_paths,
-            fingerprints={name: self._fingerprints[name] for name in paths},
+            fingerprints={key[0]: self._fingerprints[key] for key in keys},
             package_versions={
                 name: versions.get(name, "") for name in sorted(sources.distributions)
             },
+            package_digests=hash_local_packages(directories, sources.distributions),
+            command_digests={name: self._hash_command(name) for name in sources.commands},
+            has_complete_fingerprints=has_complete_fingerprints,
         )
         return Pin(index, sources)
 
     def open_copy(self, program: Program, root: Path, digest: str) -> Pin:
-        """Return a pin whose source is the copy at `root`, with the packages installed now.
+        """Return a pin whose source is the copy at `root`.
 
-        Raise InputError if its files, or those that it reads in place, have changed.
+        Raise InputError if its files, or those that it uses in place, have changed.
         """
         stored = read_index(root)
+        require_installations(program.table, stored, find_environment(program).site_directories)
         sources = Sources(
             paths_by_name=_list_files(root),
             working_directory=stored.working_directory,
@@ -106,8 +125,10 @@ class Copier:
             search_paths=stored.search_paths,
             in_place_paths=stored.in_place_paths,
             distributions=stored.package_versions,
+            commands=tuple(stored.command_digests),
         )
-        index = self.build_pin(program, sources).index
+        index = self.build_pin(program, sources, stored.has_complete_fingerprints).index
+        index = replace(index, package_digests=stored.package_digests)  # format 2 has none
         changed_paths = [
             path
             for path, item in index.fingerprints.items()
@@ -140,7 +161,7 @@ class Copier:
             for path in sorted(pin.sources.omitted_paths):
                 _logger.warning(
                     "warning: %r is not copied, because only its owner may read it; "
-                    "list it in `files` if it is needed",
+                    "if it is needed, list the file itself in `files`, or run `chmod g+r`",
                     str(path),
                 )
         for name in pin.sources.directories:
@@ -190,6 +211,37 @@ def read_index(root: Path) -> CopyIndex:
     return read_document(root / _INDEX_FILE, CopyIndex)
 
 
+def fingerprint_copy(root: Path, index: CopyIndex) -> str:
+    """Return the digest that a snapshot of the intact copy has."""
+    return fingerprint_files(index.file_digests | {_INDEX_FILE: hash_file(root / _INDEX_FILE)})
+
+
+def require_installations(table: str, index: CopyIndex, site_directories: Sequence[Path]) -> None:
+    """Raise InputError if a pinned package or command is not installed as it was."""
+    versions = list_package_versions(site_directories)
+    digests = hash_local_packages(site_directories, index.package_digests)
+    causes = [
+        f"the package {name} has version {versions.get(name, '')!r}; expected {expected!r}"
+        for name, expected in index.package_versions.items()
+        if versions.get(name, "") != expected
+    ]
+    causes += [
+        f"the package {name} was reinstalled with other files; expected the same"
+        for name, expected in index.package_digests.items()
+        if digests.get(name) != expected
+    ]
+    causes += [
+        f"the program {name} has changed or is missing; expected the same"
+        for name, expected in index.command_digests.items()
+        if hash_command(name) != expected
+    ]
+    for cause in causes:
+        raise InputError(
+            f"{cause}, as when the {table} was pinned. Install that version, or start again from "
+            f"the original experiment file, or remove {table}.digest to run a new version"
+        )
+
+
 class Difference(NamedTuple):
     description: str
     is_relevant: bool  # it is an edit of the program, and not of a file that lies beside it
@@ -214,6 +266,10 @@ def iterate_differences(root: Path, pin: Pin) -> Iterator[Difference]:
     for name, version in stored.package_versions.items():
         if current.package_versions.get(name) != version:
             yield Difference(f"the package {name} is no longer version {version}", True)
+    digests = current.package_digests | current.command_digests
+    for name, digest in (stored.package_digests | stored.command_digests).items():
+        if digests.get(name) != digest:
+            yield Difference(f"the installation of {name} has changed", True)
 
 
 def _map_relative_names(index: CopyIndex, names: Collection[str]) -> dict[str, str]:

@@ -7,7 +7,7 @@ of a cached digest.
 import os
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -38,14 +38,17 @@ class FileStatus(NamedTuple):
 class MetadataSnapshot:
     """The metadata of the files at or below `path`, at the time of construction."""
 
-    def __init__(self, path: str) -> None:
-        self.path = path
+    def __init__(self, path: str, is_complete: bool = True) -> None:
+        """Unless `is_complete`, results and the targets of links to directories are omitted."""
+        self.path, self._is_complete = path, is_complete
         self._time_ns = time.time_ns()
-        self._statuses = dict(sorted(_iterate_statuses(os.path.realpath(path), "")))
+        self._statuses = dict(sorted(_iterate_statuses("", [os.path.realpath(path)], is_complete)))
 
     def compute_digest(self) -> str:
         """The digest covers names and content only, so it is equal on every host."""
-        key = _hash_value((os.uname().nodename, self.path, list(self._statuses.items())))
+        key = _hash_value(
+            (os.uname().nodename, os.fsencode(self.path), list(self._statuses.items()))
+        )
         cache_path = get_cache_directory() / "fingerprints" / key
         with suppress(OSError, ValueError):
             if len(digest := cache_path.read_text()) == len(key):
@@ -56,7 +59,10 @@ class MetadataSnapshot:
         # A further write within the resolution could leave the metadata as it is.
         changed_ns = max((status.changed_ns for status in self._statuses.values()), default=0)
         is_settled = changed_ns + _TIMESTAMP_RESOLUTION_NS < self._time_ns
-        if is_settled and MetadataSnapshot(self.path)._statuses == self._statuses:
+        if (
+            is_settled
+            and MetadataSnapshot(self.path, self._is_complete)._statuses == self._statuses
+        ):
             with suppress(OSError):
                 cache_path.parent.mkdir(parents=True, exist_ok=True)
                 write_durably(cache_path, digest.encode())
@@ -64,7 +70,7 @@ class MetadataSnapshot:
 
     def find_change(self, digest: str) -> str | None:
         """Return a path that was written since this snapshot, even if it has been restored."""
-        current = MetadataSnapshot(self.path)
+        current = MetadataSnapshot(self.path, self._is_complete)
         for name in sorted(self._statuses.keys() | current._statuses.keys()):
             old, new = self._statuses.get(name), current._statuses.get(name)
             if not old or not new or (old.size, old.modified_ns) != (new.size, new.modified_ns):
@@ -87,26 +93,50 @@ def hash_file(path: str | Path) -> str:
     return hasher.hexdigest()
 
 
-def _iterate_statuses(root: str, name: str) -> Iterator[tuple[bytes, FileStatus]]:
-    """Names are bytes, because they need not be valid UTF-8."""
-    path = root + name
-    if not name and any(map(Path(root).is_relative_to, _KERNEL_DIRECTORIES)):
+def fingerprint_files(digests_by_name: dict[str, str]) -> str:
+    """Return the digest of a snapshot of a directory that has exactly these files."""
+    entries = sorted(
+        (os.fsencode(f"/{name}"), digest)
+        for name, digest in digests_by_name.items()
+        if set(name.split("/")).isdisjoint(IGNORED_NAMES)
+    )
+    return _hash_value(([name for name, _ in entries], [digest for _, digest in entries]))
+
+
+def _iterate_statuses(
+    name: str, roots: list[str], is_complete: bool
+) -> Iterator[tuple[bytes, FileStatus]]:
+    """`roots` are the real path of the snapshot, then the directories that links have led to.
+
+    Names are bytes, because they need not be valid UTF-8.
+    """
+    path = roots[0] + name
+    if not name and _is_inside(path, _KERNEL_DIRECTORIES):
         return
     with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
         status, link_target = os.lstat(path), ""
         if stat.S_ISLNK(status.st_mode):
+            target = os.path.realpath(path)
+            is_followed = is_complete and not _is_inside(target, (*roots, *_KERNEL_DIRECTORIES))
             if os.path.isfile(path):
                 status = os.stat(path)
+            elif is_followed and os.path.isdir(path):
+                status = os.stat(path)
+                roots.append(target)
             else:
                 link_target = ascii(os.readlink(path))
         if stat.S_ISDIR(status.st_mode):
             entry_names = set(os.listdir(path))
-            if not is_output_directory(path, entry_names):
-                for entry_name in entry_names.difference(IGNORED_NAMES):
-                    yield from _iterate_statuses(root, f"{name}/{entry_name}")
+            if is_complete or not is_output_directory(path, entry_names):
+                for entry_name in sorted(entry_names.difference(IGNORED_NAMES)):
+                    yield from _iterate_statuses(f"{name}/{entry_name}", roots, is_complete)
         elif link_target or stat.S_ISREG(status.st_mode):
             values = (status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
             yield os.fsencode(name), FileStatus(*values, link_target)
+
+
+def _is_inside(path: str, directories: Iterable[str]) -> bool:
+    return any(map(Path(path).is_relative_to, directories))
 
 
 def _hash_value(value: object) -> str:

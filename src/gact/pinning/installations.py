@@ -82,6 +82,25 @@ def list_default_programs() -> list[Path]:
     return [program for name in names for program in list_programs([name], Path())]
 
 
+def list_private_libraries(program: Path) -> list[Path]:
+    """Return the libraries beside a program that has a prefix of its own, such as `build/`."""
+    return [
+        entry
+        for path in _follow_links(program)
+        if path.parent.name in ("bin", "sbin")
+        and str(prefix := path.parents[1]) not in _SYSTEM_PREFIXES
+        and not is_environment(prefix)
+        for name in _LIBRARY_DIRECTORIES
+        for entry in sorted(prefix.glob(f"{name}/*"))
+        if not entry.name.startswith("python3")  # its packages are pinned by version
+    ]
+
+
+def read_script(path: Path) -> str:
+    """Return "" unless the file starts with a #! line."""
+    return read_text(path) if _read_shebang(path) else ""
+
+
 def list_site_directories(program: Path) -> list[Path]:
     """Return the directories of installed packages, if `program` is a Python interpreter."""
     if not program.name.startswith("python"):

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from gact.pinning.fingerprints import IGNORED_NAMES
-from gact.pinning.installations import SOURCE_SUFFIXES, is_environment
+from gact.pinning.installations import SOURCE_SUFFIXES, is_environment, read_script
 from gact.pinning.outputs import is_output_directory
 from gact.pinning.packages import OWN_PACKAGE, ImportRoot
 
@@ -20,7 +20,12 @@ _PYTHON_SUFFIXES = {".py", ".so", ".egg-info"}
 _JAVASCRIPT_SUFFIXES = {".js", ".mjs", ".cjs", ".ts", ".node", ".wasm"}
 _MODULE_SUFFIXES = SOURCE_SUFFIXES | _PYTHON_SUFFIXES | _JAVASCRIPT_SUFFIXES
 _JAVASCRIPT_NAMES = ("node_modules", "package.json")
-_IMPORT = re.compile(r"(?m)(?:^|;)\s*(?:from\s+(\w+)[\w.]*\s+import\b|import\s+([\w., ]+))")
+_IMPORT = re.compile(
+    r"""(?m)(?:^|[;:'"])[ \t]*(?:from\s+(\w+)[\w.]*\s+import\b|import\s+([\w., ]+))"""
+)
+_LOADED_MODULE = re.compile(
+    r"""(?:(?<![\w-])-[a-zA-Z]?m|import_module\(|__import__\()[\s'",]*(\w+)"""
+)
 
 
 class _Candidate(NamedTuple):
@@ -38,16 +43,17 @@ class TreeLister:
         self._output_directory = output_directory and output_directory.resolve()
 
     def list_tree(
-        self, path: Path, omitted: list[Path] | None = None, ancestors: tuple[Path, ...] = ()
+        self, path: Path, omitted: list[Path], ancestors: tuple[Path, ...] = ()
     ) -> Iterator[Path]:
-        """With `omitted`, private files and directories are appended to it instead."""
-        if omitted is not None and is_private(path):
-            omitted.append(path)
-        elif path.is_file():
+        """The private files and directories below `path` are appended to `omitted` instead."""
+        if path.is_file():
             yield path
         elif (real_path := path.resolve()) not in ancestors:
             for entry in self.list_entries(path):
-                yield from self.list_tree(entry, omitted, (*ancestors, real_path))
+                if is_private(entry):
+                    omitted.append(entry)
+                else:
+                    yield from self.list_tree(entry, omitted, (*ancestors, real_path))
 
     def list_entries(self, directory: Path) -> Iterator[Path]:
         is_output = self._is_output(directory.resolve())
@@ -83,19 +89,17 @@ class ModuleSelector:
         self.referenced_paths: set[Path] = set()
         self.imported_names: set[str] = set()  # in the import statements of referenced modules
         self.omitted_paths: list[Path] = []  # private
+        self.shell_scripts: list[str] = []  # the text of the referenced ones
         self._lister = lister
         self._root_entries: dict[ImportRoot, list[Path]] = {}
         self._candidates: list[_Candidate] = []
         self._visited: set[tuple[Path, ImportRoot | None]] = set()
         self._words: set[str] = set()
         self._suffixes: set[str] = set()  # of the files that the selected ones can import
-        # Under a umask of 077 every file is private, so the mode says nothing about one of them.
-        self._has_private_entry_point = False
 
     def add_script(self, script: Path) -> None:
         """Interpreters import from the directory of the script's resolved path."""
         self._add_directory(script.parent, script.resolve().parent, None)
-        self._has_private_entry_point |= is_private(script)
         self._suffixes |= _list_importable_suffixes(script.suffix)
         self.add_file(script, script)
 
@@ -104,9 +108,6 @@ class ModuleSelector:
         self._add_directory(directory, directory, None)
         self._suffixes |= _list_importable_suffixes("")
         self.add_text(text)
-        words = _list_words(text)
-        named = [item for item in self._candidates if item.suffix and item.path.stem in words]
-        self._has_private_entry_point |= any(is_private(item.source) for item in named)
 
     def add_root(self, root: ImportRoot) -> None:
         self._root_entries.setdefault(root, [])
@@ -117,22 +118,28 @@ class ModuleSelector:
         if is_referenced:
             for package, modules in _IMPORT.findall(text):
                 self.imported_names.update(re.findall(r"(?:^|,)\s*(\w+)", package or modules))
+            self.imported_names.update(_LOADED_MODULE.findall(text))
 
     def add_file(self, path: Path, source: Path, is_referenced: bool = True) -> None:
         self.sources[path] = source
         if is_referenced:
             self.referenced_paths.add(path)
+        text = ""
         if source.suffix in SOURCE_SUFFIXES and "node_modules" not in source.parts:
-            self.add_text(source.read_text(errors="replace"), is_referenced)
+            text = source.read_text("utf-8-sig", errors="replace")
         elif not source.suffix and os.access(source, os.X_OK):
-            with source.open("rb") as file:
-                if file.read(2) == b"#!":
-                    self.add_text(file.read().decode(errors="replace"), is_referenced)
+            text = read_script(source)
+        self.add_text(text, is_referenced)
+        if is_referenced and (source.suffix == ".sh" or re.match(r"#!.*sh\b", text)):
+            self.shell_scripts.append(text)
 
     def select_modules(self) -> None:
         """Call it once, after all additions."""
+        listed_count = len(self.omitted_paths)
         self._select_candidates(is_referenced=True)
-        self.omitted_paths = [path for path in self.omitted_paths if self._is_named(path)]
+        self.omitted_paths[listed_count:] = filter(
+            self._is_named, self.omitted_paths[listed_count:]
+        )
         omitted_count = len(self.omitted_paths)
         self._select_candidates(is_referenced=False)
         del self.omitted_paths[omitted_count:]
@@ -155,9 +162,8 @@ class ModuleSelector:
 
     def _add_candidate(self, candidate: _Candidate, is_referenced: bool) -> None:
         path, source, suffix, root = candidate
-        omitted = None if is_referenced and self._has_private_entry_point else self.omitted_paths
-        if omitted is not None and is_private(source):
-            omitted.append(source)
+        if is_private(source):
+            self.omitted_paths.append(source)
             return
         if not os.access(source, os.R_OK):
             return
@@ -168,7 +174,7 @@ class ModuleSelector:
             return
         if suffix not in self._suffixes:  # a program in another language
             self._suffixes |= _list_importable_suffixes(suffix)
-        for item in self._lister.list_tree(source, omitted):
+        for item in self._lister.list_tree(source, self.omitted_paths):
             self.add_file(path / item.relative_to(source), item, is_referenced)
 
     def _add_directory(self, path: Path, source: Path, root: ImportRoot | None) -> None:

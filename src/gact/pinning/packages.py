@@ -3,10 +3,11 @@
 import os
 import re
 import sys
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from glob import glob
 from pathlib import Path
 
+from blake3 import blake3
 from msgspec import Struct, field
 
 from gact.pinning.installations import (
@@ -23,6 +24,9 @@ SEARCH_PATH_VARIABLES = (PYTHON_PATH, "NODE_PATH", "LD_LIBRARY_PATH")
 OWN_PACKAGE = "gact"  # the code digest covers it
 # An entry in the table of an import hook: a module's name, then one or more absolute paths.
 _HOOK_ENTRY = re.compile(r"""(?:['"]([\w.]+)['"][:,] ?)?['"](/[^'"\n]+)['"]""")
+_REQUIREMENT = re.compile(r"(?m)^Requires-Dist: *(?!.*\bextra *==)([\w.-]+)")
+# An entry of RECORD with a hash, other than the metadata and scripts that installers write.
+_PACKAGE_FILE = re.compile(r"(?m)^(?!\.\./|[^/\n]*\.dist-info/).*,\w+=[\w-]+")
 
 
 class ImportRoot(Struct, frozen=True):
@@ -96,17 +100,35 @@ def list_unpinned_modules(
 
 def list_package_versions(directories: Sequence[Path]) -> dict[str, str]:
     """Return the version of each installed distribution. Earlier directories take precedence."""
-    return dict(sorted(dict(map(_parse_name, _list_metadata(reversed(directories)))).items()))
+    return dict(sorted(map(_parse_name, _map_metadata(directories).values())))
 
 
 def find_distributions(directories: Sequence[Path], module_names: Collection[str]) -> set[str]:
-    """Return the names of the distributions that provide any of these top-level modules."""
-    names = set()
-    for path in _list_metadata(directories if module_names else ()):
+    """Return the distributions that provide these top-level modules, and those they require."""
+    paths = _map_metadata(directories if module_names else ())
+    paths.pop(OWN_PACKAGE, None)
+    names = []
+    for name, path in paths.items():
         listing = read_text(path / "top_level.txt") or read_text(path / "RECORD")
-        if any(name in module_names for name in set(re.findall(r"(?m)^\w+", listing))):
-            names.add(_parse_name(path)[0])
-    return names - {OWN_PACKAGE}
+        if any(item in module_names for item in set(re.findall(r"(?m)^\w+", listing))):
+            names.append(name)
+    for name in names:  # grows by the requirements
+        requirements = _REQUIREMENT.findall(read_text(paths[name] / "METADATA"))
+        new_names = (set(map(_normalize_name, requirements)) & paths.keys()).difference(names)
+        names += (item for item in new_names if not _is_editable(paths[item]))  # those are copied
+    return set(names)
+
+
+def hash_local_packages(directories: Sequence[Path], names: Collection[str]) -> dict[str, str]:
+    """Digest those that were installed from a directory or a URL, whose version proves nothing."""
+    return {
+        name: blake3("\n".join(sorted(entries)).encode()).hexdigest()
+        for name, path in _map_metadata(directories if names else ()).items()
+        if name in names
+        and os.path.exists(path / "direct_url.json")
+        and not _is_editable(path)
+        and (entries := _PACKAGE_FILE.findall(read_text(path / "RECORD")))
+    }
 
 
 def _find_site_directories(program: Program) -> list[Path]:
@@ -134,10 +156,19 @@ def _add_hook_entry(environment: PythonEnvironment, name: str, text: str) -> Non
         environment.hook_paths.append(path)
 
 
-def _list_metadata(directories: Iterable[Path]) -> list[Path]:
-    return [path for item in directories for path in sorted(item.glob("*-*.*-info"))]
+def _is_editable(metadata_path: Path) -> bool:
+    return bool(re.search(r'"editable": *true', read_text(metadata_path / "direct_url.json")))
+
+
+def _map_metadata(directories: Sequence[Path]) -> dict[str, Path]:
+    paths = [path for item in reversed(directories) for path in sorted(item.glob("*-*.*-info"))]
+    return {_parse_name(path)[0]: path for path in paths}
 
 
 def _parse_name(metadata_path: Path) -> tuple[str, str]:
     name, version = metadata_path.stem.split("-")[:2]
-    return re.sub(r"[_.]+", "-", name).lower(), version
+    return _normalize_name(name), version
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[_.]+", "-", name).lower()

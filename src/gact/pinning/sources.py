@@ -8,8 +8,15 @@ from pathlib import Path
 from msgspec import Struct, field
 
 from gact.errors import InputError
-from gact.pinning.installations import SOURCE_SUFFIXES, is_installed_program, list_installed_paths
-from gact.pinning.modules import ModuleSelector, TreeLister
+from gact.pinning.commands import find_commands
+from gact.pinning.installations import (
+    SOURCE_SUFFIXES,
+    is_installed_program,
+    list_installed_paths,
+    list_private_libraries,
+    read_script,
+)
+from gact.pinning.modules import ModuleSelector, TreeLister, is_private
 from gact.pinning.outputs import is_output_directory
 from gact.pinning.packages import (
     PYTHON_PATH,
@@ -35,6 +42,7 @@ class Sources(Struct, frozen=True, kw_only=True):
     search_paths: dict[str, tuple[str, ...]] | None = None
     in_place_paths: tuple[str, ...] = ()  # other than `read_paths`
     distributions: Collection[str] = ()  # the installed ones that it imports
+    commands: tuple[str, ...] = ()  # the installed executables that it starts
     unreferenced_names: Collection[str] = ()
     omitted_paths: tuple[Path, ...] = ()  # private files whose names it contains
 
@@ -46,6 +54,11 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
     listed_names = _add_listed_files(program, lister, selector)
     for _, text in program.parameters:
         selector.add_text(text)
+        if match := re.fullmatch(r"(\w+)[\w.:]*", text):  # it may be loaded by this name
+            selector.imported_names.add(match[1])
+    commands = find_commands(program, selector.shell_scripts, selector.sources)
+    for path in commands.values():
+        selector.add_text(read_script(path))
     environment = find_environment(program)
     entries = {name: _parse_search_path(program, name) for name in program.variables}
     python_paths = list(map(program.locate_path, entries.pop(PYTHON_PATH, ())))
@@ -71,6 +84,9 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
     )
     in_place_paths = [name for names in search_paths.values() for name in names if name[0] == "/"]
     in_place_paths += map(str, environment.hook_paths if selector.can_import_python() else ())
+    in_place_paths += (
+        str(library) for path in commands.values() for library in list_private_libraries(path)
+    )
     installed_names = selector.imported_names - {path.stem for path in root_entries}
     aliased_texts = _list_aliased_texts(program, listed_names, root_entries, selector.sources)
     return Sources(
@@ -85,6 +101,7 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
         search_paths=search_paths,
         in_place_paths=tuple(in_place_paths),
         distributions=find_distributions(environment.site_directories, installed_names),
+        commands=tuple(commands),
         unreferenced_names=set(
             map(layout.get_name, selector.sources.keys() - selector.referenced_paths)
         ),
@@ -183,7 +200,7 @@ def _add_listed_files(program: Program, lister: TreeLister, selector: ModuleSele
         if not (path.is_file() or (key == "files" and path.is_dir())):
             raise InputError(f"{assignment}: expected a file at {path}")
         if key == "files":
-            for item in lister.list_tree(path):
+            for item in lister.list_tree(path, selector.omitted_paths):
                 selector.add_file(item, item)
         else:
             selector.add_script(path)
@@ -202,6 +219,8 @@ def _add_arguments(program: Program, lister: TreeLister, selector: ModuleSelecto
     for name in arguments:
         path = program.locate_path(name)
         if os.path.isfile(path) and not lister.is_inside_output(path):
+            if is_private(path) and not (_is_entry_point(argv, name) or path in selector.sources):
+                continue  # `require_pinned_parameters` refuses it, unless it is in `read_paths`
             names.append(name)
             if path.suffix in SOURCE_SUFFIXES or name == argv[0]:
                 selector.add_script(path)
@@ -214,6 +233,18 @@ def _add_arguments(program: Program, lister: TreeLister, selector: ModuleSelecto
     else:
         selector.add_command(directory, text)
     return names
+
+
+def _is_entry_point(argv: tuple[str, ...], name: str) -> bool:
+    """Whether `name` is the program, or the script of an interpreter, and not an option's value."""
+    if name == argv[0]:
+        return True
+    for argument in argv:
+        if argument.startswith("--") or argument in ("-m", "-c"):
+            return False
+        if Path(argument).suffix in SOURCE_SUFFIXES:
+            return argument == name
+    return False
 
 
 class _Layout:

@@ -4,10 +4,17 @@ import re
 from collections.abc import Sequence
 from itertools import pairwise
 
+from gact.spec.schema import parse_key
+
 REDACTED = "<redacted>"
 _FLAG = re.compile(r"(-[A-Za-z]|--|--[a-z]+(?:[-_][a-z]+)*)(=.*)?", re.DOTALL)
 _SCRIPT = re.compile(r"[\w ./-]+\.(?:py|[mc]?js|ts|sh|rb|pl|R|jl|lua|jar)")
 _MIN_QUOTED_LENGTH = 6  # a shorter value occurs in a message by chance
+
+
+def is_argv_key(key: str) -> bool:
+    """Whether the dotted `key` is `advisor.argv` or one of its entries."""
+    return parse_key(key)[:2] == ("advisor", "argv")
 
 
 def redact_argv(argv: Sequence[str]) -> tuple[str, ...]:

@@ -18,6 +18,9 @@ StructT = TypeVar("StructT", bound=msgspec.Struct)
 
 _ERROR = re.compile(r"(.*?)(?: - at `\$\.?([^`]*)`)?", re.DOTALL)
 _UNKNOWN_FIELD = re.compile(r"Object contains unknown field `(.*)`", re.DOTALL)
+_KEY_PART = re.compile(
+    r"""(?:\s*"((?:[^"\\]|\\.)*)"\s*|\s*'([^']*)'\s*|([^.]*?))((?:\[[0-9]{1,9}\]){0,32})(?=\.|\Z)"""
+)
 _MAX_VALUE_LENGTH = 200
 
 
@@ -58,9 +61,29 @@ def validate_table(value: object, stored: object = None, path: KeyPath = ()) -> 
 
 
 def parse_key(key: str) -> KeyPath:
-    """Split a key such as `faults[0].nodes` or `faults.0.nodes`."""
-    parts = re.sub(r"\[([0-9]+)\]", r".\1", key).split(".")
-    return tuple(int(part) if re.fullmatch("[0-9]{1,9}", part) else part.strip() for part in parts)
+    """Split a key such as `faults[0].nodes`, `faults.0.nodes` or `options."0.5"`."""
+    parts: list[str | int] = []
+    position = 0
+    while position <= len(key) and (match := _KEY_PART.match(key, position)):
+        basic, literal, bare, indexes = match.groups()
+        if bare is not None:
+            bare = bare.strip()
+            parts.append(int(bare) if re.fullmatch("0|[1-9][0-9]{0,8}", bare) else bare)
+        else:
+            parts.append(literal if basic is None else re.sub(r"\\(.)", r"\1", basic))
+        parts += map(int, re.findall("[0-9]+", indexes))
+        position = match.end() + 1
+    return tuple(parts)
+
+
+def join_key(path: KeyPath) -> str:
+    """Return the canonical dotted key, which `parse_key` splits into `path`."""
+    return ".".join(
+        str(part)
+        if isinstance(part, int) or not re.search(r"""[.\[]|^["'\s]|\s$""", part)
+        else '"' + re.sub(r'["\\]', r"\\\g<0>", part) + '"'
+        for part in path
+    )
 
 
 def format_key(path: KeyPath) -> str:

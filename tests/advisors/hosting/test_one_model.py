@@ -225,8 +225,9 @@ def test_versions_are_recorded_and_those_of_imported_packages_are_pinned(tmp_pat
     os.rename(*(site_directory / f"My_Library-{version}.dist-info" for version in (1.0, 1.1)))
     with pytest.raises(InputError, match=r"my-library has version '1\.1'; expected '1\.0'"):
         start_group(tmp_path, spec)
-    # Another output directory is another experiment, whose digest shows the new version.
-    repeated = AdvisorCopier().copy_files(spec.advisor, tmp_path / "other")
+    with pytest.raises(InputError, match=r"my-library has version .* remove advisor\.digest"):
+        AdvisorCopier().copy_files(spec.advisor, tmp_path / "other")
+    repeated = AdvisorCopier().copy_files(replace(spec.advisor, digest=None), tmp_path / "other")
     assert repeated.digest != spec.advisor.digest
     assert read_timeout_ms(tmp_path, replace(spec, advisor=repeated)) == 1000
 
@@ -272,3 +273,93 @@ def test_interrupted_run_resumes_from_its_copy(tmp_path):
     (tmp_path / "plot.py").touch()
     assert gact.run_experiment(spec, output, "sim").trace_digest == first.trace_digest
     assert len(list(output.glob("advisors/*"))) == 1
+
+
+def test_unconfined_advisor_writes_only_its_own_run(tmp_path):
+    write_files(tmp_path, {"advisor/weights": "1000"})
+    expression = "[open('weights').read(), open('weights', 'w').write('2000')][0]"
+    spec = pin_advisor(tmp_path, expression, files=["weights"], sandbox=False)
+    assert [read_timeout_ms(tmp_path, spec) for _ in range(2)] == [1000, 1000]
+    assert not list((tmp_path / "run").rglob("weights"))
+
+
+def test_edited_copy_is_refused_during_a_run_and_before_the_next(tmp_path):
+    spec = pin_advisor(tmp_path, 1000)
+    group = start_group(tmp_path, spec)
+    Path(spec.advisor.directory, "model.py").write_text(MODEL % 20000)
+    with pytest.raises(InputError, match=r"model\.py changed during the run"):
+        group.run_and_close(1)
+    with pytest.raises(InputError, match="must not be edited"):
+        start_group(tmp_path, spec)
+
+
+@pytest.mark.parametrize("sandbox", [True, False])
+def test_separator_in_the_output_directory(tmp_path, monkeypatch, sandbox):
+    write_files(tmp_path, {"project/library.py": "VALUE = 1000", "advisor/model.py": ""})
+    keys = install_project(tmp_path, monkeypatch, "pth") | {"sandbox": sandbox}
+    spec = pin_advisor(tmp_path, "__import__('library').VALUE", **keys)
+    spec = replace(spec, advisor=AdvisorCopier().copy_files(spec.advisor, tmp_path / "02:00"))
+    write_files(tmp_path, {"project/library.py": "VALUE = 2000"})
+    assert read_timeout_ms(tmp_path / "02:00", spec) == 1000
+
+
+@pytest.mark.parametrize("changed_name", ["bin/lab-advisor", "lib/model.so"])
+@pytest.mark.parametrize(
+    "argv",
+    [["lab-advisor"], ["../build/bin/lab-advisor"], ["env", "lab-advisor"], ["sh", "start.sh"]],
+)
+def test_installed_program_is_pinned(tmp_path, monkeypatch, argv, changed_name):
+    files = {"bin/lab-advisor": "#!/bin/sh\necho 1", "lib/model.so": "1"}
+    write_files(tmp_path / "build", files)
+    write_files(tmp_path, {"advisor/start.sh": "cd . && exec lab-advisor"})
+    (tmp_path / "build/bin/lab-advisor").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path / "build/bin"), prepend=os.pathsep)
+    spec = pin_advisor(tmp_path, 1000, kind="command", argv=argv)
+    assert AdvisorCopier().compute_digest(spec.advisor) == spec.advisor.digest
+    (tmp_path / "build" / changed_name).write_text(files[changed_name] + "2")
+    with pytest.raises(InputError, match=r"changed.*advisor\.digest"):
+        AdvisorCopier().compute_digest(spec.advisor)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "source"),
+    [
+        (["-m", "library.main"], ""),
+        (["-umlibrary"], ""),
+        (["-c", "import library"], ""),
+        (["start.py"], "\ufeffimport library"),
+        (["start.py"], "try: import library\nfinally: pass"),
+        (["start.py"], "importlib.import_module('library.main')"),
+    ],
+)
+def test_loaded_package_and_its_requirements_are_pinned(tmp_path, arguments, source):
+    files = {
+        "library-1.0.dist-info/RECORD": "library/main.py,,",
+        "library-1.0.dist-info/METADATA": "Requires-Dist: Lab_Core>1\nRequires-Dist: a;extra=='a'",
+        "lab_core-2.0.dist-info/RECORD": "core.py,sha256=first,1",
+        "lab_core-2.0.dist-info/direct_url.json": "{}",
+        "a-1.0.dist-info/RECORD": "",
+    }
+    keys, site_directory = create_environment(tmp_path, files)
+    write_files(tmp_path, {"advisor/start.py": source})
+    spec = pin_advisor(tmp_path, 1000, kind="command", argv=[keys["python"], *arguments])
+    versions = read_index(get_copy_root(spec.advisor)).package_versions
+    assert versions == {"lab-core": "2.0", "library": "1.0"}
+    write_files(site_directory, {"lab_core-2.0.dist-info/RECORD": "core.py,sha256=second,1"})
+    with pytest.raises(InputError, match="lab-core was reinstalled"):
+        AdvisorCopier().compute_digest(spec.advisor)
+
+
+def test_each_swept_module_is_copied(tmp_path):
+    write_files(tmp_path, dict.fromkeys(("model.py", "small/policy.py", "large/policy.py"), ""))
+    copier = AdvisorCopier()
+    for name in ("small", "large"):
+        spec = create_spec(tmp_path, **PYTHON, options={"module": f"{name}.policy"})
+        copy = copier.copy_files(spec.advisor, tmp_path / "output")
+        assert Path(copy.directory, name, "policy.py").exists()
+
+
+def test_options_may_exceed_an_environment_variable(tmp_path):
+    options = {"weights": [0.123456789] * 20_000}
+    spec = pin_advisor(tmp_path, "len(self.options['weights'])", options=options)
+    assert read_timeout_ms(tmp_path, spec) == 20_000

@@ -299,6 +299,14 @@ with multiprocessing.get_context("forkserver").Pool(2) as pool:
     assert run_one_call(tmp_path, read_paths=["data: a, b"], **keys) == ["5.0"]
 
 
+def test_advisor_with_a_network_has_unix_sockets_of_its_own(tmp_path):
+    require_mechanisms("namespaces", "landlock")
+    if facilities.landlock_abi_version() < 6:
+        pytest.skip("Landlock cannot scope abstract sockets")
+    source = "import multiprocessing; input(); print(multiprocessing.Manager().list([1]), '\\n')"
+    assert run_one_call(tmp_path, allow_network=True, **create_command(source)) == ["[1] "]
+
+
 def test_scratch_directory_that_cannot_be_listed_counts_as_full(tmp_path, monkeypatch):
     policy = SimpleNamespace(scratch_directory=str(tmp_path), max_scratch_bytes=1 << 20)
     assert not supervisor._is_scratch_full(policy)

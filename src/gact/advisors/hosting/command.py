@@ -1,9 +1,10 @@
 """Builds the command line, the environment and the sandbox policy of an external advisor."""
 
 import os
-from collections.abc import Iterable
+import re
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
-from tempfile import mkdtemp
 from typing import Any
 
 import msgspec
@@ -24,6 +25,9 @@ from gact.spec.advisor import AdvisorSpec
 
 _WORKER_PATH = Path(__file__).resolve().with_name("python_worker.py")
 _STARTUP_DIRECTORY = _WORKER_PATH.with_name("startup")
+_CONTEXT_VARIABLE = "GACT_ADVISOR_CONTEXT"
+_MAX_VARIABLE_BYTES = (128 << 10) - len(_CONTEXT_VARIABLE) - 1  # Linux's MAX_ARG_STRLEN
+_SEPARATOR = re.compile("[:;]")  # LD_LIBRARY_PATH has both
 _NETWORK_FILES = ("/etc/hosts", "/etc/resolv.conf", "/etc/nsswitch.conf", "/etc/services")
 _SANDBOX_ENVIRONMENT = {
     "USER": "advisor",
@@ -39,7 +43,7 @@ def build_command(
     index: CopyIndex,
     context: AdvisorContext,
     run_directory: Path,
-    temporary_directory: str,
+    create_directory: Callable[[], Path],
     mechanisms: tuple[SandboxMechanism, ...],
 ) -> Command:
     """Raise InputError if the sandbox could not hide `run_directory`."""
@@ -53,16 +57,24 @@ def build_command(
     options = _translate_value(context.options, aliases)
     scratch_directory = SCRATCH_DIRECTORY
     if "namespaces" not in mechanisms:
-        scratch_directory = mkdtemp(prefix="scratch-", dir=temporary_directory)
+        scratch_directory = str(create_directory())
     environment = _select_environment(spec, scratch_directory) | {
-        "GACT_ADVISOR_CONTEXT": msgspec.json.encode(replace(context, options=options)).decode(),
         SEED_VARIABLE: str(context.seed),
         COUNTER_VARIABLE: f"{scratch_directory}/.interpreters",
         "PYTHONHASHSEED": "0",
         "PYTHONDONTWRITEBYTECODE": "1",
     }
     unpinned_paths = list_unpinned_modules(program, environment, index.search_paths is not None)
-    environment |= _build_search_paths(copy_root, index, environment)
+    temporary_paths: list[Path] = []
+    link_entry = partial(_link_search_entry, create_directory, temporary_paths)
+    environment |= _build_search_paths(copy_root, index, environment, link_entry)
+    encoded_context = msgspec.json.encode(replace(context, options=options))
+    if len(encoded_context) < _MAX_VARIABLE_BYTES:
+        environment[_CONTEXT_VARIABLE] = encoded_context.decode()
+    else:
+        temporary_paths.append(create_directory() / "context.json")
+        temporary_paths[-1].write_bytes(encoded_context)
+        environment[f"{_CONTEXT_VARIABLE}_FILE"] = str(temporary_paths[-1])
     entries = (str(_STARTUP_DIRECTORY), environment.get(PYTHON_PATH))
     environment[PYTHON_PATH] = os.pathsep.join(filter(None, entries))
     policy = None
@@ -71,7 +83,7 @@ def build_command(
         paths += map(Path, filter(os.path.exists, index.in_place_paths))
         policy = _build_policy(
             spec,
-            [*paths, copy_root, _WORKER_PATH.parents[2]],
+            [*paths, *temporary_paths, copy_root, _WORKER_PATH.parents[2]],
             aliases,
             mechanisms,
             scratch_directory,
@@ -88,6 +100,16 @@ def build_command(
         max_log_bytes=spec.max_log_bytes,
         policy=policy,
     )
+
+
+def require_separate_output(spec: AdvisorSpec, run_directory: Path) -> None:
+    """Everything below `read_paths` is fingerprinted, so a run may not write there."""
+    for name in spec.read_paths:
+        if run_directory.resolve().is_relative_to(Path(name).resolve()):
+            raise InputError(
+                f"advisor.read_paths = {name!r} contains {run_directory}; "
+                "expected an output directory outside it, or narrower advisor.read_paths"
+            )
 
 
 def _translate_value(value: Any, aliases: dict[str, str]) -> Any:
@@ -108,17 +130,35 @@ def _translate_argument(argument: str, aliases: dict[str, str]) -> str:
 
 
 def _build_search_paths(
-    copy_root: Path, index: CopyIndex, environment: dict[str, str]
+    copy_root: Path,
+    index: CopyIndex,
+    environment: dict[str, str],
+    link_entry: Callable[[Path], str],
 ) -> dict[str, str]:
     """The pinned values replace this host's, except for the entry that provides gact itself."""
     variables = {}
     for variable, names in (index.search_paths or {}).items():
-        entries = [str(copy_root / name) for name in names]
+        entries = [link_entry(copy_root / name) for name in names]
         if variable == PYTHON_PATH:
             entries += filter(has_own_package, environment.get(variable, "").split(os.pathsep))
         if entries or variable in environment:
             variables[variable] = os.pathsep.join(entries)
     return variables
+
+
+def _link_search_entry(
+    create_directory: Callable[[], Path], linked_paths: list[Path], path: Path
+) -> str:
+    """A search path cannot quote its separator, so such an entry leads through a new link."""
+    target = next((item for item in (path, *path.parents) if _SEPARATOR.search(item.name)), None)
+    if target is None:
+        return str(path)
+    if _SEPARATOR.search(str(directory := create_directory())):
+        raise InputError(f"TMPDIR: {directory} has ':' or ';'; expected a path without them")
+    (directory / "link").symlink_to(target)
+    entry = directory / "link" / path.relative_to(target)
+    linked_paths += filter(os.path.exists, [entry])
+    return str(entry)
 
 
 def _select_environment(spec: AdvisorSpec, scratch_directory: str) -> dict[str, str]:

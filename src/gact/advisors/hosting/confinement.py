@@ -32,6 +32,8 @@ _DEVICE_LINKS = {
 }
 _MAX_THREAD_COUNT = 4096
 _CAPABILITY_VERSION = 0x20080522
+_LANDLOCK_CREATE_RULESET, _LANDLOCK_RESTRICT_SELF = 444, 446  # on every architecture
+_LANDLOCK_SCOPE_ABSTRACT_UNIX_SOCKET = 1
 _LOCKED_OPTIONS = {os.ST_NODEV: ",nodev", os.ST_NOEXEC: ",noexec"}
 
 
@@ -45,7 +47,9 @@ def confine_supervisor(policy: SandboxPolicy, argv: list[str]) -> list[str]:
     os.chdir("/")
     if "landlock" in policy.mechanisms:
         _restrict_files(["/"], policy.scratch_directory)
-    filter_system_calls(policy, are_host_sockets_hidden=not exposed_paths)
+    # Abstract sockets belong to the network namespace, which `allow_network` shares with the host.
+    is_hidden = not exposed_paths and (not policy.allow_network or _scope_abstract_sockets(policy))
+    filter_system_calls(policy, are_host_sockets_hidden=is_hidden)
     return [*_DROP_CAPABILITIES_ARGV, *argv]
 
 
@@ -157,6 +161,23 @@ def _restrict_files(readable_paths: Iterable[str], scratch_directory: str) -> No
     ruleset.allow(*_DEVICES, rules=FSAccess.all_file())
     ruleset.allow(scratch_directory)
     ruleset.apply()
+
+
+def _scope_abstract_sockets(policy: SandboxPolicy) -> bool:
+    """Return whether Landlock hides those of other processes, as it can from Linux 6.12."""
+    if "landlock" not in policy.mechanisms:
+        return False
+    call = ctypes.CDLL(None).syscall  # the library has no scopes
+    attributes = (ctypes.c_uint64 * 3)(0, 0, _LANDLOCK_SCOPE_ABSTRACT_UNIX_SOCKET)
+    descriptor = call(
+        _LANDLOCK_CREATE_RULESET, attributes, ctypes.c_size_t(ctypes.sizeof(attributes)), 0
+    )
+    if descriptor < 0:
+        return False
+    try:
+        return not call(_LANDLOCK_RESTRICT_SELF, descriptor, 0)
+    finally:
+        os.close(descriptor)
 
 
 def _drop_capabilities() -> None:

@@ -2,9 +2,10 @@
 
 import logging
 import os
+import shutil
 import sys
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -33,7 +34,6 @@ from gact.pinning.sources import (
     FILES_DIRECTORY,
     Sources,
     find_sources,
-    list_path_parameters,
     require_pinned_parameters,
 )
 from gact.spec.advisor import AdvisorSpec
@@ -157,6 +157,16 @@ def relocate_copy(spec: AdvisorSpec, root: Path) -> AdvisorSpec:
     return replace(spec, directory=str(root.resolve() / read_index(root).working_directory))
 
 
+@contextmanager
+def create_working_copy(spec: AdvisorSpec, root: Path, destination: Path) -> Iterator[AdvisorSpec]:
+    """Yield the specification that runs a duplicate of the copy, which it may then write."""
+    shutil.rmtree(destination, ignore_errors=True)  # of a run that was killed
+    try:
+        yield relocate_copy(spec, shutil.copytree(root, destination))
+    finally:
+        shutil.rmtree(destination, ignore_errors=True)
+
+
 def rebase_copy(spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
     """Return the specification that runs the same copy after its output directory has moved."""
     root = get_copy_root(spec)
@@ -171,11 +181,8 @@ def _get_root(output_directory: Path, digest: str) -> Path:
 
 
 def _build_key(spec: AdvisorSpec) -> bytes:
-    """A sweep over options that are not paths shares one pin."""
-    program = describe_program(spec)
-    paths = list_path_parameters(program)
-    key = (spec.kind, spec.source, spec.digest, replace(program, parameters=()), paths)
-    return msgspec.json.encode(key)
+    """A sweep over options that are not strings, and so name no file or module, shares one pin."""
+    return msgspec.json.encode((spec.kind, spec.source, spec.digest, describe_program(spec)))
 
 
 def _iterate_texts(key: str, value: Any) -> Iterator[tuple[str, str]]:

@@ -14,8 +14,13 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from gact.advisors.context import AdvisorContext
-from gact.advisors.hosting.command import build_command
-from gact.advisors.hosting.copies import AdvisorCopier, describe_program, get_copy_root
+from gact.advisors.hosting.command import build_command, require_separate_output
+from gact.advisors.hosting.copies import (
+    AdvisorCopier,
+    create_working_copy,
+    describe_program,
+    get_copy_root,
+)
 from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.facilities import select_mechanisms
 from gact.advisors.hosting.process import AdvisorProcess
@@ -58,17 +63,22 @@ class ExternalAdvisor:
         tracker.status.is_sandboxed = spec.sandbox
         mechanisms = tracker.status.sandbox_mechanisms = select_mechanisms() if spec.sandbox else ()
         with ExitStack() as resources:
-            directory = ""
-            if not ("namespaces" in mechanisms and get_copy_root(spec)):
-                directory = resources.enter_context(TemporaryDirectory(prefix="gact-advisor-"))
+
+            def create_directory() -> Path:  # on demand, because a killed run leaves it behind
+                return Path(resources.enter_context(TemporaryDirectory(prefix="gact-advisor-")))
+
             while (copy_root := get_copy_root(spec)) is None:
-                spec = AdvisorCopier().copy_files(spec, Path(directory))
+                spec = AdvisorCopier().copy_files(spec, create_directory())
             index = read_index(copy_root)
             run_directory = tracker.directory.parent
+            require_separate_output(spec, run_directory)
+            self.in_place_check = InPlaceCheck(describe_program(spec), copy_root, index)
+            if not spec.sandbox:  # what it writes must not reach another run
+                shared_root, copy_root = copy_root, tracker.directory.resolve() / "working-copy"
+                spec = resources.enter_context(create_working_copy(spec, shared_root, copy_root))
             command = build_command(
-                spec, copy_root, index, context, run_directory, directory, mechanisms
+                spec, copy_root, index, context, run_directory, create_directory, mechanisms
             )
-            self.in_place_check = InPlaceCheck(describe_program(spec), index)
             _write_packages(tracker.directory, self.in_place_check.site_directories)
             self._process = AdvisorProcess(command, tracker.directory / STDERR_FILE)
             resources.enter_context(closing(self._process))
@@ -181,11 +191,12 @@ class ExternalAdvisor:
             if self.is_running:
                 self.is_running = False
                 self._process.wait_for_exit(1)
-        try:
-            self.in_place_check.require_unchanged()
-        except InputError as error:
-            self.report_change(error)
-            raise
+            self._process.close()
+            try:
+                self.in_place_check.require_unchanged()
+            except InputError as error:
+                self.report_change(error)
+                raise
 
     def report_change(self, error: InputError) -> None:
         """Stop the calls. This replaces an earlier failure, which the change may have caused."""

@@ -50,7 +50,10 @@ def serve_advisor(target: str) -> None:
     from gact.advisors.conversion import decode_context, encode_hints, wrap_observation
     from gact.advisors.hosting.startup.sitecustomize import seed_generators
 
-    context = decode_context(os.environ["GACT_ADVISOR_CONTEXT"])
+    context = decode_context(
+        os.environ.get("GACT_ADVISOR_CONTEXT")
+        or Path(os.environ["GACT_ADVISOR_CONTEXT_FILE"]).read_text("utf-8")
+    )
     seed_generators(context.seed)
     module_name = "gact_advisor" if path.stem in sys.modules else path.stem
     advisor = getattr(import_file(module_name, path), class_name)()

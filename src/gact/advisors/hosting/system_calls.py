@@ -54,11 +54,10 @@ def _filter_sockets(
     rules: pyseccomp.SyscallFilter, policy: SandboxPolicy, are_host_sockets_hidden: bool
 ) -> None:
     """A network namespace does not isolate every family, such as AF_VSOCK."""
-    is_isolated = are_host_sockets_hidden and not policy.allow_network
-    families = {socket.AF_UNIX} if is_isolated else set()
+    families = {socket.AF_UNIX} if are_host_sockets_hidden else set()
     if policy.has_namespaces or policy.allow_network:
         families |= {socket.AF_INET, socket.AF_INET6, socket.AF_NETLINK}
-    if not is_isolated:  # an unconnected socket could address the host's Unix sockets
+    if not are_host_sockets_hidden:  # an unconnected socket could address the host's Unix sockets
         for socket_type in (socket.SOCK_DGRAM, socket.SOCK_RAW):
             _deny_call(rules, errno.EACCES, "socketpair", Arg(1, MASKED_EQ, 0xF, socket_type))
     highest = max(families, default=0)

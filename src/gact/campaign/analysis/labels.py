@@ -14,11 +14,12 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.guard import GuardSpec
 from gact.spec.loading import FILE_ADVISOR_KINDS
 from gact.spec.plugins.table import get_plugin_name
+from gact.spec.redaction import is_argv_key
 
 # Effects are pooled across these keys, or a label has their value already.
 _UNLISTED_PARAMETERS = (
     *("seed", "replicate", "cluster.node_count"),
-    *("advisor.seed", "advisor.kind", "advisor.target", "advisor.argv"),
+    *("advisor.seed", "advisor.kind", "advisor.target"),
 )
 _DESIGN_PREFIXES = ("advisor.", "guard.", "plugins.rules", "plugins.baseline")
 _Description = tuple[str, object]  # a label, and the settings that it stands for
@@ -62,7 +63,7 @@ def _number_variants(descriptions: Sequence[_Description]) -> list[str]:
 
 
 def _list_assignments(experiment: PlannedExperiment) -> list[str]:
-    parameters = experiment.parameters.items()
+    parameters = [item for item in experiment.parameters.items() if not is_argv_key(item[0])]
     return [f"{key} = {value}" for key, value in parameters if key not in _UNLISTED_PARAMETERS]
 
 
