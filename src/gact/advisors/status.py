@@ -1,6 +1,7 @@
 """Counts an advisor's calls, hints and failures, and writes its status."""
 
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from gact.errors import RunError
@@ -33,6 +34,7 @@ class StatusTracker:
         self._response_counts: Counter[float] = Counter()
         self._first_malformed = ""
         self._last_call_us: int | None = None
+        self.is_status_stale = False  # the latest `publish_status` failed
 
     def count_call(self, time_us: int) -> None:
         self.status.call_count += 1
@@ -63,7 +65,18 @@ class StatusTracker:
         if self.status.state == "ok":
             self.status.state, self.status.message = state, message
             self.status.failure_time_us = self._last_call_us
+            self.publish_status()
+
+    def clear_failure(self) -> None:
+        self.status.state, self.status.message, self.status.failure_time_us = "ok", "", None
+        self.publish_status()
+
+    def publish_status(self) -> None:
+        """Write an interim status. A failure must not stop the advice."""
+        self.is_status_stale = True
+        with suppress(OSError):
             self.write_status()
+            self.is_status_stale = False
 
     def write_status(self) -> None:
         status = self.status

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -154,6 +155,51 @@ def test_advisor_that_hangs_in_an_answer_is_unresponsive(tmp_path, start_host):
     asyncio.run(exchange_rounds(tmp_path, 2))
     host.stop()
     assert read_status(tmp_path)["state"] == "unresponsive"
+
+
+@pytest.mark.parametrize(("is_recorded", "expected"), [(True, "unresponsive"), (False, "ok")])
+def test_slow_answer_is_reported_while_the_advisor_runs(tmp_path, is_recorded, expected):
+    source = "import time; input(); print('{}\\n'); input(); time.sleep(3)\n"
+    source += "while True: print('{}\\n'); input()"
+    spec = create_spec(tmp_path, response_timeout_s=1, **create_command(source))
+
+    async def list_states():
+        exchange, states = asyncio.create_task(exchange_rounds(tmp_path, 3)), set()
+        while not exchange.done():
+            states.add(read_status(tmp_path)["state"])
+            await asyncio.sleep(0.05)
+        await exchange
+        return states
+
+    host = start_advisor_host(spec, tmp_path, is_recorded)
+    try:
+        assert "unresponsive" in asyncio.run(list_states())
+        wait_until(lambda: read_status(tmp_path)["state"] == expected)
+    finally:
+        host.stop()
+    assert read_status(tmp_path)["state"] == expected
+
+
+def test_modelled_latency_is_no_response_timeout(tmp_path, start_host):
+    latency = dict.fromkeys(["p50_ms", "p99_ms", "p999_ms"], 1500)
+    source = "while input(): print('{}\\n')"
+    host = start_host(response_timeout_s=1, latency=latency, **create_command(source))
+    asyncio.run(exchange_rounds(tmp_path, 2))
+    host.stop()
+    assert read_status(tmp_path)["state"] == "ok"
+
+
+@pytest.mark.parametrize("advisor", [{"kind": "good"}, create_command(ECHO_COMMAND)])
+def test_advice_continues_while_the_status_cannot_be_written(tmp_path, advisor):
+    host = start_advisor_host(create_spec(tmp_path, **advisor), tmp_path, is_recorded=False)
+    try:
+        resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
+        hints = asyncio.run(asyncio.wait_for(exchange_rounds(tmp_path, 40), 30))
+        resource.prlimit(host.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
+    finally:
+        host.stop()
+    assert {item.hint.observed_round for item in hints} == {40}
+    assert read_status(tmp_path)["call_count"] == 40
 
 
 def test_advisor_that_never_reads_can_push_hints_in_every_round(tmp_path, start_host):

@@ -157,6 +157,12 @@ class ExternalAdvisor:
             self._unsent = b""
         return not self._unsent
 
+    def is_answer_pending(self) -> bool:
+        """Whether the advisor itself delays an answer, and not the reader of its output."""
+        if not self.is_running or self._unanswered_since_s is None or not self.is_busy():
+            return False
+        return not any(fcntl.ioctl(self.output_descriptor, termios.FIONREAD, bytes(4)))
+
     def check_responsiveness(self, timeout_s: float) -> None:
         """At the end of a live run, report a hang if one answer has taken `timeout_s`."""
         self._tracker.count_discarded(sum(map(bool, self.read_lines(0))))
@@ -169,11 +175,7 @@ class ExternalAdvisor:
         return self._process.measure_memory_bytes()
 
     def report_hang(self, timeout_s: float) -> None:
-        self._report_failure(
-            "unresponsive",
-            f"the advisor did not finish an answer in advisor.response_timeout_s = {timeout_s:g} "
-            "of wall time; it must end each answer with an empty line, and flush",
-        )
+        self._report_failure("unresponsive", describe_hang(timeout_s))
 
     def close(self) -> None:
         """Close standard input, allow an idle advisor a moment to exit, then kill it.
@@ -248,6 +250,13 @@ class ExternalAdvisor:
     def _report_failure(self, state: State, message: str) -> None:
         self.is_running = False
         self._tracker.report_failure(state, message)
+
+
+def describe_hang(timeout_s: float) -> str:
+    return (
+        f"the advisor did not finish an answer in advisor.response_timeout_s = {timeout_s:g} "
+        "of wall time; it must end each answer with an empty line, and flush"
+    )
 
 
 def _write_packages(directory: Path, site_directories: list[Path]) -> None:

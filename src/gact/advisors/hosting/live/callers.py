@@ -10,16 +10,18 @@ from gact.advisors.calls.call import Call
 from gact.advisors.calls.scheduler import CallQueue
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.builtin import AnswerFunction
-from gact.advisors.hosting.external import ExternalAdvisor
+from gact.advisors.hosting.external import ExternalAdvisor, describe_hang
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.observation import Observation
 from gact.advisors.scripted.advisor import ScriptedFailure
 from gact.guard.hints import decode_hint
 from gact.guard.records import Decision
+from gact.system import Stopwatch
 
 _ANSWERABLE_CALL_COUNT = 8
 _WRITE_RETRY_S = 0.005
+_WATCHDOG_INTERVAL_S = 0.05
 
 
 class LiveCaller(ABC):
@@ -101,6 +103,19 @@ class ExternalCaller(LiveCaller):
         self._line_count = 0  # since reading last resumed
         self._is_paused = False
         self._sent_s: float | None = None  # of the latest observation, until its answer ends
+        self._stopwatch = Stopwatch()  # since the latest observation, or pause in a flood
+
+    async def watch_response_time(self, timeout_s: float, is_failure_permanent: bool) -> None:
+        """Report an answer that takes `timeout_s`. The calls continue if the advisor returns."""
+        tracker, overdue_stopwatch = self._router.tracker, None
+        while self._advisor.is_running:
+            if overdue_stopwatch not in (None, self._stopwatch) and not is_failure_permanent:
+                tracker.clear_failure()
+                overdue_stopwatch = None
+            if self._stopwatch.read_elapsed_s() >= timeout_s and self._advisor.is_answer_pending():
+                tracker.report_failure("unresponsive", describe_hang(timeout_s))
+                overdue_stopwatch = self._stopwatch
+            await asyncio.sleep(_WATCHDOG_INTERVAL_S)
 
     def record_last_answer(self) -> None:
         if self._answer is not None:
@@ -120,7 +135,7 @@ class ExternalCaller(LiveCaller):
             self._calls[observation.round] = call, observation
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
-        self._sent_s = time.monotonic()
+        self._sent_s, self._stopwatch = time.monotonic(), Stopwatch()
         self._advisor.send_observation(observation)
         self._write_input()
         self._pause_reading(self._latency.draw_latency_us() / 1e6)
@@ -135,6 +150,8 @@ class ExternalCaller(LiveCaller):
         self._loop.call_later(duration_s, self._resume_reading)
 
     def _resume_reading(self) -> None:
+        if self._line_count >= self._max_line_count:
+            self._stopwatch = Stopwatch()
         self._is_paused, self._line_count = False, 0
         self._loop.add_reader(self._advisor.output_descriptor, self._read_output)
         self._read_output()

@@ -56,8 +56,9 @@ async def _run_host(
         os.dup2(log_file.fileno(), sys.stderr.fileno())
     link_path = Path(launch.cluster_directory, LINK_FILE)
     link_path.unlink(missing_ok=True)
-    tracker.write_status()
+    tracker.publish_status()
     resources.callback(tracker.write_status)
+    resources.callback(asyncio.create_task(_retry_status_writes(tracker)).cancel)
     writers = None
     if launch.is_recorded:
         writers = (
@@ -74,7 +75,7 @@ async def _run_host(
     except GactError as error:
         tracker.status.state, tracker.status.message = "not_started", str(error)
         if not launch.is_recorded:  # the nodes of a standing cluster start regardless
-            tracker.write_status()
+            tracker.publish_status()
             await _wait_for_stop(wait_for_start, router)
         return
     server = await asyncio.start_server(
@@ -117,6 +118,8 @@ def _create_caller(
         resources.callback(caller.record_last_answer)
         timeout_s = spec.advisor.response_timeout_s or _RESPONSE_TIMEOUT_S
         resources.callback(advisor.check_responsiveness, timeout_s)
+        watchdog = caller.watch_response_time(timeout_s, is_failure_permanent=launch.is_recorded)
+        resources.callback(asyncio.create_task(watchdog).cancel)
         if not launch.is_recorded:
             resources.callback(asyncio.create_task(_watch_in_place_files(advisor)).cancel)
         return caller
@@ -127,6 +130,14 @@ def _create_caller(
         os.kill(os.getpid(), signal.SIGKILL if failure.state == "crashed" else signal.SIGSTOP)
 
     return BuiltinCaller(router, create_builtin_advisor(spec, context), inject_failure)
+
+
+async def _retry_status_writes(tracker: StatusTracker) -> None:
+    """A failed advisor causes no further write, and `gact cluster up` restarts it by its status."""
+    while True:
+        await asyncio.sleep(_CHECK_INTERVAL_S)
+        if tracker.is_status_stale:
+            tracker.publish_status()
 
 
 async def _watch_in_place_files(advisor: ExternalAdvisor) -> None:

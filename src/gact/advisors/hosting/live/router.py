@@ -1,6 +1,10 @@
 """Connects the call scheduler to the nodes' links, inside the advisor host process."""
 
+import os
+import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -19,6 +23,18 @@ from gact.transport.client_status import ClientStatus, read_published_status
 from gact.transport.clock import Clock
 
 _STATUS_CALL_COUNT = 16
+
+
+@contextmanager
+def _exit_on_write_error() -> Iterator[None]:
+    """A run without its logs is void. An exception would only end the caller's callback."""
+    try:
+        yield
+    except OSError as error:
+        try:
+            print(f"cannot record the advisor's calls: {error}", file=sys.stderr, flush=True)
+        finally:
+            os._exit(1)
 
 
 class HintRouter:
@@ -60,7 +76,8 @@ class HintRouter:
         if self._observation_writer is not None:
             self._clients = read_published_status(self._cluster_path) or self._clients
             observation = replace(observation, clients=self._clients)
-            self._observation_writer.append_observation(observation)
+            with _exit_on_write_error():
+                self._observation_writer.append_observation(observation)
         return observation
 
     def route_lines(self, call: Call, lines: list[bytes]) -> None:
@@ -78,8 +95,9 @@ class HintRouter:
 
     def record_answer(self, answer: Answer) -> None:
         if self._writer is not None:
-            self._writer.append_answer(answer)
+            with _exit_on_write_error():
+                self._writer.append_answer(answer)
         self.tracker.count_discarded(answer.discarded_count)
         self.tracker.count_latency(answer.latency_us)
         if self.tracker.status.call_count % _STATUS_CALL_COUNT == 0:
-            self.tracker.write_status()
+            self.tracker.publish_status()
