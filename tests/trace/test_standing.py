@@ -116,6 +116,41 @@ def test_torn_journal_is_reported_before_and_after_the_restart(tmp_path):
     assert query_trace(tmp_path) == (build_rows(range(1, 60)), gaps)
 
 
+@pytest.mark.parametrize("round_count", [3, 52])
+@pytest.mark.parametrize("damage", ["cut-at-a-frame", "emptied", "deleted", "deleted-with-a-part"])
+def test_shortened_journal_is_reported_before_and_after_the_restart(tmp_path, round_count, damage):
+    append_rounds(tmp_path, range(1, round_count))
+    [path] = get_node_directory(tmp_path, 0).glob("*.journal")
+    size_bytes = path.stat().st_size
+    append_rounds(tmp_path, [round_count])
+    assert query_trace(tmp_path) == (build_rows(range(1, round_count + 1)), [])
+    os.truncate(path, size_bytes if damage == "cut-at-a-frame" else 0)
+    if damage.startswith("deleted"):
+        path.unlink()
+    if damage == "deleted-with-a-part":
+        for part_path in list_parts(tmp_path)[-1:]:
+            part_path.unlink()
+    rows, gaps = query_trace(tmp_path)
+    assert len(rows) < round_count and "lacks the last" in gaps[-1]
+    for rounds in (range(100, 102), range(102, 200)):
+        append_rounds(tmp_path, rounds)
+        [gap] = [gap for gap in query_trace(tmp_path)[1] if "nothing before" not in gap]
+        assert f"before evaluation {len(rows)} may be lost" in gap
+
+
+def test_closed_journal_that_is_emptied_before_its_sealing_is_reported(tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(StandingRecorder, "_seal_closed_journals", lambda *arguments: None)
+        append_rounds(tmp_path, range(1, 100))
+    _, path, next_path, *_ = sorted(get_node_directory(tmp_path, 0).glob("*.journal"))
+    first, end = (parse_name(item.name).first_evaluation_index for item in (path, next_path))
+    path.write_bytes(SIGNATURE)
+    for _ in range(2):
+        [gap] = query_trace(tmp_path)[1]
+        assert f"lacks evaluations {first} to {end - 1}" in gap
+        append_rounds(tmp_path, [])
+
+
 def test_journal_that_is_sealed_during_a_query_is_read_from_its_part(tmp_path):
     append_rounds(tmp_path, range(1, 50))
     journal = list_files(get_node_directory(tmp_path, 0))[-1]

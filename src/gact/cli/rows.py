@@ -10,13 +10,15 @@ from typing import Any, NamedTuple
 import msgspec
 
 from gact.errors import InputError
+from gact.evidence.entries import RecordedOutcome
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, MANIFEST_FILE
 from gact.evidence.manifest import read_manifest
 from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
 from gact.report.formatting import escape_controls
 from gact.spec.experiment import ExperimentSpec
-from gact.trace.queries import ClosedRange
+from gact.trace.queries import ClosedRange, get_guard_level
+from gact.trace.standing.files import read_earlier_level
 from gact.trace.standing.reader import StandingReader
 from gact.transport.membership import ClusterDirectory, is_cluster_directory
 
@@ -27,6 +29,7 @@ class SelectedTrace(NamedTuple):
     directory: Path
     spec: ExperimentSpec
     segments: Iterator[Segment]
+    default_guard_level: str  # of the evaluations that store none
 
 
 def open_trace(
@@ -46,14 +49,28 @@ def open_trace(
         spec = read_settings(ClusterDirectory(directory)).spec
         nodes = range(spec.cluster.node_count) if node is None else [node]
         reader = StandingReader(directory, _print_gap, rounds, time_range_us)
-        segments = reader.iterate_segments(nodes)
+        level = read_earlier_level(directory, spec.guard.level)
+        segments = _report_ablations(reader.iterate_segments(nodes), spec.guard.level, level)
     else:
         if is_control or not (directory / MANIFEST_FILE).exists():
             directory /= CONTROL_DIRECTORY if is_control else ADVISED_DIRECTORY
         manifest = read_manifest(directory)
         spec, segments = manifest.spec, iterate_segments(directory, manifest.trace, time_range_us)
+        level = spec.guard.level
     _check_selection(spec, node)
-    return SelectedTrace(directory, spec, segments)
+    return SelectedTrace(directory, spec, segments, level)
+
+
+def _report_ablations(
+    segments: Iterator[Segment], current_level: str, default_level: str
+) -> Iterator[Segment]:
+    reported_levels = {"full", current_level}
+    for segment in segments:
+        for outcome in segment.list_entries(RecordedOutcome):
+            if (level := get_guard_level(outcome, default_level)) not in reported_levels:
+                reported_levels.add(level)
+                print(f'ablation: guard.level was "{level}" in earlier rounds', file=sys.stderr)
+        yield segment
 
 
 def _print_gap(node: int, description: str) -> None:

@@ -52,7 +52,7 @@ def show_trace(
 
     ranges = _parse_range("--rounds", rounds, 1), _parse_range("--time", time, 1_000_000)
     trace = open_trace(directory, control, node, *ranges)
-    rows = select_decision_rows(trace.segments, trace.spec.guard.level, node, *ranges, verdict)
+    rows = select_decision_rows(trace.segments, trace.default_guard_level, node, *ranges, verdict)
     if output_format is TraceFormat.table:
         print_table(rows, _TABLE_COLUMNS)
     elif output_format is TraceFormat.jsonl:

@@ -89,6 +89,7 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     window_bytes: Integer = NO_WINDOW_BYTES
     baseline_window_bytes: Integer = NO_WINDOW_BYTES
     silent_nodes: tuple[int, ...] = ()  # skipped nominees that had signed no recent QC
+    guard_level: str = ""  # only in a standing cluster, whose settings can change
 
     def get_expiry_ms(self) -> int:
         """Return the time after which the node abandons the view by itself."""

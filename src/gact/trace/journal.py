@@ -47,14 +47,15 @@ def preserve_tail(reader: FrameReader) -> bytes:
 class JournalRecorder(Recorder):
     """Continues the hash chain of an existing journal."""
 
-    def __init__(self, path: Path, node: int) -> None:
+    def __init__(self, path: Path, node: int, missing_bytes: int = 0) -> None:
+        """`missing_bytes` are known to have followed the end of the file."""
         super().__init__(_DECISIONS_PER_FLUSH)
         self._node = node
         self._inputs: list[bytes] = []
         self._path = path
         self._path.parent.mkdir(parents=True, exist_ok=True)
         self._descriptor = self._open_file()
-        self._resume_chain()
+        self._resume_chain(missing_bytes)
 
     def record_input(self, data: bytes) -> None:
         """Store an opaque input for replay, in the same frame as the records that it causes."""
@@ -91,8 +92,8 @@ class JournalRecorder(Recorder):
         sync_path(self._path.parent)
         return descriptor
 
-    def _resume_chain(self) -> None:
-        """Move an invalid tail to a `*.discarded` file. Report it, or a reboot, as `LostTail`."""
+    def _resume_chain(self, missing_bytes: int = 0) -> None:
+        """Move an invalid tail to a `*.discarded` file. Report a loss or a reboot as `LostTail`."""
         boot_id = previous_boot_id = _BOOT_ID_PATH.read_bytes() if _BOOT_ID_PATH.exists() else b""
         reader = FrameReader(self._path)
         with suppress(DamagedTraceError):
@@ -103,8 +104,8 @@ class JournalRecorder(Recorder):
         self._digest, self._size_bytes = reader.digest, reader.offset
         if reader.offset == 0:
             self._write_bytes(SIGNATURE)
-        if tail or boot_id != previous_boot_id:
-            record = RECORD.pack(self._node, 0, len(tail))
+        if tail or missing_bytes or boot_id != previous_boot_id:
+            record = RECORD.pack(self._node, 0, len(tail) or missing_bytes)
             self._write_frame(JournalFrame([], record, [_encode(LostTail())], 0, boot_id))
         else:
             self._write_frame(JournalFrame([], boot_id=boot_id))

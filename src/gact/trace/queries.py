@@ -1,6 +1,7 @@
 """The rows that `gact trace` and `gact log` print."""
 
 from collections.abc import Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -81,7 +82,10 @@ def select_decision_rows(
     time_range_us: ClosedRange | None = None,
     verdict: str | None = None,
 ) -> Iterator[DecisionRow]:
-    """Yield each node's rows in its own order, and different nodes' in approximate time order."""
+    """Yield each node's rows in its own order, and different nodes' in approximate time order.
+
+    `guard_level` is that of the evaluations that store none.
+    """
     for segment in segments:
         rows = segment.find_rows(Observation)
         first_positions = rows.searchsorted(segment.row_counts.cumsum() - segment.row_counts)
@@ -97,7 +101,9 @@ def select_decision_rows(
         selected = _sort_by_time(segment, rows[is_selected])
         evaluation_indexes = rows.searchsorted(selected) + offsets[segment.nodes[selected]]
         balances_us = _group_balances(segment, rows)
-        outcome_columns = segment.map_entries(RecordedOutcome, _build_outcome_columns, object)
+        outcome_columns = segment.map_entries(
+            RecordedOutcome, partial(_build_outcome_columns, guard_level), object
+        )
         for (row_node, observation, time_us), row, evaluation_index in zip(
             segment.iterate_records(selected),
             selected.tolist(),
@@ -118,7 +124,6 @@ def select_decision_rows(
                     arrival_us=segment.values.item(row - distance) if distance else None,
                     trigger=observation.trigger,
                     is_leader_advised=observation.is_leader_advised,
-                    guard_level=guard_level,
                     is_timeout_forced=observation.is_timeout_forced,
                     charged_uses=tuple(balances_us.get(row, ())),
                     balances_us=tuple(balances_us.get(row, {}).values()),
@@ -126,9 +131,14 @@ def select_decision_rows(
                 )
 
 
-def _build_outcome_columns(outcome: RecordedOutcome) -> dict[str, Any]:
+def get_guard_level(outcome: RecordedOutcome, default_level: str) -> str:
+    return outcome.guard_level or ("off" if outcome.mode_reason == "guard-off" else default_level)
+
+
+def _build_outcome_columns(default_level: str, outcome: RecordedOutcome) -> dict[str, Any]:
     names = (*_HINT_COLUMNS, "mode", "mode_reason", "limits", "excess_count")
     return {name: getattr(outcome, name) for name in names} | {
+        "guard_level": get_guard_level(outcome, default_level),
         "nominee": outcome.nominee if outcome.nominee >= 0 else None,
         "binding_timeout_ms": outcome.get_expiry_ms(),
         "window_bytes": outcome.window_bytes if outcome.window_bytes < NO_WINDOW_BYTES else None,

@@ -157,8 +157,8 @@ def _open_trace(
     """A standing cluster records no inputs: its commands cannot be rebuilt from a seed."""
     if launch.run_directory is None:
         directory = Path(launch.cluster_directory)
-        retention_bytes = launch.spec.live.trace_retention_bytes
-        return StandingRecorder(directory, launch.node, retention_bytes), None
+        retention_bytes, level = launch.spec.live.trace_retention_bytes, launch.spec.guard.level
+        return StandingRecorder(directory, launch.node, retention_bytes, guard_level=level), None
     directory = Path(launch.run_directory)
     journal = JournalRecorder(get_journal_path(directory, launch.node), launch.node)
     return journal, InputRecorder(directory, launch.node, shared.validator, journal.record_input)

@@ -3,6 +3,8 @@
 trace/node-N/INDEX.evaluations-A-B.rounds-C-D.seconds-E-F.part   sealed; B is exclusive
 trace/node-N/INDEX.evaluations-A.journal                         open, or about to be sealed
 trace/node-N/removed.json                                        what retention has removed
+trace/node-N.end                                                 see `end_marker`
+trace/level.json                                                 see `EarlierLevel`
 """
 
 import os
@@ -11,10 +13,11 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from gact.evidence.documents import Document, read_document
-from gact.evidence.layout import get_journal_path
+from gact.evidence.documents import Document, read_document, write_document
+from gact.evidence.layout import TRACE_DIRECTORY, get_journal_path
 
 REMOVAL_FILE = "removed.json"
+_LEVEL_FILE = "level.json"
 _NAME = re.compile(
     r"(\d+)\.evaluations-(\d+)"
     r"(?:\.journal|-(\d+)\.rounds-(\d+)-(\d+)\.seconds-(-?\d+)-(-?\d+)\.part)"
@@ -55,6 +58,24 @@ class Removal(Document, kw_only=True):
     evaluation_count: int = 0
     last_round: int = 0
     retention_bytes: int = 0
+
+
+class EarlierLevel(Document, kw_only=True):
+    """The `guard.level` of the evaluations of trace formats 2 to 4, which do not store it."""
+
+    guard_level: str
+
+
+def read_earlier_level(cluster_directory: Path, current_level: str) -> str:
+    path = cluster_directory / TRACE_DIRECTORY / _LEVEL_FILE
+    return read_document(path, EarlierLevel).guard_level if path.exists() else current_level
+
+
+def preserve_earlier_level(cluster_directory: Path, current_level: str) -> None:
+    """Call this before the stored `guard.level` changes."""
+    path = cluster_directory / TRACE_DIRECTORY / _LEVEL_FILE
+    if path.parent.is_dir() and not path.exists():
+        write_document(path, EarlierLevel(guard_level=current_level))
 
 
 def get_node_directory(cluster_directory: Path, node: int) -> Path:

@@ -11,6 +11,7 @@ from gact.evidence.entries import Entry, LostTail, Observation
 from gact.evidence.frames import DamagedTraceError, FrameReader
 from gact.evidence.segment import Segment
 from gact.trace.queries import ClosedRange
+from gact.trace.standing.end_marker import count_missing_bytes
 from gact.trace.standing.files import (
     Journal,
     Part,
@@ -48,6 +49,7 @@ class StandingReader(Struct, frozen=True):
                     del heads[node]
 
     def _iterate_node(self, node: int) -> Iterator[Segment]:
+        missing_bytes, has_lost_tail = count_missing_bytes(self.cluster_directory, node), False
         for payload in self._iterate_payloads(node):
             segment = _decode_payload(payload)
             first_index = segment.first_evaluation_indexes.item(0)
@@ -61,12 +63,22 @@ class StandingReader(Struct, frozen=True):
                     f"records before evaluation {first_index + rows.searchsorted(row)} may be "
                     f"lost to a power loss or damage; {segment.values[row]} bytes were unreadable",
                 )
+            has_lost_tail = len(segment.indexes) - 1 in segment.find_rows(LostTail)
             yield segment
+        if missing_bytes and not has_lost_tail:
+            self.report_gap(node, f"the trace lacks the last {missing_bytes} bytes that it had")
 
     def _iterate_payloads(self, node: int) -> Iterator[bytes]:
         directory = get_node_directory(self.cluster_directory, node)
-        evaluation_count = 0
+        next_index = evaluation_count = 0
         for file in self._list_retained_files(node, directory):
+            if file.index == next_index and file.first_evaluation_index > evaluation_count:
+                self.report_gap(
+                    node,
+                    f"the file {file.index - 1} in {directory} lacks evaluations "
+                    f"{evaluation_count} to {file.first_evaluation_index - 1}",
+                )
+            next_index = file.index + 1
             if isinstance(file, Part) and not self._is_selected(file):
                 evaluation_count = file.end_evaluation_index
             else:

@@ -5,11 +5,14 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gact.durable_files import rename_durably, sync_path
-from gact.evidence.entries import Observation
+from gact.evidence.entries import Entry, Observation, RecordedOutcome
 from gact.evidence.frames import SIGNATURE, FrameReader
-from gact.trace.journal import JournalRecorder
+from gact.trace.journal import JournalFrame, JournalRecorder
 from gact.trace.recorder import RECORD
+from gact.trace.standing.end_marker import count_missing_bytes, get_marker_path, write_marker
 from gact.trace.standing.files import (
     Journal,
     Part,
@@ -33,24 +36,35 @@ class StandingRecorder(JournalRecorder):
         node: int,
         retention_bytes: int | None = None,
         journal_bytes: int = _JOURNAL_BYTES,
+        guard_level: str = "full",
     ) -> None:
+        self._guard_level = guard_level
         self._directory = get_node_directory(cluster_directory, node)
         self._retention_bytes = retention_bytes
         # The nodes of one host then seal at different times.
         self._max_bytes = journal_bytes - journal_bytes * (node % 32) // 64
         self._sealing_thread = ThreadPoolExecutor(1, "trace")
         self._directory.mkdir(parents=True, exist_ok=True)
+        missing_bytes = count_missing_bytes(cluster_directory, node)
+        marker_path = get_marker_path(cluster_directory, node)
+        self._marker_descriptor = os.open(marker_path, os.O_WRONLY | os.O_CREAT, 0o644)
         for path in list_unindexed_journals(cluster_directory, node):
             rename_durably(path, self._directory / self._seal_last_journal().format_name())
         for path in (self._directory.parent, cluster_directory):
             sync_path(path)
         self._journal = self._find_open_journal() or self._seal_last_journal()
-        super().__init__(self._directory / self._journal.format_name(), node)
+        super().__init__(self._directory / self._journal.format_name(), node, missing_bytes)
         self._evaluation_count = self._journal.first_evaluation_index + sum(
             len(segment.find_rows(Observation))
             for segment in read_journal(FrameReader(self._path), 0)
         )
         self._sealing_thread.submit(self._seal_closed_journals, self._journal.index)
+
+    def record_entry(self, node: int, entry: Entry, value: int) -> None:
+        """Each evaluation stores its level, because a restart may change the settings."""
+        if type(entry) is RecordedOutcome:
+            entry = replace(entry, guard_level=self._guard_level)
+        super().record_entry(node, entry, value)
 
     def flush(self) -> None:
         for _, index, _ in RECORD.iter_unpack(self._records):
@@ -63,13 +77,21 @@ class StandingRecorder(JournalRecorder):
         try:
             super().close()
         finally:
+            os.close(self._marker_descriptor)
             self._sealing_thread.shutdown()
 
+    def _write_frame(self, frame: JournalFrame) -> None:
+        super()._write_frame(frame)
+        write_marker(self._marker_descriptor, self._journal, self._size_bytes)
+
     def _find_open_journal(self) -> Journal | None:
-        """Return the last file if it is a journal of the current format version."""
+        """Return the last file if it is an empty journal, or one of the current format."""
         for file in list_files(self._directory)[-1:]:
             path = self._directory / file.format_name()
-            if isinstance(file, Journal) and path.read_bytes().startswith(SIGNATURE):
+            if isinstance(file, Journal) and path.read_bytes()[: len(SIGNATURE)] in (
+                b"",
+                SIGNATURE,
+            ):
                 return file
         return None
 

@@ -32,6 +32,7 @@ from gact.runtime.launcher.provisioning import (
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.faults import LEADER, SIGNAL_KINDS
 from gact.spec.placement import split_nodes
+from gact.trace.standing.files import preserve_earlier_level
 from gact.transport.membership import (
     MEMBERSHIP_FILE_NAME,
     ClusterDirectory,
@@ -75,6 +76,10 @@ def lock_cluster(path: Path, locks: ExitStack) -> ClusterDirectory:
 
 
 def write_settings(path: Path, settings: StandingSettings) -> None:
+    with suppress(GactError):  # a new cluster has no settings yet
+        level = read_document(path / _SETTINGS_FILE, StandingSettings).spec.guard.level
+        if level != settings.spec.guard.level:
+            preserve_earlier_level(path, level)
     write_document(path / _SETTINGS_FILE, settings)
 
 
