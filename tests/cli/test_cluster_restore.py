@@ -179,3 +179,39 @@ def test_backup_of_an_earlier_release_is_restored_only_into_a_new_epoch(tmp_path
             path.unlink()
         run_guide_commands(tmp_path, "--restore")
         assert values[b"overwritten-0"] and read_values(directory, values) == values
+
+
+def test_recovery_counts_no_copy_of_a_cancelled_procedure(tmp_path):
+    with ExitStack() as stack:
+        hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
+        hosts.start_first_time()
+        directory, *others = hosts.directories
+        for node in range(4):
+            hosts.run_command(node, "down", "--fence")
+        for node in (1, 2, 3):
+            shutil.copytree(hosts.directories[node], tmp_path / f"copies/{node}")
+        hosts.run_command(0, "up", "--unfence", "--no-wait")
+        for node in range(4):
+            hosts.run_command(node, "down", "--fence")
+        source = f"--from={tmp_path / 'copies'}"
+        error = run_command(directory, "cluster", "recover", source, expected_status=2)
+        assert "intact: 0; copied before `down --fence`: 1-3" in error
+        shutil.copytree(others[0], tmp_path / "copies/1" / others[0].name)  # as a second `cp -a`
+        error = run_command(directory, "cluster", "recover", source, expected_status=2)
+        assert "holds another copy" in error
+        run_command(directory, "cluster", "recover", *(f"--from={path}" for path in others))
+
+
+@pytest.mark.parametrize("change", ["replacement host", "later data"])
+def test_old_settings_do_not_make_restored_data_intact(tmp_path, change):
+    shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
+    with ExitStack() as stack, stop_on_exit(tmp_path / "cluster") as directory:
+        assign_free_ports(directory, stack)
+        if change == "later data":
+            settings = (directory / "standing.json").read_bytes()
+            run_command(directory, "cluster", "up")
+            run_command(directory, "cluster", "down")
+            (directory / "standing.json").write_bytes(settings)
+        else:
+            shutil.rmtree(directory / "status")
+        assert_restore_in_place_is_refused(directory)

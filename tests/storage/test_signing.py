@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gact.errors import InputError, VersionError
-from gact.storage import signing_file
+from gact.storage import genesis, signing_file
 from gact.storage.damage import discard_unsynced
 from gact.storage.disk import BLOCK_BYTES, DiskDirectory
 from gact.storage.memory import MemoryDirectory
@@ -108,8 +108,11 @@ def test_rollback_is_detected_without_a_readable_record(files, defect):
     files.restore_data()  # the first start has not made up a record
     with files.open_store() as store:
         assert files.state.status == "old"
+        append_rounds(store, [9])
         store.mark_rejoined()
     assert files.recover_state().status == "intact"
+    files.restore_data()  # the rebuilt record detects the next rollback
+    assert files.recover_state().status == "old"
 
 
 def test_record_that_is_behind_is_rebuilt_from_the_directory(files):
@@ -209,3 +212,18 @@ def test_record_of_another_node_or_version_is_refused_and_unchanged(files, monke
 def test_last_round_covers_each_signed_round(field):
     register = MemoryRegister(SigningRecord(SignedRounds(**{field: 7})))
     assert register.read_record().rounds.get_last_round() == 7
+
+
+def test_earlier_data_far_ahead_of_the_record_is_refused_and_unchanged(files, monkeypatch):
+    files.vote_in_rounds(range(3, 20))
+    directory = DiskDirectory(files.data_path)
+    stored_genesis = genesis.read_genesis(directory)
+    with monkeypatch.context() as patch:
+        patch.setattr(genesis, "FORMAT_VERSION", 3)
+        genesis.write_genesis(directory, stored_genesis)
+    files.signing_path.write_bytes(files.old_record)
+    contents = {path: path.read_bytes() for path in files.data_path.iterdir()}
+    with pytest.raises(InputError, match="17 votes that the signing record lacks"):
+        files.recover_state()
+    assert {path: path.read_bytes() for path in files.data_path.iterdir()} == contents
+    assert files.signing_path.read_bytes() == files.old_record

@@ -55,7 +55,7 @@ def start_standing_cluster(
     from gact.runtime.launcher import inspection
     from gact.runtime.launcher.standing import cluster as standing
     from gact.runtime.launcher.standing import directory as standing_directory
-    from gact.runtime.launcher.standing.start_checks import set_fences
+    from gact.runtime.launcher.standing.fences import set_fences
     from gact.transport.membership import is_cluster_directory
 
     with ExitStack() as locks:

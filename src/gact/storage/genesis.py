@@ -34,9 +34,14 @@ def write_genesis(directory: Directory, genesis: Genesis) -> None:
 
 def upgrade_genesis(directory: Directory, genesis: Genesis) -> None:
     """Store the current version, so that an earlier one does not take new records for damage."""
-    envelope = FrameReader(directory.read_file(GENESIS_NAME)).read_frame(_ENVELOPE_DECODER)
-    if envelope is None or envelope[0] < FORMAT_VERSION:
+    if decode_version(directory.read_file(GENESIS_NAME)) < FORMAT_VERSION:
         write_genesis(directory, genesis)
+
+
+def decode_version(content: Sequence[Extent]) -> int:
+    """Return 0 if the file is damaged."""
+    envelope = FrameReader(content).read_frame(_ENVELOPE_DECODER)
+    return envelope[0] if envelope else 0
 
 
 def read_genesis(directory: Directory) -> Genesis | None:

@@ -10,7 +10,7 @@ from gact.storage.checkpoints import CHECKPOINT_NAME
 from gact.storage.damage import restore_image
 from gact.storage.disk import translate_errors
 from gact.storage.files import Extent
-from gact.storage.genesis import GENESIS_NAME, decode_genesis
+from gact.storage.genesis import GENESIS_NAME, decode_genesis, decode_version
 from gact.storage.memory import MemoryDirectory
 from gact.storage.recovery import recover_directory
 from gact.storage.segments import list_segment_indexes
@@ -45,6 +45,13 @@ def has_store(path: Path) -> bool:
         has_checkpoint = CHECKPOINT_NAME in names and not is_epoch
         return GENESIS_NAME in names or has_checkpoint or bool(list_segment_indexes(names))
     return False
+
+
+def read_data_version(path: Path) -> int:
+    """Return the format version of the data directory at `path`, or 0 if it states none."""
+    with suppress(OSError):
+        return decode_version([Extent((path / GENESIS_NAME).read_bytes())])
+    return 0
 
 
 def read_identity(path: Path) -> bytes | None:

@@ -9,7 +9,14 @@ from gact.consensus.records import DiskStatus, LogRecord, RecoveredState, Safety
 from gact.errors import InputError
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.files import TEMPORARY_SUFFIX, Directory, write_file
-from gact.storage.genesis import GENESIS_NAME, Genesis, read_genesis, upgrade_genesis, write_genesis
+from gact.storage.genesis import (
+    GENESIS_NAME,
+    Genesis,
+    decode_version,
+    read_genesis,
+    upgrade_genesis,
+    write_genesis,
+)
 from gact.storage.segments import (
     END_MARKER,
     SegmentScan,
@@ -23,6 +30,8 @@ from gact.storage.segments import (
 from gact.storage.signing import SignedRounds
 
 MARKER_NONCE_BYTES = 12
+_FIRST_SINGLE_HISTORY_VERSION = 4
+_MAX_UNRECORDED_VOTE_COUNT = 4  # a crash explains one, and a damaged slot of the record another
 
 
 class DiskRecovery(Struct, frozen=True):
@@ -34,12 +43,13 @@ class DiskRecovery(Struct, frozen=True):
 
 
 def recover_directory(
-    directory: Directory, identity: bytes, signed: SignedRounds | None
+    directory: Directory, identity: bytes, signed: SignedRounds | None, is_start: bool = False
 ) -> DiskRecovery:
     """Return the readable content of `directory`, all of which is then on stable storage.
 
     A directory that is behind `signed`, the rounds of the signing record, has been rolled back.
-    Without a readable record, nothing shows that it has not.
+    Without a readable record, nothing shows that it has not. With `is_start`, one that may hold an
+    abandoned history raises InputError, because its certificates could replace the cluster's log.
     """
     names = directory.list_files()
     genesis = read_genesis(directory) if GENESIS_NAME in names else None
@@ -72,6 +82,8 @@ def recover_directory(
     rounds = reduce(SignedRounds.add_record, safety_records, SignedRounds())
     all_rounds = rounds.merge(signed or rounds)
     is_current = signed is not None and all_rounds == rounds
+    if is_start and signed and signed.voted_round and genesis and genesis.status == "intact":
+        _check_single_history(directory, records, signed)
     if genesis and genesis.status == "intact" and not findings and not is_current:
         status = "old"
         cause = f"older than the signing record's {signed}" if signed else "but no signing record"
@@ -96,6 +108,22 @@ def recover_directory(
 
     state = RecoveredState(genesis.status, stored.checkpoint if stored else None, tuple(records))
     return DiskRecovery(state, genesis, segments, findings, all_rounds)
+
+
+def _check_single_history(
+    directory: Directory, records: list[LogRecord], signed: SignedRounds
+) -> None:
+    """Earlier versions restored a whole cluster within its epoch, and left two valid histories."""
+    if decode_version(directory.read_file(GENESIS_NAME)) >= _FIRST_SINGLE_HISTORY_VERSION:
+        return
+    voted_rounds = {record.voted_round for record in records if isinstance(record, SafetyRecord)}
+    vote_count = sum(voted_round > signed.voted_round for voted_round in voted_rounds)
+    if vote_count > _MAX_UNRECORDED_VOTE_COUNT:
+        raise InputError(
+            f"the data directory has {vote_count} votes that the signing record lacks, so it is of "
+            "another history, or the record was restored. Nothing was changed. Remove this data to "
+            "rejoin without it, or stop every node and run `gact cluster recover`"
+        )
 
 
 def _find_log_damage(

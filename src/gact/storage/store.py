@@ -152,7 +152,7 @@ class NodeStore:
         self.close()
         self._signing_record = signed = self._register.read_record()
         signed_rounds = signed.rounds if signed else None
-        recovery = recover_directory(self._directory, self._identity, signed_rounds)
+        recovery = recover_directory(self._directory, self._identity, signed_rounds, is_start=True)
         if signed and recovery.state.status == "intact":
             state = replace(recovery.state, counters=signed.counters)
         else:

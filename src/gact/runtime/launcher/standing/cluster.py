@@ -34,6 +34,7 @@ from gact.runtime.launcher.standing.directory import (
     update_network_constants,
     write_settings,
 )
+from gact.runtime.launcher.standing.fences import set_fences
 from gact.runtime.launcher.standing.first_start import check_unused_disks, initialize_nodes
 from gact.runtime.launcher.standing.health import (
     describe_halt,
@@ -41,7 +42,7 @@ from gact.runtime.launcher.standing.health import (
     name_nodes,
     warn_of_lost_disks,
 )
-from gact.runtime.launcher.standing.start_checks import prepare_start, set_fences
+from gact.runtime.launcher.standing.start_checks import prepare_start
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.shared import SharedWork
 from gact.errors import InputError
+from gact.runtime.launcher.standing.fences import FENCE_SUFFIX
 from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
     PREVIOUS_MEMBERSHIP_FILE,
@@ -60,13 +61,16 @@ def find_node_files(root: Path, node_count: int) -> NodeFiles:
             directory_names.clear()
             continue
         visited_paths.add(path.resolve())
+        if is_cluster_directory(path):
+            _check_single_copy(path, directory_names)
         if copy := _open_self_contained_copy(path):
             directory_names.clear()
             own_files = list_cluster_files(copy)
             files.disks.extend(disk for disk in own_files.disks if disk.node < node_count)
             files.signing_paths.extend(own_files.signing_paths)
             continue
-        files.signing_paths.extend(path / name for name in names if name.endswith(".signed"))
+        marked = (path / name for name in names if name.endswith((".signed", FENCE_SUFFIX)))
+        files.signing_paths.extend({item.with_suffix(".signed") for item in marked})
         if (node := nodes_by_name.get(path.name)) is not None and has_store(path):
             identity = read_identity(path)
             if identity and paths_by_identity.setdefault(identity, path) != path:
@@ -76,6 +80,15 @@ def find_node_files(root: Path, node_count: int) -> NodeFiles:
                 )
             files.disks.append(DiskCopy(node, path))
     return files
+
+
+def _check_single_copy(path: Path, directory_names: Sequence[str]) -> None:
+    """`cp -a` puts a second copy inside the first, and nothing shows which one is meant."""
+    for name in directory_names:
+        if is_cluster_directory(path / name):
+            raise InputError(
+                f"{path} holds another copy, {path / name}; expected a directory with one"
+            )
 
 
 def _open_self_contained_copy(path: Path) -> ClusterDirectory | None:

@@ -38,13 +38,13 @@ from gact.runtime.launcher.standing.disk_copies import (
     list_cluster_files,
     read_cluster_id,
 )
+from gact.runtime.launcher.standing.fences import find_fenced_names, has_fence
 from gact.runtime.launcher.standing.first_start import read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
 from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
     PREVIOUS_MEMBERSHIP_FILE,
     check_latest_epoch,
-    has_fence,
     mark_epoch_usable,
     predates_signing_record,
 )
@@ -155,7 +155,7 @@ def _read_disks(
     signed_rounds = _read_signed_rounds(cluster, files.signing_paths)
     # Once the operator has fenced this host, a copy without a fence is from before the procedure.
     is_fenced = any(map(has_fence, list_cluster_files(cluster).signing_paths))
-    fenced_nodes = _read_signed_rounds(cluster, list(filter(has_fence, files.signing_paths))).keys()
+    fenced_names = find_fenced_names(cluster, files.signing_paths)
     statuses = ["not found"] * cluster.config.node_count
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
@@ -167,7 +167,7 @@ def _read_disks(
             status = "copied from another host"
         elif status == "intact" and not (signed or predates_signing_record(cluster, disk.node)):
             status = "without a signing record"
-        elif status == "intact" and is_fenced and signed and disk.node not in fenced_nodes:
+        elif status == "intact" and is_fenced and str(disk.node) not in fenced_names:
             status = "copied before `down --fence`"
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status

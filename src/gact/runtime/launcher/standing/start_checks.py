@@ -1,6 +1,5 @@
 """What must hold, and be on disk, before a node of a standing cluster starts.
 
-keys/N.fenced              in an epoch's directory: node N must not start in that epoch
 epochs/E/previous.json     the `cluster.json` that epoch E replaced; a recovery writes it first
 epochs/E/membership.json   the `cluster.json` of epoch E, written once the epoch may run
 """
@@ -19,9 +18,10 @@ from gact.runtime.launcher.standing.directory import (
     read_settings_version,
     write_settings,
 )
+from gact.runtime.launcher.standing.fences import has_fence
 from gact.runtime.launcher.standing.first_start import is_unused, read_initial_state
 from gact.runtime.launcher.standing.health import RESTORE_ADVICE, list_unrecorded_nodes, name_nodes
-from gact.storage.inspection import has_store, read_disk
+from gact.storage.inspection import has_store, read_data_version, read_disk
 from gact.storage.signing import SignedRounds, SigningRecord
 from gact.storage.signing_file import SigningFile
 from gact.transport.membership import (
@@ -33,7 +33,6 @@ from gact.transport.membership import (
 
 EPOCH_MEMBERSHIP_FILE = "membership.json"
 PREVIOUS_MEMBERSHIP_FILE = "previous.json"
-_FENCE_SUFFIX = ".fenced"
 _FIRST_RECORDED_VERSION = 3  # of the settings
 
 
@@ -56,19 +55,6 @@ def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
         _check_signing_records(cluster, nodes)
         (cluster.path / CREATION_MARKER).unlink(missing_ok=True)
         mark_epoch_usable(cluster, nodes)
-
-
-def has_fence(signing_path: Path) -> bool:
-    return signing_path.with_suffix(_FENCE_SUFFIX).exists()
-
-
-def set_fences(cluster: ClusterDirectory, nodes: Sequence[int], is_fenced: bool) -> None:
-    for node in nodes:
-        if is_fenced:
-            _get_fence_path(cluster, node).touch()
-        else:
-            _get_fence_path(cluster, node).unlink(missing_ok=True)
-    sync_path(_get_fence_path(cluster, 0).parent)
 
 
 def check_latest_epoch(cluster: ClusterDirectory) -> None:
@@ -100,11 +86,14 @@ def create_first_epoch_records(cluster: ClusterDirectory, nodes: Sequence[int]) 
 def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
     """Return whether the version that last ran in the directory had given `node` no record yet.
 
-    The data cannot show this, because a restored backup of that version looks the same.
+    The data alone cannot show this, because a restored backup of that version looks the same. Nor
+    can the settings, which a replacement host may have got from a copy that predates the upgrade.
     """
     version = read_settings_version(cluster.path)
     if version == 1 and cluster.membership.epoch == 0:
-        return True
+        data_version = read_data_version(cluster.get_data_directory(node))
+        if data_version == 1 and has_run_in_directory(cluster.path, node):
+            return True
     return (
         version < _FIRST_RECORDED_VERSION
         and bool(list_unrecorded_nodes(cluster, [node]))
@@ -175,10 +164,6 @@ def _is_initial(cluster: ClusterDirectory, node: int) -> bool:
         state = read_disk(path, cluster.get_disk_identity(node), signed)
         return is_unused(state, signed, read_initial_state(cluster))
     return False
-
-
-def _get_fence_path(cluster: ClusterDirectory, node: int) -> Path:
-    return cluster.get_key_path(node).with_suffix(_FENCE_SUFFIX)
 
 
 def _get_first_record_path(cluster: ClusterDirectory, node: int) -> Path:
