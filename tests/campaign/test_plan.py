@@ -143,3 +143,15 @@ def test_infinite_sweep_values_have_distinct_labels(tmp_path):
     plan = load_campaign(write_campaign(tmp_path, text))
     labels = [item.parameters["advisor.options.limit"] for item in plan.experiments]
     assert labels == ["inf", "-inf"]
+
+
+@pytest.mark.parametrize("overrides", [{"load": {"rate_per_s": 100}}, {"load.rate_per_s": 100}])
+def test_parameters_name_the_values_that_run(tmp_path, overrides):
+    (tmp_path / "c.toml").write_text(
+        '[[experiments]]\ncases = [{ advisor.options.q."0.5" = 1 }]\n'
+        'sweep = { load.rate_per_s = [5], "faults[0].nodes" = ["1"] }'
+    )
+    overrides = overrides | {"faults": [{"kind": "crash", "nodes": "2"}]}
+    (experiment,) = load_campaign(tmp_path / "c.toml", overrides).experiments
+    assert list(experiment.parameters.values()) == ["1", "100", "2"]
+    assert experiment.spec.advisor.options == {"q": {"0.5": 1}}

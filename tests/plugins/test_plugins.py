@@ -1,6 +1,7 @@
 import json
 import re
 import shutil
+import tomllib
 from pathlib import Path
 from textwrap import dedent
 
@@ -389,3 +390,45 @@ def test_each_evaluation_of_a_stall_has_its_own_time(tmp_path):
     times = [(node, item.time_us) for item in evidence.iterate_decisions() for node in item.nodes]
     rows = iterate_decision_rows(tmp_path / "run", manifest)
     assert set(times) == {(row.node, row.time_us) for row in rows}
+
+
+@pytest.mark.parametrize("target", ["lab.py", "../lab.py"])
+@pytest.mark.parametrize("route", ["edited", "overridden", "campaign", "named"])
+def test_plugin_file_of_a_result_gets_no_consent(tmp_path, target, route):
+    marker, result = tmp_path / "has-run", tmp_path / "result"
+    rule = RULE.format(result=False, state=0)
+    result.mkdir()
+    (result / "verdict.json").touch()
+    (result / target).write_text(f"open({str(marker)!r}, 'w').close()\n{rule}")
+    (tmp_path / "own.py").write_text(rule.replace("Rule", "Own"))
+    path, own_target = result / "experiment.toml", f"{tmp_path}/own.py:Own"
+    path.write_text(f'plugins.rules = ["{target}:Rule"]\n')
+    overrides = {"plugins.rules.1": own_target} if route == "overridden" else {}
+    if route == "named":
+        shutil.copy(result / target, result / "other.py")
+        overrides = {"plugins.rules": ["other.py:Rule"]}
+    with pytest.raises(InputError, match=CONSENT_VARIABLE):
+        if route == "campaign":
+            (tmp_path / "c.toml").write_text('[[experiments]]\nfile = "result/experiment.toml"')
+            spec = gact.load_campaign(tmp_path / "c.toml").experiments[0].spec
+        else:
+            spec = gact.load_experiment(path, overrides)
+        gact.run_experiment(spec, tmp_path / "output", "sim")
+    assert not any(map(Path.exists, (marker, tmp_path / "state", tmp_path / "output")))
+    assert gact.load_experiment(path, {"plugins.rules": [own_target]})
+    assert (tmp_path / "state").exists()
+
+
+@pytest.mark.parametrize("target", ["study.rules:Rule", "study/../lab.py:Rule"])
+def test_namespace_package_and_file_attribute(tmp_path, target):
+    (tmp_path / "study/inner").mkdir(parents=True)
+    (tmp_path / "study/inner/limits.py").write_text("ROUND = 5")
+    (tmp_path / "numpy").mkdir()
+    header = "import numpy\nfrom study.inner import limits\nopen(__file__).close()\n"
+    code = header + RULE.format(result="facts.round > limits.ROUND", state="(float('nan'), 1)")
+    (tmp_path / "study/rules.py").write_text(code)
+    spec = build_spec(tmp_path, code, {"rules": [target]})
+    assert "numpy" not in [source.module for source in spec.plugins.sources]
+    assert build_experiment(tomllib.loads(format_experiment(spec))) == spec
+    shutil.rmtree(tmp_path / "study/inner")
+    assert min(row.round for row in list_rows(spec, tmp_path / "run") if row.rules) == 6

@@ -1,3 +1,7 @@
+import re
+import tomllib
+from pathlib import Path
+
 import pytest
 
 from gact.errors import InputError
@@ -161,3 +165,82 @@ def test_overridden_program_is_not_ignored_in_favor_of_the_kind_in_the_file(
 def test_target_of_a_python_advisor_can_be_overridden_alone(load_text):
     text = '[advisor]\nkind = "python"\ntarget = "a.py:A"'
     assert load_text(text, "advisor.target=b.py:B").advisor.target == "b.py:B"
+
+
+@pytest.mark.parametrize(
+    ("assignments", "expected"),
+    [
+        (
+            ['={q={"0.5"=1, "a[0]"=2, "007"=3}, e={}}'],
+            {"q": {"0.5": 1, "a[0]": 2, "007": 3}, "e": {}},
+        ),
+        (['.q."0.5"=1', ".q.'0.9'=2", ".q={}"], {"q": {"0.5": 1, "0.9": 2}}),
+        ([".a=7", "={a=10}", ".a=13"], {"a": 13}),
+        ([".a=[1, 2]", ".a.0=5", ".a=[3]"], {"a": [3]}),
+        ([".a.0=5", ".a=[1]", ".a.1=2", ".a.2=3", ".a[1]=4"], {"a": [1, 4, 3]}),
+    ],
+)
+def test_overrides_apply_in_order_and_keep_the_keys_of_options(load_text, assignments, expected):
+    spec = load_text("", *(f"advisor.options{item}" for item in assignments))
+    assert spec.advisor.options == expected
+
+
+@pytest.mark.parametrize("previous", ["{}", "{leader_order=[1, 2]}"])
+def test_override_selects_the_table_form_of_a_key(load_text, previous):
+    assignments = f"advisor.phases=[{previous}]", 'advisor.phases.0={leader_order={pool="correct"}}'
+    assert load_text(SAMPLE, *assignments).advisor.phases[0].leader_order.pool == "correct"
+
+
+@pytest.mark.parametrize("template", ["{} = 1", "[{}]", "a = {{ b = 1, {} = 1 }}"])
+def test_long_key_is_refused_before_it_is_parsed(load_text, monkeypatch, template):
+    monkeypatch.setattr(tomllib, "loads", None)
+    with pytest.raises(InputError, match="32 nesting levels"):
+        load_text(template.format(".".join(["a", '"b"'] * 15_000)))
+
+
+def test_override_key_must_be_a_string(tmp_path):
+    (tmp_path / "empty.toml").touch()
+    with pytest.raises(InputError, match="expected a string"):
+        load_experiment(tmp_path / "empty.toml", {1: 2})
+
+
+@pytest.mark.parametrize(
+    "assignment",
+    ["network.round_trip_one_way=true", "network.round_trip_unit=us", "load.rate_time_format=ms"],
+)
+@pytest.mark.parametrize("version", [1, 2])
+def test_key_of_a_data_file_is_refused_without_effect(load_text, tmp_path, assignment, version):
+    (tmp_path / "times.csv").write_text(",a,b\na,1,70\nb,70,1")
+    (tmp_path / "rates.csv").write_text("time,rps\n0,1\n1,2")
+    keys = 'network.round_trip_file = "times.csv"\nload.rate_file = "rates.csv"'
+    stored = format_experiment(load_text(keys))
+    edited = format_experiment(load_text(keys, assignment))
+    assert load_text(edited) == load_text(keys, assignment) != load_text(stored)
+    if version == 1:
+        stored = re.sub(r"version=2;keys=\w+", "version=1", stored)
+        assert load_text(stored).network.resolve_settings().round_trip_ms[0][1] == 70
+    else:
+        with pytest.raises(InputError, match="has no effect"):
+            load_text(re.sub(r"(?m)^\w+(_way|_unit|_format) = .*", "", edited))
+    for text in (stored, ""):
+        with pytest.raises(InputError, match="has no effect"):
+            load_text(text, assignment)
+
+
+def test_regions_of_a_preset_are_not_moved_to_other_rows(load_text):
+    text = 'network = { preset = "wan", regions = ["us-east", "us-west", "%s", "%s", "lima"] }'
+    assert load_text(text % ("europe", "tokyo"))
+    with pytest.raises(InputError, match="'asia' in the row of 'europe'"):
+        load_text(text % ("asia", "europe"))
+
+
+def test_embedded_data_does_not_count_toward_the_size_limit(load_text, tmp_path, monkeypatch):
+    (tmp_path / "rates.csv").write_text("".join(f"{time},{time**2}\n" for time in range(999)))
+    spec = load_text('load.rate_file = "rates.csv"')
+    monkeypatch.setattr("gact.spec.loading.MAX_FILE_BYTES", 100)
+    assert load_text(format_experiment(spec)) == spec
+
+
+def test_each_scenario_of_the_night_loads_alone():
+    paths = list((Path(__file__).parents[2] / "examples/night").glob("*.toml"))
+    assert len(list(map(load_experiment, paths))) == 10

@@ -10,8 +10,8 @@ from msgspec import Meta, Struct, field
 
 from gact.errors import InputError
 from gact.spec.experiment import Runtime
-from gact.spec.overrides import flatten_table
-from gact.spec.schema import Table, format_value
+from gact.spec.overrides import flatten_overrides
+from gact.spec.schema import Table, format_value, parse_key
 
 MAX_EXPERIMENT_COUNT = 100_000
 _INTEGER_RANGE = re.compile(r"([0-9]{1,18}) *- *([0-9]{1,18})(?: */ *([1-9][0-9]{0,17}))?")
@@ -52,10 +52,11 @@ def expand_entry(entry: EntrySpec, source: str, previous_count: int) -> list[Tab
     """Return each experiment's case and sweep values. Earlier entries gave `previous_count`."""
     axes = {
         key: _list_sweep_values(key, values, source)
-        for key, values in flatten_table(entry.sweep).items()
+        for key, values in flatten_overrides(entry.sweep).items()
     }
-    cases = [flatten_table(case) for case in entry.cases or ({},)]
-    if shared_keys := {key for case in cases for key in case} & axes.keys():
+    cases = [flatten_overrides(case) for case in entry.cases or ({},)]
+    axis_paths = set(map(parse_key, axes))
+    if shared_keys := {key for case in cases for key in case if parse_key(key) in axis_paths}:
         raise InputError(
             f"{source}: {min(shared_keys)} is in a case and in the sweep; expected one"
         )
@@ -63,7 +64,7 @@ def expand_entry(entry: EntrySpec, source: str, previous_count: int) -> list[Tab
     if count > MAX_EXPERIMENT_COUNT:
         raise InputError(f"{source}: {count} experiments; expected at most {MAX_EXPERIMENT_COUNT}")
     return [
-        case | flatten_table(dict(zip(axes, values, strict=True)))
+        flatten_overrides(case, dict(zip(axes, values, strict=True)))
         for case in cases
         for values in product(*axes.values())
     ]

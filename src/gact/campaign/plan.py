@@ -23,7 +23,13 @@ from gact.evidence.upgrades import upgrade_spec_table
 from gact.experiment.identity import compute_input_digest
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.guard import GuardSpec
-from gact.spec.loading import build_experiment, override_experiment_table, read_table
+from gact.spec.loading import (
+    build_experiment,
+    override_experiment_table,
+    read_experiment_table,
+    read_table,
+)
+from gact.spec.overrides import get_value
 from gact.spec.redaction import is_argv_key
 from gact.spec.schema import Table, convert_table
 
@@ -133,7 +139,7 @@ def load_campaign(
             "expected a campaign file with at least one [[experiments]] table"
         )
     campaign = convert_table(table, CampaignSpec, str(path))
-    read_cached_table, copier = cache(read_table), AdvisorCopier()
+    read_cached_table, copier = cache(read_experiment_table), AdvisorCopier()
     experiments: list[PlannedExperiment] = []
     for entry_index, entry in enumerate(campaign.experiments):
         source = f"{path}: experiments[{entry_index}]"
@@ -145,7 +151,7 @@ def load_campaign(
                 runtime=runtime or entry.runtime or campaign.runtime,
                 labels=entry.labels,
                 parameters={
-                    key: _format_parameter((overrides or {}).get(key, value))
+                    key: _format_parameter(value)
                     for key, value in parameters.items()
                     if key != "name"
                 },
@@ -153,7 +159,11 @@ def load_campaign(
             )
             layers = [campaign.overrides, name_override, entry.overrides, parameters, overrides]
             try:
-                spec = _build_spec(entry, layers, path.parent, source, read_cached_table)
+                table, label, directory = _read_entry(entry, path.parent, source, read_cached_table)
+                table = override_experiment_table(table, layers, label)
+                for key in experiment.parameters:  # a later layer may have replaced its value
+                    experiment.parameters[key] = _format_parameter(get_value(table, key))
+                spec = build_experiment(table, label, directory)
                 _assign_spec(experiment, spec, copier.compute_digest(spec.advisor))
             except InputError as error:
                 experiment.error = str(error)
@@ -212,19 +222,19 @@ def find_plan_change(
     return None
 
 
-def _build_spec(
+def _read_entry(
     entry: EntrySpec,
-    layers: list[Mapping[str, Any] | None],
     directory: Path,
     source: str,
     read_cached_table: Callable[[Path], Table],
-) -> ExperimentSpec:
+) -> tuple[Table, str, Path]:
+    """Return its table, its name in errors, and the directory at which its paths start."""
     table: Table = {}
     if entry.file is not None:
         path = directory / entry.file
         table = {"name": path.stem} | read_cached_table(path)
         directory, source = path.parent, f"{source} ({entry.file})"
-    return build_experiment(override_experiment_table(table, layers, source), source, directory)
+    return table, source, directory
 
 
 def _assign_spec(experiment: PlannedExperiment, spec: ExperimentSpec, advisor_digest: str) -> None:

@@ -6,11 +6,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TextIO
 
+from gact.durable_files import write_durably
 from gact.errors import InputError
 from gact.evidence.layout import SPEC_FILE
-from gact.pinning.outputs import LOCK_FILE
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
+from gact.spec.output_directories import LOCK_FILE
 
 
 @contextmanager
@@ -59,4 +60,4 @@ def _try_lock(lock_file: TextIO, operation: int) -> bool:
 
 def write_spec_file(directory: Path, spec: ExperimentSpec) -> None:
     """Store `spec`, with its overrides applied, as a file that `gact run` accepts."""
-    (directory / SPEC_FILE).write_text(format_experiment(spec, directory), encoding="utf-8")
+    write_durably(directory / SPEC_FILE, format_experiment(spec, directory).encode())

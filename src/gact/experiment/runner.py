@@ -28,6 +28,7 @@ from gact.experiment.identity import compute_input_digest
 from gact.experiment.output import lock_output_directory, write_spec_file
 from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
+from gact.spec.plugins.consent import require_consent
 from gact.spec.schema import validate_table
 from gact.verdict.experiment import read_verdict, request_pairs, write_verdict
 from gact.verdict.pairs import list_pair_runs
@@ -63,6 +64,7 @@ def run_experiment(
         validate_table(spec)  # a caller may have changed it since it was loaded
     except ValueError as error:
         raise InputError(f"spec: {error}") from None
+    require_consent(spec.plugins)  # before anything of the experiment starts
     if runtime not in get_args(Runtime):
         raise InputError(f'runtime = {runtime!r}: expected "live" or "sim"')
     if ray_address is not None and runtime != "live":

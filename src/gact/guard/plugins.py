@@ -68,7 +68,7 @@ class _Plugin(Struct, frozen=True, eq=False):
             is_pure = results[:1] == results[1:]
         except ValueError:  # arrays compare by element
             raise self._build_error(f"{name} returned the mutable value {results[0]!r}") from None
-        if not is_pure:
+        if not is_pure and not _is_equal_with_nan(*results):
             raise self._build_error(f"{name} returned {results[0]!r}, and then {results[1]!r}")
         return results[0]
 
@@ -123,6 +123,11 @@ def add_plugins(policy: Policy, plugins: PluginsSpec) -> Policy:
         baseline = _PluginBaseline.load_target(plugins, plugins.baseline, ranges)
         policy = replace(policy, baselines=(*policy.baselines, baseline), has_plugins=True)
     return policy
+
+
+def _is_equal_with_nan(first: object, second: object) -> bool:
+    """NaN is unequal to itself, at any depth of a result."""
+    return "nan" in repr(first).lower() and repr(first) == repr(second)
 
 
 def _describe_variables(instance: object, modules: tuple[ModuleType, ...]) -> str:

@@ -17,7 +17,7 @@ import msgspec
 from blake3 import blake3
 
 from gact.durable_files import write_durably
-from gact.pinning.outputs import LOCK_FILE, is_output_directory
+from gact.spec.output_directories import LOCK_FILE, is_output_directory
 from gact.system import get_cache_directory
 
 IGNORED_NAMES = (".git", "__pycache__", LOCK_FILE)

@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 from gact.pinning.fingerprints import IGNORED_NAMES
 from gact.pinning.installations import SOURCE_SUFFIXES, is_environment, read_script
-from gact.pinning.outputs import is_output_directory
 from gact.pinning.packages import OWN_PACKAGE, ImportRoot
+from gact.spec.output_directories import is_output_directory
 
 _PYTHON_SUFFIXES = {".py", ".so", ".egg-info"}
 _JAVASCRIPT_SUFFIXES = {".js", ".mjs", ".cjs", ".ts", ".node", ".wasm"}

@@ -17,7 +17,6 @@ from gact.pinning.installations import (
     read_script,
 )
 from gact.pinning.modules import ModuleSelector, TreeLister, is_private
-from gact.pinning.outputs import is_output_directory
 from gact.pinning.packages import (
     PYTHON_PATH,
     ImportRoot,
@@ -26,6 +25,7 @@ from gact.pinning.packages import (
     is_installation,
 )
 from gact.pinning.program import Program
+from gact.spec.output_directories import is_output_directory
 
 FILES_DIRECTORY = "files"
 _ABSOLUTE_DIRECTORY = "absolute"

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct, field, inspect
 
 from gact.errors import InputError
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.loading import build_experiment, read_table
+from gact.spec.loading import build_experiment, read_experiment_table
 from gact.spec.overrides import apply_overrides
 from gact.spec.schema import Table, convert_table, list_types, parse_key
 
@@ -94,7 +94,7 @@ def load_search(path: str | Path, overrides: Mapping[str, Any] | None = None) ->
     for key in overrides or ():
         if parse_key(key)[0] == "advisor":
             raise InputError(f"{source}: {key} has no effect, because the search sets the advisor")
-    table = apply_overrides(read_table(path), overrides or {}, source)
+    table = apply_overrides(read_experiment_table(path), overrides or {}, source)
     settings = convert_table(table, _SearchFile, source).search
     table = {key: value for key, value in table.items() if key not in ("advisor", "search")}
     search = SearchInput(path, table, settings, build_experiment(table, source, path.parent))

@@ -16,14 +16,25 @@ from msgspec.structs import fields, replace
 from gact.errors import InputError
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.data.embedding import embed_data_files
+from gact.spec.data.keys import require_effective_keys, require_embedded_keys
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.overrides import MAX_NESTING_DEPTH, apply_overrides, flatten_table
+from gact.spec.output_directories import is_inside_result
+from gact.spec.overrides import (
+    MAX_NESTING_DEPTH,
+    apply_overrides,
+    flatten_overrides,
+    flatten_table,
+    parse_toml,
+)
+from gact.spec.plugins.consent import describe_missing_consent, grant_consent
 from gact.spec.plugins.loading import PluginLoader
 from gact.spec.plugins.sources import embed_sources
 from gact.spec.plugins.table import PluginsSpec
 from gact.spec.schema import Table, convert_table, format_value, get_default
 
 MAX_FILE_BYTES = 16 << 20
+_MAX_EMBEDDED_BYTES = 64 << 20  # the two data files of a stored experiment do not count
+_EMBEDDED_DATA = re.compile(rb'"data:application/zstd;[\w=;,+/]*')
 FILE_ADVISOR_KINDS = ("python", "command", "recorded")
 _KINDS_BY_PROGRAM_KEY = {"target": "python", "argv": "command", "source": "recorded"}
 
@@ -31,7 +42,7 @@ _KINDS_BY_PROGRAM_KEY = {"target": "python", "argv": "command", "source": "recor
 def load_experiment(path: str | Path, overrides: Mapping[str, Any] | None = None) -> ExperimentSpec:
     """Read an experiment file. `overrides` maps dotted keys to values. Raises InputError."""
     path = Path(path)
-    table = override_experiment_table(read_table(path), [overrides], str(path))
+    table = override_experiment_table(read_experiment_table(path), [overrides], str(path))
     return build_experiment(table, str(path), path.parent)
 
 
@@ -40,9 +51,11 @@ def override_experiment_table(
 ) -> Table:
     """Apply the layers in order. Overrides that name an advisor's program must also select it."""
     overrides: Table = {}
+    original = table
     for layer in filter(None, layers):
         table = apply_overrides(table, layer, source)
-        overrides |= flatten_table(layer)
+        overrides |= flatten_overrides(layer)
+    require_embedded_keys(original, table, source)
     final_kind = flatten_table(table).get("advisor.kind")
     for key, kind in _KINDS_BY_PROGRAM_KEY.items():
         value = overrides.get(f"advisor.{key}")
@@ -70,6 +83,12 @@ def build_experiment(
             f"{source}: network.regions differs from the regions of the embedded "
             "network.round_trip_file; expected the path of the CSV file to select from"
         )
+    require_effective_keys(embedded, _omit_defaults(stored) if stored else {}, source)
+    if stored is None or spec.network.regions != stored.network.regions:
+        try:
+            spec.network.check_region_order()
+        except ValueError as error:
+            raise InputError(f"{source}: {error}") from None
     if stored is None or spec.advisor != stored.advisor:
         _check_advisor_keys(table.get("advisor", {}), spec.advisor, source)
     options = _normalize_option(spec.advisor.options, f"{source}: advisor.options")
@@ -90,14 +109,25 @@ def override_stored_experiment(
     return build_experiment(table, source, base_directory, stored)
 
 
+def read_experiment_table(path: Path) -> Table:
+    """The plug-ins that a result names are its author's choice, so they get no consent."""
+    table = read_table(path)
+    if "plugins" in table and is_inside_result(path):
+        plugins = convert_table(table["plugins"], PluginsSpec, f"{path}: plugins")
+        if plugins.list_unembedded_targets():
+            table["plugins"] = _omit_defaults(embed_sources(plugins, str(path), path.parent)[0])
+    return table
+
+
 def read_table(path: Path) -> Table:
     """Parse a UTF-8 TOML file, with or without a byte-order mark."""
     try:
         with path.open("rb") as file:
-            content = file.read(MAX_FILE_BYTES + 1)
-        if len(content) > MAX_FILE_BYTES:
+            content = file.read(MAX_FILE_BYTES + _MAX_EMBEDDED_BYTES + 1)
+        is_truncated = len(content) > MAX_FILE_BYTES + _MAX_EMBEDDED_BYTES
+        if is_truncated or len(_EMBEDDED_DATA.sub(b"", content)) > MAX_FILE_BYTES:
             raise InputError(f"{path}: expected a file of at most {MAX_FILE_BYTES >> 20} MiB")
-        table = tomllib.loads(content.decode("utf-8-sig"))
+        table = parse_toml(content.decode("utf-8-sig"))
         _check_depth(table, MAX_NESTING_DEPTH)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}; expected a readable TOML file") from None
@@ -126,14 +156,16 @@ def _pin_plugins(
     plugins: PluginsSpec, stored: ExperimentSpec | None, source: str, base_directory: Path
 ) -> PluginsSpec:
     """Read the plug-ins' files, unless the table has their code or is a stored one."""
-    modules = {target.rpartition(":")[0] for target in plugins.list_targets()}
-    if not modules:
+    if not plugins.list_targets():
         return PluginsSpec()
-    if modules <= {item.module for item in plugins.sources} or (
-        stored and stored.plugins == plugins
-    ):
+    targets = plugins.list_unembedded_targets()
+    if not targets or (stored and stored.plugins == plugins):
         return plugins
-    plugins = embed_sources(plugins, source, base_directory)
+    # Naming a file is consent to it, but not to the embedded targets that are read again with it.
+    is_chosen = targets == plugins.list_targets() or not describe_missing_consent(plugins)
+    plugins, paths = embed_sources(plugins, source, base_directory)
+    if is_chosen and not any(map(is_inside_result, paths)):
+        grant_consent(plugins)
     loader = PluginLoader(plugins)
     for target in plugins.list_targets():
         loader.create_plugin(target)  # reports a wrong class before any run

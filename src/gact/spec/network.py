@@ -110,6 +110,19 @@ class NetworkSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             if count > 1:
                 raise ValueError(f"node_regions has {name!r} {count} times: expected it once")
 
+    def check_region_order(self) -> None:
+        """`regions` only names the rows, so it may not move a name of the preset."""
+        if self.regions is None or self.round_trip_ms or self.round_trip_file:
+            return
+        preset_regions = PRESETS[self.preset].regions
+        for name, preset_name in zip(self.regions, preset_regions, strict=True):
+            if name != preset_name and name in preset_regions:
+                raise ValueError(
+                    f"network.regions has {name!r} in the row of {preset_name!r}; expected the "
+                    f"preset's order ({', '.join(preset_regions)}), or network.round_trip_ms too. "
+                    "network.node_regions selects the regions that have nodes"
+                )
+
     def resolve_settings(self) -> NetworkSettings:
         values = {name: getattr(self, name) for name in NetworkSettings.__struct_fields__}
         if self.round_trip_file:

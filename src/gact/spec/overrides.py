@@ -1,7 +1,8 @@
 """Replaces values of an experiment table by dotted key, for `--set` and for sweeps."""
 
+import re
 import tomllib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from copy import deepcopy
 from typing import Any
 
@@ -9,24 +10,79 @@ from msgspec import inspect
 
 from gact.errors import InputError
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.schema import KeyPath, Table, format_key, format_value, list_types, parse_key
+from gact.spec.schema import (
+    KeyPath,
+    Table,
+    format_key,
+    format_value,
+    list_types,
+    parse_key,
+    quote_key_part,
+)
 
 MAX_NESTING_DEPTH = 32
+_LONG_KEY = re.compile(
+    r"""(?m)(?:^|[\[{,])(?:[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+\.){64}"""
+)
 
 
 def parse_assignments(assignments: Iterable[str]) -> Table:
     """Parse each KEY=VALUE. VALUE is a TOML value; a string needs no quotes."""
-    overrides = {}
+    layers = []
     for assignment in assignments:
         key, separator, text = (part.strip() for part in assignment.partition("="))
         if not key or not separator:
             raise InputError(f"--set {assignment!r}: expected KEY=VALUE, such as seed=2")
-        overrides[key] = _parse_value(key, text)
-    return overrides
+        layers.append({key: _parse_value(key, text)})
+    return flatten_overrides(*layers)
+
+
+def parse_toml(text: str) -> Table:
+    """Raise RecursionError for a long dotted key, for which tomllib needs quadratic memory."""
+    if _LONG_KEY.search(text):
+        raise RecursionError
+    return tomllib.loads(text)
+
+
+def flatten_overrides(*layers: Mapping[str, Any]) -> Table:
+    """Return the leaves by dotted key, in an order that has the effect of the layers in turn.
+
+    `a.b = 1` and `"a.b" = 1` are equivalent, except below `advisor.options`, whose keys are data.
+    """
+    leaves: dict[KeyPath, tuple[str, object]] = {}
+    parents: set[KeyPath] = set()
+    for key, value in (leaf for layer in layers for leaf in _iterate_leaves(layer, "")):
+        path = parse_key(key)
+        if len(path) > MAX_NESTING_DEPTH:
+            raise InputError(
+                f"{format_value(key)}: expected a key of at most {MAX_NESTING_DEPTH} parts"
+            )
+        if path in parents and value == {}:  # it merges nothing
+            continue
+        if path in parents:
+            leaves = {
+                item: leaf
+                for item, leaf in leaves.items()
+                if item == path or item[: len(path)] != path
+            }
+        leaves[path] = key, value  # a repeated key keeps its position, on which an append relies
+        parents.update(path[:length] for length in range(len(path)))
+    return dict(leaves.values())
+
+
+def get_value(table: Table, key: str) -> object:
+    """Return None if `table` lacks the dotted `key`."""
+    value: Any = table
+    for part in parse_key(key):
+        if isinstance(value, list) and isinstance(part, int) and part < len(value):
+            value = value[part]
+        else:
+            value = value.get(str(part)) if isinstance(value, dict) else None
+    return value
 
 
 def flatten_table(table: Mapping[str, Any], prefix: str = "") -> Table:
-    """Return the leaves by dotted key, so that `a.b = 1` and `"a.b" = 1` are equivalent."""
+    """Return the leaves by dotted key, to compare or print them."""
     leaves: Table = {}
     for key, value in table.items():
         if isinstance(value, Mapping):
@@ -39,7 +95,7 @@ def flatten_table(table: Mapping[str, Any], prefix: str = "") -> Table:
 def apply_overrides(table: Table, overrides: Mapping[str, Any], source: str) -> Table:
     """Return a copy of `table`. A table value is merged key by key; any other value replaces."""
     result = deepcopy(table)
-    for key, value in flatten_table(overrides).items():
+    for key, value in flatten_overrides(overrides).items():
         try:
             _assign_value(result, parse_key(key), deepcopy(value))
         except ValueError as error:
@@ -47,9 +103,26 @@ def apply_overrides(table: Table, overrides: Mapping[str, Any], source: str) -> 
     return result
 
 
+def _iterate_leaves(table: Mapping[str, Any], prefix: str) -> Iterator[tuple[str, object]]:
+    for name, value in table.items():
+        if not isinstance(name, str | int) or not (prefix or isinstance(name, str)):
+            raise InputError(f"the override {prefix}{name!r}: expected a string as its key")
+        key = prefix + (quote_key_part(str(name)) if _is_option(prefix) else str(name))
+        is_deep = len(parse_key(key)) > MAX_NESTING_DEPTH
+        if isinstance(value, Mapping) and not is_deep and (value or not _is_option(key)):
+            yield from _iterate_leaves(value, f"{key}.")
+        else:
+            yield key, value
+
+
+def _is_option(key: str) -> bool:
+    path = parse_key(key)
+    return len(path) > 2 and path[:2] == ("advisor", "options")
+
+
 def _parse_value(key: str, text: str) -> object:
     try:
-        (value,) = tomllib.loads(f"value = {text}").values()
+        (value,) = parse_toml(f"value = {text}").values()
     except (ValueError, RecursionError):
         return text
     types = list_types(ExperimentSpec, parse_key(key))
@@ -58,12 +131,10 @@ def _parse_value(key: str, text: str) -> object:
 
 
 def _assign_value(table: Table, path: KeyPath, value: object) -> None:
-    if len(path) > MAX_NESTING_DEPTH:
-        raise ValueError(f"expected a key of at most {MAX_NESTING_DEPTH} parts")
     container: Any = table
     for depth, part in enumerate(path):
         is_leaf = depth == len(path) - 1
-        child = value if is_leaf else [] if _is_array(path[: depth + 1]) else {}
+        child = value if is_leaf else _create_container(path[: depth + 1], path[depth + 1])
         if isinstance(container, dict):
             part = str(part)
             container.setdefault(part, child)
@@ -74,11 +145,23 @@ def _assign_value(table: Table, path: KeyPath, value: object) -> None:
                 f"{format_key(path[:depth])} is an array of {len(container)} entries; "
                 f"expected an index from 0 to {len(container)} instead of {part!r}"
             )
-        if is_leaf or not isinstance(container[part], dict | list):
+        if _is_replaced(container[part], child, is_leaf, path[: depth + 1]):
             container[part] = child
         container = container[part]
 
 
-def _is_array(path: KeyPath) -> bool:
-    types = list_types(ExperimentSpec, path)
-    return any(isinstance(info, inspect.VarTupleType | inspect.TupleType) for info in types)
+def _is_replaced(current: object, child: object, is_leaf: bool, path: KeyPath) -> bool:
+    if is_leaf:
+        return not (child == {} and isinstance(current, dict))
+    if isinstance(current, list):  # a key such as `leader_order` takes an array or a table
+        return child == {} and _has_type(path, inspect.StructType)
+    return not isinstance(current, dict)
+
+
+def _create_container(path: KeyPath, next_part: str | int) -> list[Any] | Table:
+    is_table = isinstance(next_part, str) and _has_type(path, inspect.StructType)
+    return [] if not is_table and _has_type(path, inspect.VarTupleType, inspect.TupleType) else {}
+
+
+def _has_type(path: KeyPath, *types: type) -> bool:
+    return any(isinstance(info, types) for info in list_types(ExperimentSpec, path))

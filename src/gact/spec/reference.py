@@ -50,9 +50,10 @@ def _format_row(key: str, default: str, values: str) -> str:
 
 def _format_default(field: inspect.Field) -> str:
     default = get_default(field)
-    if default is msgspec.NODEFAULT:
+    if field.required:
         return "required"
-    return "unset" if default is None else json.dumps(msgspec.to_builtins(default))
+    is_unset = default is None or default is msgspec.NODEFAULT
+    return "unset" if is_unset else json.dumps(msgspec.to_builtins(default))
 
 
 def _describe_values(info: inspect.Type) -> str:

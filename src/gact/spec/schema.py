@@ -76,14 +76,11 @@ def parse_key(key: str) -> KeyPath:
     return tuple(parts)
 
 
-def join_key(path: KeyPath) -> str:
-    """Return the canonical dotted key, which `parse_key` splits into `path`."""
-    return ".".join(
-        str(part)
-        if isinstance(part, int) or not re.search(r"""[.\[]|^["'\s]|\s$""", part)
-        else '"' + re.sub(r'["\\]', r"\\\g<0>", part) + '"'
-        for part in path
-    )
+def quote_key_part(name: str) -> str:
+    """Return the text that `parse_key` reads as the single part `name`."""
+    if not re.search(r"""[.\[]|^["'\s]|\s$""", name):
+        return name
+    return '"' + re.sub(r'["\\]', r"\\\g<0>", name) + '"'
 
 
 def format_key(path: KeyPath) -> str:

@@ -12,6 +12,7 @@ from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.status import LOG_REFERENCE, STDERR_FILE, AdvisorStartError, StatusTracker
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
+from gact.spec.plugins.consent import require_consent
 
 _QUOTED_LINE_COUNT = 20
 
@@ -20,6 +21,7 @@ def try_advisor(spec: ExperimentSpec) -> int:
     """Return an external advisor's memory in bytes after its setup, or raise AdvisorStartError."""
     if not spec.advisor.is_external:
         return 0
+    require_consent(spec.plugins)
     with TemporaryDirectory(prefix="gact-trial-") as directory:
         tracker = StatusTracker(spec.advisor.kind, Path(directory))
         context = build_context(spec, build_cluster_config(spec))

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from gact.errors import InputError
 from gact.spec.data import tables
+from gact.spec.data.keys import has_key, hash_keys
 from gact.spec.data.rate_file import read_rate_trace
 from gact.spec.data.round_trip_file import RoundTripOptions, read_round_trips
 from gact.spec.data.urls import abbreviate_data_url, encode_data_url, is_data_url
@@ -36,19 +37,20 @@ def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
 
     def embed_file(name: str, key: str, read: _Reader, *options: Hashable) -> None:
         if table[name][key] and not is_data_url(table[name][key]):
-            result = _read_file(path := base_directory / table[name][key], read, options)
+            path = base_directory / table[name][key]
+            result = _read_file(path, read, options, hash_keys(table, name, key))
             if not is_data_url(result):
                 raise InputError(f"{source}: {name}.{key}: {str(path)[:1000]}: {result}")
             table[name] = table[name] | {key: result}
 
-    if _has_key(table, "network", "round_trip_file"):
+    if has_key(table, "network", "round_trip_file"):
         network = convert_table(table, _FileKeys, source).network
         if network.round_trip_file and "round_trip_ms" in table["network"]:
             raise InputError(
                 f"{source}: network has round_trip_file and round_trip_ms; expected one"
             )
         embed_file("network", "round_trip_file", read_round_trips, network)
-    if _has_key(table, "load", "rate_file"):
+    if has_key(table, "load", "rate_file"):
         load = convert_table(table["load"], LoadSpec, f"{source}: load")
         options = load.rate_columns, load.rate_layout, load.rate_time_format
         embed_file("load", "rate_file", read_rate_trace, *options)
@@ -62,22 +64,20 @@ def abbreviate_data(spec: ExperimentSpec, text: str) -> str:
     return text
 
 
-def _has_key(table: Table, name: str, key: str) -> bool:
-    return isinstance(table.get(name), dict) and key in table[name]
-
-
-def _read_file(path: Path, read: _Reader, options: tuple[Hashable, ...]) -> str:
+def _read_file(path: Path, read: _Reader, options: tuple[Hashable, ...], keys_digest: str) -> str:
     """Return a data URL, or an error message."""
     try:
         if not path.is_file():
             return "no such file; expected a CSV file"
-        return _parse_file(path, blake3().update_mmap(path).digest(), read, options)
+        return _parse_file(path, blake3().update_mmap(path).digest(), read, options, keys_digest)
     except (OSError, EOFError, zlib.error, csv.Error) as error:
         return f"{getattr(error, 'strerror', None) or error}; expected a readable CSV file"
 
 
 @lru_cache(64)  # the experiments of a campaign share their files, and those files' errors
-def _parse_file(path: Path, digest: bytes, read: _Reader, options: tuple[Hashable, ...]) -> str:
+def _parse_file(
+    path: Path, digest: bytes, read: _Reader, options: tuple[Hashable, ...], keys_digest: str
+) -> str:
     with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file:
         # Only the cells that are used have to be valid text.
         text = TextIOWrapper(file, detect_encoding(file.peek(4)), errors="replace")
@@ -86,4 +86,4 @@ def _parse_file(path: Path, digest: bytes, read: _Reader, options: tuple[Hashabl
         except ValueError as error:
             return str(error)
     _logger.info("%s: read %s", path, description)
-    return encode_data_url(value)
+    return encode_data_url(value, keys_digest)

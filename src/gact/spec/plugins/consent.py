@@ -30,8 +30,8 @@ def describe_missing_consent(plugins: PluginsSpec) -> str:
         return ""
     return (
         f"the plug-ins {', '.join(plugins.list_targets())} were not loaded from your own files, "
-        "and would run without a sandbox. Read plugins.sources in the specification, and set "
-        f"{CONSENT_VARIABLE}={digest} to run them"
+        "and would run without a sandbox. Read plugins.sources in the specification, or else "
+        f"their files, and set {CONSENT_VARIABLE}={digest} to run them"
     )
 
 

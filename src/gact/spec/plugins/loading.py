@@ -45,6 +45,8 @@ class PluginLoader:
             module = self.modules[name] = ModuleType(_NAMESPACE_MODULE)
             module.__package__ = name if source.is_package else parent * has_parent
             vars(module)["__builtins__"] = self._builtins
+            if isinstance(source.path, str):
+                module.__file__ = source.path
             exec(compile(source.text, f"<plug-in {name}>", "exec"), vars(module))
             if package is not None:
                 setattr(package, name.rpartition(".")[2], module)

@@ -3,7 +3,7 @@
 import re
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from gact.crypto.hashing import hash_fields
 
@@ -15,6 +15,7 @@ class PluginSource(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     module: str  # a dotted name, or the path of a target's file
     text: str
     is_package: bool = False
+    path: str | UnsetType = UNSET  # the value of `__file__`, if the text uses it
 
 
 class PluginsSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -47,6 +48,10 @@ class PluginsSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
 
     def list_targets(self) -> list[str]:
         return [target for target, _ in self.list_interfaces()]
+
+    def list_unembedded_targets(self) -> list[str]:
+        modules = {source.module for source in self.sources}
+        return [item for item in self.list_targets() if item.rpartition(":")[0] not in modules]
 
     def list_metric_names(self) -> list[str]:
         return list(map(get_plugin_name, self.metrics))
