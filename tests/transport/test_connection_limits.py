@@ -137,3 +137,44 @@ async def test_member_keeps_at_most_one_half_closed_connection(directory, listen
     for _ in range(tcp.IDLE_SWEEP_COUNT + 1):
         node._sweep_connections()
     assert connections[-1].is_closed
+
+
+async def fill_session_reserve(directory, node):
+    return [
+        await send_partial_frame(
+            directory, node, address, lambda peer: build_header(peer, node.max_body_bytes)
+        )
+        for address in SESSIONS[:4]
+    ]
+
+
+@run_in_event_loop
+async def test_fast_session_overtakes_slow_ones(directory, listeners):
+    node, message = await start_node(directory, listeners, 0), build_message(1, 1 << 20)
+    peers = await fill_session_reserve(directory, node)
+    sender = Member(directory, 20)
+    for _ in range(50):  # more than the reserve holds
+        sender.send(0, message)
+        assert await asyncio.wait_for(node.received.get(), 10) == (20, message)
+    assert node.rejected_connection_count == 0 and len(peers) == 4
+
+
+@run_in_event_loop
+async def test_frames_without_a_reservation_take_bounded_memory(directory, listeners):
+    node, message = await start_node(directory, listeners, 0), build_message(1, 4 << 20)
+    holders = await fill_session_reserve(directory, node)
+    peers = [
+        await send_partial_frame(directory, node, address, lambda p: p.build_frame(message))
+        for address in SESSIONS[4:30]
+    ]
+    for peer in peers:
+        peer.writer.write(peer.frame[1000:-1])
+    connections = [node._inbound[address] for address in SESSIONS[4:30]]
+    await wait_until(lambda: any(not item.stream.is_reading() for item in connections))
+    await asyncio.sleep(0.2)
+    assert sum(len(item._large_body or b"") for item in connections) <= 4 * node.max_body_bytes
+    for peer in holders:
+        peer.writer.close()
+    for peer in peers:
+        peer.writer.write(peer.frame[-1:])
+    assert {(await node.received.get())[0] for _ in peers} == set(SESSIONS[4:30])

@@ -30,6 +30,7 @@ class InboundStream:
             max_body_bytes=1 << 20,
             read_buffer=memoryview(bytearray(4 * SMALL_BODY_BYTES)),
             get_pair_key=lambda peer: PAIR_KEY,
+            reserve_body=lambda _, body_bytes, offset: min(body_bytes, 2 * offset + 1),
             on_packet=lambda sender, packet: self.messages.append(packet.message),
             reject_connection=lambda connection: setattr(self, "is_rejected", True),
             # Other connections overwrite the shared buffer between two reads.

@@ -44,7 +44,9 @@ class ConnectionOwner(Protocol):
 
     def get_pair_key(self, peer: int) -> bytes: ...
     def register_peer(self, connection: "Connection") -> None: ...
-    def reserve_body(self, connection: "Connection", body_bytes: int) -> bool: ...
+    def reserve_body(
+        self, connection: "Connection", body_bytes: int, received_bytes: int
+    ) -> int: ...
     def release_body(self, connection: "Connection") -> None: ...
     def finish_read(self, connection: "Connection") -> None: ...
     def reject_connection(self, connection: "Connection") -> None: ...
@@ -124,9 +126,9 @@ class Connection(asyncio.BufferedProtocol):
         return self._expected_bytes - self._large_body_offset
 
     def resume_body(self) -> None:
-        """Receive the body for which `reserve_body` returned False."""
+        """Receive the body that `reserve_body` has delayed."""
         if self.is_open:
-            self._allocate_large_body()
+            self._allocate_large_body(self._expected_bytes)
             self.stream.resume_reading()
 
     def abort(self) -> None:
@@ -183,20 +185,28 @@ class Connection(asyncio.BufferedProtocol):
             self._handle_unit(bytes(buffer[start:offset]))
         self._remainder = bytes(buffer[offset:end])
         if self._expected_bytes > SMALL_BODY_BYTES and not self.is_closed:
-            if self._owner.reserve_body(self, self._expected_bytes):
-                self._allocate_large_body()
-            elif self.is_open:
-                self.stream.pause_reading()
+            self._grow_large_body(len(self._remainder))
 
-    def _allocate_large_body(self) -> None:
-        received, self._remainder = self._remainder, b""
-        self._large_body = bytearray(self._expected_bytes)
+    def _grow_large_body(self, received_bytes: int) -> None:
+        size_bytes = self._owner.reserve_body(self, self._expected_bytes, received_bytes)
+        if size_bytes > received_bytes:
+            self._allocate_large_body(size_bytes)
+        elif self.is_open:
+            self.stream.pause_reading()
+
+    def _allocate_large_body(self, size_bytes: int) -> None:
+        received = memoryview(self._remainder)
+        if self._large_body is not None:
+            received = memoryview(self._large_body)[: self._large_body_offset]
+        self._remainder, self._large_body = b"", bytearray(size_bytes)
         self._large_body_offset = len(received)
         self._large_body[: len(received)] = received
 
     def _extend_large_body(self, body: bytearray, received_bytes: int) -> None:
         self._large_body_offset += received_bytes
-        if self._large_body_offset == len(body) and self._header is not None:
+        if self._large_body_offset == len(body) < self._expected_bytes:
+            self._grow_large_body(len(body))
+        elif self._large_body_offset == len(body) and self._header is not None:
             self._large_body = None
             self._owner.release_body(self)
             self._deliver_body(self._header, body)

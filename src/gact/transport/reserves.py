@@ -1,8 +1,17 @@
-"""Bounds on the memory of partly received frames. Nodes and sessions have separate reserves."""
+"""Bounds on the memory of partly received frames. Nodes and sessions have separate reserves.
 
+`reserve_body` returns the size that a connection's buffer may have now. If that is no more than
+`received_bytes`, the connection was closed, or must wait for `resume_body`.
+"""
+
+import time
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from gact.transport.connection import Connection
+
+_STARTUP_S = 1.0  # TCP's slow start
+_MAX_TRANSFER_S = 10.0
 
 
 class NodeReserve:
@@ -13,39 +22,63 @@ class NodeReserve:
         self._reject_connection = reject_connection
         self._reserved: dict[Connection, int] = {}
 
-    def reserve_body(self, connection: Connection, body_bytes: int) -> bool:
+    def reserve_body(self, connection: Connection, body_bytes: int, received_bytes: int) -> int:
         self._reserved[connection] = body_bytes
         if sum(self._reserved.values()) > self._max_bytes:
             self._reject_connection(max(self._reserved, key=self._reserved.__getitem__))
-        return connection in self._reserved
+        return self._reserved.get(connection, 0)
 
     def release_body(self, connection: Connection) -> None:
         self._reserved.pop(connection, None)
 
 
+@dataclass
+class _WaitingFrame:
+    body_bytes: int
+    start_s: float
+    buffer_bytes: int = 0
+
+
 class SessionReserve:
-    """Admits frames in order of arrival: correct sessions together may send any amount at once."""
+    """Admits frames in order of arrival: correct sessions together may send any amount at once.
+
+    Slow senders can hold `max_bytes` for minutes. So a waiting frame is read on, into buffers of
+    another `max_bytes` in total, as long as it arrives fast enough to end in _MAX_TRANSFER_S.
+    """
 
     def __init__(self, max_bytes: int, reject_connection: Callable[[Connection], None]) -> None:
-        self._free_bytes = max_bytes
+        self._free_bytes = self._free_waiting_bytes = max_bytes
         self._reject_connection = reject_connection
         self._reserved: dict[Connection, int] = {}
-        self._waiting: dict[Connection, int] = {}  # oldest first
+        self._waiting: dict[Connection, _WaitingFrame] = {}  # oldest first
         self._is_stalled = False  # frames have waited since the last sweep, and none was admitted
 
-    def reserve_body(self, connection: Connection, body_bytes: int) -> bool:
-        if self._waiting or body_bytes > self._free_bytes:
-            self._waiting[connection] = body_bytes
-            return False
-        self._admit_body(connection, body_bytes)
-        return True
+    def reserve_body(self, connection: Connection, body_bytes: int, received_bytes: int) -> int:
+        if connection in self._reserved:
+            return body_bytes
+        if not self._waiting and body_bytes <= self._free_bytes:
+            self._admit_body(connection, body_bytes)
+            return body_bytes
+        now_s = time.monotonic()
+        frame = self._waiting.setdefault(connection, _WaitingFrame(body_bytes, now_s))
+        is_fast = (
+            now_s - frame.start_s <= _STARTUP_S + _MAX_TRANSFER_S * received_bytes / body_bytes
+        )
+        added_bytes = min(2 * received_bytes + 1, body_bytes) - frame.buffer_bytes
+        if is_fast and added_bytes <= self._free_waiting_bytes:
+            frame.buffer_bytes += added_bytes
+            self._free_waiting_bytes -= added_bytes
+        return frame.buffer_bytes
 
     def release_body(self, connection: Connection) -> None:
         self._free_bytes += self._reserved.pop(connection, 0)
-        self._waiting.pop(connection, None)
-        while self._waiting and next(iter(self._waiting.values())) <= self._free_bytes:
-            oldest = next(iter(self._waiting))
-            self._admit_body(oldest, self._waiting.pop(oldest))
+        self._remove_waiting(connection)
+        while self._waiting:
+            oldest, frame = next(iter(self._waiting.items()))
+            if frame.body_bytes > self._free_bytes:
+                return
+            self._remove_waiting(oldest)
+            self._admit_body(oldest, frame.body_bytes)
             oldest.resume_body()
 
     def reject_stalled_senders(self) -> None:
@@ -53,6 +86,10 @@ class SessionReserve:
         while self._is_stalled and self._waiting:
             self._reject_connection(max(self._reserved, key=Connection.count_missing_bytes))
         self._is_stalled = bool(self._waiting)
+
+    def _remove_waiting(self, connection: Connection) -> None:
+        if (frame := self._waiting.pop(connection, None)) is not None:
+            self._free_waiting_bytes += frame.buffer_bytes
 
     def _admit_body(self, connection: Connection, body_bytes: int) -> None:
         self._reserved[connection] = body_bytes

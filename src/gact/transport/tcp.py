@@ -234,9 +234,8 @@ class TcpTransport:
             self._inbound[connection.peer].abort()
         self._inbound[connection.peer] = self._routes[connection.peer] = connection
 
-    def reserve_body(self, connection: Connection, body_bytes: int) -> bool:
-        """Return False if the connection was closed, or must wait for `resume_body`."""
-        return self._get_reserve(connection).reserve_body(connection, body_bytes)
+    def reserve_body(self, connection: Connection, body_bytes: int, received_bytes: int) -> int:
+        return self._get_reserve(connection).reserve_body(connection, body_bytes, received_bytes)
 
     def release_body(self, connection: Connection) -> None:
         self._get_reserve(connection).release_body(connection)
