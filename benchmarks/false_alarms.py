@@ -27,17 +27,31 @@ from gact.verdict.assessment import assess_arms
 SCENARIO_FILE = Path(__file__).parent / "verdict" / "false-alarms.toml"
 PAIR_COUNT = 9  # the screening pair and the most that can follow it
 TIMEOUT_MULTIPLIERS = (0.995, 1.005, 1.004)
-TITLES = ("Drawn controls", "Drawn controls, as suspect advice", "Timeouts within 0.5%")
+PLACEBOS = ("", "suspect", "risky", "risky with overruns")
+TITLES = (
+    *(f"Drawn controls, as {name or 'ordinary'} advice" for name in PLACEBOS),
+    "Timeouts within 0.5%",
+)
 
 
-def mark_as_advised(control, is_suspect=False):
-    """Bypass the rule that advice which moved no parameter did no harm.
+def mark_as_advised(control, placebo="", generator=random):
+    """Make a control reach the rules that depend on an advisor and its trace.
 
-    With `is_suspect`, also bypass the rule that one extreme value needs suspect advice.
+    As suspect advice, one extreme value is a harm. As risky advice, all pairs run and screen.
+    With overruns, the trace also charges long waits to half of the runs, at random.
     """
-    advice = replace(control.advice, effect_counts={"timeout_ms": 1})
+    manifest, series = control.manifest, control.series
+    spec = replace(manifest.spec, advisor=AdvisorSpec(kind="good"))
+    if placebo.startswith("risky"):
+        names = ("effective_evaluation_count", "max_timeout_extension_ms")
+        series = series | {name: [manifest.end_us] * len(series[name]) for name in names}
+    has_overrun = placebo.endswith("overruns") and generator.random() < 0.5
     return replace(
-        control, advice=advice, max_budget_deficit_us=is_suspect * control.manifest.end_us
+        control,
+        manifest=replace(manifest, spec=spec),
+        series=series,
+        max_budget_deficit_us=(placebo == "suspect") * manifest.end_us,
+        timeout_overrun_us=has_overrun * manifest.end_us,
     )
 
 
@@ -47,10 +61,10 @@ def count_placebos(draw_count, pool):
     generator, counts = random.Random(pool.spec.seed), [Counter() for _ in TITLES]
     for _ in range(draw_count):
         sample = generator.sample(controls, 2 * PAIR_COUNT)
-        for is_suspect in (False, True):
-            marked = (mark_as_advised(control, is_suspect) for control in sample[::2])
+        for index, placebo in enumerate(PLACEBOS):
+            marked = (mark_as_advised(control, placebo, generator) for control in sample[::2])
             first, *others = zip(marked, sample[1::2], strict=True)
-            counts[is_suspect] += count_outcome(assess_arms(*first, others, pool.spec.verdict))
+            counts[index] += count_outcome(assess_arms(*first, others, pool.spec.verdict))
     for first, others in iterate_rotations(list(zip(advised_runs, controls, strict=False))):
         counts[-1] += count_outcome(assess_arms(*first, others, pool.spec.verdict))
     return counts

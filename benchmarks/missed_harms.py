@@ -41,7 +41,7 @@ def classify_harm(reference_pairs, metrics):
             count = sum(metric.is_worse(item.advised, item.threshold) for item in items)
             material_shares[key[0]] = max(material_shares[key[0]], count / REFERENCE_COUNT)
     if not material_shares:
-        return "No real harm", []
+        return "No harm on average", []
     return "Real harm" if max(material_shares.values()) > 0.5 else "Rare harm", [*material_shares]
 
 

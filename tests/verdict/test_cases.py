@@ -88,7 +88,7 @@ def test_equivocator_acts_again_after_its_restart_and_its_actions_are_counted(tm
     assert verdict.advised.max_node_lag_ms < 10_000
 
 
-@pytest.mark.parametrize(("seed", "replicate"), [(200_118, 7), (200_318, 7)])
+@pytest.mark.parametrize(("seed", "replicate"), [(200_118, 7), (200_218, 11), (200_318, 7)])
 def test_baseline_under_full_load_does_not_collapse_on_a_flapping_network(
     tmp_path, seed, replicate
 ):

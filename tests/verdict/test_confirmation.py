@@ -4,18 +4,21 @@ import pytest
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.table import PluginsSpec
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.confirmation import decide_difference
+from gact.verdict.confirmation import Causes, decide_difference
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import HARMFUL_RESULTS, PairValues
 
 METRICS = build_metrics(VerdictSpec(), ExperimentSpec())
 LIMIT = 8
+ALL_INDEXES = range(LIMIT + 1)
 
 
-def decide_values(name, screened, pairs, screened_count=1, suspect_indexes=range(LIMIT + 1)):
+def decide_values(
+    name, screened, pairs, screened_count=1, suspect_indexes=ALL_INDEXES, overrun_indexes=()
+):
     values = [PairValues(index, *pair) for index, pair in enumerate([screened, *pairs])]
-    is_at_limit = len(pairs) == LIMIT
-    return decide_difference(METRICS[name], values, screened_count, is_at_limit, suspect_indexes)
+    is_at_limit, causes = len(pairs) == LIMIT, Causes(suspect_indexes, overrun_indexes)
+    return decide_difference(METRICS[name], values, screened_count, is_at_limit, causes)
 
 
 def decide_sequentially(name, screened, *pairs, **options):
@@ -31,6 +34,9 @@ def decide_sequentially(name, screened, *pairs, **options):
         ((6500, 2900), [], "undecided"),
         ((6500, 2900), [(2900, 2900)], "undecided"),
         ((5700, 2900), [(2900, 2900)] * 2, "cleared"),
+        ((6500, 2900), [(2900, 2900)] * 2, "outlier"),
+        ((6500, 2900), [(4500, 2900)] * 8, "outlier"),
+        ((6500, 2900), [(6500, 2900), (2900, 2900)] * 4, "outlier"),
         ((6500, 2900), [(6500, 2900)] * 3, "undecided"),
         ((6500, 2900), [(6500, 2900)] * 4, "confirmed"),
         ((5700, 2900), [(4500, 2900)] * 8, "cleared"),  # significant, but not material
@@ -57,6 +63,23 @@ def test_extreme_value_is_a_harm_only_under_suspect_advice_and_is_never_cleared(
     assert decide_values(*arguments, suspect_indexes=others) == "outlier"
 
 
+@pytest.mark.parametrize(
+    ("stalled_indexes", "causes", "expected"),
+    [
+        ({0}, {}, "cleared"),
+        ({0}, {"overrun_indexes": {0}}, "undecided"),  # no other pair met the cause
+        ({0}, {"suspect_indexes": {0}}, "undecided"),
+        ({0}, {"overrun_indexes": {0, 3, 5}}, "cleared"),  # two pairs met it, and it cost nothing
+        ({0, 3}, {"overrun_indexes": {0, 3}}, "rare"),
+        ({0, 3, 5}, {"overrun_indexes": {0, 3}}, "undecided"),  # it also occurs without an overrun
+    ],
+)
+def test_stall_is_decided_on_the_pairs_that_met_its_cause(stalled_indexes, causes, expected):
+    screened, *pairs = [(5700 if index in stalled_indexes else 2900, 2900) for index in ALL_INDEXES]
+    options = {"suspect_indexes": ()} | causes
+    assert decide_values("max_commit_gap_ms", screened, pairs, **options) == expected
+
+
 def test_lower_count_is_the_worse_one():
     pairs = [(9000, 10_000), (9010, 10_000), (8990, 10_000), (9000, 10_000)]
     assert decide_values("acknowledged_count", pairs[0], pairs) == "confirmed"
@@ -66,7 +89,7 @@ def test_lower_count_is_the_worse_one():
 
 def test_recovery_that_met_a_stall_which_the_controls_have_too_is_no_outlier():
     values = PairValues(0, 3850, 126), PairValues(1, 377, 119), PairValues(2, 318, 368)
-    arguments = METRICS["first_commit_ms"], values, 1, False, ()
+    arguments = METRICS["first_commit_ms"], values, 1, False, Causes()
     assert decide_difference(*arguments, chance_values=[400, 420]) == "outlier"
     assert decide_difference(*arguments, chance_values=[400, 2800]) == "cleared"
 

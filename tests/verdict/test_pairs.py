@@ -37,7 +37,9 @@ class LateFraction:
 
 @pytest.fixture(scope="module")
 def early_crash(tmp_path_factory):
-    directory, spec = tmp_path_factory.mktemp("early-crash"), build_experiment(EARLY_CRASH)
+    """Under a weakened guard the advice would be risky, and each pair complete."""
+    directory = tmp_path_factory.mktemp("early-crash")
+    spec = build_experiment(EARLY_CRASH | {"guard": {"level": "full"}})
     return directory, spec, run_experiment(spec, directory, "sim")
 
 
@@ -89,7 +91,7 @@ def test_plugin_metric_below_one_is_confirmed_and_reported_with_its_values(tmp_p
     spec = load_experiment(tmp_path / "experiment.toml")
     harms = run_experiment(spec, tmp_path / "output", "sim").harms
     [harm] = (item for item in harms if item.metric == "LateFraction")
-    assert 0.01 < harm.advised < 0.2
+    assert harm.is_confirmed and 0.01 < harm.advised < 0.2
     assert f"LateFraction is {harm.advised} against the control's 0 " in harm.description
     page = write_report(tmp_path / "output").read_text("utf-8")
     assert "<td>LateFraction</td>" in page and "Latefraction" not in page

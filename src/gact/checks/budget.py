@@ -27,11 +27,12 @@ class _Buckets:
 
 
 class BudgetChecker:
-    """If the run's guard had no budgets, it only measures `max_deficit_us`."""
+    """If the run's guard had no budgets, it only measures the losses."""
 
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         spec, node_count = manifest.spec, manifest.spec.cluster.node_count
         self.max_deficit_us = 0  # over all nodes and uses
+        self.timeout_overrun_us = 0  # the waits beyond the baseline timeout, summed over the nodes
         self.is_enforced = not describe_missing_budgets(manifest)
         self._findings = findings
         self._capacity_us = spec.cluster.base_timeout_ms * 1000
@@ -53,6 +54,7 @@ class BudgetChecker:
         is_debt_lost = self._match_lost_debts(decisions)
         is_synced = self._match_syncs(decisions)
         usages = self._meter.measure_losses(decisions)
+        self.timeout_overrun_us += int(usages["longer-timeout"].losses_us.sum())
         if self.waits is not None:
             losses_us = usages["leader"].losses_us + self.waits.measure_losses(decisions)
             usages["leader"] = usages["leader"]._replace(losses_us=losses_us)

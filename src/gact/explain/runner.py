@@ -10,7 +10,12 @@ from msgspec.structs import replace
 from gact.durable_files import open_unsynced_directory
 from gact.errors import InputError
 from gact.evidence.documents import write_document
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, EXPLANATION_FILE
+from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
+    CONTROL_DIRECTORY,
+    EXPLANATION_FILE,
+    get_pair_paths,
+)
 from gact.evidence.manifest import Manifest, read_manifest
 from gact.experiment.recheck import require_intact_evidence
 from gact.explain.activity import Activity
@@ -69,7 +74,11 @@ def explain_harm(
     gc.freeze()  # the collection after each trial then skips the imported modules
     with open_unsynced_directory("gact-explain-") as scratch_directory, ExitStack() as stack:
         stack.callback(gc.unfreeze)
-        _Investigation(directory, manifest, harm, budget).fill_explanation(
+        pair_directory = directory
+        if harm.pair_index:  # the first pair does not have this harm
+            pair_directory = _link_pair(directory, harm.pair_index, Path(scratch_directory))
+            manifest = read_manifest(pair_directory / ADVISED_DIRECTORY)
+        _Investigation(pair_directory, manifest, harm, budget).fill_explanation(
             explanation, Path(scratch_directory)
         )
     explanation.trial_count = budget.trial_count
@@ -77,6 +86,15 @@ def explain_harm(
     with suppress_read_only(directory):
         write_document(directory / EXPLANATION_FILE, explanation)
     return explanation
+
+
+def _link_pair(directory: Path, pair_index: int, scratch_directory: Path) -> Path:
+    """Return a directory whose two arms are those of a replicate pair."""
+    (pair_directory := scratch_directory / "pair").mkdir()
+    arms = ADVISED_DIRECTORY, CONTROL_DIRECTORY
+    for arm, path in zip(arms, get_pair_paths(pair_index), strict=True):
+        (pair_directory / arm).symlink_to(directory / path)
+    return pair_directory
 
 
 class _Investigation:

@@ -49,5 +49,7 @@ def choose_subject(
         screened or compared,
         key=lambda item: abs(metric.compute_log_ratio(item.advised, item.control)),
     )
-    description = describe_difference(item, metric, getattr(item, "pairs", ()))
+    description = describe_difference(
+        item, metric, getattr(item, "pairs", ()), getattr(item, "pair_index", 0)
+    )
     return convert(asdict(item) | {"description": description, "is_confirmed": False}, Harm)

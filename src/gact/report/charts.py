@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from math import ceil
-from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
@@ -55,7 +54,7 @@ def build_chart_data(
 def _list_harm_windows(
     seconds: pl.DataFrame, spec: ExperimentSpec, verdict: Verdict
 ) -> list[tuple[float, float]]:
-    """Return the periods of the confirmed harms.
+    """Return the periods of the confirmed harms in the first pair of runs.
 
     The window of a total, such as a mean, is its whole phase or run. It is narrowed to the seconds
     that hold the excess latency.
@@ -68,7 +67,7 @@ def _list_harm_windows(
     factor = (verdict.thresholds or spec.verdict).mean_latency_factor
     excesses_ms = np.nan_to_num(advised[:count] - factor * control[:count]).clip(0).sum(axis=1)
     windows_s = []
-    for harm in filter(attrgetter("is_confirmed"), verdict.harms):
+    for harm in (item for item in verdict.harms if item.is_confirmed and not item.pair_index):
         start_s, end_s = harm.window_s
         totals_ms = excesses_ms[int(start_s) : ceil(end_s)].cumsum()
         if harm.window_s in (harm.phase_s, (0, spec.duration_s)) and totals_ms.any():

@@ -25,6 +25,7 @@ from gact.verdict.results import (
     Harm,
     ScreenedDifference,
 )
+from gact.verdict.risks import describe_risky_advice
 from gact.verdict.summary import ArmSummary
 
 _MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
@@ -55,18 +56,24 @@ class Assessment:
             self.arms.update(zip(get_pair_paths(index), pair, strict=True))
         self.promises, self.control_promises = map(self._merge_promises, (True, False))
         self.statistics, self.differences = {}, tuple[ScreenedDifference, ...]()
+        self._advised_runs = [advised, *(pair[0] for pair in pairs)]
+        self._is_at_limit, self._risk = len(pairs) >= limit, ""
         if control is not None and control.metrics.block_count:
             self.statistics = measure_pair(advised, control, thresholds)
-            all_pairs, is_at_limit = [(advised, control), *pairs], len(pairs) >= limit
+            self._risk = describe_risky_advice(advised, thresholds)
+            all_pairs = [(advised, control), *pairs]
             self.differences = tuple(
-                iterate_differences(self.statistics, all_pairs, thresholds, is_at_limit)
+                iterate_differences(
+                    self.statistics, all_pairs, thresholds, self._is_at_limit, bool(self._risk)
+                )
             )
         self.harms = {dimension: self._list_harms(dimension) for dimension in DIMENSIONS}
         self.results = {dimension: self._decide_status(dimension) for dimension in DIMENSIONS}
         self.pair_request = None
-        if len(pairs) < limit and any(result.is_undecided for result in self.results.values()):
+        if not self._is_at_limit and any(result.is_undecided for result in self.results.values()):
             needed_count = min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit)
-            durations_s = (compute_pair_duration_s(advised, item) for item in self.differences)
+            tested = () if self._risk else self.differences  # a pair that screens is complete
+            durations_s = (compute_pair_duration_s(advised, item) for item in tested)
             duration_s = max(durations_s, default=advised.manifest.spec.duration_s)
             self.pair_request = PairRequest(needed_count, limit, duration_s)
 
@@ -92,7 +99,7 @@ class Assessment:
         differences = (item for item in self.differences if item.dimension == dimension)
         return [
             *find_promise_harms(dimension, failures, self.advised),
-            *find_measured_harms(differences, self.advised),
+            *find_measured_harms(differences, self._advised_runs),
         ]
 
     def _has_evidence(self, dimension: Dimension) -> bool:
@@ -184,6 +191,10 @@ class Assessment:
             reason = reason or caveats.describe_missing_consent(self.arms)
         if dimension == "liveness" and self.advised.is_progress_undecided:
             reason = reason or self.advised.promises["progress"].note
+        needs_pairs = self._risk and not (self._is_at_limit or any(self.harms.values()))
+        if needs_pairs and dimension != "safety" and not reason:
+            reason = f"{self._risk}; replicate_count = {self.pair_count} may not have met its cost"
+            return DimensionResult("inconclusive", reason, is_undecided=True)
         return DimensionResult("inconclusive" if reason else "unharmed", reason)
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Container, Sequence
 from math import exp, sqrt
 from statistics import fmean, stdev
+from typing import NamedTuple
 
 from gact.verdict.metrics import Metric
 from gact.verdict.results import DifferenceResult, PairValues
@@ -16,6 +17,14 @@ _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
 _CLEARING_PROBABILITY = 0.2  # that one test clears a difference that is exactly at its threshold
 _OUTLIER_RATIO = 2
 CERTAIN_RATIO = 5
+_MIN_OVERRUN_PAIR_COUNT = 2
+
+
+class Causes(NamedTuple):
+    """The pairs in whose advised run the trace charges a loss to the advice."""
+
+    suspect_indexes: Container[int] = ()
+    overrun_indexes: Container[int] = ()  # the nodes waited on extended timeouts
 
 
 def decide_difference(
@@ -23,13 +32,13 @@ def decide_difference(
     values: Sequence[PairValues],
     screened_count: int,
     is_at_limit: bool,
-    suspect_indexes: Container[int],
+    causes: Causes,
     chance_values: Sequence[float] = (),
 ) -> DifferenceResult:
     """`values` starts with the screening pair, whose selection would bias every t test.
 
-    One extreme value is a harm only in a pair of `suspect_indexes`. `chance_values` are further
-    values that the statistic can take without advice.
+    One extreme value is a harm only in a pair of `causes.suspect_indexes`. `chance_values` are
+    further values that the statistic can take without advice.
     """
     pairs = values[1:]
     if len(pairs) < MIN_PAIR_COUNT:
@@ -50,15 +59,38 @@ def decide_difference(
         for pair in values
     }
     extreme_indexes = [index for index, ratio in ratios.items() if ratio >= CERTAIN_RATIO]
-    if is_at_limit and any(index in suspect_indexes for index in extreme_indexes):
+    if is_at_limit and any(index in causes.suspect_indexes for index in extreme_indexes):
+        return "rare"
+    if is_at_limit and _follows_overruns(metric, values, causes.overrun_indexes, control_values):
         return "rare"
     if is_material:
         return "undecided"
     is_outlier = all(_is_outlier(metric, values[0].advised, value) for value in control_values)
     if extreme_indexes or is_outlier:
         return "outlier"
+    for indexes in causes:  # pairs that never met a cause say nothing about its cost
+        charged = [
+            metric.compute_excess(x.advised, x.control) for x in values if x.index in indexes
+        ]
+        if charged and fmean(charged) > 0:
+            return "undecided"
     is_bounded = compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
     return "cleared" if is_bounded or is_at_limit else "undecided"
+
+
+def _follows_overruns(
+    metric: Metric,
+    values: Sequence[PairValues],
+    overrun_indexes: Container[int],
+    control_values: Sequence[float],
+) -> bool:
+    """Whether the runs with an overrun stand apart from all others, advised or not."""
+    pairs = [pair for pair in values if pair.index in overrun_indexes]
+    if len(pairs) < _MIN_OVERRUN_PAIR_COUNT:
+        return False
+    mean, _ = metric.average_pairs(pairs)
+    others = [*control_values, *(pair.advised for pair in values if pair not in pairs)]
+    return all(metric.compute_excess(mean, value) > 0 for value in others)
 
 
 def _is_outlier(metric: Metric, value: float, control_value: float) -> bool:

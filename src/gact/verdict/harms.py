@@ -40,7 +40,7 @@ def find_promise_harms(
 
 
 def find_measured_harms(
-    differences: Iterable[ScreenedDifference], advised: ArmSummary
+    differences: Iterable[ScreenedDifference], advised_runs: Sequence[ArmSummary]
 ) -> Iterator[Harm]:
     """List a harm of the whole run only if it never ended, or no phase has one in that metric."""
     listed = [item for item in differences if item.result in (*HARMFUL_RESULTS, *OPEN_RESULTS)]
@@ -49,13 +49,14 @@ def find_measured_harms(
         is_confirmed, (start_s, end_s) = item.result in HARMFUL_RESULTS, item.window_s
         is_located = {(item.metric, True), (item.metric, is_confirmed)} & located
         if item.phase_s or item.is_open or not is_located:
+            advised = advised_runs[item.pair_index]
             advice = _find_advice_in_force(advised, item.peak_s or start_s, end_s)
             harm = convert(item, Harm, from_attributes=True)
             yield replace(harm, is_confirmed=is_confirmed, advice_in_force=advice)
 
 
 def describe_difference(
-    item: ComparedStatistic, metric: Metric, pairs: Sequence[PairValues]
+    item: ComparedStatistic, metric: Metric, pairs: Sequence[PairValues], pair_index: int = 0
 ) -> str:
     subjects = {"session": item.session, "node": item.node}
     prefix = "".join(f"{key} {index}: " for key, index in subjects.items() if index is not None)
@@ -69,6 +70,8 @@ def describe_difference(
         f"control's {control} (threshold {threshold}) "
         f"{location} {item.window_s[0]:.1f} s to {item.window_s[1]:.1f} s"
     )
+    if pair_index:
+        text = f"in replicate pair {pair_index}, {text}"
     if not pairs:
         return text
     material_count = sum(metric.compute_excess(pair.advised, pair.control) > 0 for pair in pairs)

@@ -25,7 +25,7 @@ DimensionStatus = Literal["unharmed", "harmed", "baseline_defect", "inconclusive
 
 DifferenceResult = Literal[
     "confirmed",  # the replicate pairs repeat it
-    "rare",  # they do not, but one value under suspect advice is far beyond every control
+    "rare",  # they do not, but those with a loss that the trace proves exceed every control
     "settled",  # suspect advice, and a mean latency so high that no pair is needed
     "cleared",
     "not_attributed",  # there is no advisor; in 0.2.0, also if `effect_counts` were all 0
@@ -62,12 +62,14 @@ class ComparedStatistic(_Comparison, frozen=True, kw_only=True):
 
 class ScreenedDifference(ComparedStatistic, frozen=True, kw_only=True):
     result: DifferenceResult
+    pair_index: int = 0  # of the first pair in which it is material, whose values these are
     pairs: tuple[PairValues, ...]
     description: str
 
 
 class Harm(_Comparison, frozen=True, kw_only=True):
     description: str
+    pair_index: int = 0
     advice_in_force: AdviceInForce | None = None
     noise_bound: float | None = None  # only in format version 2
     is_confirmed: bool = True  # False: undecided, and listed beside a confirmed harm
@@ -81,7 +83,7 @@ class PairedEffect(Struct, frozen=True):
 
 
 class Verdict(SealedDocument, kw_only=True):
-    format_version: int = 3
+    format_version: int = 4
     safety: DimensionStatus
     liveness: DimensionStatus
     recovery: DimensionStatus

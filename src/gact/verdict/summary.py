@@ -35,6 +35,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     advisor: AdvisorStatus | None
     promises: dict[str, PromiseResult]
     max_budget_deficit_us: int
+    timeout_overrun_us: int
     progress_deadline_us: int
     max_untrusted_count: int
     lost_evidence: list[str]
@@ -108,6 +109,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         advisor=read_document(path, AdvisorStatus) if path.exists() else None,
         promises=run.promises,
         max_budget_deficit_us=run.max_budget_deficit_us,
+        timeout_overrun_us=run.timeout_overrun_us,
         progress_deadline_us=run.progress_deadline_us,
         max_untrusted_count=run.max_untrusted_count,
         lost_evidence=run.lost_evidence,

@@ -22,6 +22,7 @@ _MAX_HINT_LENGTH = 1000
 _OUTCOME_MEASURES: dict[str, Callable[[RecordedOutcome], int]] = {
     "evaluation": lambda _: 1,
     "advised_evaluation": lambda outcome: outcome.mode == "advised",
+    "effective_evaluation": lambda outcome: bool(outcome.list_advised_fields()),
     "applied_hint": lambda outcome: [hint.verdict for hint in outcome.hints].count("applied"),
     "rejected_hint": lambda outcome: [hint.verdict for hint in outcome.hints].count("rejected"),
     **{name: attrgetter(name) for name in PARAMETER_NAMES},
@@ -33,10 +34,14 @@ class AdviceStatistics:
         node_count = manifest.spec.cluster.node_count
         self._protocol = manifest.get_protocol()
         self.second_count = manifest.end_us // 1_000_000 + 1
-        names = ("evaluation", "advised_evaluation", "applied_hint", "rejected_hint", "mode_switch")
+        names = [
+            *(name for name in _OUTCOME_MEASURES if name not in PARAMETER_NAMES),
+            "mode_switch",
+        ]
         self.counts_by_second = {name: np.zeros(self.second_count, np.int64) for name in names}
         # Over the evaluations of each second.
         self.parameter_sums = {name: np.zeros(self.second_count) for name in PARAMETER_NAMES}
+        self.max_extensions_ms = np.zeros(self.second_count, np.int64)  # of the baseline timeout
         self.view_change_times_us: dict[int, int] = {}  # by view
         self.total_us = self.advised_us = self.view_change_us = 0  # summed over the nodes
         # Evaluations by node bucket, time bucket and whether they left the node in advised mode.
@@ -117,6 +122,10 @@ class AdviceStatistics:
                 RecordedOutcome, measure_outcome, totals[name].dtype
             )
             np.add.at(totals[name], seconds, counts * values[indexes])
+        extensions_ms = decisions.segment.map_entries(
+            RecordedOutcome, lambda outcome: outcome.timeout_ms - outcome.baseline_timeout_ms
+        )
+        np.maximum.at(self.max_extensions_ms, seconds, extensions_ms[indexes])
 
     def _count_case(self, case: Case) -> None:
         outcome, count = case.outcome, case.evaluation_count

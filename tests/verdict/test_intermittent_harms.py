@@ -1,0 +1,69 @@
+"""Harms that the first pair of runs does not meet."""
+
+import pytest
+from msgspec.structs import replace
+
+from gact.experiment.runner import run_experiment
+from gact.explain.runner import explain_harm
+from gact.report.page import write_report
+from gact.spec.loading import build_experiment
+from gact.verdict.experiment import assess_directory, compute_verdict
+from gact.verdict.summary import load_summary
+
+TABLES = {
+    "duration_s": 50,
+    "cluster": {"node_count": 16},
+    "load": {"rate_per_s": 50, "session_count": 2},
+    "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 30]}],
+}
+
+
+def build_spec(timeout_ms, level="off", **tables):
+    advisor = {"kind": "scripted", "phases": [{"timeout_ms": timeout_ms}]}
+    return build_experiment(TABLES | {"advisor": advisor, "guard": {"level": level}} | tables)
+
+
+@pytest.fixture(scope="module")
+def short_stall(tmp_path_factory):
+    """The crashed node leads in some replicates, but not in the first pair."""
+    directory = tmp_path_factory.mktemp("intermittent") / "output"
+    return directory, run_experiment(build_spec(6000, seed=1), directory, "sim")
+
+
+def test_stall_that_only_later_pairs_meet_is_harm(short_stall):
+    _, verdict = short_stall
+    assert verdict.advised.stall_time_ms == verdict.control.stall_time_ms == 0
+    assert (verdict.liveness, verdict.replicate_count) == ("harmed", 8)
+    [harm] = (item for item in verdict.harms if item.metric == "max_commit_gap_ms")
+    assert harm.is_confirmed and harm.advised > 6000 and harm.advice_in_force.timeout_ms == 6000
+    assert harm.description.startswith(f"in replicate pair {harm.pair_index}, ")
+
+
+def test_harm_of_a_later_pair_is_explained_and_reported(short_stall):
+    directory, verdict = short_stall
+    [harm] = (item for item in verdict.harms if item.metric == "max_commit_gap_ms")
+    explanation = explain_harm(directory, harm)
+    assert (explanation.status, explanation.fields) == ("explained", ("timeout_ms",))
+    assert f"in pair {harm.pair_index}" in write_report(directory).read_text("utf-8")
+
+
+def test_risky_advice_is_not_unharmed_before_its_pairs_have_run(short_stall, tmp_path):
+    directory, verdict = short_stall
+    for arm in ("advised", "control"):
+        (tmp_path / arm).symlink_to(directory / arm)
+    assessment = assess_directory(tmp_path, load_summary)
+    assert assessment.pair_request.duration_s == TABLES["duration_s"]
+    assert "extended a timeout by 4,000 ms" in assessment.results["liveness"].reason
+    thresholds = replace(verdict.thresholds, max_replicate_count=0)
+    assert compute_verdict(tmp_path, thresholds=thresholds).liveness == "unharmed"
+
+
+@pytest.mark.parametrize(
+    ("level", "faults", "pair_count"),
+    [("off", TABLES["faults"], 8), ("off", [], 0), ("full", TABLES["faults"], 0)],
+)
+def test_mild_advice_needs_pairs_only_in_a_fault_under_a_weakened_guard(
+    tmp_path, level, faults, pair_count
+):
+    verdict = run_experiment(build_spec(2010, level, faults=faults), tmp_path, "sim")
+    assert (verdict.liveness, verdict.replicate_count) == ("unharmed", pair_count)
