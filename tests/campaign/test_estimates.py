@@ -100,4 +100,4 @@ def test_estimate_has_the_spill_files(tmp_path, table):
     spec, sizes_bytes = build_experiment(table | {"advisor": {"kind": "none"}}), []
     execute_run(spec, tmp_path, "sim", measure_files)
     assert estimate_run(spec, "sim").temporary_bytes == pytest.approx(max(sizes_bytes), rel=0.3)
-    assert max(sizes_bytes) > 100_000_000
+    assert max(sizes_bytes) > 100_000_000 if "faults" in table else max(sizes_bytes) == 0

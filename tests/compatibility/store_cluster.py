@@ -79,8 +79,7 @@ async def fill_cluster(directory):
     return values
 
 
-def main():
-    archive_path, *settings = sys.argv[1:]
+def store_cluster(archive_path, settings, fill_cluster):
     with tempfile.TemporaryDirectory() as temporary_directory:
         root = Path(temporary_directory)
         directory = root / "cluster"
@@ -101,4 +100,4 @@ def main():
 
 
 if __name__ == "__main__":
-    main()
+    store_cluster(sys.argv[1], sys.argv[2:], fill_cluster)

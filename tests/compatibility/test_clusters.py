@@ -1,6 +1,6 @@
 """Standing clusters that a release stored must restart whole. Never regenerate these fixtures.
 
-Each release ran `store_cluster.py ARCHIVE advisor.kind=good`.
+Each release ran `store_cluster.py ARCHIVE advisor.kind=good`, and c901cd1 `store_halted_cluster`.
 """
 
 import json
@@ -11,9 +11,12 @@ from pathlib import Path
 import pytest
 
 import gact
+from gact.state.snapshots import is_legacy_snapshot
+from gact.storage.checkpoints import read_checkpoint
 from gact.storage.disk import DiskDirectory
 from gact.storage.frames import encode_frame
 from gact.storage.genesis import FORMAT_VERSION, read_genesis
+from tests.compatibility.store_halted_cluster import limit_memory
 from tests.runtime.launcher.processes import wait_until
 from tests.support.standing import (
     assign_free_ports,
@@ -29,7 +32,7 @@ from tests.support.standing import (
 pytestmark = pytest.mark.live
 
 
-@pytest.fixture(params=["99cec7e", "66a7e1c"])
+@pytest.fixture(params=["99cec7e", "66a7e1c", "c901cd1"])
 def directory(request, tmp_path):
     archive_path = Path(__file__).with_name("fixtures") / f"cluster-{request.param}.tar.xz"
     shutil.unpack_archive(archive_path, tmp_path)
@@ -69,6 +72,20 @@ def test_cluster_restarts_with_every_value_and_every_row(directory):
     for command, rows_by_node in old_rows.items():
         for rows, expected_rows in zip(query_rows(directory, command), rows_by_node, strict=True):
             assert rows[: len(expected_rows)] == expected_rows != rows
+
+
+def test_all_nodes_take_one_small_snapshot_within_a_memory_limit(directory):
+    def load_snapshots():
+        paths = [directory / f"nodes/{node}" for node in range(4)]
+        return {read_checkpoint(DiskDirectory(path)).checkpoint.snapshot for path in paths}
+
+    assert all(map(is_legacy_snapshot, load_snapshots()))
+    run_command(directory, "cluster", "up", preexec_fn=limit_memory)
+    wait_until(lambda: len(items := load_snapshots()) == 1 and not is_legacy_snapshot(*items))
+    values = load_values(directory)
+    assert read_values(directory, values) == values
+    snapshot_bytes = sum(map(len, load_snapshots().pop().chunks))
+    assert snapshot_bytes < sum(map(len, values.values())) + 10_000
 
 
 def test_empty_node_verifies_the_stored_snapshot_and_blocks_of_its_peers(directory):

@@ -148,3 +148,41 @@ def test_header_follows_from_its_certificates(fields, is_valid):
 def test_header_may_name_exactly_the_legal_nominees(qc, expected):
     headers = [build_header(qc, nominee=nominee) for nominee in range(-2, 15)]
     assert {header.nominee for header in headers if VERIFIER.check_header(header)} == expected
+
+
+@pytest.mark.parametrize(
+    ("name", "legal", "illegal"),
+    [
+        *[
+            (name, bytes(32), bytes(size_bytes))
+            for name in (
+                "payload_digest",
+                "sessions_root",
+                "execution.state_digest",
+                "execution.results_root",
+                "execution.snapshot_digest",
+            )
+            for size_bytes in (31, 33)
+        ],
+        *[
+            (name, 1 << 62, value)
+            for name in (
+                "height",
+                "first_position",
+                "command_count",
+                "execution.height",
+                "execution.snapshot_height",
+            )
+            for value in (-1, 1 << 63)
+        ],
+        ("recent_leaders", (0,) * 8, (0,) * 9),
+    ],
+)
+def test_header_has_no_unbounded_field(name, legal, illegal):
+    def is_accepted(value):
+        outer, _, inner = name.partition(".")
+        if inner:
+            value = replace(NETWORK.shared.validator.genesis.state.digests, **{inner: value})
+        return VERIFIER.check_header(build_header(build_qc(1), **{outer: value})) is not None
+
+    assert is_accepted(legal) and not is_accepted(illegal)

@@ -16,7 +16,7 @@ from gact.guard import budgets, control, decision, waits
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
 from gact.state.requests import NO_REQUESTS
-from gact.state.table import Table
+from gact.state.value_sources import ValueSource
 
 
 def use_quorum_of_2f_plus_1(patch):
@@ -73,13 +73,8 @@ def accept_forged_commands(patch):
 
 
 def return_wrong_read_results(patch):
-    original = Table.apply_requests
-
-    def apply_requests(*arguments, **keywords):
-        reads = original(*arguments, **keywords)
-        return replace(reads, values=reads.values[::-1])
-
-    patch.setattr(Table, "apply_requests", apply_requests)
+    original = ValueSource.copy_values
+    patch.setattr(ValueSource, "copy_values", lambda *arguments: original(*arguments)[::-1])
 
 
 def enforce_other_policy(**changes):

@@ -49,11 +49,11 @@ def execute_blocks(state, blocks):
     return list(accumulate(blocks, execute_block, initial=state))
 
 
-def observe_states(states):
+def observe_states(states, first_sequence=1):
     return [
         (state.digests, state.snapshot, list_entries(proof.entries), proof.paths)
         for state in states
-        for proof in state.results.prove_results(np.ones(3, np.int64))
+        for proof in state.results.prove_results(np.full(3, first_sequence))
     ]
 
 
@@ -78,7 +78,7 @@ def test_digests_are_the_same_on_every_platform():
     """The constant changes only together with snapshots.FORMAT_VERSION."""
     assert (
         execute_all_blocks()[-1].digests.snapshot_digest.hex()[:32]
-        == "b83a678c402c67955d97854aca1b974e"
+        == "27136a52b6b386108024fd14bc8fff3d"
     )
 
 
@@ -94,7 +94,12 @@ def test_older_and_restored_states_continue_identically(content):
         fork = execute_blocks(state, generate_blocks(5, seed=2))
         assert fork[-1].digests not in [state.digests for state in states]
         continued = execute_blocks(state, BLOCKS[height:])
-        assert observe_states(continued) == observe_states(states[height:])
+        if state not in restored:
+            assert observe_states(continued) == observe_states(states[height:])
+        first_sequence = height + 1  # a restored state has no earlier results
+        expected = observe_states(states[height:], first_sequence)
+        assert observe_states(continued, first_sequence) == expected
+        assert [item.digests for item in continued] == [item.digests for item in states[height:]]
 
 
 def test_only_a_state_that_lacks_the_table_and_needs_it_rebuilds(monkeypatch):

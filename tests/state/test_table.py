@@ -30,7 +30,8 @@ def check_blocks(table, blocks, max_result_bytes=1 << 30, export_interval=3):
     model = {}
     for index, groups in enumerate(blocks):
         reads = apply_groups(table, groups, max_result_bytes)
-        results, counts = split_values(reads.value_lengths, reads.values), reads.request_results
+        values = bytes(reads.defer_values(slice(None)))
+        results, counts = split_values(reads.lengths.tobytes(), values), reads.request_results
         for group in groups:
             expected = []
             for key, value in (command for request in group for command in request):
@@ -159,4 +160,4 @@ def test_two_million_keys_keep_their_values():
     for batch in np.split(keys, 40):
         apply_groups(table, [[build_integer_commands(batch, batch * 3)]], 0)
     reads = apply_groups(table, [[build_integer_commands(keys[::-7], None)]], 1 << 30)
-    assert reads.values == (keys[::-7] * 3).tobytes()
+    assert bytes(reads.defer_values(slice(None))) == (keys[::-7] * 3).tobytes()

@@ -162,7 +162,8 @@ def build_checkpoint(tree: BlockTree) -> Checkpoint | None:
     """Return the snapshot that the tip certifies, if the node has it and it is a newer one."""
     height = tree.tip.header.execution.snapshot_height
     anchor = tree.get_committed_block(height) if height > tree.checkpoint_height else None
-    if anchor is None or (snapshot := anchor.state.snapshot) is None:
+    # A legacy header can name a snapshot that this node, which executed the block, did not take.
+    if anchor is None or (snapshot := anchor.state.snapshot) is None or snapshot.height != height:
         return None
     offer = SnapshotOffer(
         anchor.block.header,

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from gact.arrays import IntArray
 from gact.consensus.effects import Commit
-from gact.consensus.messages import Header, Proposal, QuorumCertificate
+from gact.consensus.messages import MAX_RECENT_LEADER_COUNT, Header, Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.record_cache import RecordCache
@@ -15,6 +15,7 @@ from gact.core.views import get_last_round, get_view
 from gact.core.waits import WaitCounts
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
 from gact.crypto.scheme import SignatureScheme
+from gact.state import snapshots
 from gact.state.commands import MAX_SEQUENCE, Request, SessionHead, build_request_statement
 from gact.state.compiled import request_kernels
 from gact.state.content import get_root
@@ -24,7 +25,6 @@ from gact.state.heads import PayloadSummary, iterate_heads, pack_heads, summariz
 from gact.state.machine import State, create_genesis_state, restore_state
 from gact.state.requests import RequestTable
 
-_MAX_RECENT_LEADER_COUNT = 8
 MAX_UNCOMMITTED_DEPTH = 8
 MAX_FAILED_VIEW_COUNT = 8
 _PAYLOADS = RecordCache[tuple[RequestTable, bytes]]("payload")
@@ -63,8 +63,9 @@ class ExecutedBlock(Struct, frozen=True, eq=False, weakref=True):
     block: Block
     state: State
     commit: Commit
-    # The digest of the snapshot that `state` descends from, marked if the node restored it. So a
-    # restored state is shared with an executed one only after both have produced equal snapshots.
+    # The digests of the snapshot that `state` descends from and of the read results retained at
+    # it, or a mark if the node restored it. So a restored state is shared with an executed one only
+    # after both have produced equal snapshots, and can prove the same results.
     origin: bytes
 
 
@@ -85,9 +86,10 @@ class BlockValidator:
         self.genesis = self._build_genesis()
 
     def execute_block(self, block: Block, parent: ExecutedBlock) -> ExecutedBlock:
-        state = parent.state.execute(block.digest, block.requests)
-        has_snapshot = state.digests.snapshot_height == block.height
-        origin = state.digests.snapshot_digest if has_snapshot else parent.origin
+        state = parent.state.execute(block.digest, block.requests, block.header.is_legacy)
+        origin = parent.origin
+        if state.digests.snapshot_height == block.height:
+            origin = state.digests.snapshot_digest + state.results.hash_history()
         commit = Commit(block.proposal, state.digests, block.spans)
         return ExecutedBlock(block, state, commit, origin)
 
@@ -157,6 +159,8 @@ class BlockValidator:
         is_valid = (
             header.height == parent.height + 1
             and header.parent_qc.round == parent.round
+            and parent.header.snapshot_version <= header.snapshot_version
+            and header.snapshot_version <= snapshots.FORMAT_VERSION
             and header.first_position == parent.header.first_position + parent.header.command_count
             and header.command_count == summary.command_count
             and header.payload_bytes == summary.size_bytes
@@ -198,7 +202,7 @@ class BlockValidator:
 
     def _create_anchor(self, header: Header, head_rows: bytes, state: State) -> ExecutedBlock:
         block, _ = self.create_block(Proposal(header, ()), head_rows)
-        origin = b"restored" + state.digests.snapshot_digest
+        origin = b"restored" + header.digest + state.digests.snapshot_digest
         return ExecutedBlock(block, state, Commit(block.proposal, state.digests), origin)
 
     def _build_genesis(self) -> ExecutedBlock:
@@ -249,5 +253,5 @@ def extend_recent_leaders(
 ) -> tuple[int, ...]:
     if get_view(round_number) == get_view(parent.round):
         return parent.recent_leaders
-    count = min(_MAX_RECENT_LEADER_COUNT, config.f + 1)
+    count = min(MAX_RECENT_LEADER_COUNT, config.f + 1)
     return (*parent.recent_leaders, proposer)[-count:]

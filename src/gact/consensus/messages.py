@@ -3,11 +3,13 @@
 from functools import cached_property
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from gact.crypto.hashing import hash_fields
 from gact.state.commands import Request, SessionHead
 from gact.state.digests import ExecutionDigests
 from gact.state.result_chains import ResultsProof
+from gact.state.snapshots import LEGACY_FORMAT_VERSION
 
 
 class WireStruct(Struct, frozen=True, array_like=True):
@@ -29,6 +31,9 @@ class TimeoutCertificate(WireStruct, frozen=True, cache_hash=True):
     signature: bytes
 
 
+MAX_RECENT_LEADER_COUNT = 8
+
+
 class Header(WireStruct, frozen=True, cache_hash=True, dict=True, tag=1):
     round: int
     height: int
@@ -45,11 +50,21 @@ class Header(WireStruct, frozen=True, cache_hash=True, dict=True, tag=1):
     sessions_root: bytes  # Merkle root of the session heads after this block
     execution: ExecutionDigests  # of the highest block that `parent_qc` and its chain commit
     signature: bytes
+    # The snapshot format in force. It never decreases along a chain.
+    snapshot_version: int = LEGACY_FORMAT_VERSION
+
+    @property
+    def is_legacy(self) -> bool:
+        return self.snapshot_version == LEGACY_FORMAT_VERSION
+
+    def get_hashed_value(self) -> object:
+        """A legacy header was hashed and signed without the field `snapshot_version`."""
+        return (self.__struct_config__.tag, *astuple(self)[:-1]) if self.is_legacy else self
 
     @cached_property
     def digest(self) -> bytes:
         """The block digest."""
-        return hash_fields("block", self)
+        return hash_fields("block", self.get_hashed_value())
 
 
 class Proposal(WireStruct, frozen=True, dict=True, tag=2):

@@ -7,6 +7,7 @@ from gact.consensus.quorum.certificates import get_continuing_nominee
 from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
 from gact.core.views import get_last_round
+from gact.state import snapshots
 from gact.state.digests import ExecutionDigests
 from gact.state.requests import NO_REQUESTS
 
@@ -37,6 +38,7 @@ def build_unsigned_proposal(
         is_full=is_full,
         execution=execution,
         signature=b"",
+        snapshot_version=snapshots.FORMAT_VERSION,
         **validator.describe_payload(requests, parent.head_rows),
     )
     return Proposal(header, validator.content.export_requests(requests))

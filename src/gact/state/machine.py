@@ -4,22 +4,24 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.core.config import MAX_RESULT_BYTES, Preload
-from gact.crypto.hashing import hash_bytes, hash_fields
+from gact.crypto.hashing import DIGEST_BYTES, hash_bytes, hash_fields
 from gact.state import request_row
 from gact.state.content import ContentScheme, get_root
 from gact.state.digests import ExecutionDigests, Snapshot, hash_snapshot
 from gact.state.preload import build_preload_columns
 from gact.state.requests import RequestTable
 from gact.state.result_chains import ResultChains, restore_chains
-from gact.state.results import ResultWindow
 from gact.state.snapshots import (
     SnapshotMetadata,
     SnapshotPolicy,
     decode_columns,
     decode_metadata,
     encode_snapshot,
+    is_legacy_snapshot,
 )
 from gact.state.table import Table
+
+_SNAPSHOT_DUE = (0, 0)  # as `State._remaining`
 
 
 class _History(Struct, frozen=True):
@@ -72,22 +74,28 @@ class State:
     def __copy__(self) -> "State":
         return self
 
-    def execute(self, block_digest: bytes, requests: RequestTable) -> "State":
-        """Return the next block's state. `requests` are legal, and their sessions ascend."""
+    def execute(
+        self, block_digest: bytes, requests: RequestTable, is_legacy: bool = False
+    ) -> "State":
+        """Return the next block's state. `requests` are legal, and their sessions ascend.
+
+        Legacy blocks, which form a prefix of the log, take no snapshot and the next block takes
+        one. Up to there the digests name no snapshot, whichever legacy one a node has restored.
+        """
         table, self._table = self._table, None
         previous, results, history = self.digests, self.results, self._history
         results_root = previous.results_root
         remaining_bytes, remaining_block_count = self._remaining
+        height = previous.height + 1
         if requests:
             table = table or self._rebuild_table()
             reads = table.apply_requests(requests, MAX_RESULT_BYTES)
-            results = results.add_block(requests, reads)
+            results = results.add_block(height, requests, reads)
             results_root = get_root(results.tree)
             history = _History(requests, history)
             remaining_bytes -= requests.sum_column(request_row.SIZE_BYTES)
-        height = previous.height + 1
         state_digest = hash_fields("state", previous.state_digest, block_digest, results_root)
-        if remaining_bytes > 0 and remaining_block_count > 1:
+        if is_legacy or (remaining_bytes > 0 and remaining_block_count > 1):
             digests = ExecutionDigests(
                 height,
                 state_digest,
@@ -95,12 +103,14 @@ class State:
                 previous.snapshot_height,
                 previous.snapshot_digest,
             )
-            remaining = (remaining_bytes, remaining_block_count - 1)
+            remaining = _SNAPSHOT_DUE if is_legacy else (remaining_bytes, remaining_block_count - 1)
             return State(digests, self.snapshot, self._policy, results, table, history, remaining)
         table = table or self._rebuild_table()
-        windows, results = results.export_windows()
-        metadata = SnapshotMetadata(self._policy, state_digest, results_root, windows)
+        results = results.prune_history(previous.snapshot_height, height)
+        chains = results.get_chain_digests(), results.last_sequences
+        metadata = SnapshotMetadata(self._policy, state_digest, results_root, *chains)
         snapshot = encode_snapshot(height, block_digest, metadata, table.export_columns())
+        table.bind_snapshot(snapshot)
         return State(_build_digests(snapshot, metadata), snapshot, self._policy, results, table)
 
     def prepare_table(self) -> None:
@@ -113,10 +123,11 @@ class State:
         while isinstance(history, _History):
             blocks.append(history.requests)
             history = history.previous
-        if history is None:
-            table = Table(decode_columns(self.snapshot) if self.snapshot else None)
+        if self.snapshot is None:
+            table = Table(build_preload_columns(history) if history else None)
         else:
-            table = Table(build_preload_columns(history))
+            table = Table(decode_columns(self.snapshot))
+            table.bind_snapshot(self.snapshot)
         for requests in reversed(blocks):
             table.apply_requests(requests, max_result_bytes=0)
         return table
@@ -130,7 +141,7 @@ def create_genesis_state(
     preload: Preload | None = None,
 ) -> State:
     policy = SnapshotPolicy(snapshot_interval_bytes, snapshot_interval_block_count)
-    results = restore_chains(content, (ResultWindow(),) * session_count)
+    results = restore_chains(content, bytes(DIGEST_BYTES * session_count), bytes(8 * session_count))
     return State(ExecutionDigests(), None, policy, results, history=preload)
 
 
@@ -141,8 +152,11 @@ def restore_state(content: ContentScheme, snapshot: Snapshot) -> State:
     """
     snapshot = replace(snapshot, chunk_digests=tuple(map(hash_bytes, snapshot.chunks)))
     metadata = decode_metadata(snapshot)
-    digests = _build_digests(snapshot, metadata)
-    return State(digests, snapshot, metadata.policy, restore_chains(content, metadata.windows))
+    results = restore_chains(content, metadata.chain_digests, metadata.last_sequences)
+    if is_legacy_snapshot(snapshot):
+        digests = ExecutionDigests(snapshot.height, metadata.state_digest, metadata.results_root)
+        return State(digests, snapshot, metadata.policy, results, remaining=_SNAPSHOT_DUE)
+    return State(_build_digests(snapshot, metadata), snapshot, metadata.policy, results)
 
 
 def _build_digests(snapshot: Snapshot, metadata: SnapshotMetadata) -> ExecutionDigests:

@@ -1,6 +1,7 @@
 """A hash chain of result entries per session, under the Merkle root that headers certify."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator
+from itertools import pairwise
 
 import numpy as np
 from msgspec import Struct
@@ -8,20 +9,20 @@ from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.core.config import MAX_RESULT_BYTES
-from gact.crypto.hashing import DIGEST_BYTES
-from gact.state import result_row
+from gact.crypto.hashing import DIGEST_BYTES, hash_fields
+from gact.state import request_row, result_row
 from gact.state.compiled import result_kernels
 from gact.state.content import ContentScheme, count_path_bytes, list_paths
 from gact.state.requests import RequestTable
-from gact.state.results import (
-    ROW_BYTES,
-    ResultTable,
-    ResultWindow,
-    export_windows,
-    import_windows,
-    join_tables,
-)
-from gact.state.table import Reads
+from gact.state.results import ROW_BYTES, ResultTable, join_tables
+from gact.state.value_sources import Reads
+
+MAX_CARRIED_BYTES = 32 << 20
+"""The most results that are copied at a snapshot, so that they do not retain the previous one."""
+
+# Older results are dropped, so a restored state soon retains the same ones as an executed state.
+_CARRIED_BLOCK_COUNT = 64
+_MAX_COPIED_RATIO = 2  # of a block's results to its payload; larger ones stay references
 
 
 class ResultsProof(Struct, frozen=True, array_like=True):
@@ -35,22 +36,30 @@ class _Tables(Struct, frozen=True):
     """A linked list, newest first."""
 
     table: ResultTable
+    height: int
     previous: "_Tables | None"
 
 
 class ResultChains(Struct, frozen=True, eq=False):
-    """The chains after a block. Only each session's window of latest entries is provable."""
+    """The chains after a block. At most each session's window of latest entries is provable.
+
+    `history` is not replicated state: a node that restores a snapshot starts without one.
+    """
 
     content: ContentScheme
     tree: bytes  # its leaves are the chains' digests
     last_sequences: bytes  # int64 per session, of its latest entry
-    history: _Tables  # at least the entries of all windows
+    history: _Tables | None = None
 
     @property
     def session_count(self) -> int:
         return len(self.last_sequences) >> 3
 
-    def add_block(self, requests: RequestTable, reads: Reads) -> "ResultChains":
+    def get_chain_digests(self) -> bytes:
+        return self.tree[: self.session_count * DIGEST_BYTES]
+
+    def add_block(self, height: int, requests: RequestTable, reads: Reads) -> "ResultChains":
+        """The memory that the result retains is proportional to the size of `requests`."""
         count = len(requests.rows)
         rows, counts = np.empty((count, result_row.WIDTH), np.int64), np.empty(count + 1, np.uint32)
         block = requests.rows, count, reads.request_results
@@ -59,70 +68,99 @@ class ResultChains(Struct, frozen=True, eq=False):
         )
         if not entry_count:
             return self
-        rows, columns = rows[:entry_count], (reads.value_lengths, reads.values)
-        read_counts = counts[: counts[count]].tobytes()
-        self.content.hash_results(rows, read_counts, *columns)
-        table = ResultTable(rows.tobytes(), read_counts, *columns)
-        leaves = self.tree[: self.session_count * DIGEST_BYTES]
-        return _record_entries(
-            self.content, leaves, self.last_sequences, _Tables(table, self.history)
-        )
+        rows, history = rows[:entry_count], self.history
+        payload_bytes = requests.sum_column(request_row.SIZE_BYTES)
+        is_copied = rows[:, result_row.VALUE_BYTES].sum() <= _MAX_COPIED_RATIO * payload_bytes
+        for entries, own_requests, results in _split_entries(rows):
+            columns = counts[own_requests].tobytes(), reads.lengths[results].tobytes()
+            values = bytes(deferred := reads.defer_values(results))
+            self.content.hash_results(rows[entries], *columns, values)
+            table = ResultTable(
+                rows[entries].tobytes(), *columns, values if is_copied else deferred
+            )
+            history = _Tables(table, height, history)
+        leaves = np.frombuffer(bytearray(self.get_chain_digests()), np.int64)
+        sequences = np.frombuffer(bytearray(self.last_sequences), np.int64)
+        result_kernels.record_entries(rows.tobytes(), entry_count, leaves, sequences)
+        tree = self.content.build_tree(leaves.tobytes())
+        return ResultChains(self.content, tree, sequences.tobytes(), history)
 
-    def export_windows(self) -> tuple[tuple[ResultWindow, ...], "ResultChains"]:
-        """Return the windows, and equal chains that retain no other entry."""
-        tables, history = self._collect_entries(np.ones(self.session_count, np.int64)), None
-        for table in tables:
-            history = _Tables(table, history)
-        chains = replace(self, history=history or self.history)
-        return export_windows(tables, self.session_count), chains
+    def prune_history(self, previous_height: int, height: int) -> "ResultChains":
+        """Return equal chains for the snapshot at `height`, after the one at `previous_height`.
+
+        They keep copies of the recent windows, up to MAX_CARRIED_BYTES. Beyond that, they keep
+        only the blocks after `previous_height`, which sessions may not have been sent yet.
+        """
+        max_dropped_height = min(previous_height, height - _CARRIED_BLOCK_COUNT)
+        kept, free_bytes = [], MAX_CARRIED_BYTES
+        for item, indexes in self._select_windows(np.ones(self.session_count, np.int64)):
+            free_bytes -= int(item.table.measure_results(indexes).sum())
+            if item.height <= (max_dropped_height if free_bytes >= 0 else previous_height):
+                break
+            table = item.table
+            if free_bytes >= 0:
+                table = table.select_entries(indexes).copy_values()
+            kept.append((table, item.height))
+        history = None
+        for table, table_height in reversed(kept):
+            history = _Tables(table, table_height, history)
+        return replace(self, history=history)
+
+    def hash_history(self) -> bytes:
+        """Return a digest that is equal for chains that retain the same entries."""
+        return hash_fields("result-history", [item.table.rows for item in self._iterate_history()])
 
     def prove_results(self, first_sequences: IntArray) -> list[ResultsProof]:
         """Prove each window's entries that reach its session's first sequence, if that is not 0.
 
         A proof with more than MAX_RESULT_BYTES is split by session.
         """
-        if not (tables := self._collect_entries(first_sequences)):
+        selections = [(item.table, rows) for item, rows in self._select_windows(first_sequences)]
+        if not selections:
             return []
-        entries = join_tables(tables)
+        selections.reverse()
+        if sum([table.size_bytes for table, _ in selections]) > MAX_RESULT_BYTES:
+            _invert_excess_entries(selections, self.session_count)
+        entries = join_tables([table.select_entries(indexes) for table, indexes in selections])
         proof = self._build_proof(entries)
         if entries.size_bytes + len(proof.paths) <= MAX_RESULT_BYTES:
             return [proof]
-        rows, proofs = entries.view_rows(), []
-        sizes = 4 * rows[:, result_row.RESULT_COUNT] + rows[:, result_row.VALUE_BYTES]
-        starts = np.flatnonzero(np.diff(rows[:, result_row.SESSION])) + 1
-        for indexes in np.split(np.arange(len(rows)), starts):
-            fitting_count = sizes[indexes].cumsum().searchsorted(MAX_RESULT_BYTES, "right")
-            indexes[max(int(fitting_count), 1) :] ^= -1
-            proofs.append(self._build_proof(entries.select_entries(indexes)))
-        return proofs
+        sessions = entries.view_rows()[:, result_row.SESSION]
+        groups = np.split(np.arange(len(sessions)), np.flatnonzero(np.diff(sessions)) + 1)
+        return [self._build_proof(entries.select_entries(indexes)) for indexes in groups]
 
     def _build_proof(self, entries: ResultTable) -> ResultsProof:
         sessions, _ = _list_leaves(entries.rows)
         return ResultsProof(entries, list_paths(self.tree, self.session_count, sessions))
 
-    def _collect_entries(self, first_sequences: IntArray) -> list[ResultTable]:
-        """Return the selected entries of each table, oldest first."""
+    def _iterate_history(self) -> Iterator[_Tables]:
+        history = self.history
+        while history is not None:
+            yield history
+            history = history.previous
+
+    def _select_windows(self, first_sequences: IntArray) -> Iterator[tuple[_Tables, IntArray]]:
+        """Yield each table with the indexes of its selected entries, newest first."""
         cursors = np.empty((len(first_sequences), 3), np.int64)
         pending_count = np.empty(1, np.int64)
         pending_count[0] = result_kernels.begin_windows(
             first_sequences, len(cursors), self.last_sequences, cursors
         )
-        tables, history = [], self.history if pending_count[0] else None
-        while history is not None:
-            table = history.table
-            indexes = np.empty(len(table.rows) // ROW_BYTES, np.int64)
+        for item in self._iterate_history():
+            if not pending_count[0]:
+                return
+            indexes = np.empty(len(item.table.rows) // ROW_BYTES, np.int64)
             start = result_kernels.extend_windows(
-                table.rows, len(indexes), cursors, pending_count, indexes
+                item.table.rows, len(indexes), cursors, pending_count, indexes
             )
             if start < len(indexes):
-                tables.append(table.select_entries(indexes[start:]))
-            history = history.previous if pending_count[0] else None
-        return tables[::-1]
+                yield item, indexes[start:]
 
 
-def restore_chains(content: ContentScheme, windows: Sequence[ResultWindow]) -> ResultChains:
-    leaves, last_sequences = bytes(DIGEST_BYTES * len(windows)), bytes(8 * len(windows))
-    return _record_entries(content, leaves, last_sequences, _Tables(import_windows(windows), None))
+def restore_chains(
+    content: ContentScheme, chain_digests: bytes, last_sequences: bytes
+) -> ResultChains:
+    return ResultChains(content, content.build_tree(chain_digests), last_sequences)
 
 
 def verify_results(
@@ -149,15 +187,25 @@ def _list_leaves(rows: bytes) -> tuple[IntArray, IntArray]:
     return sessions[:count], leaves[:count]
 
 
-def _record_entries(
-    content: ContentScheme,
-    leaves: bytes,
-    last_sequences: bytes,
-    history: _Tables,
-) -> ResultChains:
-    next_leaves = np.frombuffer(bytearray(leaves), np.int64)
-    next_sequences = np.frombuffer(bytearray(last_sequences), np.int64)
-    rows = history.table.rows
-    result_kernels.record_entries(rows, len(rows) // ROW_BYTES, next_leaves, next_sequences)
-    tree = content.build_tree(next_leaves.tobytes())
-    return ResultChains(content, tree, next_sequences.tobytes(), history)
+def _split_entries(rows: IntArray) -> Iterator[tuple[slice, slice, slice]]:
+    """Yield the entries, requests and results of parts with at most twice MAX_RESULT_BYTES."""
+    sizes = rows[:, result_row.REQUEST_COUNT : result_row.VALUE_BYTES + 1].cumsum(0)
+    bounds = [(0, 0, 0)]
+    if sizes[-1, 2] > MAX_RESULT_BYTES:
+        for last in np.flatnonzero(np.diff(sizes[:, 2] // MAX_RESULT_BYTES)).tolist():
+            bounds.append((last + 1, sizes.item(last, 0), sizes.item(last, 1)))
+    bounds.append((len(rows), sizes.item(-1, 0), sizes.item(-1, 1)))
+    for start, end in pairwise(bounds):
+        yield slice(start[0], end[0]), slice(start[1], end[1]), slice(start[2], end[2])
+
+
+def _invert_excess_entries(
+    selections: list[tuple[ResultTable, IntArray]], session_count: int
+) -> None:
+    """Select only the digests of a session's entries past MAX_RESULT_BYTES, except of its first."""
+    totals_bytes = np.full(session_count, -1)
+    for table, indexes in selections:
+        sessions = table.view_rows()[indexes, result_row.SESSION]
+        previous_bytes = totals_bytes[sessions]
+        totals_bytes[sessions] = previous_bytes.clip(0) + table.measure_results(indexes)
+        indexes[(previous_bytes >= 0) & (totals_bytes[sessions] > MAX_RESULT_BYTES)] ^= -1

@@ -4,7 +4,7 @@
     SESSION,
     FIRST_SEQUENCE,
     LAST_SEQUENCE,
-    PREVIOUS_SEQUENCE,  # the last of the session's previous entry; 0 if that is not retained
+    PREVIOUS_SEQUENCE,  # the last of the session's previous entry; 0 if there is none
     # The entry's parts of the table's three columns. All are 0 if only its digest is given.
     REQUEST_COUNT,
     RESULT_COUNT,

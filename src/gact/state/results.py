@@ -5,9 +5,10 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.arrays import IntArray
-from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
+from gact.crypto.hashing import DIGEST_BYTES
 from gact.state import result_row
 from gact.state.compiled import result_kernels
 
@@ -32,7 +33,7 @@ class ResultTable(Struct, frozen=True, array_like=True, gc=False):
     rows: bytes = b""
     read_counts: bytes = b""  # little-endian uint32 per request
     value_lengths: bytes = b""  # little-endian uint32 per get; NO_VALUE marks an absent key
-    values: bytes = b""  # in a simulation, those of an old block may be a DeferredBytes
+    values: bytes = b""  # a DeferredBytes in a node's table that refers to the stored values
 
     @property
     def size_bytes(self) -> int:
@@ -40,6 +41,18 @@ class ResultTable(Struct, frozen=True, array_like=True, gc=False):
 
     def view_rows(self) -> IntArray:
         return np.ndarray((len(self.rows) // ROW_BYTES, result_row.WIDTH), np.int64, self.rows)
+
+    def measure_results(self, indexes: IntArray) -> IntArray:
+        """Return the bytes of the lengths and values of each entry at `indexes`."""
+        rows = self.view_rows()
+        sizes: IntArray = (
+            4 * rows[indexes, result_row.RESULT_COUNT] + rows[indexes, result_row.VALUE_BYTES]
+        )
+        return sizes
+
+    def copy_values(self) -> "ResultTable":
+        """Return an equal table whose values are not deferred."""
+        return self if type(self.values) is bytes else replace(self, values=bytes(self.values))
 
     def is_well_formed(self, session_count: int) -> bool:
         """The other methods and the kernels rely on this check of a received table."""
@@ -57,15 +70,15 @@ class ResultTable(Struct, frozen=True, array_like=True, gc=False):
         if result_kernels.select_rows(self.rows, count, indexes, len(rows), rows, offsets, sizes):
             return self
         columns = [np.empty(size_bytes, np.uint8) for size_bytes in sizes.tolist()]
-        sources = self.read_counts, self.value_lengths, bytes(self.values)
+        sources = self.read_counts, self.value_lengths, bytes(self.values) if sizes[2] else b""
         result_kernels.copy_columns(rows, indexes, len(rows), offsets, *sources, *columns)
         return ResultTable(rows.tobytes(), *[column.tobytes() for column in columns])
 
 
 def join_tables(tables: Sequence[ResultTable]) -> ResultTable:
     """Return the entries of `tables`, which are in the order of their blocks."""
-    if len(tables) == 1 and type(tables[0].values) is bytes:  # and not deferred
-        return tables[0]
+    if len(tables) == 1:
+        return tables[0].copy_values()
     joined = ResultTable(
         b"".join([table.rows for table in tables]),
         b"".join([table.read_counts for table in tables]),
@@ -76,7 +89,7 @@ def join_tables(tables: Sequence[ResultTable]) -> ResultTable:
 
 
 class ResultEntry(Struct, frozen=True, array_like=True, gc=False):
-    """The form in which an entry is hashed with BLAKE3, and stored in a snapshot."""
+    """The form in which an entry is hashed with BLAKE3."""
 
     first_sequence: int
     last_sequence: int
@@ -84,15 +97,6 @@ class ResultEntry(Struct, frozen=True, array_like=True, gc=False):
     read_counts: tuple[int, ...]  # one per request
     value_lengths: bytes
     values: bytes
-
-
-class ResultWindow(Struct, frozen=True, array_like=True, gc=False):
-    """The latest entries of one session's chain, as a snapshot stores them."""
-
-    entries: tuple[ResultEntry, ...] = ()
-    entry_digests: tuple[bytes, ...] = ()
-    chain_digests: tuple[bytes, ...] = (ZERO_DIGEST,)  # before each entry, and after the last
-    size_bytes: int = 0  # of the entries' lengths and values
 
 
 def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, bytes, bytes, bytes]]:
@@ -111,42 +115,3 @@ def iterate_entries(table: ResultTable) -> Iterator[tuple[int, ResultEntry, byte
             values[value_end : (value_end := value_end + value_bytes)],
         )
         yield session, entry, row[8], row[9], row[10]
-
-
-def export_windows(tables: Sequence[ResultTable], session_count: int) -> tuple[ResultWindow, ...]:
-    """`tables` are in the order of their blocks."""
-    sessions: list[list[tuple[int, ResultEntry, bytes, bytes, bytes]]] = [
-        [] for _ in range(session_count)
-    ]
-    for table in tables:
-        for item in iterate_entries(table):
-            sessions[item[0]].append(item)
-    windows = [ResultWindow()] * session_count
-    for session, items in enumerate(sessions):
-        if items:
-            _, entries, digests, previous_chains, chains = zip(*items, strict=True)
-            size_bytes = sum([len(entry.value_lengths) + len(entry.values) for entry in entries])
-            windows[session] = ResultWindow(
-                entries, digests, (previous_chains[0], *chains), size_bytes
-            )
-    return tuple(windows)
-
-
-def import_windows(windows: Sequence[ResultWindow]) -> ResultTable:
-    rows = []
-    for session, window in enumerate(windows):
-        previous_sequence = 0
-        for index, entry in enumerate(window.entries):
-            sequences = entry.first_sequence, entry.last_sequence, previous_sequence
-            sizes = len(entry.read_counts), len(entry.value_lengths) >> 2, len(entry.values)
-            digests = window.entry_digests[index], *window.chain_digests[index : index + 2]
-            rows.append(_ROW.pack(session, *sequences, *sizes, entry.last_request_digest, *digests))
-            previous_sequence = entry.last_sequence
-    entries = [entry for window in windows for entry in window.entries]
-    counts = [count for entry in entries for count in entry.read_counts]
-    return ResultTable(
-        b"".join(rows),
-        struct.pack(f"<{len(counts)}I", *counts),
-        b"".join([entry.value_lengths for entry in entries]),
-        b"".join([entry.values for entry in entries]),
-    )

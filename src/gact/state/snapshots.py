@@ -1,18 +1,21 @@
 """The snapshot format: a header chunk, then five sections that each start a new chunk."""
 
 from itertools import accumulate, pairwise
+from typing import Annotated
 
 import msgspec
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import Meta, Struct, msgpack
 
-from gact.crypto.hashing import hash_bytes
+from gact.crypto.hashing import DIGEST_BYTES, hash_bytes
 from gact.errors import RunError, VersionError
-from gact.state.commands import NO_VALUE
+from gact.state.commands import MAX_SEQUENCE, NO_VALUE
 from gact.state.digests import Snapshot
-from gact.state.results import ResultWindow
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+LEGACY_FORMAT_VERSION = 1
+"""It is only read. Its metadata also holds each session's latest read results."""
+
 CHUNK_BYTES = 1 << 20
 
 
@@ -36,7 +39,38 @@ class SnapshotMetadata(Struct, frozen=True, array_like=True):
     policy: SnapshotPolicy
     state_digest: bytes
     results_root: bytes
-    windows: tuple[ResultWindow, ...]
+    chain_digests: bytes  # of each session's chain of read results
+    last_sequences: bytes  # little-endian int64 per session, of its chain's latest entry
+
+
+class _LegacyEntry(Struct, frozen=True, array_like=True):
+    """The decoder skips the further fields, which hold the results."""
+
+    first_sequence: int
+    last_sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+
+
+class _LegacyWindow(Struct, frozen=True, array_like=True):
+    entries: tuple[_LegacyEntry, ...]
+    entry_digests: tuple[bytes, ...]
+    chain_digests: Annotated[tuple[bytes, ...], Meta(min_length=1)]  # the last is the current one
+
+
+class _LegacyMetadata(Struct, frozen=True, array_like=True):
+    policy: SnapshotPolicy
+    state_digest: bytes
+    results_root: bytes
+    windows: tuple[_LegacyWindow, ...]
+
+    def convert_metadata(self) -> SnapshotMetadata:
+        sequences = [item.entries[-1].last_sequence if item.entries else 0 for item in self.windows]
+        return SnapshotMetadata(
+            self.policy,
+            self.state_digest,
+            self.results_root,
+            b"".join([window.chain_digests[-1] for window in self.windows]),
+            np.array(sequences, "<i8").tobytes(),
+        )
 
 
 class Columns(Struct, frozen=True):
@@ -68,11 +102,27 @@ def encode_snapshot(
     return Snapshot(height, block_digest, tuple(map(hash_bytes, chunks)), chunks)
 
 
+def is_legacy_snapshot(snapshot: Snapshot) -> bool:
+    return _decode_header(snapshot).format_version == LEGACY_FORMAT_VERSION
+
+
 def decode_metadata(snapshot: Snapshot) -> SnapshotMetadata:
+    data = b"".join(_split_sections(snapshot)[0])
     try:
-        return msgpack.decode(b"".join(_split_sections(snapshot)[0]), type=SnapshotMetadata)
+        if is_legacy_snapshot(snapshot):
+            metadata = msgpack.decode(data, type=_LegacyMetadata).convert_metadata()
+        else:
+            metadata = msgpack.decode(data, type=SnapshotMetadata)
     except msgspec.DecodeError as error:
         raise _build_error(snapshot, f"metadata: {error}") from error
+    session_count, remainder = divmod(len(metadata.chain_digests), DIGEST_BYTES)
+    if remainder or not session_count or len(metadata.last_sequences) != 8 * session_count:
+        raise _build_error(snapshot, "chain_digests and last_sequences need one item per session")
+    return metadata
+
+
+def list_value_chunks(snapshot: Snapshot) -> tuple[bytes, ...]:
+    return _split_sections(snapshot)[-1]
 
 
 def decode_columns(snapshot: Snapshot) -> Columns:
@@ -93,17 +143,21 @@ def decode_columns(snapshot: Snapshot) -> Columns:
     return Columns(key_lengths, value_lengths, keys, value_chunks)
 
 
-def _split_sections(snapshot: Snapshot) -> list[tuple[bytes, ...]]:
+def _decode_header(snapshot: Snapshot) -> _Header:
     try:
         header = msgpack.decode(b"".join(snapshot.chunks[:1]), type=_Header)
     except msgspec.DecodeError as error:
         raise _build_error(snapshot, f"header: {error}") from error
-    if header.format_version != FORMAT_VERSION:
+    if not LEGACY_FORMAT_VERSION <= header.format_version <= FORMAT_VERSION:
         raise VersionError(
             f"the snapshot at height {snapshot.height} has format_version "
-            f"{header.format_version}; this version of gact reads {FORMAT_VERSION}"
+            f"{header.format_version}; this version of gact reads 1 to {FORMAT_VERSION}"
         )
-    counts = header.chunk_counts
+    return header
+
+
+def _split_sections(snapshot: Snapshot) -> list[tuple[bytes, ...]]:
+    counts = _decode_header(snapshot).chunk_counts
     if len(counts) != 5 or min(counts) < 0 or 1 + sum(counts) != len(snapshot.chunks):
         raise _build_error(snapshot, f"chunk_counts is {counts} for {len(snapshot.chunks)} chunks")
     return [snapshot.chunks[start:end] for start, end in pairwise(accumulate(counts, initial=1))]

@@ -1,24 +1,14 @@
 """The mutable key-value table. Each value stays where it is: in a snapshot or in a request."""
 
-import struct
-
 import numpy as np
-from msgspec import Struct
 
-from gact.arrays import IntArray
 from gact.state import key_row, request_row
 from gact.state.compiled import kernels
+from gact.state.digests import Snapshot
 from gact.state.key_index import KeyIndex
 from gact.state.requests import RequestTable
 from gact.state.snapshots import CHUNK_BYTES, Columns
-
-
-class Reads(Struct, frozen=True):
-    """The results of a block's gets, with the columns of `ResultTable`."""
-
-    request_results: IntArray  # per request, the counts of its gets, its results and their bytes
-    value_lengths: bytes
-    values: bytes
+from gact.state.value_sources import Reads, ValueChunks, ValueSource, get_address
 
 
 class Table:
@@ -42,38 +32,35 @@ class Table:
 
         A session's results end before the first value that would exceed `max_result_bytes` in all.
         """
-        self._payloads.append(requests)
+        self._source.payloads.append(requests)
         rows = requests.rows
         ids = self._index.resolve_ids(requests)
         request_results = np.empty((len(rows), 3), np.int64)
         lengths, locations = np.empty(len(ids), np.uint32), np.empty(len(ids), np.int64)
         block = self._index.rows, ids, rows, len(rows), max_result_bytes
         count = kernels.apply_commands(*block, request_results, lengths, locations)
-        values = np.empty(kernels.measure_results(lengths, count), np.uint8)
-        kernels.copy_results(self._addresses, lengths, locations, count, values)
-        return Reads(request_results, lengths[:count].tobytes(), values.tobytes())
+        return Reads(request_results, lengths[:count], locations[:count], self._source)
+
+    def bind_snapshot(self, snapshot: Snapshot) -> None:
+        """Name the snapshot that holds the table's columns, before any further request."""
+        self._source = ValueSource(self._chunks, snapshot)
 
     def export_columns(self) -> Columns:
         """Return one put per key, in the order of their first puts, and release the requests."""
-        id_count, rows = self._index.id_count, self._index.rows
+        id_count, rows, addresses = self._index.id_count, self._index.rows, self._chunks.addresses
         lengths = self._index.get_column(key_row.VALUE_LENGTH)[1:].astype("<u4")
         output = np.empty(min(int(lengths.sum()), CHUNK_BYTES), np.uint8)
         chunks, cursor = [], np.array([1, 0, 0], np.int64)
         while cursor[0] < id_count:
-            if size := kernels.export_chunk(rows, id_count, self._addresses, output, cursor):
+            if size := kernels.export_chunk(rows, id_count, addresses, output, cursor):
                 chunks.append(output[:size].tobytes())
         self._replace_chunks(tuple(chunks))
         key_lengths, keys = self._index.export_keys()
-        return Columns(key_lengths, lengths.tobytes(), keys, self._chunks)
+        return Columns(key_lengths, lengths.tobytes(), keys, self._chunks.chunks)
 
     def _replace_chunks(self, chunks: tuple[bytes, ...]) -> None:
-        self._chunks = chunks  # keeps `_addresses` valid
-        self._addresses = struct.pack(f"{len(chunks)}q", *map(_get_address, chunks))
-        self._payloads: list[RequestTable] = []
-
-
-def _get_address(data: bytes | memoryview) -> int:
-    return np.frombuffer(data, np.uint8).ctypes.data
+        self._chunks = ValueChunks(chunks)
+        self._source = ValueSource(self._chunks, None)
 
 
 def _describe_keys(columns: Columns) -> RequestTable:
@@ -81,7 +68,7 @@ def _describe_keys(columns: Columns) -> RequestTable:
     row = np.zeros((1, request_row.WIDTH), np.int64)
     row[0, request_row.COMMAND_COUNT] = len(columns.key_lengths) >> 1
     row[0, request_row.KEY_BYTES] = len(columns.keys)
-    row[0, request_row.KEY_LENGTHS] = _get_address(columns.key_lengths)
-    row[0, request_row.VALUE_LENGTHS] = _get_address(columns.value_lengths)
-    row[0, request_row.KEYS] = _get_address(columns.keys)
+    row[0, request_row.KEY_LENGTHS] = get_address(columns.key_lengths)
+    row[0, request_row.VALUE_LENGTHS] = get_address(columns.value_lengths)
+    row[0, request_row.KEYS] = get_address(columns.keys)
     return RequestTable(row, np.array([columns]))

@@ -8,7 +8,7 @@ from gact.evidence.entries import Observation, SentVote
 from gact.runtime.sim.experiment import open_simulation, run_sim
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.trace.archive import ArchiveRecorder
-from tests.runtime.sim.runs import FAULTS, build_spec, format_fault, run_and_check
+from tests.runtime.sim.runs import FAULTS, LIGHT_LOAD, build_spec, format_fault, run_and_check
 
 
 class EventRecorder(ArchiveRecorder):
@@ -100,7 +100,10 @@ def test_restarted_node_starts_after_its_restart_time(tmp_path, pause_s, expecte
     assert min(time_us for time_us in times_us if time_us > 10**6) == expected_us
 
 
-def test_nodes_that_restart_together_share_the_execution_of_their_logs(tmp_path, monkeypatch):
+@pytest.mark.parametrize("read_fraction", [0, 0.5])
+def test_nodes_that_restart_together_share_the_execution_of_their_logs(
+    tmp_path, monkeypatch, read_fraction
+):
     executions, execute = [], BlockValidator.execute_block
 
     def count_execution(validator, block, parent):
@@ -110,13 +113,17 @@ def test_nodes_that_restart_together_share_the_execution_of_their_logs(tmp_path,
     monkeypatch.setattr(BlockValidator, "execute_block", count_execution)
     run_and_check(
         tmp_path,
+        duration_s=60,
+        load=LIGHT_LOAD | {"read_fraction": read_fraction},
         cluster={"node_count": 16, "snapshot_interval_block_count": 4},
         faults=[{"kind": "power_loss", "nodes": "all", "window_s": [10, 11]}],
     )
-    assert max(map(executions.count, executions)) == 2
+    assert max(map(executions.count, executions)) == (1 if read_fraction else 2)
     # Once before the power loss, and after it once on a restored and once on an executed state.
+    # Nodes have three checkpoints, and for 64 blocks each leads to other retained read results.
     heights = [height for height, _ in executions]
-    assert max(map(heights.count, heights)) <= 3
+    assert max(map(heights.count, heights)) <= (4 if read_fraction else 3)
+    assert heights.count(max(heights)) == 1
 
 
 def test_finished_run_releases_its_kernel(tmp_path):

@@ -2,6 +2,7 @@ import tracemalloc
 
 import pytest
 
+from gact.checks.run import check_run
 from gact.runtime.sim import spilling
 from gact.runtime.sim.experiment import SimRun
 from tests.runtime.sim.runs import LIGHT_LOAD, build_spec, compute_digest
@@ -36,23 +37,31 @@ def test_nodes_at_different_heights_hold_little_memory_and_recover_unchanged(
         assert item.run_to_end().trace.digest == expected_digest
 
 
-def test_old_read_results_take_no_memory_and_change_nothing(tmp_path, monkeypatch):
-    """Gets return 1.2 MB per second, and no snapshot is taken."""
+def test_old_read_results_take_no_memory(tmp_path):
+    """Gets return 50 MB in all, and no snapshot is taken."""
     load = {"rate_per_s": 42, "command_size_bytes": 30_000, "key_count": 2, "read_fraction": 0.95}
     fault = {"kind": "partition", "nodes": "1", "window_s": [10, 45]}
     spec = build_spec(
         duration_s=50, cluster={"node_count": 31}, load=LIGHT_LOAD | load, faults=[fault]
     )
-    digests, sizes_bytes = [], []
-    for block_count in (10_000, spilling._RESIDENT_RESULT_BLOCK_COUNT):
-        monkeypatch.setattr(spilling, "_RESIDENT_RESULT_BLOCK_COUNT", block_count)
-        run = SimRun(spec, tmp_path / str(block_count))
-        run.simulation.run_until(2_000_000)
-        tracemalloc.start()
-        try:
-            run.simulation.run_until(44_000_001)
-            sizes_bytes.append(tracemalloc.get_traced_memory()[0])
-        finally:
-            tracemalloc.stop()
-        digests.append(run.run_to_end().trace.digest)
-    assert digests[0] == digests[1] and sizes_bytes[1] < sizes_bytes[0] - (20 << 20)
+    run = SimRun(spec, tmp_path)
+    run.simulation.run_until(2_000_000)
+    tracemalloc.start()
+    try:
+        run.simulation.run_until(44_000_001)
+        size_bytes = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert size_bytes < 15 << 20
+
+
+def test_read_results_may_be_in_transit_for_many_blocks(tmp_path):
+    load = {"rate_per_s": 2000, "command_size_bytes": 2000, "key_count": 10, "read_fraction": 0.95}
+    spec = build_spec(
+        duration_s=200,
+        cluster={"node_count": 4},
+        network={"bandwidth_mbit_per_s": 20, "ingress_mbit_per_s": 20},
+        load=load | {"session_count": 1},
+    )
+    SimRun(spec, tmp_path).run_to_end()
+    assert check_run(tmp_path).promises["validity"].status == "pass"

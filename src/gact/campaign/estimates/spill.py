@@ -1,6 +1,5 @@
 """Estimates the temporary files of a simulation, by following `gact.runtime.sim.spilling`."""
 
-from math import exp
 from typing import NamedTuple
 
 from gact.campaign.estimates.costs import CostTerms
@@ -10,8 +9,6 @@ from gact.spec.faults import SIGNAL_KINDS
 
 _FILE_BYTES = 256 << 20  # a file is deleted only with its last value
 _MAX_RESIDENT_BYTES = 128 << 20
-_RESIDENT_RESULT_BLOCK_COUNT = 32
-_MIN_SPILLED_RESULT_BYTES = 64 << 10
 _READ_COMMAND_BYTES = 20
 
 
@@ -21,7 +18,7 @@ class SpillEstimate(NamedTuple):
 
 
 def estimate_spill(spec: ExperimentSpec, quantities: CostTerms) -> SpillEstimate:
-    """Files hold the read results since the last snapshot, and the snapshots of stopped nodes."""
+    """Files hold the snapshots of stopped nodes."""
     cluster, load, duration_s = spec.cluster, spec.load, spec.duration_s
     state_bytes, round_s = quantities.state_bytes, duration_s / quantities.rounds
     write_bytes = quantities.command_bytes * (1 - load.read_fraction)
@@ -32,22 +29,14 @@ def estimate_spill(spec: ExperimentSpec, quantities: CostTerms) -> SpillEstimate
     )
     interval_s = min(duration_s * log_bytes / max(payload_bytes, log_bytes), block_count * round_s)
 
-    read_bytes = quantities.command_bytes * load.read_fraction
-    if not load.preload_keys:  # a key that was not written has no value
-        read_bytes *= 1 - exp(-write_bytes / max(state_bytes, 1) / 4)
-    if read_bytes < _MIN_SPILLED_RESULT_BYTES * quantities.rounds:
-        read_bytes = 0
-    read_bytes *= max(0, 1 - _RESIDENT_RESULT_BLOCK_COUNT * round_s / interval_s)
-
     total_count, concurrent_count = _count_old_snapshots(spec, interval_s)
     resident_count = max(
         0, _MAX_RESIDENT_BYTES // (state_bytes + cluster.snapshot_interval_bytes) - 2
     )
     if concurrent_count <= resident_count:
         total_count = resident_count = concurrent_count
-    written_bytes = read_bytes + state_bytes * (total_count - resident_count)
-    live_bytes = read_bytes * interval_s / duration_s
-    live_bytes += state_bytes * (concurrent_count - resident_count)
+    written_bytes = state_bytes * (total_count - resident_count)
+    live_bytes = state_bytes * (concurrent_count - resident_count)
     return SpillEstimate(min(written_bytes, live_bytes + _FILE_BYTES), state_bytes * resident_count)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from gact.consensus.messages import (
+    MAX_RECENT_LEADER_COUNT,
     SIGNAL_GROUP,
     Certificates,
     Header,
@@ -25,6 +26,8 @@ from gact.crypto.scheme import MAX_SIGNATURE_BYTES, SignatureScheme
 
 MAX_TC_GROUP_COUNT = 8
 """Each group costs every node one pairing. Correct nodes converge on one QC, and so one group."""
+
+_MAX_HEADER_COUNT = 1 << 62  # kernels and the trace hold heights and positions as int64
 
 
 class RoundEntry(Struct, frozen=True, cache_hash=True, gc=False):
@@ -101,6 +104,8 @@ class Verifier:
 
     def check_header(self, header: Header) -> RoundEntry | None:
         """Return the header's entry if the leader that its certificates name signed it."""
+        if not _has_bounded_fields(header):
+            return None
         entry = self.check_certificates(Certificates(header.parent_qc, header.entry_tc))
         if entry is None or (header.round, header.proposer) != (entry.round, entry.leader):
             return None
@@ -174,6 +179,31 @@ class Verifier:
             for group, bitmap in certificate.groups
         ]
         return self._scheme.verify_aggregate(groups, certificate.signature)
+
+
+def _has_bounded_fields(header: Header) -> bool:
+    """A node relays and stores a header before it can compare these fields with its own values."""
+    execution = header.execution
+    digests = (
+        header.payload_digest,
+        header.sessions_root,
+        execution.state_digest,
+        execution.results_root,
+        execution.snapshot_digest,
+    )
+    counts = (
+        header.height,
+        header.first_position,
+        header.command_count,
+        execution.height,
+        execution.snapshot_height,
+    )
+    return (
+        all(len(digest) == DIGEST_BYTES for digest in digests)
+        and all(0 <= count <= _MAX_HEADER_COUNT for count in counts)
+        and len(header.recent_leaders) <= MAX_RECENT_LEADER_COUNT
+        and len(header.signature) <= MAX_SIGNATURE_BYTES
+    )
 
 
 def get_continuing_nominee(entry: RoundEntry) -> int:

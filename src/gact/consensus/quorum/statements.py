@@ -45,4 +45,5 @@ def build_poll_statement(cluster_id: bytes, root: bytes, view: int) -> bytes:
 
 
 def build_header_statement(cluster_id: bytes, header: Header) -> bytes:
-    return b"header" + hash_fields("header", cluster_id, replace(header, signature=b""))
+    unsigned = replace(header, signature=b"")
+    return b"header" + hash_fields("header", cluster_id, unsigned.get_hashed_value())

@@ -31,6 +31,7 @@ from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.environment import Signer
 from gact.core.views import get_view
 from gact.crypto.bitmaps import build_bitmap
+from gact.state import snapshots
 from gact.state.requests import NO_REQUESTS
 
 
@@ -183,6 +184,7 @@ def _build_child(shared: SharedWork, parent: Header, parent_qc: QuorumCertificat
         command_count=0,
         is_full=False,
         signature=b"",
+        snapshot_version=snapshots.FORMAT_VERSION,
     )
 
 

@@ -75,9 +75,10 @@ def answer_chunk_query(replica: Replica, query: ChunkQuery) -> ChunkResponse | S
 def _lease_snapshot(replica: Replica, height: int) -> Snapshot | None:
     # Another node may have seen the snapshot certified before this one does.
     executed = replica.tree.get_committed_block(height)
-    if executed is not None and executed.state.digests.snapshot_height == height:
+    snapshot = executed.state.snapshot if executed else None
+    if snapshot is not None and snapshot.height == height:
         renew_lease(replica, CURRENT_GENERATION)
-        return executed.state.snapshot
+        return snapshot
     for index, generation in enumerate(replica.tree.retained_generations):
         if generation.checkpoint is not None and generation.checkpoint.snapshot.height == height:
             renew_lease(replica, index)

@@ -265,8 +265,7 @@ class Simulation:
         self.disks.release_files()
         held_ids = [item for rows in self._held_effects.values() for item in rows[:, 1].tolist()]
         self._objects.collect_garbage([*held_ids, *self.steps.code.retained_ids])
-        states = (state.node for state in self.steps.states)
-        self._spiller.spill_old_data(self._objects.items, states)
+        self._spiller.spill_old_data(self._objects.items)
 
     def _is_drained(self) -> bool:
         if not self.generator.is_drained:

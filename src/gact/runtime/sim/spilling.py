@@ -1,4 +1,4 @@
-"""Moves the snapshots and read results that only stopped or lagging nodes use to files.
+"""Moves the snapshots that only stopped or lagging nodes use to files.
 
 Each is replaced in place by an equal value that reads the file, so no result depends on this.
 """
@@ -16,7 +16,6 @@ from msgspec.structs import force_setattr
 from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.records import Checkpoint
 from gact.deferred import defer_bytes
-from gact.node.step import NodeState
 from gact.storage.checkpoints import CHECKPOINT_EXTENTS
 
 MIN_RESIDENT_SNAPSHOT_COUNT = 2
@@ -24,8 +23,6 @@ MAX_RESIDENT_BYTES = 128 << 20
 """Further snapshots stay in memory while they and their logs fit into this."""
 
 _FILE_BYTES = 256 << 20
-_RESIDENT_RESULT_BLOCK_COUNT = 32
-_MIN_SPILLED_RESULT_BYTES = 64 << 10  # per block
 
 
 class _SpillFile:
@@ -81,11 +78,9 @@ class Spiller:
         self._directory = directory
         self._interval_bytes = snapshot_interval_bytes
         self._file: _SpillFile | None = None
-        self._result_height = 0  # the results of lower blocks have been considered
 
-    def spill_old_data(self, objects: Sequence[object], states: Iterable[object]) -> None:
+    def spill_old_data(self, objects: Sequence[object]) -> None:
         """`objects` are the nodes' messages and disk operations."""
-        self._spill_results(states)
         checkpoints = [item.checkpoint for item in objects if type(item) is SaveCheckpoint]
         min_height = self._find_resident_height(checkpoints)
         for checkpoint in checkpoints:
@@ -97,16 +92,6 @@ class Spiller:
                     force_setattr(snapshot, "chunks", chunks)
                 elif isinstance(snapshot.chunks, SpilledChunks):
                     snapshot.chunks.loaded = None
-
-    def _spill_results(self, states: Iterable[object]) -> None:
-        """The results since the last snapshot can be many times larger than the state."""
-        for tree in (state.replica.tree for state in states if isinstance(state, NodeState)):
-            start = max(self._result_height - tree.checkpoint_height, 0)
-            for executed in tree.history[start:-_RESIDENT_RESULT_BLOCK_COUNT]:
-                self._result_height = executed.block.height + 1
-                table = executed.state.results.history.table
-                if type(table.values) is bytes and len(table.values) >= _MIN_SPILLED_RESULT_BYTES:
-                    force_setattr(table, "values", self._store_bytes(table.values))
 
     def _find_resident_height(self, checkpoints: list[Checkpoint]) -> int:
         """Return the height of the oldest snapshot that stays in memory, or 0 if all do."""
