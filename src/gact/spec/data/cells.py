@@ -4,7 +4,7 @@ import re
 from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from math import nan
+from math import inf, nan
 from typing import NamedTuple
 
 import numpy as np
@@ -64,9 +64,12 @@ def is_value(cell: str) -> bool:
 
 
 def parse_block(
-    block: Block, tiers: Sequence[Parsers], if_invalid: str, if_ambiguous: str
+    block: Block, tiers: Sequence[Parsers], if_invalid: str, if_ambiguous: str, max_gap: float = inf
 ) -> tuple[FloatArray, str]:
-    """Return the values and the name of a reading, from the first tier that fits all cells."""
+    """Return the values and the name of a reading, from the first tier that fits all cells.
+
+    A reading with a gap above `max_gap` between its values is no rival of one without.
+    """
     texts, fitting_count = list(dict.fromkeys(block.cells)), 0
     for parsers in tiers:
         readings: dict[str, dict[str, float]] = {name: {} for name in parsers}
@@ -75,6 +78,9 @@ def parse_block(
                 values.update((text, parsers[name](text)) for text in texts)
             fitting_count = max(fitting_count, len(values))
         if fitting := [name for name, values in readings.items() if len(values) == len(texts)]:
+            if len(fitting) > 1:
+                gaps = {name: np.diff(sorted(readings[name].values())) for name in fitting}
+                fitting = [name for name in fitting if not (gaps[name] > max_gap).any()] or fitting
             values, *rivals = map(readings.__getitem__, fitting)
             if unequal := [text for item in rivals for text in texts if item[text] != values[text]]:
                 raise block.build_error(block.cells.index(unequal[0]), if_ambiguous)
@@ -83,9 +89,17 @@ def parse_block(
 
 
 def parse_numbers(
-    block: Block, delimiter: str, noun: str, maximum: float, missing_values: Container[str] = ()
+    block: Block,
+    delimiter: str,
+    noun: str,
+    maximum: float,
+    missing_values: Container[str] = (),
+    is_relative: bool = False,
 ) -> FloatArray:
-    """Return values from 0 to `maximum`, and NaN for `missing_values`, which are in lower case."""
+    """Return values from 0 to `maximum`, and NaN for `missing_values`, which are in lower case.
+
+    `is_relative`: a factor that is common to all values has no effect.
+    """
 
     def parse_number(mark: str, text: str) -> float:
         if text.lower() in missing_values:
@@ -97,11 +111,17 @@ def parse_numbers(
 
     usual, other = ",." if delimiter == ";" else ".,"
     first, second = ({mark: partial(parse_number, mark)} for mark in (usual, other))
-    may_be_ambiguous = delimiter != "," and any(other in cell for cell in block.cells)
+    marked = [cell for cell in block.cells if other in cell]
+    may_be_ambiguous = bool(marked)
+    if marked and delimiter == ",":
+        # Decimals end with 0 only in a fixed format, which gives every number but 0 a mark.
+        plain = (cell for cell in block.cells if other not in cell and cell not in missing_values)
+        is_fixed = not any(is_number(cell) and cell.strip("0") for cell in plain)
+        may_be_ambiguous = not is_relative if is_fixed else all(cell[-1] != "0" for cell in marked)
     return parse_block(
         block,
         [{**first, **second}] if may_be_ambiguous else [first, second],
         f"expected {noun} from 0 to {maximum:g}",
-        "it has a decimal mark or a thousands separator; expected no thousands separators, or "
-        "commas between the columns",
+        "it has a decimal mark or a thousands separator; expected a decimal point, and no "
+        "thousands separators",
     )[0]

@@ -7,9 +7,9 @@ UNITS_US = {"ns": 1e-3, "us": 1, "ms": 1e3, "s": 1e6, "min": 60e6, "h": 3600e6, 
 UNIT_WORDS = {
     word: words[0]
     for words in (
-        ("ns", "nsec", "nano", "nanos", "nanosecond", "nanoseconds"),
-        ("us", "\u00b5s", "\u03bcs", "usec", "micro", "micros", "microsecond", "microseconds"),
-        ("ms", "msec", "milli", "millis", "millisecond", "milliseconds"),
+        ("ns", "nsec", "nsecs", "nano", "nanos", "nanosecond", "nanoseconds"),
+        ("us", "usec", "usecs", "micro", "micros", "microsecond", "microseconds"),
+        ("ms", "msec", "msecs", "milli", "millis", "millisecond", "milliseconds"),
         ("s", "sec", "secs", "second", "seconds"),
         ("min", "mins", "minute", "minutes"),
         ("h", "hr", "hrs", "hour", "hours"),
@@ -17,11 +17,21 @@ UNIT_WORDS = {
     )
     for word in words
 }
+# Such as "mS", "uSec" or "Milli-Seconds", which is one word.
+_PREFIXED_UNIT = re.compile(
+    r"(?:(?<![A-Za-z])|(?<=[a-z])(?=[MUN]))"
+    r"(?i:([mun]|milli|micro|nano)[ ._-]?(s|secs?|seconds?))(?![a-z]|(?<=[A-Z])[A-Z])"
+)
 
 
 def list_words(name: str) -> set[str]:
     """Split a name such as `RTT (ms)`, `time_s` or `requestCount`."""
+    name = _PREFIXED_UNIT.sub(_join_unit, re.sub("[\u00b5\u03bc]", "u", name))
     return set(re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", name).lower()))
+
+
+def _join_unit(match: re.Match[str]) -> str:
+    return f" {match[1]}{match[2]} ".lower()
 
 
 def list_units(words: Iterable[str]) -> set[str]:

@@ -1,11 +1,13 @@
 """Reads `load.rate_file`. A column or a layout is inferred only if exactly one reading fits."""
 
+import re
+
 import numpy as np
 
 from gact.arrays import FloatArray, IntArray
-from gact.spec.data.cells import Block, DataError, is_timestamp, parse_numbers
+from gact.spec.data.cells import Block, DataError, is_timestamp, is_value, parse_numbers
 from gact.spec.data.names import UNIT_WORDS, UNITS_US, list_units, list_words, match_columns
-from gact.spec.data.tables import Table
+from gact.spec.data.tables import MAX_ROW_COUNT, SUMMARY_WORDS, Table
 from gact.spec.data.times import find_unix_unit, is_time_name, parse_times
 from gact.spec.rate_trace import MAX_INTERVAL_COUNT, MAX_TRACE_RATE, RateLayout, RateTrace
 
@@ -19,6 +21,8 @@ _REQUEST_ATTRIBUTE_WORDS = {
     *("id", "ip", "addr", "address", "host", "client", "user", "port", "key", "status", "code"),
     *("bytes", "size", "length", "tokens", "latency", "duration", "response"),
 }
+_AGGREGATE_NAME = re.compile(r"(?i)\d(\d|xx)|avg|average|mean|median")  # such as status_200
+_SUMMARY_LABEL = re.compile(rf"(?i)\b({'|'.join(SUMMARY_WORDS)})\b|^(min|max)(imum)?:?$")
 _UNCLEAR_COLUMNS = (
     'it is unclear which columns to read; expected load.rate_columns = ["TIME", "RATE"], or '
     '["TIME"] if each row is one request, or load.rate_layout = "series" if it has no times'
@@ -45,9 +49,37 @@ def _read_series(table: Table, indexes: list[int], unit: str) -> _Reading:
             'load.rate_layout = "series": expected one column or load.rate_columns = ["RATE"], '
             "and at most a unit from us up in load.rate_time_format"
         )
-    rates = _parse_rates(table, *table.read_blocks(indexes))
+    other_indexes = [index for index in table.names if index not in indexes]
+    values, labels = table.read_blocks(indexes, other_indexes, max_row_count=MAX_INTERVAL_COUNT)
+    rates = _parse_rates(table, values)
+    _refuse_summary(values, labels, rates)
     text = f"{len(rates):,} rates in {table.describe_column(indexes[0])}, one per {unit}"
     return np.full(len(rates), int(UNITS_US[unit])), rates, text
+
+
+def _refuse_summary(values: Block, labels: Block, rates: FloatArray) -> None:
+    """In a series, no missing time shows that a row holds a total or a mean."""
+    problem = 'its row may be a summary; expected no such row, or "Total" as its first cell'
+    width = len(labels.indexes)
+    summaries = {cell for cell in set(labels.cells) if _SUMMARY_LABEL.search(cell)}
+    rows = {index // width for index, cell in enumerate(labels.cells) if cell in summaries}
+    if 0 < len(rows) < len(rates):
+        raise values.build_error(min(rows), problem)
+    # A rate can equal the sum of the others by chance, so its label must stand out too.
+    shapes = [tuple(map(len, cells)) for cells in zip(*[iter(labels.cells)] * width, strict=True)]
+    has_label = not all(map(is_value, labels.cells[len(labels.cells) - width :]))
+    is_sum = len(rates) > 2 and np.isclose(rates[:-1].sum(), rates[-1])
+    if is_sum and has_label and shapes.count(shapes[-1]) == 1:
+        raise values.build_error(len(rates) - 1, problem)
+
+
+def _is_periodic(times_us: IntArray) -> bool:
+    """Samples may have gaps, jitter, or several rows each."""
+    distinct_us, counts = np.unique(times_us, return_counts=True)
+    steps_us = np.diff(distinct_us)
+    if not len(steps_us) or counts.min() < counts.max():
+        return False
+    return bool(2 * steps_us.min() > np.median(steps_us) or not (steps_us % steps_us.min()).any())
 
 
 def _read_timed_rows(
@@ -58,7 +90,8 @@ def _read_timed_rows(
     if layout and (layout == "requests") == bool(rate_indexes):
         raise unclear
     time_indexes = _list_time_indexes(table, time_index)
-    times, values = table.read_blocks(time_indexes, rate_indexes)
+    max_row_count = MAX_INTERVAL_COUNT if rate_indexes else MAX_ROW_COUNT
+    times, values = table.read_blocks(time_indexes, rate_indexes, max_row_count=max_row_count)
     if len(time_indexes) == 2:
         cells = list(map(" ".join, zip(times.cells[::2], times.cells[1::2], strict=True)))
         times = Block(cells, times.row_numbers, [time_index])
@@ -68,8 +101,8 @@ def _read_timed_rows(
     text = f"times in {table.describe_column(time_index)} ({unit})"
     if not rate_indexes:
         # A regular series with a few gaps is a measurement, whatever its columns are called.
-        is_series = len(steps_us) and steps_us.all() and not (steps_us % steps_us.min()).any()
-        if is_series and not selected and not layout and _list_numeric_columns(table, time_indexes):
+        is_inferred = not selected and not layout
+        if is_inferred and _list_numeric_columns(table, time_indexes) and _is_periodic(times_us):
             raise unclear
         seconds = times_us // 1_000_000 - times_us.min() // 1_000_000
         interval_s = int(seconds.max()) // MAX_INTERVAL_COUNT + 1
@@ -119,7 +152,12 @@ def _find_columns(table: Table, layout: RateLayout | None) -> list[int]:
     rates = [index for index in numeric if index > times[0]] if is_unnamed_pair else rates
     if len(rates) == 1 and list_words(names[rates[0]]) <= _RATE_WORDS | _COUNT_WORDS | _QUALIFIERS:
         return [times[0], rates[0]]
-    if rates or set(numeric) - set(match_columns(names, _REQUEST_ATTRIBUTE_WORDS)):
+    attributes = [
+        index
+        for index in match_columns(names, _REQUEST_ATTRIBUTE_WORDS)
+        if not _AGGREGATE_NAME.search(names[index])
+    ]
+    if rates or set(numeric).difference(attributes):
         raise DataError(_UNCLEAR_COLUMNS, table.first.number)
     return times[:1]
 
@@ -143,6 +181,4 @@ def _list_numeric_columns(table: Table, time_indexes: list[int]) -> list[int]:
 
 
 def _parse_rates(table: Table, block: Block) -> FloatArray:
-    if len(block.cells) > MAX_INTERVAL_COUNT:
-        raise block.build_error(MAX_INTERVAL_COUNT, f"expected at most {MAX_INTERVAL_COUNT} rates")
-    return parse_numbers(block, table.delimiter, "a rate", MAX_TRACE_RATE)
+    return parse_numbers(block, table.delimiter, "a rate", MAX_TRACE_RATE, is_relative=True)

@@ -1,5 +1,6 @@
 """Reads `network.round_trip_file`: a matrix, or rows of source, destination and time."""
 
+import re
 from collections import defaultdict
 from itertools import product
 from math import inf
@@ -11,7 +12,7 @@ from msgspec import Struct
 
 from gact.spec.data.cells import Block, DataError, is_number, parse_numbers
 from gact.spec.data.names import UNIT_WORDS, UNITS_US, list_units, list_words, match_columns
-from gact.spec.data.tables import Table
+from gact.spec.data.tables import SUMMARY_WORDS, Table
 from gact.spec.round_trips import (
     MAX_REGION_COUNT,
     MAX_ROUND_TRIP_MS,
@@ -29,6 +30,13 @@ _ONE_WAY_WORDS = {"way", "oneway", "owd", "delay", "delays"}
 _UNIT_WORDS = {word for word, unit in UNIT_WORDS.items() if UNITS_US[unit] <= 1e6}
 _QUALIFIERS = {"avg", "average", "mean", "median", "p50", "in", "one", *_ONE_WAY_WORDS}
 _QUALIFIERS |= _UNIT_WORDS
+_LABEL_WORDS = _ROUND_TRIP_WORDS.union(
+    _QUALIFIERS, *_END_WORDS, ("time", "times", "rtts", "latencies", "unit", "units")
+)
+_UNIT_LIKE_WORD = re.compile(
+    r"\w*(se[ckg]s?|se(cond|kund|gund)\w*|\u79d2)|[cdp]s|minutes?|hours?|ticks"
+    r"|(rtt|latency|ping|time)[un]s"
+)
 _Regions = dict[str, tuple[int, str]]  # the index and the first spelling, by name in lower case
 _Measurements = tuple[list[tuple[int, int]], Block, str]  # pairs of regions, times, their label
 
@@ -49,6 +57,7 @@ def read_round_trips(table: Table, options: RoundTripOptions) -> tuple[RoundTrip
     regions: _Regions = {}
     is_matrix = options.round_trip_columns is None and (_is_unnamed(table) or _is_named(table))
     pairs, times, label = (_read_matrix if is_matrix else _read_pairs)(table, options, regions)
+    has_suffix = any(cell.endswith("ms") for cell in times.cells)
     times.cells[:] = [cell.removesuffix("ms").rstrip() for cell in times.cells]
     values = parse_numbers(times, table.delimiter, "a round-trip time", 1e15, _MISSING_VALUES)
     samples = defaultdict(list)
@@ -57,7 +66,7 @@ def read_round_trips(table: Table, options: RoundTripOptions) -> tuple[RoundTrip
             samples[pair].append(value)
     if not samples:
         raise DataError("it has no round-trip times")
-    unit = _find_unit(table, options, list_words(label), np.nanmax(values))
+    unit = _find_unit(table, options, label, has_suffix, np.nanmax(values))
     matrix = np.full((len(regions),) * 2, inf)
     for pair, items in samples.items():
         matrix[pair] = median(items) * UNITS_US[unit] / (500 if options.round_trip_one_way else 1e3)
@@ -106,6 +115,8 @@ def _add_regions(regions: _Regions, names: Block, are_distinct: bool) -> list[in
         if not name or "\ufffd" in name or index == MAX_REGION_COUNT:
             problem = f"expected a name in UTF-8, of one of at most {MAX_REGION_COUNT} regions"
             raise names.build_error(position, problem)
+        if are_distinct and name.lower().rstrip(":") in SUMMARY_WORDS:
+            raise names.build_error(position, "expected a region; remove the summary")
         if are_distinct and index in indexes:
             raise names.build_error(position, "it is repeated; expected distinct names")
         indexes.append(index)
@@ -186,9 +197,34 @@ def _find_columns(table: Table) -> list[int]:
     return indexes
 
 
-def _find_unit(table: Table, options: RoundTripOptions, words: set[str], largest: float) -> str:
-    """`words` are those of the times' label. A title can only contradict a unit."""
-    units, title_units = (list_units(item & _UNIT_WORDS) for item in (words, table.title_words))
+def _list_label_units(label: str) -> set[str]:
+    """`US region` and `Region(s)` name no unit. A doubtful unit gives more than one entry."""
+    if not list_words(label) & _ROUND_TRIP_WORDS:
+        label = re.sub(r"(?<=[^\W\d])(\(s\)|['\u2019]s\b)", "", label)
+    words = list_words(label)
+    units, unknown_words = list_units(words & _UNIT_WORDS), words - _LABEL_WORDS
+    is_abbreviation = re.search(r"(?<![^\W_])[UN]S(?![^\W_])", label) and not (
+        label.isupper() and words & _ROUND_TRIP_WORDS and label.rstrip(")]").endswith(("US", "NS"))
+    )
+    remark_words = list_words(" ".join(re.findall(r"[(\[]([^)\]]*)", label)))
+    is_unknown = any(map(_UNIT_LIKE_WORD.fullmatch, unknown_words)) or (
+        not units and remark_words & unknown_words
+    )
+    is_doubtful = units - {"ms"} and (unknown_words or is_abbreviation)
+    return units | {"ms", "unknown"} if is_unknown or is_doubtful else units
+
+
+def _find_unit(
+    table: Table, options: RoundTripOptions, label: str, has_suffix: bool, largest: float
+) -> str:
+    """`has_suffix`: a cell ends with "ms". A title can only contradict a unit."""
+    for index in match_columns(table.names, {"unit", "units"}):
+        if list_words(table.names[index]) <= _LABEL_WORDS and table.names[index] != label:
+            label += "".join(f" ({cell})" for cell in {row.get_cell(index) for row in table.sample})
+    words, title_units = list_words(label), list_units(table.title_words & _UNIT_WORDS)
+    units = _list_label_units(label) | ({"ms"} if has_suffix else set())
+    if has_suffix and options.round_trip_unit not in (None, "ms"):
+        raise DataError('its times end with "ms"; expected network.round_trip_unit = "ms"')
     if not units and _UNLABELED_RANGE_MS[0] <= largest <= _UNLABELED_RANGE_MS[1]:
         units = {"ms"}
     if options.round_trip_unit is None and (len(units) != 1 or title_units - units):

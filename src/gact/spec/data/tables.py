@@ -17,7 +17,10 @@ MAX_LINE_LENGTH = 1 << 17
 _SAMPLE_ROW_COUNT = 200
 _ACCESS_LOG_LINE = re.compile(r'(?:\S+ ){3,4}\[(\d\d/\w{3}/\d{4}:\d\d:\d\d:\d\d [+-]\d{4})\] "')
 _COMMENT = re.compile(r"sep=|#(?!N/A|[A-Z/0]+[!?]|#*[,;\t])")  # not a spreadsheet's error value
-_TOTAL_LABELS = frozenset(("total", "totals", "grand total", "sum", "average"))
+_TOTAL_LABEL = re.compile(r"(?i)(?:(?:grand |sub-?)?totals?|sum|average) *:?")
+SUMMARY_WORDS = frozenset(
+    ("total", "totals", "subtotal", "sum", "average", "avg", "mean", "median")
+)
 
 
 class Row(NamedTuple):
@@ -45,7 +48,7 @@ class Table:
         sample = list(dropwhile(lambda row: _is_title(row, width), sample))
         self.first = header = first = sample[0]
         titles = first_lines[: first.number - 1]
-        self.title_words = list_words(" ".join(titles))
+        self.title_words = list_words(" ".join([*titles, *filter(_COMMENT.match, first_lines)]))
         rows = chain(sample, rows)
         if any(map(is_value, first.cells)):  # NumPy writes the header as a comment
             comments = [line[1:] for line in titles if line[0] == "#"][-1:]
@@ -76,7 +79,9 @@ class Table:
     def describe_column(self, index: int) -> str:
         return f"column {self.names[index][:40] or index + 1!r}"
 
-    def read_blocks(self, *index_groups: Sequence[int]) -> list[Block]:
+    def read_blocks(
+        self, *index_groups: Sequence[int], max_row_count: int = MAX_ROW_COUNT
+    ) -> list[Block]:
         """A row of another width may have its cells in the wrong columns, so it is an error."""
         row_numbers: list[int] = []
         blocks = [Block([], row_numbers, indexes) for indexes in index_groups]
@@ -86,6 +91,8 @@ class Table:
             if len(cells) != width:
                 problem = f"found {len(cells)} cells; expected {width}, as in row {first_number}"
                 raise DataError(problem, number)
+            if len(row_numbers) == max_row_count:
+                raise DataError(f"expected at most {max_row_count} rows of values", number)
             row_numbers.append(number)
             for append, index in columns:
                 append(cells[index])
@@ -116,11 +123,16 @@ def _split_rows(lines: Iterable[str], delimiter: str) -> Iterator[Row]:
                 raise DataError("expected a line of an access log, as in row 1", number)
         return
     reader = csv.reader(_blank_comments(lines), delimiter=delimiter, skipinitialspace=True)
+    has_values = False
     for number, fields in enumerate(reader, 1):
         if reader.line_num != number:
             raise DataError("a quotation mark is not closed in its row", number)
         cells = list(map(str.strip, fields))
-        if any(cells) and cells[0].lower() not in _TOTAL_LABELS:
+        label = next(filter(None, cells), "")
+        # A header can start with such a label too, but has no numbers.
+        is_total = _TOTAL_LABEL.fullmatch(label) and (has_values or any(map(is_number, cells)))
+        if label and not is_total:
+            has_values = has_values or any(map(is_value, cells))
             yield Row(number, cells)
 
 

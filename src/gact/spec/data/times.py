@@ -11,6 +11,7 @@ from gact.arrays import FloatArray, IntArray
 from gact.spec.data.cells import Block, is_number, parse_block, parse_numbers
 from gact.spec.data.names import UNIT_WORDS, UNITS_US, list_units, list_words
 from gact.spec.data.tables import Table
+from gact.spec.data.time_ambiguities import may_be_compact, may_be_minutes, refuse_wrap
 
 _TIME_WORDS = {"time", "timestamp", "datetime", "date", "ts", "t", "epoch", "arrival", "period"}
 _QUALIFIERS = {"unix", "utc", "at", "in", "created", "start", "elapsed", "request", "stamp"}
@@ -19,10 +20,17 @@ _MICROSECOND = timedelta(microseconds=1)
 _DATES = (
     *("%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d.%m.%Y", "%d.%m.%y", "%d-%m-%Y", "%m-%d-%Y"),
     *("%m/%d/%Y", "%d/%m/%Y", "%m/%d/%y", "%d/%m/%y", "%d-%b-%Y", "%d-%b-%y", "%d %b %Y"),
-    "%b %d, %Y",
+    *("%b %d, %Y", "%y/%m/%d", "%y-%m-%d", "%y.%m.%d", "%d-%m-%y", "%m-%d-%y"),
 )
 _CLOCKS = ("%H:%M", "%H:%M:%S", "%H:%M:%S.%f", "%I:%M %p", "%I:%M:%S %p")
 _FORMATS = ("%d/%b/%Y:%H:%M:%S %z", *_DATES, *_CLOCKS, *map(" ".join, product(_DATES, _CLOCKS)))
+# `fromisoformat` also reads 13.30 as a fraction of a second, and 13:00-14:00 as a time with a zone.
+_ISO_SHAPE = re.compile(
+    r"""(?!.*\ \d\d:\d\d\ ?-)  [\dW-]{7,10}
+    (?: [T\ _] \d\d (?: :?\d\d (?: :?\d\d (?:[.,:]\d+)? )? (?:\ ?[+-]\d\d (?::?\d\d)?)? )? Z? )?""",
+    re.VERBOSE | re.IGNORECASE,
+)
+_MAX_GAP_US = 300 * UNITS_US["day"]  # a trace has no such gap, unless a day is taken for a year
 _EXPECTATION = f"expected load.rate_time_format with {', '.join(UNITS_US)} or a strptime format"
 
 
@@ -39,10 +47,15 @@ def find_unix_unit(number: float) -> str | None:
 
 def parse_times(table: Table, block: Block, time_format: str | None) -> tuple[IntArray, str]:
     """Return the times, and their unit or format."""
+    name = table.names[block.indexes[0]]
     if time_format not in UNITS_US and (time_format or not is_number(block.cells[0])):
+        if not time_format and may_be_minutes(block, list_words(name) | table.title_words):
+            raise block.build_error(0, f'it may be "%M:%S" or "%H:%M"; {_EXPECTATION}')
         return _parse_timestamps(block, time_format)
     numbers = parse_numbers(block, table.delimiter, "a time", 9e18)
-    unit = time_format or _find_unit(numbers, table.names[block.indexes[0]], table.title_words)
+    unit = time_format or _find_unit(numbers, name, table.title_words)
+    if not time_format and unit and may_be_compact(block, numbers, name):
+        raise block.build_error(0, f'it may be a time such as "%Y%m%d" or "%H%M%S"; {_EXPECTATION}')
     if unit is None or numbers.max() * UNITS_US[unit] > 2**61:
         raise block.build_error(0, f"its unit is unclear; {_EXPECTATION}")
     return np.rint(numbers * UNITS_US[unit]).astype(np.int64), unit
@@ -52,6 +65,9 @@ def _find_unit(numbers: FloatArray, name: str, title_words: set[str]) -> str | N
     units = list_units(words := list_words(name))
     if numbers.min() > 1e7:
         unix_units = {find_unix_unit(numbers.min()), find_unix_unit(numbers.max())}
+        # A named unit can count from any origin, but not to a century after 1970.
+        if any(numbers.max() * UNITS_US[unit] > 36_500 * UNITS_US["day"] for unit in units):
+            return None
         candidates = units or unix_units
         return candidates.pop() if len(candidates) == 1 else None
     if name and not is_time_name(name):
@@ -72,7 +88,9 @@ def _parse_timestamps(block: Block, time_format: str | None) -> tuple[IntArray, 
     def parse_offset_us(name: str, text: str) -> float:
         try:
             if name == _ISO:
-                time = datetime.fromisoformat(text.replace(" UTC", "Z").replace("UTC", "Z"))
+                if not _ISO_SHAPE.fullmatch(text := text.replace(" UTC", "Z").replace("UTC", "Z")):
+                    raise ValueError(text)
+                time = datetime.fromisoformat(text)
             else:
                 time = datetime.strptime(text, name)
             origin = origins.get(name) or origins.setdefault(name, time.replace(microsecond=0))
@@ -85,8 +103,10 @@ def _parse_timestamps(block: Block, time_format: str | None) -> tuple[IntArray, 
         block,
         [{name: partial(parse_offset_us, name) for name in tier} for tier in tiers],
         f"it is not a known time, such as 2024-01-31 13:45:00.5; {_EXPECTATION}",
-        f"it could start with the day or the month; {_EXPECTATION}",
+        f"it could start with the day or the month, or the year; {_EXPECTATION}",
+        _MAX_GAP_US,
     )
+    refuse_wrap(block, times_us, name)
     if name.startswith(("%H", "%I")) and (np.diff(times_us) < 0).any():
         # Times of day can pass midnight only if their rows are in order, give or take a minute.
         wrapped_us, times_us = times_us, np.unwrap(times_us, period=UNITS_US["day"])
