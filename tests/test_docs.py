@@ -1,5 +1,6 @@
 """The documents' links resolve, and their commands do what they say."""
 
+import json
 import os
 import re
 import subprocess
@@ -7,6 +8,7 @@ import sys
 from pathlib import Path
 
 import msgspec
+import pytest
 
 ROOT = Path(__file__).parents[1]
 MANUAL_PAGES = sorted(ROOT.glob("docs/**/*.md"))
@@ -88,3 +90,10 @@ def test_study_scripts_print_a_table(tmp_path):
         [sys.executable, directory / "tabulate.py", tmp_path], text=True
     )
     assert re.search(r"^\| two bad, one good \| 20, 3 \|.* unharmed \|$", table, re.MULTILINE)
+
+
+@pytest.mark.parametrize("page", ["README.md", "docs/guide/results.md"])
+def test_live_headline_is_the_recorded_figure(page):
+    record_path = ROOT / "benchmarks/scale/records/all-restarted-30-minutes.json"
+    latency_s = json.loads(record_path.read_text())["advised"]["latency_p99_ms"] / 1000
+    assert f"had a p99 latency of {latency_s:.1f} s" in (ROOT / page).read_text("utf-8")

@@ -304,5 +304,11 @@ class Encapsulated(WireStruct, frozen=True, tag=21):
     message: PeerMessage
 
 
+class TimeZero(WireStruct, frozen=True, tag=40):
+    """A standing node's process answers a `unix_ns` of 0 with the start of its fault windows."""
+
+    unix_ns: int = 0
+
+
 Reply = Acknowledgement | ReadResults | Redirect | Refusal
-Message = PeerMessage | Encapsulated | Submit | Reply
+Message = PeerMessage | Encapsulated | TimeZero | Submit | Reply

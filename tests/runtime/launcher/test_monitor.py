@@ -1,6 +1,6 @@
 import os
 
-from gact.runtime.launcher.monitor import HostMonitor, SampledNode
+from gact.runtime.launcher.monitor import HostMonitor, SampledNode, measure_disk_usage
 
 
 def test_sample_measures_a_process_and_its_directory(tmp_path):
@@ -16,3 +16,10 @@ def test_sample_measures_a_process_and_its_directory(tmp_path):
     assert 1 << 20 <= sample.node_disk_bytes < 2 << 20
     assert sample.node_memory_bytes > 1 << 20
     assert last.used_core_count == 0 < sample.used_core_count
+
+
+def test_disk_usage_skips_a_file_that_was_just_deleted(tmp_path):
+    (tmp_path / "kept").write_bytes(b"x" * 8192)
+    expected_bytes = measure_disk_usage(tmp_path)
+    (tmp_path / "deleted").symlink_to("missing")  # listed, but `stat` finds nothing
+    assert measure_disk_usage(tmp_path) == expected_bytes > 0

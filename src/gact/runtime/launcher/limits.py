@@ -17,18 +17,26 @@ _SPARE_DESCRIPTOR_COUNT = 64
 _SESSION_DESCRIPTOR_COUNT = 48
 
 
-def check_host_limits(spec: ExperimentSpec, local_node_count: int, default_data_root: Path) -> None:
+def check_host_limits(
+    spec: ExperimentSpec, local_node_count: int, default_data_root: Path, stored_count: int = 0
+) -> None:
+    """`stored_count` of the nodes have their data already, so they need no space to start."""
     if sys.platform != "linux":
         raise RunError(f"the live runtime needs Linux, not {sys.platform}; use --runtime sim")
     raise_descriptor_limit(spec)
     data_root = Path(spec.live.data_directory or default_data_root).absolute()
-    for name, available_bytes, node_bytes in (
-        ("memory", psutil.virtual_memory().available, _NODE_MEMORY_BYTES),
-        (f"space in {data_root}", measure_free_bytes(data_root), _NODE_DISK_BYTES),
+    for name, available_bytes, node_bytes, node_count in (
+        ("memory", psutil.virtual_memory().available, _NODE_MEMORY_BYTES, local_node_count),
+        (
+            f"space in {data_root}",
+            measure_free_bytes(data_root),
+            _NODE_DISK_BYTES,
+            local_node_count - stored_count,
+        ),
     ):
-        if available_bytes < local_node_count * node_bytes:
+        if available_bytes < node_count * node_bytes:
             raise RunError(
-                f"{local_node_count} nodes need at least {local_node_count * node_bytes >> 20} MiB "
+                f"{node_count} nodes need at least {node_count * node_bytes >> 20} MiB "
                 f"of {name}, and {available_bytes >> 20} MiB are available; "
                 "use fewer nodes, more hosts or --runtime sim"
             )

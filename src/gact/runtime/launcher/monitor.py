@@ -48,7 +48,7 @@ class HostMonitor:
         waits_ns_by_pid: dict[int, tuple[int, int]] = {}
         waits_ns, sync_waits_ns, memory_sizes, disk_sizes = [], [], [], []
         for node in nodes:
-            with suppress(OSError, psutil.Error):  # the process exited, or deleted a file
+            with suppress(OSError, psutil.Error):  # the process exited, or its disk was removed
                 wait_ns = int(Path(f"/proc/{node.pid}/schedstat").read_text().split()[1])
                 current = waits_ns_by_pid[node.pid] = (wait_ns, node.sync_wait_ns)
                 previous_wait_ns, previous_sync_ns = self._waits_ns_by_pid.get(node.pid, current)
@@ -74,7 +74,11 @@ class HostMonitor:
 
 
 def measure_disk_usage(directory: Path) -> int:
-    return sum(512 * path.stat().st_blocks for path in directory.iterdir())
+    block_count = 0
+    for path in directory.iterdir():
+        with suppress(FileNotFoundError):  # the node has just deleted or renamed it
+            block_count += path.stat().st_blocks
+    return 512 * block_count
 
 
 def _read_mean_idle_time() -> float:

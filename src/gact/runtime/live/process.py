@@ -14,7 +14,7 @@ from pathlib import Path
 import uvloop
 
 from gact.advisors.hosting.live.link import AdvisorLink
-from gact.consensus.messages import Vote
+from gact.consensus.messages import TimeZero, Vote
 from gact.consensus.schedule import LeaderSchedule
 from gact.consensus.shared import SharedWork
 from gact.core.config import NO_NODE
@@ -37,6 +37,7 @@ from gact.trace.standing.recorder import StandingRecorder
 from gact.transport.clock import Clock
 from gact.transport.fault_tracker import FaultTracker
 from gact.transport.membership import ClusterDirectory
+from gact.transport.packets import Packet
 from gact.transport.shaping import LinkShaper
 from gact.transport.tcp import TcpTransport, bind_listener
 
@@ -92,7 +93,8 @@ async def _serve_node(
             print(f"node {node_id}: {finding}", file=sys.stderr)
         if launch.is_first_start and directory.config.preload:
             shared.validator.genesis.state.prepare_table()
-        clock = create_clock(launch, wait_for_start())
+        time_zero_ns = wait_for_start()
+        clock = create_clock(launch, time_zero_ns)
         faults = FaultTracker(spec, directory.path)
         disk = NodeDisk(
             node_id,
@@ -124,8 +126,15 @@ async def _serve_node(
         )
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.stop)
+
+        def receive_packet(sender: int, packet: Packet) -> None:
+            if type(packet.message) is not TimeZero:
+                driver.receive_packet(sender, packet)
+            elif not packet.message.unix_ns:
+                transport.send(sender, TimeZero(time_zero_ns))
+
         shaper = LinkShaper(spec, node_id, directory.path, clock)
-        transport: TcpTransport = TcpTransport(directory, node_id, driver.receive_packet, shaper)
+        transport: TcpTransport = TcpTransport(directory, node_id, receive_packet, shaper)
         stack.callback(transport.close)
         link = AdvisorLink(directory.path, node_id, driver.receive_hint)
         stack.callback(link.close)

@@ -42,11 +42,12 @@ from gact.runtime.launcher.standing.health import (
     name_nodes,
     warn_of_lost_disks,
 )
+from gact.runtime.launcher.standing.peer_queries import query_time_zero_ns
 from gact.runtime.launcher.standing.start_checks import prepare_start
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent
-from gact.storage.inspection import read_identity
+from gact.storage.inspection import has_store, read_identity
 from gact.transport.membership import ClusterDirectory, Endpoint
 
 _ADVISOR_TIMEOUT_S = 10.0  # after which the nodes start without advice
@@ -81,7 +82,12 @@ def start_cluster(
             stop_cluster(cluster, nodes)  # an `up` without the option may have left them waiting
         running = _find_processes(cluster, nodes)
         if not running:
-            settings = StandingSettings(spec=spec)
+            time_zero_ns = 0
+            # Changed windows count from this start, or they could all have passed.
+            if spec == settings.spec and not is_new:
+                with suppress(InputError):  # a node without its key is reported below
+                    time_zero_ns = query_time_zero_ns(cluster, nodes)
+            settings = StandingSettings(spec=spec, time_zero_ns=time_zero_ns)
             cluster = update_network_constants(cluster, spec)
         elif spec != settings.spec:
             raise InputError(f"{cluster.path}: run `gact cluster down` before changing settings")
@@ -89,7 +95,7 @@ def start_cluster(
         _stop_processes(cluster, failed_names)
         running = {name: pid for name, pid in running.items() if name not in failed_names}
         stopped_nodes = [node for node in nodes if get_node_name(node) not in running]
-        check_host_limits(spec, len(stopped_nodes), cluster.path)
+        _check_limits(cluster, spec, stopped_nodes)
         if is_new or is_first_start:
             initialize_nodes(cluster, nodes, should_ask_peers=not is_new)
         service_jobs = _build_service_jobs(cluster, spec, nodes)
@@ -117,6 +123,11 @@ def start_cluster(
     if failures:
         summary = f"{len(nodes) - len(dead_nodes)} of this host's {len(nodes)} nodes keep running"
         raise RunError("\n".join([*failures, f"{summary}; see {cluster.path / LOG_DIRECTORY}"]))
+
+
+def _check_limits(cluster: ClusterDirectory, spec: ExperimentSpec, nodes: Sequence[int]) -> None:
+    stored_count = sum(has_store(cluster.get_data_directory(node)) for node in nodes)
+    check_host_limits(spec, len(nodes), cluster.path, stored_count)
 
 
 def stop_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
@@ -170,7 +181,7 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
         check_public_keys(cluster)
         cluster.check_private_key(node)
         prepare_start(cluster, [node])
-        check_host_limits(settings.spec, 1, cluster.path)
+        _check_limits(cluster, settings.spec, [node])
         if is_first_start:
             initialize_nodes(cluster, [node], should_ask_peers=True)
         warn_of_lost_disks(cluster, [node])

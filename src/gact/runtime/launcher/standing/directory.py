@@ -48,7 +48,7 @@ class StandingSettings(Document, kw_only=True):
     # Version 1 has fewer keys in `spec`. Before version 3, intact data may lack a signing record.
     format_version: int = 3
     spec: ExperimentSpec
-    time_zero_ns: int = 0  # Unix time of the last start with no process running
+    time_zero_ns: int = 0  # Unix time of the last start with no node of the cluster running
 
 
 def read_settings(cluster: ClusterDirectory) -> StandingSettings:

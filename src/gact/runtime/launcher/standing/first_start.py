@@ -8,12 +8,11 @@ replace it: a Byzantine leader may withhold the only certificate that the node h
 import asyncio
 import logging
 import os
-import time
 from collections.abc import Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from functools import reduce
 
-from gact.consensus.messages import Certificates, RestartAnswer, RestartQuery
+from gact.consensus.messages import RestartAnswer, RestartQuery
 from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import build_initial_state
 from gact.consensus.shared import SharedWork
@@ -21,6 +20,7 @@ from gact.crypto.bitmaps import has_node
 from gact.errors import InputError
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.ports import reserve_ports
+from gact.runtime.launcher.standing.peer_queries import query_peers
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.damage import erase_files
 from gact.storage.disk import DiskDirectory
@@ -28,10 +28,7 @@ from gact.storage.inspection import read_disk
 from gact.storage.signing import SignedRounds, SigningRecord
 from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import ClusterDirectory
-from gact.transport.packets import Packet
-from gact.transport.tcp import TcpTransport
 
-_MIN_QUERY_TIMEOUT_S = 2.0
 _ADVICE = "run the command without --first-start: a node with a lost disk then rejoins safely"
 _logger = logging.getLogger(__name__)
 
@@ -106,10 +103,12 @@ def initialize_nodes(
 
 def _has_running_quorum(cluster: ClusterDirectory, nodes: Sequence[int], first_round: int) -> bool:
     """Raise InputError if a peer shows that one of `nodes` has signed after `first_round`."""
-    answers = asyncio.run(_query_peers(cluster, nodes))
+    peers, query = set(range(cluster.config.node_count)) - set(nodes), RestartQuery(os.urandom(16))
+    answers = asyncio.run(query_peers(cluster, nodes[0], peers, query, RestartAnswer))
     verifier = SharedWork(cluster.config, cluster.membership.create_scheme()).verifier
     has_certified = False
-    for peer, certificates in answers.items():
+    for peer, answer in answers.items():
+        certificates = answer.certificates
         if verifier.check_certificates(certificates) is None:
             continue
         qc, tc = certificates.high_qc, certificates.entry_tc
@@ -124,22 +123,3 @@ def _has_running_quorum(cluster: ClusterDirectory, nodes: Sequence[int], first_r
                     f"certificate that node {node} has signed; {_ADVICE}"
                 )
     return has_certified and len(answers) >= cluster.config.quorum
-
-
-async def _query_peers(cluster: ClusterDirectory, nodes: Sequence[int]) -> dict[int, Certificates]:
-    """Return the highest certificates of each other node that answers in time."""
-    config, query = cluster.config, RestartQuery(os.urandom(16))
-    peers = set(range(config.node_count)).difference(nodes)
-    answers: dict[int, Certificates] = {}
-
-    def receive_packet(sender: int, packet: Packet) -> None:
-        if isinstance(packet.message, RestartAnswer) and sender in peers:
-            answers[sender] = packet.message.certificates
-
-    with closing(TcpTransport(cluster, nodes[0], receive_packet)) as transport:
-        deadline_s = time.monotonic() + max(_MIN_QUERY_TIMEOUT_S, config.base_timeout_us / 1e6)
-        while (missing_peers := peers - answers.keys()) and time.monotonic() < deadline_s:
-            for peer in missing_peers:
-                transport.send(peer, query)
-            await asyncio.sleep(config.resend_interval_us / 1e6)
-    return answers

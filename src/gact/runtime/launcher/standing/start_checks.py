@@ -10,7 +10,7 @@ from pathlib import Path
 
 from gact.durable_files import sync_path
 from gact.errors import GactError, InputError
-from gact.runtime.launcher.ports import is_local_address
+from gact.runtime.launcher.ports import is_local_address, register_ports
 from gact.runtime.launcher.process_locks import hold_process_lock
 from gact.runtime.launcher.standing.directory import (
     CREATION_MARKER,
@@ -55,6 +55,8 @@ def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
         _check_signing_records(cluster, nodes)
         (cluster.path / CREATION_MARKER).unlink(missing_ok=True)
         mark_epoch_usable(cluster, nodes)
+    ports = [endpoint.port for endpoint in cluster.membership.endpoints]
+    register_ports(range(min(ports), max(ports) + 1), cluster.path)  # it may have been moved
 
 
 def check_latest_epoch(cluster: ClusterDirectory) -> None:

@@ -1,0 +1,48 @@
+"""Asks the running nodes of other hosts, with the key of one of this host's stopped nodes."""
+
+import asyncio
+import time
+from collections.abc import Collection
+from contextlib import closing
+from statistics import median_low
+from typing import TypeVar
+
+from gact.consensus.messages import Message, TimeZero
+from gact.runtime.launcher.standing.health import find_listening_nodes
+from gact.transport.membership import ClusterDirectory
+from gact.transport.packets import Packet
+from gact.transport.tcp import TcpTransport
+
+_MIN_QUERY_TIMEOUT_S = 2.0
+_Answer = TypeVar("_Answer")
+
+
+def query_time_zero_ns(cluster: ClusterDirectory, nodes: Collection[int]) -> int:
+    """Return the time zero of the nodes other than `nodes`, or 0 if none of them runs."""
+    peers = find_listening_nodes(cluster, set(range(cluster.config.node_count)).difference(nodes))
+    answers = asyncio.run(query_peers(cluster, min(nodes), peers, TimeZero(), TimeZero))
+    return median_low([answer.unix_ns for answer in answers.values()] or [0])
+
+
+async def query_peers(
+    cluster: ClusterDirectory,
+    sender: int,
+    peers: set[int],
+    query: Message,
+    answer_type: type[_Answer],
+) -> dict[int, _Answer]:
+    """Return the answer of each of `peers` that answers in time."""
+    config = cluster.config
+    answers: dict[int, _Answer] = {}
+
+    def receive_packet(peer: int, packet: Packet) -> None:
+        if isinstance(packet.message, answer_type) and peer in peers:
+            answers[peer] = packet.message
+
+    with closing(TcpTransport(cluster, sender, receive_packet)) as transport:
+        deadline_s = time.monotonic() + max(_MIN_QUERY_TIMEOUT_S, config.base_timeout_us / 1e6)
+        while (missing_peers := peers - answers.keys()) and time.monotonic() < deadline_s:
+            for peer in missing_peers:
+                transport.send(peer, query)
+            await asyncio.sleep(config.resend_interval_us / 1e6)
+    return answers
