@@ -11,3 +11,6 @@ Found by a model's independent test of the verdict.
 **Test.** `tests/verdict/test_schedules.py`
 
 **Cost.** None.
+
+A second independent test found that two overlapping delays of 50 s still failed `progress`: each window was extended by its own delay
+only. It is now extended by the sum (`test_delays_of_overlapping_faults_add_up`).

@@ -190,6 +190,28 @@ def test_rebuilt_control_still_matches_finished_verdicts(finished_campaign, outp
     assert recheck_experiment(output / FIRST).verdict == read_verdict(output / FIRST)
 
 
+@pytest.mark.live
+def test_repeated_live_control_leaves_finished_verdicts_checkable(tmp_path):
+    (tmp_path / "night.toml").write_text(
+        'runtime = "live"\n[[experiments]]\nname = "a"\n'
+        "set = { duration_s = 3, load.rate_per_s = 100, verdict.max_replicate_count = 0 }\n"
+        'sweep = { advisor.kind = ["neutral", "silent"] }\n'
+    )
+    plan, output = gact.load_campaign(tmp_path / "night.toml"), tmp_path / "output"
+    gact.run_campaign(plan, output)
+    finished, unfinished = sorted(output.glob("experiments/*"))
+    stored = read_verdict(finished)
+    (unfinished / "verdict.json").unlink()
+    os.truncate(finished / "control/trace/nodes.trace", 40)
+    run_gact("check", finished, exit_status=1)
+    gact.run_campaign(plan, output)
+    assert "was damaged" in run_gact("check", finished).stdout
+    assert read_verdict(finished) == stored
+    assert run_gact("replay", finished).stdout.count("identical") == 2
+    assert read_verdict(finished).control_promises == stored.control_promises
+    assert "was damaged" not in run_gact("check", unfinished).stdout
+
+
 @pytest.fixture
 def uncontrolled_plan(tmp_path):
     """Run a campaign without controls in `tmp_path / "output"`, and return its full plan."""

@@ -2,18 +2,27 @@ import json
 import os
 import shutil
 import subprocess
+from pkgutil import resolve_name
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 import gact
+from gact.cli.main import app
 from gact.errors import EvidenceError
 from gact.evidence.documents import write_document
 from gact.evidence.integrity import list_run_mismatches
-from gact.evidence.manifest import ReplayResult, read_manifest, write_manifest, write_replay_result
+from gact.evidence.manifest import (
+    ReplayResult,
+    get_versions,
+    read_manifest,
+    write_manifest,
+    write_replay_result,
+)
 from gact.experiment.recheck import recheck_experiment
 from gact.runtime.replay.experiment import replay_run
-from gact.verdict.experiment import read_verdict
+from gact.verdict.experiment import compute_verdict, read_verdict
 from tests.campaign.support import GACT, find_borderline_experiment, read_files, run_gact
 
 CLIENT_RECORDS = "clients/outcomes.trace"
@@ -235,3 +244,48 @@ def test_check_of_an_interrupted_run_does_not_prevent_its_resumption(
     spec = gact.load_experiment(recorded_experiment.with_name("harmful.toml"))
     assert gact.run_experiment(spec, directory, "sim").liveness == "harmed"
     assert (directory / "replicates/2026").exists()
+
+
+def test_unfinished_experiment_of_other_code_gets_no_verdict(directory, monkeypatch):
+    """That code can still resume it, and would take a stored verdict for the final one."""
+    (directory / "verdict.json").unlink()
+    shutil.rmtree(directory / "replicates")
+    versions = replace(get_versions(), code_digest="other")
+    monkeypatch.setattr("gact.experiment.recheck.get_versions", lambda: versions)
+    assert not recheck_experiment(directory).is_finished
+    assert not (directory / "verdict.json").exists()
+
+
+def test_verdict_of_other_code_is_kept_and_each_other_status_is_named(directory, monkeypatch):
+    stored = replace(read_verdict(directory), liveness="not_checked", harms=())
+    write_document(directory / "verdict.json", stored)
+    versions = replace(get_versions(), code_digest="other")
+    monkeypatch.setattr("gact.experiment.recheck.get_versions", lambda: versions)
+    [note] = recheck_experiment(directory).notes
+    assert "liveness = not_checked, and the recomputed verdict has harmed" in note
+    assert read_verdict(directory) == stored
+
+
+@pytest.mark.parametrize(
+    ("command", "slow_step"),
+    [
+        ("check", "gact.experiment.recheck.assess_directory"),
+        ("replay", "gact.runtime.replay.experiment.replay_run"),
+    ],
+)
+def test_verdict_that_is_stored_meanwhile_is_kept(directory, monkeypatch, command, slow_step):
+    """A resumption adds the control while the command reads the evidence."""
+    final = read_verdict(directory)
+    (directory / "control").rename(directory / "hidden")
+    write_document(directory / "verdict.json", replace(compute_verdict(directory), warnings=("x",)))
+    execute_step = resolve_name(slow_step)
+
+    def finish_experiment(*arguments):
+        result = execute_step(*arguments)
+        (directory / "hidden").rename(directory / "control")
+        write_document(directory / "verdict.json", final)
+        return result
+
+    monkeypatch.setattr(slow_step, finish_experiment)
+    assert CliRunner().invoke(app, [command, str(directory)]).exit_code == 0
+    assert read_verdict(directory).liveness == "harmed"

@@ -41,6 +41,16 @@ def test_progress_excuses_a_stall_only_as_long_as_its_fault_acts(tmp_path, fault
     assert check_run(run).promises["progress"].status == "fail"
 
 
+@pytest.mark.parametrize("kind", ["latency", "slow_disk"])
+def test_delays_of_overlapping_faults_add_up(tmp_path, kind):
+    faults = [{"kind": kind, "nodes": "all", "window_s": [10, 15], "delay_ms": 50_000}] * 2
+    run = simulate_experiment(tmp_path, False, duration_s=125, faults=faults) / "advised"
+    assert check_run(run).promises["progress"].status == "pass"
+    first, second = read_manifest(run).faults
+    update_manifest(run, faults=(first, replace(second, start_us=1_000_000, end_us=2_000_000)))
+    assert check_run(run).promises["progress"].status == "fail"
+
+
 def test_halt_after_too_many_lost_disks_is_no_baseline_defect(tmp_path):
     faults = [{"nodes": "f+1", "restart_disk": "empty", "window_s": [10, 12]}]
     simulate_experiment(tmp_path, duration_s=25, drain_timeout_s=5, faults=faults)

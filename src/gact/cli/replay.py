@@ -46,7 +46,7 @@ def replay_experiment(context: typer.Context, directory: ExperimentArgument) -> 
             typer.echo(f"{name}: identical ({result.checked_count:,} records compared)")
         else:
             typer.echo(f"{name}: differs: {escape_controls(result.difference)}")
-    store_replay_results(directory, stored, results)
+    store_replay_results(directory, results)
     for note in notes:
         typer.echo(escape_controls(f"note: {note}"))
     if any(result.difference for result in results.values()):

@@ -8,6 +8,7 @@ from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     CONTROL_DIRECTORY,
     MANIFEST_FILE,
+    REPETITION_FILE,
     REPLICATES_DIRECTORY,
     VERDICT_FILE,
 )
@@ -25,6 +26,20 @@ def list_mismatches(directory: Path, stored: Verdict | None) -> dict[str, list[s
     return {name: _list_arm_mismatches(directory / name, name, stored) for name in sorted(names)}
 
 
+def list_repeated_controls(directory: Path, stored: Verdict | None) -> list[str]:
+    """Return the controls of `stored` that were damaged, and that a campaign then ran again."""
+    return [
+        name
+        for name, digest in (stored.evidence_digests if stored else {}).items()
+        if _is_repeated_control(directory / name, name)
+        and compute_run_digest(directory / name) != digest
+    ]
+
+
+def _is_repeated_control(run_directory: Path, name: str) -> bool:
+    return not name.endswith(ADVISED_DIRECTORY) and (run_directory / REPETITION_FILE).exists()
+
+
 def _list_arm_mismatches(run_directory: Path, name: str, stored: Verdict | None) -> list[str]:
     if not run_directory.exists():
         return [f"{run_directory}: it is missing"]
@@ -33,7 +48,7 @@ def _list_arm_mismatches(run_directory: Path, name: str, stored: Verdict | None)
     manifest = read_manifest(run_directory)
     if not name.endswith(ADVISED_DIRECTORY) and (kind := manifest.spec.advisor.kind) != "none":
         return [f'{run_directory} is not a control: advisor.kind = {kind!r}; expected "none"']
-    if stored is None:
+    if stored is None or _is_repeated_control(run_directory, name):
         return []
     if name in stored.evidence_digests:
         is_same_run = compute_run_digest(run_directory) == stored.evidence_digests[name]

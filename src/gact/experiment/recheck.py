@@ -19,7 +19,7 @@ from gact.evidence.layout import (
     VERDICT_FILE,
 )
 from gact.evidence.manifest import ReplayResult, get_versions, read_manifest
-from gact.experiment.integrity import list_mismatches
+from gact.experiment.integrity import list_mismatches, list_repeated_controls
 from gact.spec.verdict import VerdictSpec
 from gact.system import suppress_read_only
 from gact.verdict.assessment import Assessment
@@ -94,48 +94,56 @@ def recheck_experiment(
     if stored is not None:
         _reject_mismatches(_list_metric_mismatches(directory, stored, verdict))
         verdict = _keep_replay_results(stored, verdict)
+    repeated_controls = list_repeated_controls(directory, stored)
+    notes += [
+        f"the run {name} was damaged, and the campaign repeated it; this check read the new run, "
+        f"and {VERDICT_FILE} keeps the results of the original one"
+        for name in repeated_controls
+    ]
     if thresholds is not None:
         return Recheck(verdict, stored, notes)
+    reasons = _list_reasons_to_keep(stored, verdict, assessment) if stored else []
+    if reasons and not repeated_controls:
+        notes.append(f"{VERDICT_FILE} is unchanged, because {'; '.join(reasons)}")
     if reason := describe_missing_consent(assessment.arms):
-        if stored is not None:
-            notes += [
-                f"{VERDICT_FILE} is unchanged; {item}"
-                for item in _list_reasons_to_keep(stored, verdict)
-            ]
         return Recheck(verdict, stored, [*notes, f"this verdict is not stored, because {reason}"])
-    if _is_unfinished(assessment, stored):
+    if _is_unfinished(directory, assessment, stored):
         note = (
             "the experiment still needs replicate pairs, so this verdict is not stored; "
             "repeat the `gact run` or `gact campaign` command to finish it"
         )
         return Recheck(verdict, stored, [*notes, note], is_finished=False)
-    reasons = _list_reasons_to_keep(stored, verdict) if stored else []
-    if reasons:
-        notes.append(f"{VERDICT_FILE} is unchanged, because {'; '.join(reasons)}")
-    is_replaced = not reasons and verdict != stored
+    if read_stored_verdict(directory)[0] != stored:
+        return Recheck(verdict, stored, [*notes, f"another command has replaced {VERDICT_FILE}"])
+    is_kept = stored is not None and (reasons or repeated_controls or _has_other_code(assessment))
+    is_replaced = not is_kept and verdict != stored
     with suppress_read_only(directory):
         if is_replaced or not has_intact_series(directory):
             write_timeseries(directory, assessment.advised, assessment.control)
         if is_replaced:
             write_document(directory / VERDICT_FILE, verdict)
-    if stored is not None and stored.differences is None and not verdict.has_failed_promise:
-        # An earlier version ran no replicate pairs, so only its promises can be checked again.
+    # The pairs of a repeated control, or of a version that ran none, cannot be compared again.
+    if (
+        stored
+        and (stored.differences is None or repeated_controls)
+        and not verdict.has_failed_promise
+    ):
         rechecked = ("safety", "warnings", *_PROMISE_FIELDS.values())
         verdict = replace(stored, **{name: getattr(verdict, name) for name in rechecked})
     return Recheck(verdict, stored, notes)
 
 
-def store_replay_results(
-    directory: Path, stored: Verdict | None, results: dict[str, ReplayResult]
-) -> None:
-    """Change only the `replay` promises of `stored`. `results` is by run directory name."""
+def store_replay_results(directory: Path, results: dict[str, ReplayResult]) -> None:
+    """Change only the stored verdict's `replay` promises. `results` is by run directory name."""
+    stored, _ = read_stored_verdict(directory)  # a resumption may have replaced it meanwhile
     with suppress_read_only(directory):
         if (verdict := stored) is None:
             assessment = assess_directory(directory, load_summary)
-            if _is_unfinished(assessment, None):
+            if _is_unfinished(directory, assessment, None):
                 return  # the final verdict reads the results from the run directories
             verdict = store_assessment(directory, assessment)
-        for arm in results.keys() & _PROMISE_FIELDS.keys():
+        arms = results.keys() & _PROMISE_FIELDS.keys()
+        for arm in arms.difference(list_repeated_controls(directory, stored)):
             findings, field = Findings(), _PROMISE_FIELDS[arm]
             findings.checked_count = results[arm].checked_count
             if difference := results[arm].difference:
@@ -149,13 +157,19 @@ def store_replay_results(
             write_document(directory / VERDICT_FILE, verdict)
 
 
-def _is_unfinished(assessment: Assessment, stored: Verdict | None) -> bool:
-    """Whether a resumption would add pairs. The runs of other code cannot be resumed."""
-    return (
-        assessment.pair_request is not None
-        and not (stored and stored.is_complete(expects_control=True))
-        and assessment.advised.manifest.versions.code_digest == get_versions().code_digest
-    )
+def _is_unfinished(directory: Path, assessment: Assessment, stored: Verdict | None) -> bool:
+    """Whether a resumption would add pairs.
+
+    A damaged verdict shows that other code had finished, with the pairs that its rules required.
+    """
+    if stored is None and (directory / VERDICT_FILE).exists() and _has_other_code(assessment):
+        return False
+    is_complete = stored is not None and stored.is_complete(expects_control=True)
+    return assessment.pair_request is not None and not is_complete
+
+
+def _has_other_code(assessment: Assessment) -> bool:
+    return assessment.advised.manifest.versions.code_digest != get_versions().code_digest
 
 
 def _names_control(directory: Path) -> bool:
@@ -191,13 +205,17 @@ def _keep_replay_results(stored: Verdict, verdict: Verdict) -> Verdict:
     return verdict
 
 
-def _list_reasons_to_keep(stored: Verdict, verdict: Verdict) -> list[str]:
-    """Name each result of `stored` that `verdict`, by another version's rules, would weaken."""
+def _list_reasons_to_keep(stored: Verdict, verdict: Verdict, assessment: Assessment) -> list[str]:
+    """Name each result of `stored` that `verdict` would weaken, or change if other code ran."""
     previous, current = _get_statuses(stored), _get_statuses(verdict)
     reasons = [
         f"it has {name} = {status}, and the recomputed verdict has {current.get(name)}"
         for name, status in previous.items()
-        if status != "not_checked" and current.get(name) not in (status, "fail", "harmed")
+        if current.get(name) != status
+        and (
+            _has_other_code(assessment)
+            or (status != "not_checked" and current.get(name) not in ("fail", "harmed"))
+        )
     ]
     if lost := {harm.metric for harm in stored.harms} - {harm.metric for harm in verdict.harms}:
         reasons.append(f"only it has harm in {', '.join(sorted(lost))}")

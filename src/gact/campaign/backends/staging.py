@@ -13,10 +13,16 @@ from zstandard import ZstdError
 from gact.campaign.backends.archives import Entry, unpack_entries
 from gact.campaign.jobs import Job
 from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
-from gact.durable_files import sync_path
+from gact.durable_files import sync_path, write_durably
 from gact.errors import GactError
 from gact.evidence.documents import write_document
-from gact.evidence.layout import ARM_SUMMARY_FILE, MANIFEST_FILE, REPLICATES_DIRECTORY, VERDICT_FILE
+from gact.evidence.layout import (
+    ARM_SUMMARY_FILE,
+    MANIFEST_FILE,
+    REPETITION_FILE,
+    REPLICATES_DIRECTORY,
+    VERDICT_FILE,
+)
 from gact.evidence.manifest import read_manifest
 from gact.verdict.summary import read_summary
 
@@ -31,7 +37,8 @@ def publish_directory(job: Job, source: Path, campaign_directory: Path) -> None:
     destination = campaign_directory / job.directory
     destination.parent.mkdir(parents=True, exist_ok=True)
     if destination.is_dir():
-        _restore_manifest(destination, source)
+        if not _restore_manifest(destination, source):
+            write_durably(source / REPETITION_FILE, b"")
         prefix = destination.name + DAMAGED_INFIX
         destination.replace(mkdtemp(prefix=prefix, dir=destination.parent))
     source.replace(destination)
@@ -40,8 +47,11 @@ def publish_directory(job: Job, source: Path, campaign_directory: Path) -> None:
         sync_path(campaign_directory / name)
 
 
-def _restore_manifest(damaged: Path, repeated: Path) -> None:
-    """Verdicts bind a manifest with its wall times, so equal evidence keeps the original one."""
+def _restore_manifest(damaged: Path, repeated: Path) -> bool:
+    """Verdicts bind a manifest with its wall times, so equal evidence keeps the original one.
+
+    Return whether it did. A live run never has equal evidence.
+    """
     with suppress(GactError, FileNotFoundError, ZstdError, DecodeError):
         try:
             original = read_manifest(damaged)
@@ -50,6 +60,8 @@ def _restore_manifest(damaged: Path, repeated: Path) -> None:
         current = read_manifest(repeated)
         if (original.spec, original.file_digests) == (current.spec, current.file_digests):
             write_document(repeated / MANIFEST_FILE, original)
+            return True
+    return False
 
 
 def publish_entries(job: Job, entries: Sequence[Entry], campaign_directory: Path) -> None:

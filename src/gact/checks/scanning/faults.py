@@ -109,8 +109,7 @@ def build_impairment(manifest: Manifest, fault: FaultRecord, is_for_clients: boo
     """
     start_us, end_us, nodes = build_interval(manifest, fault)
     if fault.kind in ("latency", "slow_disk"):
-        entry = manifest.spec.faults[fault.index]
-        end_us += round(1000 * (entry.delay_ms + entry.jitter_ms))
+        end_us = _compute_delay_end_us(manifest, fault, end_us)
     elif (
         is_for_clients
         and fault.kind == "partition"
@@ -118,6 +117,29 @@ def build_impairment(manifest: Manifest, fault: FaultRecord, is_for_clients: boo
     ):
         nodes = frozenset(fault.nodes)
     return Interval(start_us, end_us, nodes)
+
+
+def _compute_delay_end_us(manifest: Manifest, fault: FaultRecord, end_us: int) -> int:
+    """Return when all that `fault` delayed has completed. The delays of overlapping faults add up.
+
+    A disk has only its own node's faults, but a message has its sender's and its receiver's.
+    """
+    nodes = frozenset(fault.nodes)
+    overlap_ends_us: dict[tuple[int, bool], int] = {}  # the other batches of an entry count once
+    for other in manifest.faults:
+        other_end_us = min(end_us, end_us if other.end_us is None else other.end_us)
+        overlaps = other.kind == fault.kind and max(fault.start_us, other.start_us) < other_end_us
+        if other is fault or (
+            overlaps and (fault.kind == "latency" or not nodes.isdisjoint(other.nodes))
+        ):
+            key = other.index, other is fault
+            overlap_ends_us[key] = max(other_end_us, overlap_ends_us.get(key, 0))
+    delay_us = 0
+    for (index, _), time_us in sorted(overlap_ends_us.items(), key=lambda item: -item[1]):
+        entry = manifest.spec.faults[index]
+        delay_us += round(1000 * (entry.delay_ms + entry.jitter_ms))
+        end_us = max(end_us, time_us + delay_us)
+    return end_us
 
 
 def split_intervals(intervals: list[Interval], end_us: int) -> list[Interval]:
