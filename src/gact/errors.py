@@ -13,6 +13,12 @@ class InputError(GactError):
     exit_status = 2
 
 
+class RequestRefusedError(InputError):
+    """More than f nodes refused a command's size, and its request can no longer commit."""
+
+    may_commit = False
+
+
 class RunError(GactError):
     """The run could not be completed."""
 

@@ -171,7 +171,11 @@ def _check_command_size(config: ClusterConfig, size_bytes: int) -> None:
         (config.max_run_bytes, "cluster.max_run_bytes allows"),
         (
             compute_committable_bytes(config),
-            "network.bandwidth_mbit_per_s and cluster.base_timeout_ms allow",
+            "network.bandwidth_mbit_per_s or ingress_mbit_per_s, and cluster.base_timeout_ms allow",
+        ),
+        (
+            config.max_request_bytes,
+            "[network] and the largest baseline timeout allow",
         ),
     ):
         max_bytes = limit_bytes - REQUEST_OVERHEAD_BYTES - COMMAND_OVERHEAD_BYTES

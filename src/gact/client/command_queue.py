@@ -15,6 +15,7 @@ from gact.consensus.messages import Reply
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Signer
 from gact.crypto.hashing import ZERO_DIGEST
+from gact.errors import RequestRefusedError
 from gact.node.inputs import Submissions
 from gact.state.columns import build_commands, split_values
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, Request
@@ -58,6 +59,8 @@ class CommandQueue:
         # by the sequence of a committed request
         self._open_gets: dict[int, list[PendingCommand]] = {}
         self._next_cut_us = 0
+        self._replaced: deque[list[PendingCommand]] = deque()  # as `Sessions.replaced`
+        self._refused_limit_bytes = 0  # which the first of those requests exceeds
 
     def add_command(self, command: PendingCommand) -> None:
         self._unsigned[command] = None
@@ -69,6 +72,8 @@ class CommandQueue:
 
     def handle_timer(self, now_us: int) -> Submissions | None:
         if now_us >= self._next_cut_us:
+            if limit_bytes := self._router.find_exceeded_limit(self._session):
+                self._replace_refused_request(now_us, limit_bytes)
             while self._may_cut_request():
                 self._cut_request(now_us)
                 self._next_cut_us = now_us + REQUEST_INTERVAL_US
@@ -82,6 +87,8 @@ class CommandQueue:
 
     def handle_acknowledgements(self, now_us: int, outcomes: IntArray, height: int) -> None:
         ((_, last_sequence, request_count, *_),) = outcomes.tolist()
+        if self._replaced:
+            self._resolve_replaced_requests()
         for sequence in range(last_sequence - request_count + 1, last_sequence + 1):
             for command in self._signed.popleft():
                 if command.value is None:
@@ -95,6 +102,31 @@ class CommandQueue:
 
     def handle_lost_results(self, session: int, sequence: int) -> None:
         self._repeat_gets(self._open_gets.pop(sequence, []))
+
+    def _replace_refused_request(self, now_us: int, limit_bytes: int) -> None:
+        """Sign a rival without puts: a node with other settings may have admitted the request."""
+        self._replaced, self._signed, self._refused_limit_bytes = self._signed, deque(), limit_bytes
+        self._batch_bytes = min(self._batch_bytes, limit_bytes)
+        self._sessions.replace_chain(self._session)
+        self._sign_request(now_us, [])
+
+    def _resolve_replaced_requests(self) -> None:
+        """Continue from the chain that has committed. The other one never will."""
+        replaced, self._replaced = self._replaced, deque()
+        if self._sessions.replaced.pop(self._session, None) is None:
+            self._signed = replaced
+            return
+        for command in replaced[0]:
+            size_bytes = REQUEST_OVERHEAD_BYTES + command.size_bytes
+            if size_bytes > self._refused_limit_bytes and not command.future.done():
+                command.future.set_exception(
+                    RequestRefusedError(
+                        f"the request has {size_bytes} bytes: the nodes' [network] settings allow "
+                        f"at most {self._refused_limit_bytes}; nothing was changed"
+                    )
+                )
+        commands = [item for request in replaced for item in request if not item.future.done()]
+        self._unsigned = OrderedDict.fromkeys([*commands, *self._unsigned])
 
     def _answer_gets(self, entry: ResultEntry) -> None:
         results = iter(split_values(entry.value_lengths, entry.values))
@@ -113,7 +145,7 @@ class CommandQueue:
 
     def _may_cut_request(self) -> bool:
         open_bytes: int = self._sessions.rows.item(self._session, session_row.OPEN_BYTES)
-        if not self._unsigned or open_bytes >= self._config.max_run_bytes // 2:
+        if not self._unsigned or self._replaced or open_bytes >= self._config.max_run_bytes // 2:
             return False
         return not self._signed or self._may_sign_command(next(iter(self._unsigned)))
 
@@ -143,5 +175,6 @@ class CommandQueue:
         self._router.append_requests(now_us, describe_requests([unsigned]))
 
     def _update_deadline(self) -> None:
-        cut_us = self._next_cut_us if self._may_cut_request() else NEVER
+        is_refused = self._router.find_exceeded_limit(self._session) is not None
+        cut_us = self._next_cut_us if is_refused or self._may_cut_request() else NEVER
         self.deadline_us = min(cut_us, self._router.deadline_us)

@@ -15,6 +15,7 @@ from gact.client.session_row import (
     LIMIT_BYTES,
     LINK_FREE_US,
     NOT_OWNED,
+    OFFERED_COUNT,
     OPEN_BYTES,
     OPEN_COUNT,
     OUTCOME_WIDTH,
@@ -25,6 +26,8 @@ from gact.client.session_row import (
     RETRY_ROUND,
     RETRY_US,
     SENT_COUNT,
+    UNSOLICITED_BYTES,
+    WAITING_VIEW,
     WIDTH,
 )
 from gact.consensus.mempool import submit_row
@@ -64,16 +67,34 @@ def add_requests(
     return position
 
 
-def _count_sendable_requests(sessions: IntArray, row: int, requests: IntArray, start: int) -> int:
-    """Return the length of the longest prefix within the send limit, and at least one request."""
+def _count_prefix(sessions: IntArray, row: int, requests: IntArray, start: int, limit: int) -> int:
+    """Return the number of the first open requests that fit into the bytes of column `limit`."""
     count: int = sessions[row + OPEN_COUNT]
-    free_bytes = sessions[row + LIMIT_BYTES]
+    free_bytes = sessions[row + limit]
     if sessions[row + OPEN_BYTES] > free_bytes:
         for index in range(count):
             free_bytes -= _get_size_bytes(requests, start + index)
             if free_bytes < 0:
-                return max(index, 1)
+                return index
     return count
+
+
+def _add_submit(
+    sessions: IntArray,
+    session: int,
+    heads: IntArray,
+    node: int,
+    view: int,
+    submits: IntArray,
+    submit: int,
+) -> None:
+    """Write an empty submit at the offset `submit`."""
+    for column in range(submit_row.WIDTH):
+        submits[submit + column] = 0
+    submits[submit + submit_row.SESSION], submits[submit + submit_row.NODE] = session, node
+    submits[submit + submit_row.VIEW] = view
+    submits[submit + submit_row.ACKNOWLEDGED_SEQUENCE] = get_head_sequence(heads, session)
+    submits[submit + submit_row.GROUP] = sessions[session * WIDTH + GROUP]
 
 
 def send_requests(
@@ -90,7 +111,10 @@ def send_requests(
     submits: IntArray,
     deadline_us: IntArray,
 ) -> int:
-    """Return the number of `submits` to the leader. Lower `deadline_us[0]` to each new timer."""
+    """Return the number of `submits` to the leader. Lower `deadline_us[0]` to each new timer.
+
+    A session sends the requests within UNSOLICITED_BYTES, and offers the rest of LIMIT_BYTES.
+    """
     count = end = 0
     for session in range(session_count):
         row, start = session * WIDTH, end
@@ -99,39 +123,66 @@ def send_requests(
             continue
         sessions[row + HAS_UNSENT] = 0
         index = start + sessions[row + SENT_COUNT]
-        stop = start + _count_sendable_requests(sessions, row, requests, start)
-        if index >= stop or sessions[row + RESUME_US] != NEVER:
+        stop = start + max(_count_prefix(sessions, row, requests, start, LIMIT_BYTES), 1)
+        is_offered = start + sessions[row + OFFERED_COUNT] >= stop
+        if start == end or is_offered or sessions[row + RESUME_US] != NEVER:
             continue
-        while index < stop:
+        if sessions[row + RETRY_US] == NEVER:
+            sessions[row + RETRY_US], sessions[row + WAITING_VIEW] = retry_us, view
+            deadline_us[0] = min(deadline_us[0], retry_us)
+        sent_stop = index  # a grant may be in transit for the offered requests
+        if sessions[row + OFFERED_COUNT] == sessions[row + SENT_COUNT]:
+            unsolicited_count = _count_prefix(sessions, row, requests, start, UNSOLICITED_BYTES)
+            sent_stop = min(start + unsolicited_count, stop)
+        while index < sent_stop:
             # Requests that are queued for one leader cannot be withdrawn for the next.
             if sessions[row + LINK_FREE_US] > now_us + max_queued_us:
                 sessions[row + RESUME_US] = sessions[row + LINK_FREE_US] - max_queued_us
                 deadline_us[0] = min(deadline_us[0], sessions[row + RESUME_US])
+                stop = index
                 break
             first_index, size_bytes = index, _get_size_bytes(requests, index)
             index += 1
             while (
-                index < stop and size_bytes + _get_size_bytes(requests, index) <= MAX_SUBMIT_BYTES
+                index < sent_stop
+                and size_bytes + _get_size_bytes(requests, index) <= MAX_SUBMIT_BYTES
             ):
                 size_bytes, index = size_bytes + _get_size_bytes(requests, index), index + 1
             link_us = size_bytes * 1_000_000 // bytes_per_s
             sessions[row + LINK_FREE_US] = max(sessions[row + LINK_FREE_US], now_us) + link_us
             submit, count = count * submit_row.WIDTH, count + 1
-            submits[submit + submit_row.SESSION] = session
-            submits[submit + submit_row.NODE] = leader
+            _add_submit(sessions, session, heads, leader, view, submits, submit)
             submits[submit + submit_row.SIZE_BYTES] = size_bytes
             submits[submit + submit_row.FIRST_REQUEST] = first_index
             submits[submit + submit_row.REQUEST_COUNT] = index - first_index
-            submits[submit + submit_row.VIEW] = view
-            sequence = get_head_sequence(heads, session)
-            submits[submit + submit_row.ACKNOWLEDGED_SEQUENCE] = sequence
-            submits[submit + submit_row.OVERDUE_RESULT_SEQUENCE] = 0
-            submits[submit + submit_row.GROUP] = sessions[row + GROUP]
-        sessions[row + SENT_COUNT] = index - start
-        if sessions[row + RETRY_US] == NEVER:
-            sessions[row + RETRY_US] = retry_us
-            deadline_us[0] = min(deadline_us[0], retry_us)
+        sessions[row + SENT_COUNT], sessions[row + OFFERED_COUNT] = index - start, stop - start
+        if index < stop:
+            submit, count = count * submit_row.WIDTH, count + 1
+            _add_submit(sessions, session, heads, leader, view, submits, submit)
+            describe_offer(sessions, session, requests, index, stop, submits, submit)
     return count
+
+
+def describe_offer(
+    sessions: IntArray,
+    session: int,
+    requests: IntArray,
+    start: int,
+    stop: int,
+    submits: IntArray,
+    submit: int,
+) -> int:
+    """Let the submit at the offset `submit` offer the requests from `start` to before `stop`."""
+    total_bytes = max_bytes = 0
+    for index in range(start, stop):
+        total_bytes += _get_size_bytes(requests, index)
+        max_bytes = max(max_bytes, _get_size_bytes(requests, index))
+    last = (stop - 1) * request_row.WIDTH
+    submits[submit + submit_row.OFFERED_SEQUENCE] = requests[last + request_row.SEQUENCE]
+    submits[submit + submit_row.OFFERED_BYTES] = total_bytes
+    submits[submit + submit_row.MAX_OFFERED_BYTES] = max_bytes
+    submits[submit + submit_row.WAITING_VIEW] = sessions[session * WIDTH + WAITING_VIEW]
+    return 0
 
 
 def expire_timers(
@@ -204,6 +255,8 @@ def acknowledge_requests(
     retry_us: int,
     min_limit_bytes: int,
     max_limit_bytes: int,
+    max_unsolicited_bytes: int,
+    view: int,
     open_indexes: IntArray,
     next_awaited: IntArray,
     outcomes: IntArray,
@@ -249,7 +302,11 @@ def acknowledge_requests(
                 sessions[row + OPEN_COUNT], sessions[row + IS_HEAD_OWN] = end - start, 1
                 sessions[row + OPEN_BYTES] -= size_bytes
                 sessions[row + SENT_COUNT] = max(sessions[row + SENT_COUNT] - count, 0)
-                sessions[row + HAS_UNSENT] |= sessions[row + SENT_COUNT] < end - start
+                sessions[row + OFFERED_COUNT] = max(sessions[row + OFFERED_COUNT] - count, 0)
+                sessions[row + HAS_UNSENT] |= sessions[row + OFFERED_COUNT] < end - start
+                doubled_bytes = 2 * sessions[row + UNSOLICITED_BYTES]
+                sessions[row + UNSOLICITED_BYTES] = min(doubled_bytes, max_unsolicited_bytes)
+                sessions[row + WAITING_VIEW] = view
                 if sessions[row + RESULT_RETRY_US] == NEVER:
                     _restart_result_timer(sessions, row, retry_us)
                 outcome, outcome_count = outcome_count * OUTCOME_WIDTH, outcome_count + 1

@@ -18,7 +18,7 @@ class LeaderTracker:
         self.progress_round = 0  # the highest that is known to have committed a block
         self._watched_view = 0
         self._renewal_us = 0
-        self._rotation = 0
+        self._rotations: dict[tuple[int, str], int] = {}
 
     def adopt_certificates(self, now_us: int, certificates: Certificates) -> bool:
         """Return whether `certificates` are valid and enter a higher view."""
@@ -53,10 +53,13 @@ class LeaderTracker:
         self._renewal_us = now_us + 2 * VIEW_ROUND_COUNT * self._shared.config.round_interval_us
         return [self._shared.schedule.get_baseline_leader(view) for view in views]
 
-    def take_rotating_nodes(self, count: int) -> list[int]:
-        """Return the next `count` nodes of a rotation through all nodes."""
+    def take_rotating_nodes(self, session: int, purpose: str, count: int = 1) -> list[int]:
+        """Return the next `count` nodes of a rotation through all nodes.
+
+        Periodic callers that shared one rotation could each get the same node every time.
+        """
         node_count = self._shared.config.node_count
-        start = self._rotation
-        self._rotation += min(count, node_count)
+        start = self._rotations.get((session, purpose), session)
+        stop = self._rotations[session, purpose] = start + min(count, node_count)
         # A prime stride above any node count is a permutation that scatters ranges of faulty ids.
-        return [index * 2_654_435_761 % node_count for index in range(start, self._rotation)]
+        return [index * 2_654_435_761 % node_count for index in range(start, stop)]

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Protocol
 
-from gact.consensus.messages import Refusal, Reply
+from gact.consensus.messages import Reply, SessionReply
 from gact.core.environment import NEVER
 from gact.node.inputs import Submissions
 from gact.transport.clock import Clock
@@ -73,7 +73,7 @@ class NetworkDriver:
 
     def _handle_packet(self, session: int, sender: int, packet: Packet) -> None:
         message = packet.message
-        if isinstance(message, Refusal) and message.session != session:
+        if isinstance(message, SessionReply) and message.session != session:
             return
         if isinstance(message, Reply):
             self._run_step(lambda now_us: self._logic.handle_reply(now_us, sender, message))

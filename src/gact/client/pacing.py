@@ -5,7 +5,6 @@ from gact.core.config import ClusterConfig
 MAX_SUBMIT_BYTES = 128 << 10
 """A leader can propose the first requests of a backlog while the others are still in transit."""
 
-MIN_BATCH_BYTES = 2 << 10
 MAX_BATCH_BYTES = 32 << 10
 """A signed request cannot be split, and the links may be slower than declared."""
 
@@ -18,11 +17,17 @@ LIMIT_BLOCK_COUNT = 6
 RETRY_BYTES_PER_S = 512 << 10
 MAX_COPY_BYTES = 2 << 20
 
+INITIAL_UNSOLICITED_BYTES = 4 << 20
+"""What all sessions together send a node without a grant, until large blocks have committed."""
+
+MIN_UNSOLICITED_BYTES = 512
+"""An offer, its grant and the receipt take as much."""
+
 
 def compute_batch_bytes(config: ClusterConfig) -> int:
     """Return the size up to which commands share a request: several such fit into a fast round."""
-    size_bytes = max(_count_relayed_bytes(config, config.base_timeout_us // 16), MIN_BATCH_BYTES)
-    return min(size_bytes, MAX_BATCH_BYTES, config.max_run_bytes)
+    size_bytes = config.count_relayed_bytes(config.base_timeout_us // 16)
+    return min(size_bytes, MAX_BATCH_BYTES, config.max_request_bytes)
 
 
 def compute_committable_bytes(config: ClusterConfig) -> int:
@@ -30,12 +35,18 @@ def compute_committable_bytes(config: ClusterConfig) -> int:
 
     Every leader proposes a larger one and times out, which blocks all other sessions too.
     """
-    return max(_count_relayed_bytes(config, 2 * config.base_timeout_us), MIN_BATCH_BYTES)
+    return config.count_relayed_bytes(2 * config.base_timeout_us)
 
 
-def _count_relayed_bytes(config: ClusterConfig, duration_us: int) -> int:
-    """Return the payload that crosses both levels of the relay tree in `duration_us`."""
-    return config.egress_bytes_per_s * duration_us // (2_000_000 * config.fan_out)
+def compute_unsolicited_bytes(config: ClusterConfig, block_bytes: int) -> int:
+    """Return how much of its backlog a session sends a node without a grant, at most.
+
+    Votes wait behind these bytes, so those of all sessions take a quarter of the base timeout.
+    The links may be slower than declared, but they have carried a block of `block_bytes`.
+    """
+    link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
+    total_bytes = min(link_bytes, max(INITIAL_UNSOLICITED_BYTES, LIMIT_BLOCK_COUNT * block_bytes))
+    return max(total_bytes // config.session_count, MIN_UNSOLICITED_BYTES)
 
 
 def compute_send_limits(config: ClusterConfig) -> tuple[int, int, int]:

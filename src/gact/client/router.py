@@ -11,11 +11,27 @@ from gact.arrays import IntArray
 from gact.client import session_row
 from gact.client.compiled import kernels
 from gact.client.leader_tracker import LeaderTracker
-from gact.client.pacing import MAX_COPY_BYTES, RETRY_BYTES_PER_S, compute_send_limits
+from gact.client.outbox import Outbox
+from gact.client.pacing import (
+    MAX_COPY_BYTES,
+    MIN_UNSOLICITED_BYTES,
+    RETRY_BYTES_PER_S,
+    compute_send_limits,
+    compute_unsolicited_bytes,
+)
 from gact.client.proofs import verify_acknowledgement, verify_read_results
 from gact.client.session import Sessions
+from gact.client.uploads import Uploads
 from gact.consensus.mempool import submit_row
-from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Reply
+from gact.consensus.messages import (
+    Acknowledgement,
+    ReadResults,
+    Redirect,
+    Refusal,
+    Reply,
+    SessionReply,
+    UploadGrant,
+)
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER
 from gact.node.inputs import Submissions
@@ -28,7 +44,6 @@ MAX_COPY_COUNT = 128
 RESULT_QUERY_LIMIT = 6
 """Nodes keep results for a bounded time. A query counts if a block was certified since."""
 
-_NO_INDEX = -1
 _UNSET_COLUMNS = (
     session_row.RESUME_US,
     session_row.REFUSED_SEQUENCE,
@@ -71,15 +86,23 @@ class Router:
         self._redirect_delay_us = shared.config.round_interval_us // 40
         self._retry_interval_us = retry_interval_us
         self._bytes_per_s = shared.config.egress_bytes_per_s
+        self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener
         self._tracker = LeaderTracker(shared)
         initial_bytes, *limits = compute_send_limits(shared.config)
         self._min_limit_bytes, self._max_limit_bytes = limits
         sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
+        self._block_bytes = 0  # the largest payload among the recent acknowledgements
+        sessions.rows[:, session_row.UNSOLICITED_BYTES] = compute_unsolicited_bytes(
+            shared.config, 0
+        )
         sessions.rows[:, session_row.COPY_COUNT] = 1
         sessions.rows[:, _UNSET_COLUMNS] = NEVER
         self._has_unsent = False  # a session's HAS_UNSENT may be set
-        self._single_submits: list[list[int]] = []  # with at most one request each
+        self._outbox = Outbox(sessions, self._tracker)
+        self._uploads: dict[int, Uploads] = {}  # by session
+        # With their senders. They fill the outbox, so they wait until no request is appended.
+        self._deferred_replies: list[tuple[int, SessionReply]] = []
 
     @property
     def is_idle(self) -> bool:
@@ -91,6 +114,10 @@ class Router:
         self._sessions.append_requests(unsigned)
         self._has_unsent = True
 
+    def find_exceeded_limit(self, session: int) -> int | None:
+        """Return a size limit of more than f nodes that the first open request exceeds."""
+        return self._uploads[session].find_exceeded_limit() if session in self._uploads else None
+
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""
         if type(reply) is Acknowledgement:
@@ -99,29 +126,42 @@ class Router:
             self._handle_results(now_us, reply)
         elif type(reply) is Redirect:
             if self._tracker.adopt_certificates(now_us, reply.certificates):
-                # The acknowledgements of the other groups are just behind the first redirect.
-                self._sessions.rows[:, session_row.REFUSED_SEQUENCE] = NEVER
-                self._resume_sending(self._sessions.rows, 0, now_us + self._redirect_delay_us)
-        elif type(reply) is Refusal and sender == self._tracker.leader:
-            self._handle_refusal(now_us, reply)
+                self._change_leader(now_us)
+        elif isinstance(reply, SessionReply) and self._sessions.is_owned(reply.session):
+            if not isinstance(reply, Refusal) or reply.reason == "too-large":
+                self._deferred_replies.append((sender, reply))
+            elif sender == self._tracker.leader:
+                self._handle_refusal(now_us, reply)
 
     def take_submissions(self, now_us: int) -> Submissions | None:
+        for node, reply in self._deferred_replies:
+            self._handle_upload_reply(now_us, node, reply)
+        self._deferred_replies.clear()
         if now_us >= self.deadline_us:
             self._handle_deadlines(now_us)
         if not self._has_unsent:
             return None
-        submits, singles, tracker = self._send_requests(now_us), self._single_submits, self._tracker
+        submits, singles, tracker = self._send_requests(now_us), self._outbox.submits, self._tracker
         if not (count := len(singles) + len(submits)):
             return None
         for node in tracker.take_due_subscriptions(now_us):
             # The subscriber rotates, because a node may censor particular sessions.
             index = tracker.view % count - len(submits)
             subscriber = submits[index] if index < 0 else singles[index]
-            self._add_submit(int(subscriber[submit_row.SESSION]), node)
-        if singles:
-            submits, self._single_submits = np.concatenate((submits, singles)), []
+            self._outbox.add_submit(int(subscriber[submit_row.SESSION]), node)
+        if singles:  # an upload precedes the offer of the next requests
+            submits, self._outbox.submits = np.concatenate((singles, submits)), []
             submits = submits[submits[:, submit_row.SESSION].argsort(kind="stable")]
         return Submissions(submits, self._sessions.requests)
+
+    def _handle_upload_reply(self, now_us: int, node: int, reply: SessionReply) -> None:
+        uploads, self._has_unsent = self._get_uploads(reply.session), True
+        if isinstance(reply, UploadGrant):
+            uploads.handle_grant(now_us, node, reply)
+        elif isinstance(reply, Refusal):
+            uploads.record_size_limit(node, reply.max_request_bytes)
+        else:
+            uploads.handle_receipt(now_us, node)
 
     def _send_requests(self, now_us: int) -> IntArray:
         sessions, tracker, requests = self._sessions, self._tracker, self._sessions.requests.rows
@@ -134,6 +174,18 @@ class Router:
         self.deadline_us, self._has_unsent = deadline_us.item(), False
         return submits[:count]
 
+    def _change_leader(self, now_us: int) -> None:
+        """A session that has waited for a whole view may still be sending to earlier leaders."""
+        rows = self._sessions.rows
+        is_late = rows[:, session_row.WAITING_VIEW] < self._tracker.view - 1
+        is_late &= rows[:, session_row.OPEN_COUNT] > 0
+        half_bytes = rows[is_late, session_row.UNSOLICITED_BYTES] // 2
+        rows[is_late, session_row.UNSOLICITED_BYTES] = half_bytes.clip(MIN_UNSOLICITED_BYTES)
+        rows[:, session_row.REFUSED_SEQUENCE] = NEVER
+        self._block_bytes //= 2
+        # The acknowledgements of the other groups are just behind the first redirect.
+        self._resume_sending(rows, 0, now_us + self._redirect_delay_us)
+
     def _handle_acknowledgement(self, now_us: int, reply: Acknowledgement) -> None:
         sessions, tracker, new_count = self._sessions, self._tracker, len(reply.heads) // HEAD_BYTES
         tables = sessions.rows, len(sessions.rows), sessions.heads
@@ -143,6 +195,8 @@ class Router:
             return
         tracker.clock.record_certificate(now_us, reply.child.round)
         tracker.progress_round = max(tracker.progress_round, reply.child.round)
+        self._block_bytes = max(self._block_bytes, reply.header.payload_bytes)
+        sessions.restore_committed_chains(reply.heads)
         requests, counts = sessions.requests.rows, np.empty(4, np.int64)
         open_indexes = np.empty(len(requests), np.int64)
         awaited = np.empty(len(requests) + len(sessions.awaited), np.int64)
@@ -154,6 +208,8 @@ class Router:
             self._schedule_retry(now_us),
             self._min_limit_bytes,
             self._max_limit_bytes,
+            compute_unsolicited_bytes(self._shared.config, self._block_bytes),
+            tracker.view,
         )
         outputs = open_indexes, awaited, outcomes, foreign_indexes, counts
         self._has_unsent = bool(kernels.acknowledge_requests(*inputs, *settings, *outputs))
@@ -185,7 +241,7 @@ class Router:
         self._listener.handle_results(now_us, entries)
 
     def _handle_refusal(self, now_us: int, refusal: Refusal) -> None:
-        if not 0 <= refusal.session < len(self._sessions.rows) or refusal.sequence < 0:
+        if refusal.sequence < 0:
             return
         row = self._sessions.rows[refusal.session]
         if refusal.sequence > row.item(session_row.REFUSED_SEQUENCE):
@@ -193,7 +249,9 @@ class Router:
         row[session_row.REFUSED_SEQUENCE] = refusal.sequence or NEVER
         held_count = 0
         if refusal.reason == "overloaded":
-            held_count = max(refusal.sequence - self._get_head_sequence(refusal.session) - 1, 0)
+            held_count = max(
+                refusal.sequence - self._sessions.get_head_sequence(refusal.session) - 1, 0
+            )
         self._resume_sending(row, held_count, now_us + self._refusal_delay_us)
 
     def _handle_deadlines(self, now_us: int) -> None:
@@ -214,42 +272,41 @@ class Router:
         """Send nothing until `resume_us`, and then every request after the first `held_count`."""
         for column, bound in (
             (session_row.SENT_COUNT, held_count),
+            (session_row.OFFERED_COUNT, held_count),
             (session_row.RESUME_US, resume_us),
         ):
             np.minimum(rows[..., column], bound, out=rows[..., column])
         self.deadline_us = min(self.deadline_us, resume_us)
 
     def _resend_overdue_requests(self, now_us: int, session: int) -> None:
-        tracker, row = self._tracker, self._sessions.rows[session]
+        """The earlier copies may be in transit, so a retry offers all but small requests."""
+        sessions, tracker, row = self._sessions, self._tracker, self._sessions.rows[session]
         row[session_row.RETRY_US] = self._schedule_retry(now_us)
         row[session_row.REFUSED_SEQUENCE] = NEVER
-        link_free_us = row.item(session_row.LINK_FREE_US)
-        if now_us < max(row[session_row.PAYLOAD_RETRY_US], link_free_us - self._refusal_delay_us):
-            # An empty submit still obtains a missed acknowledgement or redirect.
-            nodes = [tracker.leader, tracker.get_fallback_leader(), *tracker.take_rotating_nodes(1)]
-            for node in dict.fromkeys(nodes):
-                self._add_submit(session, node)
-            return
-        # Blocks that are committed without this session suggest censorship, which more guards
-        # should see. While views fail, more copies would only delay recovery.
-        first_index, copy_count = self._sessions.get_range(session, session_row.OPEN_COUNT).start, 1
-        if tracker.progress_round > row[session_row.RETRY_ROUND]:
-            max_count = min(
-                MAX_COPY_BYTES // self._get_size_bytes(first_index) or 1, MAX_COPY_COUNT
-            )
-            copy_count = min(4 * row.item(session_row.COPY_COUNT), max_count)
-        row[session_row.COPY_COUNT] = copy_count
-        row[session_row.RETRY_ROUND] = tracker.progress_round
-        # A leader that lacks an earlier request answers "gap", so the last one is enough.
-        sent_count = row.item(session_row.SENT_COUNT)
-        copies = [(tracker.leader, first_index + sent_count - 1)] if sent_count else []
-        nodes = [tracker.get_fallback_leader(), *tracker.take_rotating_nodes(copy_count)]
-        copies += [(node, first_index) for node in dict.fromkeys(nodes) if node != tracker.leader]
-        for node, index in copies:
-            self._add_submit(session, node, index)
-        sent_us = sum(self._get_size_bytes(index) for _, index in copies) * 1_000_000
-        row[session_row.LINK_FREE_US] = max(link_free_us, now_us) + sent_us // self._bytes_per_s
-        row[session_row.PAYLOAD_RETRY_US] = now_us + sent_us // RETRY_BYTES_PER_S
+        first_index = sessions.get_range(session, session_row.OPEN_COUNT).start
+        size_bytes, uploads = sessions.get_size_bytes(first_index), self._get_uploads(session)
+        uploads.repeat_requests(
+            tracker.leader, first_index, first_index + row.item(session_row.OFFERED_COUNT)
+        )
+        uploads.offer_ahead()
+        nodes = [tracker.get_fallback_leader()]
+        if now_us >= row[session_row.PAYLOAD_RETRY_US]:
+            # Blocks that are committed without this session suggest censorship, which more guards
+            # should see. While views fail, more copies would only delay recovery.
+            copy_count = 1
+            if tracker.progress_round > row[session_row.RETRY_ROUND]:
+                max_count = min(MAX_COPY_BYTES // size_bytes or 1, MAX_COPY_COUNT)
+                copy_count = min(4 * row.item(session_row.COPY_COUNT), max_count)
+            row[session_row.COPY_COUNT] = copy_count
+            row[session_row.RETRY_ROUND] = tracker.progress_round
+            nodes += tracker.take_rotating_nodes(session, "copies", copy_count)
+            copy_us = len(nodes) * size_bytes * 1_000_000 // self._retry_bytes_per_s
+            row[session_row.PAYLOAD_RETRY_US] = now_us + copy_us
+        else:  # an empty submit still obtains a missed acknowledgement or redirect
+            self._outbox.add_submit(session, *tracker.take_rotating_nodes(session, "status"))
+        for node in dict.fromkeys(nodes):
+            if node != tracker.leader:
+                uploads.repeat_requests(node, first_index, first_index + 1)
 
     def _query_results(self, now_us: int, session: int) -> None:
         tracker, sessions, row = self._tracker, self._sessions, self._sessions.rows[session]
@@ -262,7 +319,7 @@ class Router:
                 row[session_row.RESULT_RETRY_US] = NEVER
             return
         if row[session_row.RESULT_QUERY_COUNT] == 0:
-            row[session_row.OVERDUE_SEQUENCE] = self._get_head_sequence(session)
+            row[session_row.OVERDUE_SEQUENCE] = sessions.get_head_sequence(session)
             row[session_row.RESULT_RETRY_ROUND] = -1
         certified_round = tracker.clock.certified_round
         row[session_row.RESULT_QUERY_COUNT] += certified_round > row[session_row.RESULT_RETRY_ROUND]
@@ -270,8 +327,10 @@ class Router:
         sequence = sessions.awaited.item(
             sessions.get_range(session, session_row.AWAITED_COUNT).start
         )
-        for node in dict.fromkeys([tracker.leader, *tracker.take_rotating_nodes(1)]):
-            self._add_submit(session, node, overdue_result_sequence=sequence)
+        for node in dict.fromkeys(
+            [tracker.leader, *tracker.take_rotating_nodes(session, "results")]
+        ):
+            self._outbox.add_submit(session, node)[submit_row.OVERDUE_RESULT_SEQUENCE] = sequence
 
     def _schedule_retry(self, now_us: int) -> int:
         retry_us = now_us + self._retry_interval_us
@@ -279,19 +338,8 @@ class Router:
             self.deadline_us = retry_us
         return retry_us
 
-    def _get_head_sequence(self, session: int) -> int:
-        return self._sessions.heads.item(session, head_row.SEQUENCE)
-
-    def _get_size_bytes(self, index: int) -> int:
-        return self._sessions.requests.rows.item(index, request_row.SIZE_BYTES)
-
-    def _add_submit(
-        self, session: int, node: int, index: int = _NO_INDEX, overdue_result_sequence: int = 0
-    ) -> None:
-        """Add a message with the open request at `index`, or with none."""
-        request = (0, 0, 0) if index == _NO_INDEX else (self._get_size_bytes(index), index, 1)
-        sequences = self._get_head_sequence(session), overdue_result_sequence
-        group = self._sessions.rows.item(session, session_row.GROUP)
-        self._single_submits.append(
-            [session, node, *request, self._tracker.view, *sequences, group]
-        )
+    def _get_uploads(self, session: int) -> Uploads:
+        if session not in self._uploads:
+            parts = self._sessions, session, self._tracker, self._outbox, self._retry_interval_us
+            self._uploads[session] = Uploads(self._shared, *parts)
+        return self._uploads[session]

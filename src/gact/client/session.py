@@ -10,7 +10,7 @@ from gact.client.compiled import kernels
 from gact.consensus.shared import SharedWork
 from gact.core.environment import Signer
 from gact.errors import RunError
-from gact.state import head_row
+from gact.state import head_row, request_row
 from gact.state.heads import view_heads
 from gact.state.requests import NO_REQUESTS, RequestTable
 
@@ -34,12 +34,48 @@ class Sessions:
         self.tails = self.heads.copy()
         self.requests = NO_REQUESTS  # those between the two, by session and sequence
         self.awaited = np.empty(0, np.int64)  # the acknowledged sequences with gets, likewise
+        self.replaced: dict[int, RequestTable] = {}  # see `replace_chain`
         self._content = shared.validator.content
         self._signers = dict(signers)
 
     def append_requests(self, unsigned: RequestTable) -> None:
         """Sign `unsigned`, whose sessions ascend, as the next requests of their sessions."""
         new = self._content.sign_requests(unsigned, self.tails, self._signers.__getitem__)
+        self._add_requests(new)
+
+    def replace_chain(self, session: int) -> None:
+        """Give the session's next request the sequence of its first open one.
+
+        The open requests move to `replaced`. Only one of the two chains can commit.
+        """
+        self.replaced[session] = self._take_open_requests(session)
+        self.tails[session] = self.heads[session]
+
+    def restore_committed_chains(self, heads: bytes) -> None:
+        """Return to each replaced chain that has one of the committed `heads`."""
+        if not self.replaced:
+            return
+        for head in view_heads(heads):
+            session = head.item(head_row.SESSION)
+            rows = self.replaced.get(session, NO_REQUESTS).rows
+            digest = head[head_row.DIGEST :]
+            digests = rows[:, request_row.DIGEST : request_row.DIGEST + len(digest)]
+            if (digests == digest).all(axis=1).any():
+                self._take_open_requests(session)
+                self._add_requests(self.replaced.pop(session))
+                self.tails[session, head_row.SEQUENCE] = rows[-1, request_row.SEQUENCE]
+                self.tails[session, head_row.DIGEST :] = digests[-1]
+
+    def _take_open_requests(self, session: int) -> RequestTable:
+        indexes = np.arange(len(self.requests))
+        own = self.get_range(session, session_row.OPEN_COUNT)
+        open_requests = self.requests.select_rows(indexes[own])
+        self.requests = self.requests.select_rows(np.delete(indexes, own))
+        self.rows[session, [session_row.OPEN_COUNT, session_row.OPEN_BYTES]] = 0
+        self.rows[session, [session_row.SENT_COUNT, session_row.OFFERED_COUNT]] = 0
+        return open_requests
+
+    def _add_requests(self, new: RequestTable) -> None:
         open_count, new_count = len(self.requests.rows), len(new.rows)
         indexes = np.empty(open_count + new_count, np.int64)
         kernels.add_requests(self.rows, len(self.rows), open_count, new.rows, new_count, indexes)
@@ -60,11 +96,7 @@ class Sessions:
                 "one owned the session, so an open put may or may not have committed; "
                 "give each host the keys of different sessions"
             )
-        indexes = np.arange(len(self.requests))
-        own = self.get_range(session, session_row.OPEN_COUNT)
-        obsolete_requests = self.requests.select_rows(indexes[own])
-        self.requests = self.requests.select_rows(np.delete(indexes, own))
-        self.rows[session, [session_row.OPEN_COUNT, session_row.OPEN_BYTES]] = 0
+        obsolete_requests = self._take_open_requests(session)
         self.heads[session] = self.tails[session] = head
         self.append_requests(obsolete_requests)
 
@@ -72,6 +104,16 @@ class Sessions:
         """Return the session's part of `requests` or `awaited`, whose counts are in that column."""
         start = int(self.rows[:session, count_column].sum())
         return slice(start, start + self.rows.item(session, count_column))
+
+    def is_owned(self, session: int) -> bool:
+        return session in self._signers
+
+    def get_head_sequence(self, session: int) -> int:
+        return self.heads.item(session, head_row.SEQUENCE)
+
+    def get_size_bytes(self, index: int) -> int:
+        """`index` is one of `requests`."""
+        return self.requests.rows.item(index, request_row.SIZE_BYTES)
 
     def take_awaited(self, session: int, last_sequence: int) -> list[int]:
         """Stop awaiting the session's results up to `last_sequence`, and return their sequences."""

@@ -8,13 +8,16 @@
     IS_HEAD_OWN,  # this process has signed the committed head
     # The state of delivery.
     LIMIT_BYTES,  # how much of the backlog one leader is sent
+    UNSOLICITED_BYTES,  # how much of that it is sent without a grant
     HAS_UNSENT,  # a request may have become sendable
     SENT_COUNT,  # of the open requests, to the current leader
+    OFFERED_COUNT,  # of the open requests, sent or offered to the current leader
+    WAITING_VIEW,  # of the last acknowledgement, or of the first request after it
     RESUME_US,  # NEVER unless sending is suspended
     LINK_FREE_US,  # when the submitted requests have left, at the declared bandwidth
     REFUSED_SEQUENCE,  # the lowest since the last acknowledgement, redirect or retry
     RETRY_US,
-    PAYLOAD_RETRY_US,  # an earlier retry carries no request
+    PAYLOAD_RETRY_US,  # an earlier retry gives no rotating node a copy
     RETRY_ROUND,  # the tracker's `progress_round` at the last retry
     COPY_COUNT,  # the rotating nodes that the last retry went to
     RESULT_RETRY_US,
@@ -22,7 +25,7 @@
     RESULT_QUERY_COUNT,
     OVERDUE_SEQUENCE,  # the head at the first query for the oldest awaited result
     WIDTH,
-) = range(20)
+) = range(23)
 
 NOT_OWNED = -1
 OUTCOME_WIDTH = 5  # see `OutcomeListener.handle_acknowledgements`

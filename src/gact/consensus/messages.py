@@ -233,6 +233,9 @@ class Submit(WireStruct, frozen=True, tag=16):
     `ReadResults` if it has results from `overdue_result_sequence` on, and a `Redirect` if its view
     is above `view`. For the next few views it sends a `Redirect` at each view entry. It sends
     acknowledgements and results as blocks commit, if it leads or was sent the requests.
+
+    A client may offer requests instead of sending them. If the node lacks any, it answers with an
+    `UploadGrant` when its link has room.
     """
 
     requests: tuple[Request, ...]
@@ -240,6 +243,12 @@ class Submit(WireStruct, frozen=True, tag=16):
     acknowledged_sequence: int
     overdue_result_sequence: int  # 0: no result is overdue
     group: int = 0  # sessions that name one positive group share replies, at the lowest's address
+    should_send_results: int = 0  # 1: the overdue results at any size, and not a `ResultNotice`
+    offered_sequence: int = 0  # the last offered request; 0: there is no offer
+    offered_bytes: int = 0
+    max_offered_bytes: int = 0  # of one request
+    waiting_view: int = 0  # in which the session began to wait for its next acknowledgement
+    ends_upload: int = 0  # 1: the last message in answer to an `UploadGrant`
 
 
 class Acknowledgement(WireStruct, frozen=True, tag=17):
@@ -269,7 +278,23 @@ class Refusal(WireStruct, frozen=True, tag=20):
 
     session: int
     sequence: int
-    reason: str  # "overloaded", "gap" (an earlier request is missing), "invalid" or "catching-up"
+    # "overloaded", "gap" (an earlier request is missing), "invalid", "too-large" or "catching-up"
+    reason: str
+    max_request_bytes: int = 0  # with "too-large": the node's limit
+
+
+class UploadGrant(WireStruct, frozen=True, tag=30):
+    """The session may send `size_bytes` of requests from `sequence` on, and at least one."""
+
+    session: int
+    sequence: int
+    size_bytes: int
+
+
+class UploadReceipt(WireStruct, frozen=True, tag=31):
+    """The node has received a `Submit` with `ends_upload`."""
+
+    session: int
 
 
 PeerMessage = (
@@ -310,5 +335,6 @@ class TimeZero(WireStruct, frozen=True, tag=40):
     unix_ns: int = 0
 
 
-Reply = Acknowledgement | ReadResults | Redirect | Refusal
+SessionReply = Refusal | UploadGrant | UploadReceipt  # these name one session, and have no proof
+Reply = Acknowledgement | ReadResults | Redirect | SessionReply
 Message = PeerMessage | Encapsulated | TimeZero | Submit | Reply

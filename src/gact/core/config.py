@@ -11,6 +11,9 @@ NO_NODE = -1
 MAX_RESULT_BYTES = 8 << 20
 """Bounds the values of one entry and of one proof: a short get can name a large value."""
 
+MIN_RELAYED_BYTES = 2 << 10
+"""No limit on a request is lower, on any link."""
+
 
 class Preload(Struct, frozen=True):
     """Key i is i in 8 little-endian bytes. The values are consecutive parts of one BLAKE3 stream.
@@ -48,7 +51,12 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     relay_bytes_per_s: int = 500_000_000
     # The leader sends the payload to every node itself if that takes at most this many bytes.
     direct_broadcast_bytes: int = 2 << 20
-    egress_bytes_per_s: int = 1_250_000_000  # the declared bandwidth of one node
+    # The declared rate at which one member can send to another: the lower of the two directions.
+    egress_bytes_per_s: int = 1_250_000_000
+    # The outgoing rate alone, if it is higher: the copies of a broadcast share no incoming link.
+    broadcast_bytes_per_s: int | None = None
+    # A standing cluster's nodes refuse a larger request. Blocks are valid up to `max_run_bytes`.
+    max_admitted_bytes: int | None = None
     preload: Preload | None = None
 
     @cached_property
@@ -86,6 +94,16 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     def session_quota_bytes(self) -> int:
         """One session's part of a node's mempool."""
         return max(self.mempool_bytes // self.session_count, self.max_run_bytes)
+
+    @property
+    def max_request_bytes(self) -> int:
+        """The largest request that this member admits, or signs."""
+        return min(self.max_admitted_bytes or self.max_run_bytes, self.max_run_bytes)
+
+    def count_relayed_bytes(self, duration_us: int) -> int:
+        """Return the payload that crosses both levels of the relay tree in `duration_us`."""
+        size_bytes = self.egress_bytes_per_s * duration_us // (2_000_000 * self.fan_out)
+        return max(size_bytes, MIN_RELAYED_BYTES)
 
     @property
     def max_message_bytes(self) -> int:

@@ -14,6 +14,7 @@ _FAULT_KINDS = (*get_args(FaultKind), *["partition"] * 4, *["power_loss"] * 2)
 _BEHAVIORS = (*get_args(Behavior), *["equivocate"] * 6)
 # These shares keep the mean cost of a schedule low.
 _WIDE_FRACTION = 0.15
+_CLIENT_TRAFFIC_FRACTION = 0.1
 _LARGE_CLUSTER_FRACTION = 0.01
 _MAX_WIDE_LOAD_BYTES = 6 << 20
 _HINT_VALUES: dict[str, list[int | str]] = {
@@ -31,9 +32,23 @@ def draw_schedule(seed: int, index: int) -> Table:
     if quantile < _LARGE_CLUSTER_FRACTION:
         node_count = draw_log_uniform(range_random, 4, 1000)
     table = _ScheduleGenerator(random, node_count).draw_experiment(f"explore-{seed}-{index}")
-    if quantile < _WIDE_FRACTION:
+    if quantile < _WIDE_FRACTION + _CLIENT_TRAFFIC_FRACTION:
         _widen_schedule(range_random, table, node_count)
+        if quantile >= _WIDE_FRACTION:
+            _add_client_traffic(range_random, table)
     return table
+
+
+def _add_client_traffic(random: Random, table: Table) -> None:
+    """Let many sessions of a widened `table` compete for incoming links, or read large values."""
+    network, load = table["network"], table["load"]
+    if random.random() < 0.75:
+        network["ingress_mbit_per_s"] = network["bandwidth_mbit_per_s"]
+        network["bandwidth_mbit_per_s"] *= random.choice([1, 1, 4, 100])
+    load["session_count"] = load["client_count"] = random.choice([2, 16, 64])
+    load["rate_per_s"] *= random.choice([1, 4])
+    if random.random() < 0.5:
+        load |= {"read_fraction": random.choice([0.9, 1.0]), "preload_keys": True}
 
 
 def _widen_schedule(random: Random, table: Table, node_count: int) -> None:

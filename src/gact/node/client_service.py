@@ -16,6 +16,7 @@ from gact.core.local import read_exact
 from gact.native.loader import KernelModule
 from gact.node import subscription_row
 from gact.node.inputs import Submissions
+from gact.node.upload_grants import answer_offers
 from gact.state.content import list_paths
 from gact.state.heads import view_heads
 
@@ -86,6 +87,10 @@ class ClientService:
         )
         for refusal in refusals:
             self._send_reply(refusal.session, refusal)
+        for reply in answer_offers(
+            self._shared.config, self._replica, environment, mempool, submits
+        ):
+            self._send_reply(reply.session, reply)
         store_mempool(environment, mempool)
         environment.store_slot(_SUBSCRIPTIONS, self._subscriptions)
         environment[PUBLISHING_VIEW] = 0

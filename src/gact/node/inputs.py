@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from gact.arrays import BoolArray, IntArray
 from gact.consensus.mempool import submit_row
@@ -50,7 +51,7 @@ class Submissions(Struct, frozen=True, eq=False):
 
 
 def tabulate_submit(content: ContentScheme, session: int, submit: Submit) -> Submissions:
-    fields = submit.view, submit.acknowledged_sequence, submit.overdue_result_sequence, submit.group
+    _, *fields = astuple(submit)
     row = [session, NO_NODE, 0, 0, len(submit.requests)]
     row += [min(max(field, 0), MAX_SEQUENCE) for field in fields]
     return Submissions(np.array([row], np.int64), content.tabulate_requests(submit.requests))

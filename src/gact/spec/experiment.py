@@ -161,6 +161,17 @@ def build_control_spec(spec: ExperimentSpec) -> ExperimentSpec:
     return replace(spec, name="control", advisor=AdvisorSpec(kind="none"), guard=guard)
 
 
+def compute_max_admitted_bytes(spec: ExperimentSpec) -> int:
+    """Return the largest request that a standing cluster admits.
+
+    Its round fits into the largest timeout. Any request within the capacity condition is admitted.
+    """
+    config, timeout_ms = build_cluster_config(spec), spec.guard.get_baseline_max_timeout_ms()
+    round_trip_ms = spec.network.resolve_settings().get_longest_round_trip_ms()
+    transfer_ms = min(timeout_ms * 2 / 3, timeout_ms * 5 / 6 - 2 * round_trip_ms)
+    return config.count_relayed_bytes(round(transfer_ms * 1000))
+
+
 def build_cluster_config(
     spec: ExperimentSpec, cluster_id: bytes | None = None, host_indexes: tuple[int, ...] = ()
 ) -> ClusterConfig:
@@ -173,6 +184,7 @@ def build_cluster_config(
         (zones[node], host_indexes[node] if host_indexes else 0)
         for node in range(cluster.node_count)
     )
+    link_mbit_per_s = min(network.bandwidth_mbit_per_s, network.ingress_mbit_per_s)
     config = ClusterConfig(
         cluster_id=cluster_id or hash_fields("cluster", spec.seed),
         seed=spec.compute_timing_seed(),
@@ -192,7 +204,10 @@ def build_cluster_config(
         fetch_delay_us=cluster.fetch_delay_ms * 1000,
         relay_bytes_per_s=cluster.relay_bytes_per_s,
         direct_broadcast_bytes=cluster.direct_broadcast_bytes,
-        egress_bytes_per_s=max(1, round(network.bandwidth_mbit_per_s * BYTES_PER_MEGABIT)),
+        egress_bytes_per_s=max(1, round(link_mbit_per_s * BYTES_PER_MEGABIT)),
+        broadcast_bytes_per_s=round(network.bandwidth_mbit_per_s * BYTES_PER_MEGABIT)
+        if link_mbit_per_s < network.bandwidth_mbit_per_s
+        else None,
         preload=spec.load.build_preload(),
     )
     weights = spec.load.get_region_weights(network.regions)

@@ -16,7 +16,7 @@ from gact.state.kernel_support import (
 )
 from gact.state.request_row import COMMAND_COUNT, SEQUENCE, SESSION, SIZE_BYTES, WIDTH
 
-_INVALID, _GAP, _OVERLOADED = range(1, 4)  # as in `REFUSAL_REASONS`
+_INVALID, _GAP, _OVERLOADED, _TOO_LARGE = range(1, 5)  # as in `REFUSAL_REASONS`
 
 
 def _extends_head(rows: IntArray, row: int, heads: Int64Column) -> bool:
@@ -37,6 +37,7 @@ def admit_requests(
     session_count: int,
     max_command_count: int,
     max_bytes: int,
+    max_admitted_bytes: int,
     quota_bytes: int,
     now_us: int,
     advanced_us: IntArray,
@@ -87,6 +88,9 @@ def admit_requests(
                 break
             if sequence < next_sequence:
                 continue
+            if new[row + SIZE_BYTES] > max_admitted_bytes:
+                reason = _TOO_LARGE
+                break
             position, end = start, count
             while position < end:
                 middle = (position + end) >> 1

@@ -1,6 +1,7 @@
 """The requests that clients sent to this node and that are not yet committed."""
 
-from typing import TYPE_CHECKING
+from bisect import bisect_left
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 from msgspec import Struct
@@ -21,7 +22,7 @@ if TYPE_CHECKING:
 else:
     kernels = KernelModule("gact.consensus.mempool.kernels")
 
-REFUSAL_REASONS = ("", "invalid", "gap", "overloaded")
+REFUSAL_REASONS = ("", "invalid", "gap", "overloaded", "too-large")
 
 _REFUSALS_START = 4  # in the `outputs` of `admit_requests`
 _MAX_FULL_BLOCK_COUNT = 1024
@@ -66,6 +67,20 @@ class Mempool(Struct, frozen=True):
         requests = RequestTable(self.storage.rows, self.storage.owners)
         return requests.select_rows(self.order.take(positions))
 
+    def find_missing_sequence(self, session: int, known_sequence: int) -> int:
+        """Return the session's lowest sequence above `known_sequence` that is not held."""
+        rows, first_sequence = self.storage.rows, known_sequence + 1
+
+        def get_key(index: Any) -> tuple[int, int]:
+            return rows.item(index, request_row.SESSION), rows.item(index, request_row.SEQUENCE)
+
+        later = self.order[bisect_left(self.order, (session, first_sequence), key=get_key) :]
+        return first_sequence + bisect_left(
+            range(len(later)),
+            True,
+            key=lambda offset: get_key(later[offset]) != (session, first_sequence + offset),
+        )
+
     def add_requests(
         self,
         shared: SharedWork,
@@ -99,6 +114,7 @@ class Mempool(Struct, frozen=True):
                     config.session_count,
                     config.max_run_command_count,
                     config.max_run_bytes,
+                    config.max_request_bytes,
                     config.session_quota_bytes,
                     now_us,
                     advanced_us,
@@ -124,7 +140,9 @@ class Mempool(Struct, frozen=True):
         refusals = []
         for index in range(_REFUSALS_START, end, 3):
             session, sequence, reason = outputs[index : index + 3].tolist()
-            refusals.append(Refusal(session, sequence, REFUSAL_REASONS[reason]))
+            name = REFUSAL_REASONS[reason]
+            max_bytes = config.max_request_bytes if name == "too-large" else 0
+            refusals.append(Refusal(session, sequence, name, max_bytes))
         return Mempool(storage, order, advanced_us, command_count, since_us), refusals
 
     def remove_committed(self, heads: bytes, now_us: int) -> "Mempool":

@@ -22,7 +22,8 @@ class RelayTree:
         self._fan_out = config.fan_out
         self._bytes_per_s = min(config.relay_bytes_per_s, config.egress_bytes_per_s)
         # On a thin link, direct copies would take longer than the relay's further hop.
-        link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 8_000_000
+        broadcast_bytes_per_s = config.broadcast_bytes_per_s or config.egress_bytes_per_s
+        link_bytes = broadcast_bytes_per_s * config.base_timeout_us // 8_000_000
         self._direct_bytes = min(config.direct_broadcast_bytes, link_bytes)
         locations = config.locations or ((0, 0),) * config.node_count
         ordered = sorted(range(config.node_count), key=locations.__getitem__)

@@ -29,7 +29,7 @@ from gact.runtime.launcher.provisioning import (
     list_host_indexes,
     provision_cluster,
 )
-from gact.spec.experiment import ExperimentSpec, build_cluster_config
+from gact.spec.experiment import ExperimentSpec, build_cluster_config, compute_max_admitted_bytes
 from gact.spec.faults import LEADER, SIGNAL_KINDS
 from gact.spec.placement import split_nodes
 from gact.trace.standing.files import preserve_earlier_level
@@ -184,6 +184,8 @@ def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) ->
         leader_delays_us=derived.leader_delays_us,
         egress_bytes_per_s=derived.egress_bytes_per_s,
         max_timeout_us=derived.max_timeout_us,
+        broadcast_bytes_per_s=derived.broadcast_bytes_per_s,
+        max_admitted_bytes=compute_max_admitted_bytes(spec),
     )
     if config == cluster.config:
         return cluster

@@ -1,0 +1,36 @@
+# Clients' retries halted a cluster without a fault
+
+**Found by** models' independent tests of clients' histories and of verdicts.
+
+**Symptom.** 16 clients with one 1 MiB put each, on links of 20 Mbit/s: no commit for 133 s, and 1.7 GB sent. Small
+commands at 60% of an ingress limit did it too.
+
+**Cause.** Each session sent every new leader its backlog, and each retry sent copies to three nodes. No session saw the
+others' traffic, so votes waited behind all of it, views failed, and each failure caused more. Pacing, the congestion
+window and the capacity condition also ignored the incoming rate.
+
+**Fix.** The receiver decides (`node/upload_grants.py`, `client/uploads.py`). A session sends a small share unasked and
+offers the rest, and the node grants what it lacks as earlier uploads arrive. An offer travels behind the earlier upload
+on the same connection, so nothing is sent twice. Grants are bounded by the congestion window, which is measured, so
+they also work on links that are slower than declared. Every reader of the bandwidth takes the lower direction.
+
+120 random simulated clusters with an ingress limit, of 4 to 64 nodes and 1 to 100 sessions: 22 failed `progress` at
+c901cd1, and none does now. The live case acknowledges all 16 puts, with a longest commit gap of 3 s.
+
+**Failed attempts.**
+
+- A draft let each session skip leaders at random after a failed view. It needs failed views as its signal, and cannot
+  bound one session's wait. It was dropped unmeasured.
+- Halving the unasked share at each retry cut the throughput to 40% with a round trip of 1 s, where most retries are
+  spurious. It now halves once per view without a commit.
+- A fixed 4 MiB for all sessions left 3% of the commands unacknowledged with a round trip of 3 s. It now grows with the
+  committed blocks.
+- Choosing between a direct broadcast and the relay tree by the lower rate raised one latency from 1 to 53 s. A
+  broadcast's copies share only the outgoing link, so that choice keeps the outgoing rate.
+- One rotation through the nodes for all retries gave periodic callers the same node every time.
+
+**Cost.** A request beyond the unasked share, 256 KiB by default, takes one more round trip. With a backlog and a round
+trip of 1 s, the mean latency rose by 30% to 60%, and threefold in one case with 100 sessions. `Submit` has new fields,
+so clients and nodes are upgraded together.
+
+**Tests.** `tests/client/test_uploads.py`.

@@ -1,0 +1,173 @@
+"""Answers one session's grants, so that its uploads do not compete for its own link."""
+
+from msgspec import Struct
+
+from gact.client import session_row
+from gact.client.leader_tracker import LeaderTracker
+from gact.client.outbox import Outbox
+from gact.client.pacing import MAX_SUBMIT_BYTES, MIN_UNSOLICITED_BYTES
+from gact.client.session import Sessions
+from gact.client.transfer_timer import TransferTimer
+from gact.consensus.mempool import submit_row
+from gact.consensus.messages import UploadGrant
+from gact.consensus.shared import SharedWork
+from gact.core.config import MIN_RELAYED_BYTES, NO_NODE
+from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.state import request_row
+
+MAX_UPLOAD_COUNT = 2
+"""Uploads in transit to leaders. One that a crashed node never confirms delays no other."""
+
+
+class _Upload(Struct):
+    start_us: int
+    view: int
+    size_bytes: int
+    deadline_us: int
+    is_expired: bool = False  # its receipt still measures the link
+
+
+class Uploads:
+    def __init__(
+        self,
+        shared: SharedWork,
+        sessions: Sessions,
+        session: int,
+        tracker: LeaderTracker,
+        outbox: Outbox,
+        retry_interval_us: int,
+    ) -> None:
+        self._shared, self._sessions, self._session = shared, sessions, session
+        self._tracker, self._outbox, self._row = tracker, outbox, sessions.rows[session]
+        self._timer = TransferTimer(shared.config.egress_bytes_per_s, retry_interval_us)
+        self._unconfirmed: dict[int, _Upload] = {}  # by node
+        self._size_limits: dict[int, int] = {}  # by node that has refused a request as too large
+        self._offered_nodes: set[int] = set()  # by a retry, which entitles each to one upload
+        self._lag_view_count = 0  # the views that passed during the last upload, if it was slow
+        self._target_view = 0  # a reserved one, whose leader can be reached before it leads
+
+    def repeat_requests(self, node: int, start: int, stop: int) -> None:
+        """Offer that range of `Sessions.requests`, or send it if that takes no more bytes."""
+        sizes = self._sessions.requests.rows[start:stop, request_row.SIZE_BYTES]
+        if sizes.sum() <= MIN_UNSOLICITED_BYTES:
+            self._outbox.add_submit(self._session, node, start, stop)
+        else:
+            self._offered_nodes.add(node)
+            self._outbox.add_offer(self._session, node, start, stop)
+
+    def offer_ahead(self) -> None:
+        """An upload that outlasts views arrives too late for the leader that granted it."""
+        own, view = self._get_open_range(), self._tracker.view
+        if not self._lag_view_count or own.start == own.stop:
+            return
+        if self._target_view < view:
+            earliest_view = view + 2 * self._lag_view_count  # two uploads may share the link
+            self._target_view = earliest_view + -earliest_view % RESERVED_VIEW_PERIOD
+        self.repeat_requests(self._get_target_node(), own.start, own.stop)
+
+    def handle_grant(self, now_us: int, node: int, grant: UploadGrant) -> None:
+        """Upload, or decline so that the node can serve another session."""
+        busy_nodes = self._list_busy_nodes(now_us)
+        if node in busy_nodes:  # the upload in transit ends this grant too
+            return
+        own, row, is_leader = self._get_open_range(), self._row, node == self._tracker.leader
+        held_count = grant.sequence - self._sessions.get_head_sequence(self._session) - 1
+        if node not in self._offered_nodes:  # only a retry sends the leader a request again
+            held_count = max(held_count, row.item(session_row.SENT_COUNT))
+        start = stop = min(own.start + max(held_count, 0), own.stop)
+        size_bytes = 0
+        if len(busy_nodes) < self._get_upload_limit(node):
+            stop, size_bytes = self._send_requests(node, start, own.stop, grant.size_bytes)
+        self._offered_nodes.discard(node)
+        if start == stop:
+            self._outbox.add_submit(self._session, node)
+        else:
+            deadline_us = now_us + self._timer.compute_timeout_us(size_bytes)
+            self._unconfirmed[node] = _Upload(now_us, self._tracker.view, size_bytes, deadline_us)
+            link_us = size_bytes * 1_000_000 // self._shared.config.egress_bytes_per_s
+            row[session_row.LINK_FREE_US] = max(row[session_row.LINK_FREE_US], now_us) + link_us
+        self._outbox.submits[-1][submit_row.ENDS_UPLOAD] = 1
+        if is_leader and (start < stop or start == own.stop):
+            row[session_row.SENT_COUNT] = stop - own.start
+            self._renew_leader_offer()
+
+    def handle_receipt(self, now_us: int, node: int) -> None:
+        if (upload := self._unconfirmed.pop(node, None)) is None:
+            return
+        duration_us = now_us - upload.start_us
+        self._timer.record_completion(upload.size_bytes, duration_us)
+        is_slow = duration_us > (VIEW_ROUND_COUNT - 1) * self._shared.config.round_interval_us
+        self._lag_view_count = self._tracker.view - upload.view if is_slow else 0
+        self.offer_ahead()
+        if node != self._tracker.leader:  # the leader's grant may have been declined
+            self._renew_leader_offer()
+
+    def record_size_limit(self, node: int, limit_bytes: int) -> None:
+        """After the first refusal, ask enough nodes to learn whether it is a correct node's."""
+        own, config = self._get_open_range(), self._shared.config
+        if not self._has_larger_request(limit_bytes):
+            return
+        is_first = not self._size_limits
+        self._size_limits[node] = max(limit_bytes, MIN_RELAYED_BYTES)
+        if is_first:
+            for other in self._tracker.take_rotating_nodes(
+                self._session, "limits", 2 * config.f + 1
+            ):
+                self._outbox.add_offer(self._session, other, own.start, own.stop)
+
+    def find_exceeded_limit(self) -> int | None:
+        if self._size_limits and not self._has_larger_request(min(self._size_limits.values())):
+            self._size_limits.clear()  # a node's settings can change when it restarts
+        if len(self._size_limits) <= self._shared.config.f:
+            return None
+        limit_bytes = sorted(self._size_limits.values())[self._shared.config.f]
+        first_bytes = self._sessions.get_size_bytes(self._get_open_range().start)
+        return limit_bytes if first_bytes > limit_bytes else None
+
+    def _has_larger_request(self, limit_bytes: int) -> bool:
+        sizes = self._sessions.requests.rows[self._get_open_range(), request_row.SIZE_BYTES]
+        return int(sizes.max(initial=0)) > max(limit_bytes, MIN_RELAYED_BYTES)
+
+    def _renew_leader_offer(self) -> None:
+        self._row[session_row.OFFERED_COUNT] = self._row[session_row.SENT_COUNT]
+        self._row[session_row.HAS_UNSENT] = 1
+
+    def _get_open_range(self) -> slice:
+        return self._sessions.get_range(self._session, session_row.OPEN_COUNT)
+
+    def _get_target_node(self) -> int:
+        if self._target_view < self._tracker.view:
+            return NO_NODE
+        return self._shared.schedule.get_baseline_leader(self._target_view)
+
+    def _list_busy_nodes(self, now_us: int) -> list[int]:
+        for upload in self._unconfirmed.values():
+            if not upload.is_expired and now_us >= upload.deadline_us:
+                upload.is_expired = True
+                self._timer.record_expiry()
+        return [node for node, upload in self._unconfirmed.items() if not upload.is_expired]
+
+    def _get_upload_limit(self, node: int) -> int:
+        """Return how many uploads may be in transit together with one to `node`, including it."""
+        if node in self._offered_nodes and node == self._get_target_node():
+            return MAX_UPLOAD_COUNT
+        if node == self._tracker.leader:
+            return 1 if self._lag_view_count > 1 else MAX_UPLOAD_COUNT
+        return int(node in self._offered_nodes and not self._lag_view_count)
+
+    def _send_requests(self, node: int, start: int, end: int, max_bytes: int) -> tuple[int, int]:
+        """Return the index after the last sent request, and the sent bytes."""
+        limit_bytes = self._size_limits.get(node, self._shared.config.max_run_bytes)
+        stop, total_bytes, submit_bytes = start, 0, 0
+        while stop < end and (size_bytes := self._sessions.get_size_bytes(stop)) <= limit_bytes:
+            if total_bytes and total_bytes + size_bytes > max_bytes:
+                break
+            if submit_bytes and submit_bytes + size_bytes > MAX_SUBMIT_BYTES:
+                self._outbox.add_submit(self._session, node, start, stop)
+                start, submit_bytes = stop, 0
+            total_bytes += size_bytes
+            submit_bytes += size_bytes
+            stop += 1
+        if start < stop:
+            self._outbox.add_submit(self._session, node, start, stop)
+        return stop, total_bytes
