@@ -215,3 +215,17 @@ def test_old_settings_do_not_make_restored_data_intact(tmp_path, change):
         else:
             shutil.rmtree(directory / "status")
         assert_restore_in_place_is_refused(directory)
+
+
+def test_directory_that_missed_an_epoch_cannot_recover(tmp_path):
+    option = f"--set=live.data_directory={tmp_path / 'host/data'}"
+    with stop_on_exit(tmp_path / "host/cluster") as directory:
+        run_command(directory, "cluster", "up", "--advisor=none", option, *SHORT_ROUNDS)
+        run_command(directory, "cluster", "down")
+        stale = shutil.copytree(directory, tmp_path / "stale")
+        run_command(directory, "cluster", "recover")
+        for name in ("--from", "--restore"):
+            arguments = (name, tmp_path / "host", "--accept-data-loss")
+            error = run_command(stale, "cluster", "recover", *arguments, expected_status=2)
+            assert "is of epoch 1" in error
+        assert not (stale / "epochs").exists()

@@ -13,7 +13,9 @@ LogFormat = StrEnum("LogFormat", "table jsonl")
 def show_log(
     directory: ExperimentArgument,
     node: Annotated[int | None, typer.Option(help="Only this node.")] = None,
-    commands: Annotated[bool, typer.Option("--commands", help="One row per command.")] = False,
+    commands: Annotated[
+        bool, typer.Option("--commands", help="One row per command of an experiment.")
+    ] = False,
     control: Annotated[bool, typer.Option("--control", help="Read the control run.")] = False,
     output_format: Annotated[LogFormat, typer.Option("--format")] = LogFormat.table,
 ) -> None:

@@ -50,8 +50,9 @@ def list_cluster_files(cluster: ClusterDirectory) -> NodeFiles:
     return NodeFiles(disks, list(map(cluster.get_signing_path, nodes)))
 
 
-def find_node_files(root: Path, node_count: int) -> NodeFiles:
+def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
     """Search `root`. Of a cluster directory, only the files of `list_cluster_files` count."""
+    node_count = cluster.config.node_count
     nodes_by_name = {str(node): node for node in range(node_count)}
     files, visited_paths = NodeFiles(), set()
     paths_by_identity: dict[bytes, Path] = {}
@@ -63,6 +64,7 @@ def find_node_files(root: Path, node_count: int) -> NodeFiles:
         visited_paths.add(path.resolve())
         if is_cluster_directory(path):
             _check_single_copy(path, directory_names)
+            _check_known_epoch(path, cluster)
         if copy := _open_self_contained_copy(path):
             directory_names.clear()
             own_files = list_cluster_files(copy)
@@ -88,6 +90,26 @@ def _check_single_copy(path: Path, directory_names: Sequence[str]) -> None:
         if is_cluster_directory(path / name):
             raise InputError(
                 f"{path} holds another copy, {path / name}; expected a directory with one"
+            )
+
+
+def _check_known_epoch(path: Path, cluster: ClusterDirectory) -> None:
+    """A directory that has missed an epoch would discard it, and reuse its number."""
+    own, node_count = cluster.membership, cluster.config.node_count
+    known_ids = {membership.config.cluster_id for membership in _read_memberships(cluster)}
+    memberships: list[Membership] = []
+    with suppress(InputError):
+        memberships += _read_memberships(ClusterDirectory(path))
+    for other in memberships:
+        is_same_cluster = other.public_keys[node_count:] == own.public_keys[node_count:]
+        if (
+            is_same_cluster
+            and other.epoch >= own.epoch
+            and other.config.cluster_id not in known_ids
+        ):
+            raise InputError(
+                f"{path} is of epoch {other.epoch}, which {cluster.path} lacks. "
+                f"Copy epochs/{other.epoch}/ and then cluster.json from it, or recover in that copy"
             )
 
 

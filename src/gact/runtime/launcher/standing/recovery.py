@@ -139,7 +139,7 @@ def _read_disks(
     """
     files = list_cluster_files(cluster)
     for root in copy_paths:
-        found = find_node_files(root, cluster.config.node_count)
+        found = find_node_files(root, cluster)
         disks = [
             disk
             for disk in found.disks
@@ -197,7 +197,7 @@ def _read_copy(disk: DiskCopy, identity: bytes, signed: SignedRounds) -> Recover
 def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[list[str], KeptChain]:
     disks: list[DiskCopy] = []
     for root in paths:
-        found = find_node_files(root, cluster.config.node_count).disks
+        found = find_node_files(root, cluster).disks
         if not any(has_store(disk.path) for disk in found):
             raise InputError(f"--restore {root}: expected data directories named by node id in it")
         disks += found
