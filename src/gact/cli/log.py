@@ -5,13 +5,13 @@ from typing import Annotated
 
 import typer
 
-from gact.cli.options import ExperimentArgument
+from gact.cli.options import TraceArgument
 
 LogFormat = StrEnum("LogFormat", "table jsonl")
 
 
 def show_log(
-    directory: ExperimentArgument,
+    directory: TraceArgument,
     node: Annotated[int | None, typer.Option(help="Only this node.")] = None,
     commands: Annotated[
         bool, typer.Option("--commands", help="One row per command of an experiment.")

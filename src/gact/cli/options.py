@@ -50,3 +50,10 @@ ExperimentArgument = Annotated[
     Path,
     typer.Argument(help="The output directory of one experiment.", callback=_require_experiment),
 ]
+TraceArgument = Annotated[
+    Path,
+    typer.Argument(
+        help="The directory of one experiment, or of a standing cluster.",
+        callback=_require_experiment,
+    ),
+]

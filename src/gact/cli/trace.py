@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from gact.cli.options import ExperimentArgument
+from gact.cli.options import TraceArgument
 from gact.core.hint_fields import NUMBER_FIELDS
 from gact.errors import InputError
 
@@ -33,7 +33,7 @@ _TABLE_COLUMNS = (
 
 
 def show_trace(
-    directory: ExperimentArgument,
+    directory: TraceArgument,
     node: Annotated[int | None, typer.Option(help="Only this node.")] = None,
     rounds: Annotated[str | None, typer.Option(metavar="A-B", help="Only these rounds.")] = None,
     time: Annotated[
