@@ -155,3 +155,17 @@ def test_parameters_name_the_values_that_run(tmp_path, overrides):
     (experiment,) = load_campaign(tmp_path / "c.toml", overrides).experiments
     assert list(experiment.parameters.values()) == ["1", "100", "2"]
     assert experiment.spec.advisor.options == {"q": {"0.5": 1}}
+
+
+def test_file_beside_the_advisor_does_not_change_the_replay_sample(tmp_path):
+    (tmp_path / "c.toml").write_text(
+        'replay_fraction = 0.5\n[[experiments]]\nsweep.seed = "1-20"\n'
+        'set.advisor = { kind = "python", target = "model.py:Model" }'
+    )
+    samples = []
+    for name in ("model.py", "plot.py"):
+        (tmp_path / name).touch()
+        samples.append(
+            [item.is_replayed for item in load_campaign(tmp_path / "c.toml").experiments]
+        )
+    assert samples[0] == samples[1] and sum(samples[0]) == 10

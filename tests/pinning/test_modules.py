@@ -75,6 +75,12 @@ def test_private_file_in_an_argument_must_be_listed(tmp_path, arguments, name):
     assert copy_program(tmp_path, argv, files=(name,)).keys() == {"main.py", name}
 
 
+def test_argument_in_a_private_directory_is_not_copied(tmp_path):
+    write_files(tmp_path, {"main.py": "", "keys/token": ""})
+    (tmp_path / "keys").chmod(0o700)
+    assert copy_program(tmp_path, ("python3", "main.py", "keys/token")).keys() == {"main.py"}
+
+
 def test_existing_copy_follows_a_corrected_mode(tmp_path):
     write_files(tmp_path, {"start": "#!/bin/sh"})
     for mode in (0o644, 0o755):

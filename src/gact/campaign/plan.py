@@ -265,7 +265,16 @@ def _build_id(index: int, experiment: PlannedExperiment) -> str:
 
 
 def _select_replays(experiments: list[PlannedExperiment], fraction: float) -> None:
-    """Ordering by digest gives a sample that is pseudorandom and the same at each resumption."""
-    valid = sorted((item for item in experiments if item.spec), key=lambda item: item.input_digest)
+    """Ordering by digest gives a sample that is pseudorandom and the same at each resumption.
+
+    The digest omits the advisor's files, because a resumption tolerates new ones.
+    """
+
+    def compute_key(item: PlannedExperiment) -> str:
+        if item.spec and item.spec.advisor.is_external:
+            return compute_input_digest(item.spec, item.runtime)
+        return item.input_digest
+
+    valid = sorted((item for item in experiments if item.spec), key=compute_key)
     for experiment in valid[: ceil(Fraction(str(fraction)) * len(valid))]:
         experiment.is_replayed = True

@@ -93,7 +93,7 @@ def shrink_spec(
 def format_shrunk_spec(spec: ExperimentSpec, path: Path) -> str:
     """Refer to recorded hints relative to `path`, so that both can be moved together."""
     if spec.advisor.kind == "recorded":
-        source = Path(spec.advisor.directory, spec.advisor.source or "")
+        source = Path(spec.advisor.directory_path, spec.advisor.source or "")
         relative_source = os.path.relpath(source, path.parent.resolve())
         spec = replace(spec, advisor=replace(spec.advisor, directory=".", source=relative_source))
     return format_experiment(spec)

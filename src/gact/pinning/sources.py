@@ -14,6 +14,7 @@ from gact.pinning.installations import (
     is_installed_program,
     list_installed_paths,
     list_private_libraries,
+    list_programs,
     read_script,
 )
 from gact.pinning.modules import ModuleSelector, TreeLister, is_private
@@ -84,9 +85,10 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
     )
     in_place_paths = [name for names in search_paths.values() for name in names if name[0] == "/"]
     in_place_paths += map(str, environment.hook_paths if selector.can_import_python() else ())
-    in_place_paths += (
-        str(library) for path in commands.values() for library in list_private_libraries(path)
-    )
+    started_paths = list_programs(program.argv, Path(program.directory))
+    for path in commands.values():
+        if path in started_paths or not program.is_confined:  # a sandbox exposes no others
+            in_place_paths += map(str, list_private_libraries(path))
     installed_names = selector.imported_names - {path.stem for path in root_entries}
     aliased_texts = _list_aliased_texts(program, listed_names, root_entries, selector.sources)
     return Sources(
@@ -219,7 +221,8 @@ def _add_arguments(program: Program, lister: TreeLister, selector: ModuleSelecto
     for name in arguments:
         path = program.locate_path(name)
         if os.path.isfile(path) and not lister.is_inside_output(path):
-            if is_private(path) and not (_is_entry_point(argv, name) or path in selector.sources):
+            is_listed = _is_entry_point(argv, name) or path in selector.sources
+            if not is_listed and _has_private_part(path, directory):
                 continue  # `require_pinned_parameters` refuses it, unless it is in `read_paths`
             names.append(name)
             if path.suffix in SOURCE_SUFFIXES or name == argv[0]:
@@ -233,6 +236,13 @@ def _add_arguments(program: Program, lister: TreeLister, selector: ModuleSelecto
     else:
         selector.add_command(directory, text)
     return names
+
+
+def _has_private_part(path: Path, directory: Path) -> bool:
+    """Whether the file is private, or a parent that it does not share with `directory`."""
+    path, directory = path.resolve(), directory.resolve()
+    parts = (item for item in (path, *path.parents) if not directory.is_relative_to(item))
+    return any(map(is_private, parts))
 
 
 def _is_entry_point(argv: tuple[str, ...], name: str) -> bool:

@@ -66,11 +66,20 @@ Condition = Literal[
     "baseline-values",
 ]
 
+# Python represents a byte of a path that is not UTF-8 by a surrogate.
+_PRIVATE_USE_CHARACTERS = {0xDC00 + byte: 0x10FE00 + byte for byte in range(128, 256)}
+_SURROGATES = {code: surrogate for surrogate, code in _PRIVATE_USE_CHARACTERS.items()}
+
 _Duration = Annotated[float, Meta(ge=0, le=1e9)]
 _Period = Annotated[float, Meta(ge=0.001, le=1e9)]
 _Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 _ByteCount = Annotated[int, Meta(ge=1 << 16, le=2**62)]
 _VariableName = Annotated[str, Meta(pattern="^[A-Za-z_][A-Za-z0-9_]*$")]
+
+
+def encode_directory(path: object) -> str:
+    """Return a value of `directory` that JSON and TOML can hold, even if `path` is not UTF-8."""
+    return str(path).translate(_PRIVATE_USE_CHARACTERS)
 
 
 class LatencySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -212,6 +221,11 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             for key in ("select", *(row.name for row in NODE_LIST_FIELDS)):
                 if (region := getattr(getattr(phase, key), "near_region", None)) is not None:
                     yield f"advisor.phases[{index}].{key}.near_region", f"region:{region}"
+
+    @property
+    def directory_path(self) -> str:
+        """`directory` as the file system names it."""
+        return self.directory.translate(_SURROGATES)
 
     @property
     def is_external(self) -> bool:

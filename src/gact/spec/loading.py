@@ -14,7 +14,7 @@ import tomli_w
 from msgspec.structs import fields, replace
 
 from gact.errors import InputError
-from gact.spec.advisor import AdvisorSpec
+from gact.spec.advisor import AdvisorSpec, encode_directory
 from gact.spec.data.embedding import embed_data_files
 from gact.spec.data.keys import require_effective_keys, require_embedded_keys
 from gact.spec.experiment import ExperimentSpec
@@ -96,8 +96,8 @@ def build_experiment(
     spec = replace(spec, plugins=_pin_plugins(spec.plugins, stored, source, base_directory))
     if spec.advisor.kind not in FILE_ADVISOR_KINDS:
         return spec
-    directory = (base_directory / spec.advisor.directory).resolve()
-    return replace(spec, advisor=replace(spec.advisor, directory=str(directory)))
+    directory = (base_directory / spec.advisor.directory_path).resolve()
+    return replace(spec, advisor=replace(spec.advisor, directory=encode_directory(directory)))
 
 
 def override_stored_experiment(
@@ -147,8 +147,8 @@ def format_experiment(spec: ExperimentSpec, base_directory: Path | None = None) 
     """
     advisor = spec.advisor
     if base_directory is not None and advisor.digest and advisor.kind in FILE_ADVISOR_KINDS:
-        directory = os.path.relpath(advisor.directory, base_directory.resolve())
-        spec = replace(spec, advisor=replace(advisor, directory=directory))
+        directory = os.path.relpath(advisor.directory_path, base_directory.resolve())
+        spec = replace(spec, advisor=replace(advisor, directory=encode_directory(directory)))
     return tomli_w.dumps(_omit_defaults(spec))
 
 

@@ -33,6 +33,8 @@ def parse_assignments(assignments: Iterable[str]) -> Table:
         key, separator, text = (part.strip() for part in assignment.partition("="))
         if not key or not separator:
             raise InputError(f"--set {assignment!r}: expected KEY=VALUE, such as seed=2")
+        if re.search("[\ud800-\udfff]", assignment):
+            raise InputError(f"--set {assignment!r}: expected UTF-8")
         layers.append({key: _parse_value(key, text)})
     return flatten_overrides(*layers)
 

@@ -17,7 +17,7 @@ from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
 from gact.campaign.backends.archives import pack_entries, unpack_entries
 from gact.errors import InputError
 from gact.pinning.copies import read_index
-from gact.spec.loading import format_experiment
+from gact.spec.loading import build_experiment, format_experiment
 from tests.advisors.builders import (
     GuardGroup,
     create_spec,
@@ -314,7 +314,7 @@ def test_installed_program_is_pinned(tmp_path, monkeypatch, argv, changed_name):
     write_files(tmp_path, {"advisor/start.sh": "cd . && exec lab-advisor"})
     (tmp_path / "build/bin/lab-advisor").chmod(0o755)
     monkeypatch.setenv("PATH", str(tmp_path / "build/bin"), prepend=os.pathsep)
-    spec = pin_advisor(tmp_path, 1000, kind="command", argv=argv)
+    spec = pin_advisor(tmp_path, 1000, kind="command", argv=argv, sandbox=len(argv) == 1)
     assert AdvisorCopier().compute_digest(spec.advisor) == spec.advisor.digest
     (tmp_path / "build" / changed_name).write_text(files[changed_name] + "2")
     with pytest.raises(InputError, match=r"changed.*advisor\.digest"):
@@ -363,3 +363,17 @@ def test_options_may_exceed_an_environment_variable(tmp_path):
     options = {"weights": [0.123456789] * 20_000}
     spec = pin_advisor(tmp_path, "len(self.options['weights'])", options=options)
     assert read_timeout_ms(tmp_path, spec) == 20_000
+
+
+@pytest.mark.parametrize("sandbox", [True, False])
+def test_directories_need_not_be_utf_8(tmp_path, sandbox):
+    root = tmp_path / os.fsdecode(b"r\xe9sultats")
+    write_files(root, {"model.py": MODEL % "open(self.options['path']).read()"})
+    write_files(tmp_path, {"weights": "1000"})
+    keys = {"files": [f"{tmp_path}/weights"], "options": {"path": f"{tmp_path}/weights"}}
+    table = {"duration_s": 2, "advisor": PYTHON | keys | {"sandbox": sandbox}}
+    spec = build_experiment(table, base_directory=root)
+    for name in ("first", "second"):
+        verdict = gact.run_experiment(spec, root / name, "sim", control=False)
+        assert verdict.advisor["state"] == "ok" and verdict.advisor["hint_count"]
+        spec = gact.load_experiment(root / name / "experiment.toml")

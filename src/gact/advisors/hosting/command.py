@@ -1,5 +1,6 @@
 """Builds the command line, the environment and the sandbox policy of an external advisor."""
 
+import json
 import os
 import re
 from collections.abc import Callable, Iterable
@@ -68,7 +69,9 @@ def build_command(
     temporary_paths: list[Path] = []
     link_entry = partial(_link_search_entry, create_directory, temporary_paths)
     environment |= _build_search_paths(copy_root, index, environment, link_entry)
-    encoded_context = msgspec.json.encode(replace(context, options=options))
+    encoded_context = json.dumps(
+        msgspec.to_builtins(replace(context, options=options)), separators=(",", ":")
+    ).encode()
     if len(encoded_context) < _MAX_VARIABLE_BYTES:
         environment[_CONTEXT_VARIABLE] = encoded_context.decode()
     else:
@@ -79,7 +82,7 @@ def build_command(
     environment[PYTHON_PATH] = os.pathsep.join(filter(None, entries))
     policy = None
     if spec.sandbox:
-        paths = [*list_installed_paths(argv, Path(spec.directory)), *unpinned_paths]
+        paths = [*list_installed_paths(argv, Path(spec.directory_path)), *unpinned_paths]
         paths += map(Path, filter(os.path.exists, index.in_place_paths))
         policy = _build_policy(
             spec,
@@ -95,7 +98,7 @@ def build_command(
             )
     return Command(
         argv=argv,
-        directory=spec.directory,
+        directory=spec.directory_path,
         environment={os.fsencode(name): os.fsencode(value) for name, value in environment.items()},
         max_log_bytes=spec.max_log_bytes,
         policy=policy,
@@ -183,10 +186,10 @@ def _build_policy(
     scratch_directory: str,
 ) -> SandboxPolicy:
     for name in spec.read_paths:
-        if not os.path.exists(name) or Path(name).is_socket() or Path(name).is_fifo():
+        if not _is_mountable(Path(name)):
             raise InputError(f"advisor.read_paths = {name!r}: expected a file or a directory")
     names = (*spec.read_paths, *(_NETWORK_FILES if spec.allow_network else ()))
-    unique_paths = {*paths, *map(Path, filter(os.path.exists, names))}
+    unique_paths = set(filter(_is_mountable, (*paths, *map(Path, names))))
     sources = {path: str(path) for path in map(Path.resolve, unique_paths)}
     # Code that opens a copied file by its original absolute path reads the copy.
     copies = {Path(name).resolve(): copy for name, copy in aliases.items() if os.path.exists(copy)}
@@ -221,6 +224,11 @@ def _build_policy(
         max_memory_bytes=spec.max_memory_bytes,
         max_scratch_bytes=spec.max_scratch_bytes,
     )
+
+
+def _is_mountable(path: Path) -> bool:
+    """A socket or a named pipe would lead to a process of the host."""
+    return os.path.exists(path) and not (path.is_socket() or path.is_fifo())
 
 
 def _find_links(paths: Iterable[Path]) -> dict[Path, str]:

@@ -9,7 +9,6 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from gact.advisors.answers import ANSWERS_FILE
@@ -36,7 +35,7 @@ from gact.pinning.sources import (
     find_sources,
     require_pinned_parameters,
 )
-from gact.spec.advisor import AdvisorSpec
+from gact.spec.advisor import AdvisorSpec, encode_directory
 from gact.spec.loading import FILE_ADVISOR_KINDS
 
 COPIES_DIRECTORY = "advisors"
@@ -66,7 +65,7 @@ class AdvisorCopier:
         root = self._copier.write_copy(pin, output_directory.resolve() / COPIES_DIRECTORY)
         return replace(
             _resolve_uncopied_paths(spec),
-            directory=str(root / pin.index.working_directory),
+            directory=encode_directory(root / pin.index.working_directory),
             source=_RECORDED_SOURCE if spec.kind == "recorded" else spec.source,
             digest=pin.index.compute_digest(),
         )
@@ -112,6 +111,11 @@ class AdvisorCopier:
                 else:
                     pin = self._copier.build_pin(program, find_sources(program, output_directory))
                 require_pinned_parameters(program, pin.sources)
+                pin.index.compute_digest()  # fails if a name below the directory is not UTF-8
+            except UnicodeEncodeError as error:
+                raise InputError(
+                    f"the advisor uses {error.object!r}; expected a UTF-8 name"
+                ) from None
             except OSError as error:
                 raise InputError(f"cannot read the advisor's files: {error}") from error
             self._pins[key] = pin
@@ -130,11 +134,11 @@ def create_run_copier(spec: AdvisorSpec, output_directory: Path) -> AdvisorCopie
 
 def describe_program(spec: AdvisorSpec) -> Program:
     if not spec.is_external:
-        return Program(table="advisor", directory=spec.directory)
+        return Program(table="advisor", directory=spec.directory_path)
     inherited_names = (*spec.environment, *(() if spec.sandbox else (PYTHON_PATH, "NODE_PATH")))
     return Program(
         table="advisor",
-        directory=spec.directory,
+        directory=spec.directory_path,
         scripts=(("target", spec.target_file),) if spec.kind == "python" else (),
         argv=(spec.python or sys.executable,) if spec.kind == "python" else spec.argv,
         files=spec.files,
@@ -149,12 +153,14 @@ def get_copy_root(spec: AdvisorSpec) -> Path | None:
     """Return the self-contained directory of the copy that `spec` runs, if it runs one."""
     if spec.digest is None or spec.kind not in FILE_ADVISOR_KINDS:
         return None
-    return find_copy_root(spec.directory, spec.digest)
+    return find_copy_root(spec.directory_path, spec.digest)
 
 
 def relocate_copy(spec: AdvisorSpec, root: Path) -> AdvisorSpec:
     """Return the specification that runs the same copy from `root`."""
-    return replace(spec, directory=str(root.resolve() / read_index(root).working_directory))
+    return replace(
+        spec, directory=encode_directory(root.resolve() / read_index(root).working_directory)
+    )
 
 
 @contextmanager
@@ -172,8 +178,10 @@ def rebase_copy(spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
     root = get_copy_root(spec)
     if root is None:
         return spec
-    directory = Path(spec.directory).relative_to(root.parent)
-    return replace(spec, directory=str(output_directory.resolve() / COPIES_DIRECTORY / directory))
+    directory = Path(spec.directory_path).relative_to(root.parent)
+    return replace(
+        spec, directory=encode_directory(output_directory.resolve() / COPIES_DIRECTORY / directory)
+    )
 
 
 def _get_root(output_directory: Path, digest: str) -> Path:
@@ -182,7 +190,7 @@ def _get_root(output_directory: Path, digest: str) -> Path:
 
 def _build_key(spec: AdvisorSpec) -> bytes:
     """A sweep over options that are not strings, and so name no file or module, shares one pin."""
-    return msgspec.json.encode((spec.kind, spec.source, spec.digest, describe_program(spec)))
+    return ascii((spec.kind, spec.source, spec.digest, describe_program(spec))).encode()
 
 
 def _iterate_texts(key: str, value: Any) -> Iterator[tuple[str, str]]:
@@ -198,7 +206,7 @@ def _iterate_texts(key: str, value: Any) -> Iterator[tuple[str, str]]:
 
 def _find_recorded_sources(spec: AdvisorSpec) -> Sources:
     answers = Path(ADVISED_DIRECTORY, ADVISOR_DIRECTORY, ANSWERS_FILE)
-    path = Path(spec.directory, spec.source or "", answers).absolute()
+    path = Path(spec.directory_path, spec.source or "", answers).absolute()
     if not path.is_file():
         raise InputError(f"advisor.source = {spec.source!r}: expected a file at {path}")
     require_intact_file(path.parents[1], f"{ADVISOR_DIRECTORY}/{ANSWERS_FILE}")
@@ -209,7 +217,7 @@ def _require_copied_files(spec: AdvisorSpec, root: Path) -> None:
     index = read_index(root)
     names = {"python": [spec.target_file, *spec.files], "recorded": [spec.source or ""]}
     for name in names.get(spec.kind, spec.files):
-        path = Path(os.path.normpath(Path(spec.directory, name)))
+        path = Path(os.path.normpath(Path(spec.directory_path, name)))
         if name not in index.aliases and not (path.is_relative_to(root) and path.exists()):
             raise InputError(
                 f"advisor.digest = {spec.digest!r}: the copy at {root} does not contain {name!r}; "
@@ -219,7 +227,7 @@ def _require_copied_files(spec: AdvisorSpec, root: Path) -> None:
 
 def _resolve_uncopied_paths(spec: AdvisorSpec) -> AdvisorSpec:
     """An installed interpreter and `read_paths` stay in place, so their paths become absolute."""
-    directory = Path(spec.directory).absolute()
+    directory = Path(spec.directory_path).absolute()
 
     def resolve_path(name: str) -> str:
         return os.path.normpath(directory / name)

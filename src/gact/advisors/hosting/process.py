@@ -1,6 +1,7 @@
 """Starts and stops the supervisor of an advisor's processes."""
 
 import os
+import pickle
 import select
 import socket
 import subprocess
@@ -63,7 +64,7 @@ class AdvisorProcess:
             self._resources = resources.pop_all()
         if self._supervisor.stdin is not None:
             with suppress(BrokenPipeError), self._supervisor.stdin as stream:
-                stream.write(msgspec.msgpack.encode(command))
+                stream.write(pickle.dumps(command))  # its paths need not be UTF-8
 
     def query_activity(self) -> ProcessActivity:
         with suppress(ConnectionError):

@@ -36,7 +36,7 @@ def _find_program_defect(spec: AdvisorSpec) -> str:
     """The kernel's errors for these defects look like those of the sandbox."""
     if spec.kind != "command" or "/" not in spec.argv[0]:
         return ""
-    path = Path(spec.directory, spec.argv[0])
+    path = Path(spec.directory_path, spec.argv[0])
     if not (os.path.isfile(path) and os.access(path, os.R_OK)):
         return ""
     if not os.access(path, os.X_OK):

@@ -6,6 +6,7 @@ When it closes, however gact ended, the supervisor ends all its descendants.
 
 import ctypes
 import os
+import pickle
 import select
 import signal
 import socket
@@ -176,7 +177,7 @@ def _kill_descendants() -> bool:
 
 if __name__ == "__main__":
     with socket.socket(fileno=int(sys.argv[1])) as parent, suppress(ConnectionError):
-        request = msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Command)
+        request = pickle.loads(sys.stdin.buffer.read())
         parent.send(msgspec.msgpack.encode(supervise_advisor(request, parent)))
         while parent.recv(1):  # closing with an unread query would reset the connection
             pass

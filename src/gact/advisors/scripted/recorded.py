@@ -25,7 +25,7 @@ class RecordedAdvisor:
         self._spec = spec
         self._nodes = frozenset(spec.resolve_nodes(spec.advisor.nodes))
         self._masked = dict.fromkeys(set(get_args(HintField)).difference(spec.advisor.fields))
-        source = Path(spec.advisor.directory, spec.advisor.source or "")
+        source = Path(spec.advisor.directory_path, spec.advisor.source or "")
         self._answers = read_answers(source / ADVISED_DIRECTORY)
         self._current = next(self._answers, None)
         self._next = next(self._answers, None)
