@@ -88,7 +88,10 @@ def test_bad_option_is_named_with_its_value(directory, arguments):
 
 
 def test_table_shows_the_count_of_excess_hints(tmp_path):
-    directory = simulate_experiment(tmp_path, duration_s=2, advisor={"kind": "flood"})
+    advisor = {"kind": "scripted", "phases": [{"hint_count": 20_000}]}  # more than a record holds
+    directory = simulate_experiment(
+        tmp_path, duration_s=1, advisor=advisor, cluster={"node_count": 4}
+    )
     header, *lines = invoke_command("trace", directory).decode().splitlines()
     index = header.split().index("excess_count")
     counts = [int(line.split()[index]) for line in lines]

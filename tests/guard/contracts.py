@@ -3,6 +3,7 @@
 from crosshair import enforce
 from msgspec.structs import replace
 
+from gact.core.hint import ExcessHints
 from gact.core.parameters import Parameters
 from gact.guard import accounting
 from gact.guard.baseline import BaselineState
@@ -41,7 +42,7 @@ class ContractEnvironment(dict):
     """Holds symbolic values. The node's last evaluation was at time 0."""
 
     def __init__(self, hints, excess_count, arrival_us):
-        self.arrived = hints, (arrival_us,) * len(hints), excess_count
+        self.arrived = hints, (arrival_us,) * len(hints), ExcessHints(excess_count)
 
     def __missing__(self, register):
         return register.initial

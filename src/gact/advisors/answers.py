@@ -3,6 +3,7 @@
 It is Zstandard frames of JSON lines. Since version 2 a skippable frame follows, with the BLAKE3
 digest of the compressed bytes. Version 1 has no digest, so it must end with its one frame.
 Version 3 may have several frames, and stores consecutive equal lines of an answer with their count.
+Version 4 stores a long line in the compact form that the nodes got; see `gact.guard.hints`.
 """
 
 import io
@@ -19,8 +20,8 @@ from gact.errors import InputError, VersionError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY
 
 ANSWERS_FILE = "answers.jsonl.zst"
-_HEADER = b'{"format_version":3}\n'
-_VERSION_2_HEADER = b'{"format_version":2}\n'
+_HEADER = b'{"format_version":4}\n'
+_EARLIER_HEADERS = (b'{"format_version":2}\n', b'{"format_version":3}\n')
 _VERSION_1_HEADER = b'{"format_version":1}\n'
 _TRAILER_PREFIX = struct.pack("<II", 0x184D2A50, blake3.digest_size)
 _TRAILER_BYTES = len(_TRAILER_PREFIX) + blake3.digest_size
@@ -116,7 +117,7 @@ def read_answers(run_directory: Path) -> Iterator[Answer]:
             raise ValueError("the file is truncated or does not match its checksum")
         with io.BufferedReader(zstandard.open(io.BytesIO(content), "rb")) as stream:
             header = stream.readline()
-            if has_digest and header not in (_HEADER, _VERSION_2_HEADER):
+            if has_digest and header not in (_HEADER, *_EARLIER_HEADERS):
                 raise VersionError(f"{path}: the header is {header[:40]!r}; expected {_HEADER!r}")
             if not has_digest and header != _VERSION_1_HEADER:
                 raise ValueError("the checksum is missing")

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from gact.core.effects import Effect
+from gact.core.hint import ExcessHints
 
 NEVER = 1 << 62
 """The deadline of a timer that is not armed."""
@@ -165,5 +166,5 @@ class Environment(ABC):
         """Combine the unverified shares of retained messages."""
 
     @abstractmethod
-    def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], int]:
-        """Remove and return the arrived hints, their arrival times, and the dropped count."""
+    def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], ExcessHints]:
+        """Remove and return the arrived hints, their arrival times, and the excess."""

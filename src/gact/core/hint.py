@@ -33,3 +33,10 @@ class Hint(_HostKeys, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     if TYPE_CHECKING:
         timeout_ms: int | None = None
         batch_limit: int | None = None
+
+
+class ExcessHints(Struct, frozen=True, gc=False):
+    """The lines of an evaluation that the rule "rate" rejects without decoding them."""
+
+    count: int = 0
+    packs: tuple[bytes, ...] = ()  # the compressed text of some or all of them

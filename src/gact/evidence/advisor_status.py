@@ -30,7 +30,7 @@ class AdvisorStatus(Document, kw_only=True):
     skipped_call_count: int = 0  # replaced by a newer call while the advisor was busy
     hint_count: int = 0  # all lines other than empty ones
     malformed_count: int = 0
-    undelivered_count: int = 0  # lines that were forwarded to no node
+    undelivered_count: int = 0  # lines that were forwarded to no node's rules
     latency_p50_ms: int = 0  # the response times that the nodes saw
     latency_p99_ms: int = 0
     latency_max_ms: int = 0
@@ -49,7 +49,7 @@ class AdvisorStatus(Document, kw_only=True):
         if self.undelivered_count and self.is_sandboxed is not None:
             warnings.append(
                 f"{self.undelivered_count} of the advisor's {self.hint_count} lines reached no "
-                "node: they name none, or exceed twice guard.max_hint_count in one call"
+                "node's rules: they name none, or exceed twice guard.max_hint_count in one call"
             )
         if self.is_sandboxed is False:
             warnings.append(

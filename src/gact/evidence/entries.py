@@ -73,7 +73,7 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     """What an evaluation decided. Value: the observation's `previous_round_us`."""
 
     hints: tuple[HintRecord, ...]
-    excess_count: Integer  # lines that were only counted
+    excess_count: Integer  # lines that were rejected without being decoded
     mode: Literal["advised", "baseline"]
     mode_reason: str
     timeout_ms: Integer
@@ -90,6 +90,7 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     baseline_window_bytes: Integer = NO_WINDOW_BYTES
     silent_nodes: tuple[int, ...] = ()  # skipped nominees that had signed no recent QC
     guard_level: str = ""  # only in a standing cluster, whose settings can change
+    excess_packs: tuple[bytes, ...] = ()  # the text of excess lines; see `packed_lines`
 
     def get_expiry_ms(self) -> int:
         """Return the time after which the node abandons the view by itself."""

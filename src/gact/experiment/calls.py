@@ -134,7 +134,7 @@ def _rebuild_observations(
 
 def _describe_answer(answer: Answer) -> Row:
     lines = list(dict.fromkeys(answer.lines))
-    hint = next(filter(None, (decode_hint(line).hint for line in reversed(lines))), Hint(0))
+    hint = next(filter(None, (decode_hint(line).hint for line in answer.lines[::-1])), Hint(0))
     return {
         "hints": [line.decode(errors="backslashreplace") for line in lines],
         "hint_count": len(answer.lines) + answer.discarded_count,

@@ -73,12 +73,13 @@ def _run_group(
     run: SimRun, functions: dict[str, AnswerFunction | None]
 ) -> Iterator[tuple[list[str], ForkResult]]:
     while observation := run.simulation.run_until_call():
-        groups: dict[tuple[tuple[bytes, ...], int], dict[str, AnswerFunction | None]]
+        groups: dict[tuple[tuple[bytes, ...], int, int], dict[str, AnswerFunction | None]]
         groups = defaultdict(dict)
         for digest, function in functions.items():
             if function is not None:
                 answer = function(observation)
-                groups[tuple(answer.lines), answer.latency_us][digest] = function
+                key = tuple(answer.lines), answer.latency_us, answer.discarded_count
+                groups[key][digest] = function
         own_answer, functions = groups.popitem()
         for other_answer, group in groups.items():
             with run.fork(Path(mkdtemp(dir=run.run_directory.parent))) as fork:

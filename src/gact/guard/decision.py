@@ -27,7 +27,7 @@ def evaluate_advice(
 
     The effects precede the decision's record.
     """
-    hints, arrivals_us, excess_count = environment.take_hints()
+    hints, arrivals_us, excess = environment.take_hints()
     history, events = advance_history(policy, state.history, state.usage, observation)
     measurement = measurements.measure_interval(
         policy, state.usage, events, observation, bool(hints), environment
@@ -40,7 +40,7 @@ def evaluate_advice(
     rules = RuleInputs(policy, rule_states, observation, facts, baseline)
     match_age = partial(measurements.match_age_rules, policy, state.usage, measurement, environment)
     age_rules = list(map(match_age, hints, arrivals_us))
-    review = control.review_hints(policy, hints, age_rules, excess_count, rules.match_rules)
+    review = control.review_hints(policy, hints, age_rules, excess.count, rules.match_rules)
     is_success = control.is_successful(review)
     if is_success and review.observed_round >= state.usage.round:  # no answer is outstanding
         arrival_us = arrivals_us[review.accepted_index]
@@ -72,7 +72,7 @@ def evaluate_advice(
     min_timeout_ms, min_batch_limit = rules.compute_bounds()
     outcome = Outcome(
         hint_decisions=control.list_hint_decisions(review, mode.mode),
-        excess_count=excess_count,
+        excess_count=excess.count,
         is_success=is_success,
         mode=mode.mode,
         mode_reason=mode.reason,
@@ -81,6 +81,7 @@ def evaluate_advice(
         limits=limited.limits,
         min_batch_limit=min_batch_limit,
         silent_nodes=limited.silent_nodes,
+        excess_packs=excess.packs,
     )
     uses, debts_ms = measurement.changes.traced_uses, measurement.changes.debts_ms
     traced_balances = tuple([(use, balances_us[USES.index(use)]) for use in uses])

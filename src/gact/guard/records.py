@@ -25,7 +25,7 @@ class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     """The time-independent part of a decision. Nodes that decide alike share one object."""
 
     hint_decisions: tuple[HintDecision, ...]  # in order of arrival; empty if advice is missing
-    excess_count: int  # lines that were only counted
+    excess_count: int  # lines that were rejected without being decoded
     is_success: bool
     mode: Mode
     mode_reason: str  # the cause of the latest mode switch, or "start"
@@ -34,6 +34,7 @@ class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     limits: tuple[str, ...]  # why an accepted value is not in force
     min_batch_limit: int
     silent_nodes: tuple[int, ...] = ()  # the nominees that the limit "silent-nominee" withheld
+    excess_packs: tuple[bytes, ...] = ()  # the compressed text of excess lines
 
 
 class Decision(Effect, frozen=True, array_like=True):

@@ -34,6 +34,7 @@ from gact.core.environment import (
     Table,
     Timer,
 )
+from gact.core.hint import ExcessHints
 from gact.core.local import check_index, check_integer, check_integers
 from gact.guard.hints import ReceivedHint, separate_omissions
 from gact.node.inputs import Input, Start, TimerExpiry, tabulate_submit
@@ -61,7 +62,7 @@ class NodeEnvironment(Environment):
         self.scope = _Scope(Routine("step"))
         self._scheme, self._node_count = logic.shared.scheme, logic.shared.config.node_count
         self._slots: dict[Slot[Any], Any] = {}
-        self._max_hint_count = logic.policy.spec.max_hint_count
+        self._call_hint_count = 2 * logic.policy.spec.max_hint_count
         self._hints: tuple[ReceivedHint, ...] = ()
         self._arrivals_us: tuple[int, ...] = ()
 
@@ -125,25 +126,29 @@ class NodeEnvironment(Environment):
     def deliver_hint(self, arrival_us: int, hint: ReceivedHint) -> None:
         """Queue `hint` for the first evaluation at or after `arrival_us`.
 
-        The mailbox is FIFO: a hint arrives no earlier than those queued before it. The excess among
-        simultaneous hints is stored as a count, and a live node's link bounds the others.
+        The mailbox is FIFO: a hint arrives no earlier than those queued before it. A live node's
+        link bounds the hints per evaluation. Simultaneous ones beyond a call's are only counted.
         """
         arrival_us = max((arrival_us, *self._arrivals_us[-1:]))
-        start = bisect_left(self._arrivals_us, arrival_us)
-        hints = (*self._hints[start:], hint)
-        hints, _, count = separate_omissions(hints, [arrival_us] * len(hints), self._max_hint_count)
-        if count:
-            hints += (ReceivedHint(b"", None, "", omitted_count=count),)
-        self._hints = self._hints[:start] + hints
-        self._arrivals_us = self._arrivals_us[:start] + (arrival_us,) * len(hints)
+        recent = self._hints[bisect_left(self._arrivals_us, arrival_us) :][-self._call_hint_count :]
+        has_count = bool(recent) and recent[-1].omitted_count > 0 and not recent[-1].raw
+        is_full = sum(not item.omitted_count for item in recent) == self._call_hint_count
+        if has_count and not hint.omitted_count:
+            count = recent[-1].omitted_count + 1
+            self._hints = (*self._hints[:-1], ReceivedHint(b"", None, "", omitted_count=count))
+            return
+        if is_full and not hint.omitted_count:
+            hint = ReceivedHint(b"", None, "", omitted_count=1)
+        self._hints += (hint,)
+        self._arrivals_us += (arrival_us,)
 
-    def take_hints(self) -> tuple[tuple[ReceivedHint, ...], tuple[int, ...], int]:
+    def take_hints(self) -> tuple[tuple[ReceivedHint, ...], tuple[int, ...], ExcessHints]:
         if not self.scope.has_mailbox:
-            return (), (), 0
+            return (), (), ExcessHints()
         hints, arrivals_us = self._hints, self._arrivals_us
         count = bisect_right(arrivals_us, self.now_us)
         self._hints, self._arrivals_us = hints[count:], arrivals_us[count:]
-        return separate_omissions(hints[:count], arrivals_us[:count], self._max_hint_count)
+        return separate_omissions(hints[:count], arrivals_us[:count])
 
 
 class Node:

@@ -97,6 +97,7 @@ def convert_outcome(outcome: records.Outcome) -> RecordedOutcome:
         min_batch_limit=outcome.min_batch_limit,
         baseline_window_bytes=baseline.window_bytes,
         silent_nodes=outcome.silent_nodes,
+        excess_packs=outcome.excess_packs,
         **asdict(outcome.parameters),
         **{field.baseline_name: getattr(baseline, field.name) for field in NUMBER_FIELDS},
     )

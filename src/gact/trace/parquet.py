@@ -17,6 +17,7 @@ _COLUMN_TYPES: dict[object, Any] = {
     int | None: pl.Int64,
     bool: pl.Boolean,
     str: pl.String,
+    str | None: pl.String,
     Any: pl.String,
     tuple[str, ...]: pl.List(pl.String),
     tuple[int, ...]: pl.List(pl.Int64),

@@ -1,7 +1,7 @@
 """The rows that `gact trace` and `gact log` print."""
 
 from collections.abc import Iterable, Iterator
-from functools import partial
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -15,16 +15,18 @@ from gact.evidence.entries import (
     NO_WINDOW_BYTES,
     Balance,
     CommittedBlock,
-    HintRecord,
     Observation,
     RecordedOutcome,
 )
 from gact.evidence.manifest import Manifest
+from gact.evidence.packed_lines import unpack_lines
 from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
-from gact.guard.hints import decode_hint
+from gact.guard.hints import OriginalLine, decode_hint, split_original
 
 ClosedRange = tuple[int, int]
+_HintColumns = tuple[int, Any, OriginalLine | None, str, tuple[str, ...]]
+"""Rows from its `Arrival` to the `Observation` or 0; the hint, its original, verdict and rules."""
 _HINT_COLUMNS = [item[0] for field in HINT_FIELDS for item in list_trace_attributes(field)]
 
 
@@ -59,6 +61,8 @@ class DecisionRow(msgspec.Struct, gc=False):
     is_timeout_forced: bool
     charged_uses: tuple[str, ...]
     balances_us: tuple[int, ...]  # of `charged_uses`
+    original_bytes: int | None  # these two describe the advisor's line if `hint` is shortened
+    original_digest: str | None
 
 
 def iterate_decision_rows(
@@ -111,7 +115,7 @@ def select_decision_rows(
             strict=True,
         ):
             outcome_index = segment.indexes.item(row + 1)
-            for distance, hint, hint_verdict, rules in hints[outcome_index]:
+            for distance, hint, original, hint_verdict, rules in hints[outcome_index]:
                 yield DecisionRow(
                     node=row_node,
                     evaluation_index=evaluation_index,
@@ -127,6 +131,8 @@ def select_decision_rows(
                     is_timeout_forced=observation.is_timeout_forced,
                     charged_uses=tuple(balances_us.get(row, ())),
                     balances_us=tuple(balances_us.get(row, {}).values()),
+                    original_bytes=original.size_bytes if original else None,
+                    original_digest=original.digest if original else None,
                     **outcome_columns[outcome_index],
                 )
 
@@ -136,8 +142,9 @@ def get_guard_level(outcome: RecordedOutcome, default_level: str) -> str:
 
 
 def _build_outcome_columns(default_level: str, outcome: RecordedOutcome) -> dict[str, Any]:
-    names = (*_HINT_COLUMNS, "mode", "mode_reason", "limits", "excess_count")
+    names = (*_HINT_COLUMNS, "mode", "mode_reason", "limits")
     return {name: getattr(outcome, name) for name in names} | {
+        "excess_count": outcome.excess_count - len(_list_excess_hints(outcome.excess_packs)),
         "guard_level": get_guard_level(outcome, default_level),
         "nominee": outcome.nominee if outcome.nominee >= 0 else None,
         "binding_timeout_ms": outcome.get_expiry_ms(),
@@ -191,21 +198,28 @@ def _sort_by_time(segment: Segment, rows: IntArray) -> IntArray:
     return rows[times_us.argsort(kind="stable")]
 
 
-def _list_hints(
-    outcome: RecordedOutcome, verdict: str | None
-) -> list[tuple[int, Any, str, tuple[str, ...]]]:
-    """Return (rows from its `Arrival` to the `Observation`, hint, verdict, rules) per hint."""
-    if not outcome.hints:
-        return [(0, None, "missing", ())] if verdict in (None, "missing") else []
-    return [
-        (len(outcome.hints) - index, _decode_hint_record(hint), hint.verdict, hint.rules)
+def _list_hints(outcome: RecordedOutcome, verdict: str | None) -> list[_HintColumns]:
+    hints: list[_HintColumns] = [
+        (len(outcome.hints) - index, *_decode_line(hint.raw, hint.rules), hint.verdict, hint.rules)
         for index, hint in enumerate(outcome.hints)
         if verdict in (None, hint.verdict)
     ]
+    if verdict in (None, "rejected"):
+        hints += _list_excess_hints(outcome.excess_packs)
+    if verdict in (None, "missing") and not (outcome.hints or outcome.excess_packs):
+        hints.append((0, None, None, "missing", ()))
+    return hints
 
 
-def _decode_hint_record(record: HintRecord) -> Any:
+@lru_cache(256)
+def _list_excess_hints(packs: tuple[bytes, ...]) -> list[_HintColumns]:
+    lines = [line for packed in packs for line in unpack_lines(packed)]
+    return [(0, *_decode_line(line, ()), "rejected", ("rate",)) for line in lines]
+
+
+def _decode_line(raw: bytes, rules: tuple[str, ...]) -> tuple[Any, OriginalLine | None]:
     """A key that the recording version did not know leaves the hint malformed."""
-    if "unknown-field" in record.rules or decode_hint(record.raw).hint is None:
-        return record.raw.decode(errors="backslashreplace")
-    return msgspec.json.decode(record.raw)
+    line, original = split_original(raw)
+    if "unknown-field" in rules or decode_hint(raw).hint is None:
+        return line.decode(errors="backslashreplace"), original
+    return msgspec.json.decode(line), original

@@ -20,6 +20,7 @@ from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.status import AdvisorStartError
+from gact.guard.hints import split_original
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 from tests.advisors.builders import (
     NODES,
@@ -80,15 +81,18 @@ def test_every_node_gets_one_hint_per_round(tmp_path, start_host, advisor):
 def test_lines_beyond_the_limit_reach_each_node_as_a_count(tmp_path, start_host, line_count):
     source = f"""while input(): print('{{"observed_round":0}}\\n' * {line_count})"""
     start_host(**create_command(source))
-    frames = asyncio.run(exchange_rounds(tmp_path, 3, frame_count=17))
-    assert [item.omitted_count for item in frames] == [line_count - 16] * len(NODES)
+    has_undecoded_lines = line_count > 1024  # their count follows the record of the decoded ones
+    frames = asyncio.run(exchange_rounds(tmp_path, 3, frame_count=17 + has_undecoded_lines))
+    expected = line_count - (1024 if has_undecoded_lines else 16)
+    assert [item.omitted_count for item in frames] == [expected] * len(NODES)
 
 
 def test_node_gets_a_padded_hint_only_in_compact_form(tmp_path, start_host, monkeypatch):
-    source = """while input(): print('{"observed_round":1,"nodes":"%sall"}\\n' % ("f," * 5000))"""
-    start_host(**create_command(source))
+    """The first of the two lines spends the call's budget for whole hints."""
+    line = '{"observed_round":1,"nodes":"%sall"}' % ("f," * 5000)
+    start_host(**create_command(f"while input(): print({line!r}, {line!r} + ' ', '', sep='\\n')"))
     monkeypatch.delattr("gact.spec.experiment.resolve_node_set")
-    assert {item.hint.nodes for item in asyncio.run(exchange_rounds(tmp_path, 1))} == {"0-6"}
+    assert {item.hint.nodes for item in asyncio.run(exchange_rounds(tmp_path, 1, 2))} == {"0-6"}
 
 
 @pytest.mark.parametrize(("length", "error"), [(300, "malformed"), (20_000, "size")])
@@ -96,7 +100,8 @@ def test_line_whose_prefix_is_a_hint_keeps_its_error(tmp_path, start_host, lengt
     source = f"""while input(): print('{{"observed_round":1}}'.ljust({length}) + '?\\n')"""
     start_host(**create_command(source))
     frames = asyncio.run(exchange_rounds(tmp_path, 1))
-    assert {(len(item.raw), item.hint, item.error) for item in frames} == {(256, None, error)}
+    results = {(len(split_original(item.raw)[0]), item.hint, item.error) for item in frames}
+    assert results == {(256, None, error)}
 
 
 def test_latency_of_a_waiting_call_counts_from_its_start(tmp_path, start_host):

@@ -133,5 +133,5 @@ def test_evaluation_accounts_for_whole_answers_of_a_slow_advisor(tmp_path, hint_
     }
     row_count = min(hint_count, 16)
     assert (row_count, hint_count - row_count) in counts
-    assert counts <= {(min(n * hint_count, 16), max(n * hint_count - 16, 0)) for n in range(3)}
+    assert counts <= {(n * row_count, n * (hint_count - row_count)) for n in range(3)}
     assert all(result.status != "fail" for result in check_run(tmp_path).promises.values())

@@ -16,6 +16,7 @@ from gact.advisors.calls.call_kernels import (
     TOTAL_COUNT,
     Queues,
 )
+from gact.advisors.calls.excess import ExcessLines
 from gact.arrays import IntArray
 from gact.core.environment import NEVER
 from gact.guard.hints import ReceivedHint, decode_hint, encode_omission, set_call_delay
@@ -24,6 +25,8 @@ from gact.native.loader import KernelModule
 # One event may hold two evaluations, and both have run before the first is observed. A hint must
 # therefore arrive strictly later, also on a node's clock that runs at half speed.
 MIN_DELAY_US = 2
+MAX_WHOLE_BYTES = 16_000
+"""Per call. It leaves a hint space for the host's keys."""
 
 _KERNELS = KernelModule(call_kernels.__name__)
 
@@ -75,6 +78,8 @@ class Call:
         self._oldest_observation_us = NEVER
         self._round_interval_us = round_interval_us
         self._may_have_omitted = False
+        self._excess = ExcessLines(node_count)
+        self.remaining_whole_bytes = MAX_WHOLE_BYTES  # for hints that compaction would change
 
     def add_reporters(self, reports: IntArray, start: int, due_round: int) -> int:
         """Add consecutive rows, and return the index of the first that was not added.
@@ -114,7 +119,8 @@ class Call:
 
         The hint's age counts from `observed_us`.
         """
-        self._may_have_omitted |= self._max_length + copy_count > limit
+        may_overflow = self._max_length + copy_count > limit
+        previous_counts = self._get_omitted_counts()[targets] if may_overflow else None
         self._max_length = max(self._max_length, min(self._max_length + copy_count, limit))
         if self._max_length > len(self._queues):
             extension = np.empty((self._max_length, self._node_count), np.int32)
@@ -129,6 +135,10 @@ class Call:
             len(self._hints),
             copy_count,
         )
+        if previous_counts is not None:
+            self._may_have_omitted = True
+            copy_counts = self._get_omitted_counts()[targets] - previous_counts
+            self._excess.add_line(hint.raw, targets, copy_counts)
         if added_count:
             self._hints.append(hint)
             self._observation_times_us.append(observed_us)
@@ -138,19 +148,25 @@ class Call:
     def count_undecoded_lines(self, line_count: int) -> None:
         """Their targets are unknown, so they count at every node, as malformed lines do."""
         if line_count:
-            self._table[OMITTED_COUNT * self._node_count :][: self._node_count] += line_count
+            self._get_omitted_counts()[:] += line_count
             self._may_have_omitted = True
 
     def add_omissions(self) -> None:
-        """Tell each node how many of its lines were not queued, so that it traces the count."""
+        """Tell each node which of its lines were not queued, or at least how many."""
         if not self._may_have_omitted:
             return
-        counts = self._table[OMITTED_COUNT * self._node_count :][: self._node_count]
+        counts = self._get_omitted_counts()
+        for record, line_count, nodes in self._excess.take_records():
+            self.add_hint(decode_hint(record), 1, nodes, self._max_length + 1)
+            counts[nodes] -= line_count
         while count := int(counts.max()):
             (nodes,) = (counts == count).nonzero()
             self.add_hint(decode_hint(encode_omission(count)), 1, nodes, self._max_length + 1)
             counts[nodes] = 0
         self._may_have_omitted = False
+
+    def _get_omitted_counts(self) -> IntArray:
+        return self._table[OMITTED_COUNT * self._node_count :][: self._node_count]
 
     def take_deliveries(self) -> Deliveries | None:
         """Return the hints that the nodes have not been sent since their reports."""

@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 
+import msgspec
 import numpy as np
 
 from gact.advisors.answers import count_repeats
@@ -15,8 +16,17 @@ from gact.advisors.status import StatusTracker
 from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
 from gact.core.environment import NEVER
+from gact.crypto.hashing import hash_bytes
 from gact.guard.hint_compaction import compact_hint
-from gact.guard.hints import ReceivedHint, decode_hint, set_call_delay
+from gact.guard.hints import (
+    TRACED_PREFIX_BYTES,
+    OriginalLine,
+    ReceivedHint,
+    append_original,
+    decode_hint,
+    set_call_delay,
+    split_original,
+)
 from gact.guard.records import Decision
 from gact.native.loader import load_kernels
 from gact.spec.experiment import ExperimentSpec
@@ -125,9 +135,13 @@ class CallScheduler:
             return due_round, -1, call.count_missing_reports()
         return due_round, call.expiry_us, self._timeout_count
 
-    def add_lines(self, call: Call, lines: Iterable[bytes], ready_us: int) -> None:
-        """Add lines to the answer, as hints that `call.take_deliveries` returns."""
+    def add_lines(self, call: Call, lines: Iterable[bytes], ready_us: int) -> list[bytes]:
+        """Add lines to the answer, as hints that `call.take_deliveries` returns.
+
+        Return their compact forms, which have the same result if they are added instead.
+        """
         call.ready_us = ready_us
+        compact_lines = []
         for line, count in count_repeats(lines):
             received = decode_hint(line)
             try:
@@ -135,8 +149,8 @@ class CallScheduler:
             except ValueError:
                 received = decode_hint(b"invalid nodes: " + received.raw)
                 targets = self._list_targets(received)
-            # The nodes get only the compact form, so their work does not depend on any padding.
-            compact = compact_hint(self._spec, received)
+            compact = self._compact_hint(call, received, line, count)
+            compact_lines += [line if compact is received else compact.raw] * count
             observed_us = self._find_observation_time_us(call, received)
             age_ms = compute_age_ms(ready_us - observed_us, self._deadline_us)
             delayed = set_call_delay(compact, self._compute_delay_ms(call, received), age_ms)
@@ -144,6 +158,26 @@ class CallScheduler:
             if self._tracker is not None:
                 self._tracker.count_hint(received, count)
                 self._tracker.status.undelivered_count += count - added_count
+        return compact_lines
+
+    def _compact_hint(
+        self, call: Call, received: ReceivedHint, line: bytes, copy_count: int
+    ) -> ReceivedHint:
+        """Drop a value only once the call's budget is spent, and then describe the original."""
+        if len(received.raw) <= TRACED_PREFIX_BYTES or split_original(received.raw)[1]:
+            return received
+        compact = compact_hint(self._spec, received)
+        if received.hint is not None:
+            if compact.hint == received.hint:
+                return compact
+            whole = msgspec.json.encode(received.hint)
+            if len(whole) <= TRACED_PREFIX_BYTES:
+                return decode_hint(whole)
+            if len(whole) * copy_count <= call.remaining_whole_bytes:
+                call.remaining_whole_bytes -= len(whole) * copy_count
+                return decode_hint(whole)
+        original = OriginalLine(received.error, len(line), hash_bytes(line).hex()[:32])
+        return decode_hint(append_original(compact.raw, original))
 
     def _compute_delay_ms(self, call: Call, received: ReceivedHint) -> int:
         """Return how long the first reporter waited for the call, if that risks a `late` verdict.

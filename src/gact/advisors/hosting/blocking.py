@@ -5,11 +5,13 @@ at `response_timeout_s`, which is recorded as a failure. A suspension of the hos
 """
 
 import time
+from collections import deque
 
 from gact.advisors.answers import Answer
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
+from gact.advisors.hosting.line_budget import LineBudget
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker, reject_host_failure
 from gact.spec.advisor import AdvisorSpec
@@ -31,6 +33,7 @@ class BlockingCaller:
         self._is_measured = spec.latency == "measured"
         self._timeout_s = spec.response_timeout_s or _RESPONSE_TIMEOUT_S
         self._advisor = advisor
+        self._context = context
         self._tracker = tracker
         self._latency = LatencyModel(spec, context.seed)
         self._max_line_count = context.max_line_count
@@ -44,34 +47,38 @@ class BlockingCaller:
             self._unassigned_lines = list(filter(None, earlier_lines))
         start_s = time.monotonic()
         self._advisor.send_observation(observation)
-        lines = self._collect_lines()
+        lines, discarded_count = self._collect_lines()
         duration_s = time.monotonic() - start_s
         self._tracker.count_response(duration_s)
         if not self._advisor.is_running:
             self._advisor.close()
             reject_host_failure(self._tracker.status)
         latency_us = int(duration_s * 1e6) if self._is_measured else self._latency.draw_latency_us()
-        retained = lines[: self._max_line_count]
-        discarded_count = len(lines) - len(retained)
-        return Answer(observation.time_us, observation.round, latency_us, retained, discarded_count)
+        return Answer(observation.time_us, observation.round, latency_us, lines, discarded_count)
 
-    def _collect_lines(self) -> list[bytes]:
-        """An answer ends at an empty line, at the line limit, or when the advisor is idle."""
-        advisor, stopwatch = self._advisor, Stopwatch()
+    def _collect_lines(self) -> tuple[list[bytes], int]:
+        """Return the lines within the budget, and the number of the others.
+
+        An answer ends at an empty line, at the line limit, or when the advisor is idle.
+        """
+        advisor, stopwatch, budget = self._advisor, Stopwatch(), LineBudget(self._context)
         limit = self._max_line_count + (0 if self._is_flooding else _FLOOD_LINE_COUNT)
-        lines = self._unassigned_lines
-        has_end = b"" in lines
-        is_idle = False
-        while advisor.is_running and not has_end and len(lines) <= limit:
-            new_lines = advisor.read_lines(0 if is_idle else _POLL_INTERVAL_S)
-            if is_idle and not new_lines:
+        pending = deque(self._unassigned_lines)
+        lines: list[bytes] = []
+        line_count, is_idle = 0, False
+        while True:
+            while pending and pending[0] and line_count < limit:
+                line_count += 1
+                if budget.charge_line(line := pending.popleft()):
+                    lines.append(line)
+            if pending or not advisor.is_running:
                 break
-            lines += new_lines
-            has_end = b"" in new_lines
-            is_idle = not new_lines and advisor.is_idle(has_answered=bool(lines))
-            if not has_end and not is_idle and stopwatch.read_elapsed_s() > self._timeout_s:
+            pending += advisor.read_lines(0 if is_idle else _POLL_INTERVAL_S)
+            if is_idle and not pending:
+                break
+            is_idle = not pending and advisor.is_idle(has_answered=line_count > 0)
+            if b"" not in pending and not is_idle and stopwatch.read_elapsed_s() > self._timeout_s:
                 advisor.report_hang(self._timeout_s)
-        end = lines.index(b"") if has_end else len(lines)
-        self._is_flooding = end > limit
-        self._unassigned_lines = lines[limit if self._is_flooding else end + 1 :]
-        return lines[: min(end, limit)]
+        self._is_flooding = bool(pending and pending[0])
+        self._unassigned_lines = list(pending)[0 if self._is_flooding else 1 :]
+        return lines, line_count - len(lines)

@@ -99,12 +99,13 @@ class SimAdvisor:
             answer = answer or self.source.compute_answer(observation)
         else:
             answer = self._track_answer(evidence.tracker, observation, answer)
-            evidence.writer.append_answer(answer)
-            evidence.observations.append_observation(observation)
         self.open_call = None
         self._busy_until_us = start_us + max(MIN_DELAY_US, answer.latency_us)
         self._schedule_waiting_call()
-        self._scheduler.add_lines(call, answer.lines, self._busy_until_us)
+        lines = self._scheduler.add_lines(call, answer.lines, self._busy_until_us)
+        if evidence is not None:
+            evidence.writer.append_answer(replace(answer, lines=lines))
+            evidence.observations.append_observation(observation)
         call.count_undecoded_lines(answer.discarded_count)
         call.add_omissions()
         return call.take_deliveries()

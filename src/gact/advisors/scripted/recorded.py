@@ -47,7 +47,7 @@ class RecordedAdvisor:
         ):
             return Answer(now_us, observation.round, 0, [])
         lines = [self._mask_hint(line, observation.round - answer.round) for line in answer.lines]
-        return Answer(now_us, observation.round, answer.latency_us, lines)
+        return Answer(now_us, observation.round, answer.latency_us, lines, answer.discarded_count)
 
     def _mask_hint(self, line: bytes, round_offset: int) -> bytes:
         hint = decode_hint(line).hint

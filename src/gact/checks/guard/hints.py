@@ -1,6 +1,7 @@
 """The checkers' own reading of a hint, which shares no code with the guard's decoder."""
 
 import json
+import re
 from functools import lru_cache
 from typing import Any
 
@@ -10,6 +11,7 @@ MAX_ROUND = (1 << 40) - 1
 DECODER_RULES = frozenset(("malformed", "unknown-field", "size"))
 
 _DECODER = json.JSONDecoder(object_pairs_hook=tuple)
+_ORIGINAL_SUFFIX = re.compile(rb"\n,[0-9]+,[0-9a-f]{32}\Z")  # of a shortened hint
 _NULL = type(None)
 _FIELD_TYPES: dict[str, tuple[type, ...]] = {
     "observed_round": (int,),
@@ -25,7 +27,7 @@ _FIELD_TYPES: dict[str, tuple[type, ...]] = {
 def parse_hint(raw: bytes) -> dict[str, Any]:
     """Return the fields that are not null. The result is empty if `raw` is not a valid hint."""
     try:
-        pairs = _DECODER.decode(raw.decode())
+        pairs = _DECODER.decode(_ORIGINAL_SUFFIX.sub(b"", raw).decode())
         if type(pairs) is not tuple or not all(_is_valid_field(*pair) for pair in pairs):
             return {}
     except (ValueError, RecursionError):
@@ -54,7 +56,8 @@ def get_observed_round(raw: bytes) -> int:
 
 def count_omitted_lines(raw: bytes) -> int:
     """The advisor host replaces the lines that it drops with a newline and their count."""
-    return int(raw) if raw[:1] == b"\n" and raw[1:].isdigit() else 0
+    count = raw[1:].partition(b"\n")[0]  # their packed text may follow
+    return int(count) if raw[:1] == b"\n" and count.isdigit() else 0
 
 
 def quote_hint(raw: bytes) -> str:

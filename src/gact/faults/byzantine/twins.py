@@ -34,6 +34,7 @@ from gact.core.environment import (
     Slot,
     Table,
 )
+from gact.core.hint import ExcessHints
 from gact.core.local import look_up
 from gact.core.parameters import NodeObservation, Parameters
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_recipients
@@ -104,8 +105,8 @@ class _TwinEnvironment(Environment):
     def aggregate_shares(self, table: MessageTable, indexes: IntArray) -> bytes:
         return self._inner.aggregate_shares(self._names[table], indexes)
 
-    def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], int]:
-        return (), (), 0
+    def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], ExcessHints]:
+        return (), (), ExcessHints()
 
 
 class _TwinLogic(CorrectLogic):

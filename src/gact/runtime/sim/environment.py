@@ -19,6 +19,7 @@ from gact.core.environment import (
     Slot,
     Table,
 )
+from gact.core.hint import ExcessHints
 from gact.core.local import (
     MAX_CALL_VALUE_COUNT,
     check_index,
@@ -256,9 +257,9 @@ class SimEnvironment(Environment):
         ]
         return shares[0] if len(shares) == 1 else scheme.aggregate(shares)
 
-    def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], int]:
+    def take_hints(self) -> tuple[tuple[Any, ...], tuple[int, ...], ExcessHints]:
         if not self._has_mailbox:
-            return (), (), 0
+            return (), (), ExcessHints()
         self._has_mailbox = False  # it is empty for the rest of the frame
         kernel, tape = self._kernel, self.tape
         while (event := kernel.call(loop.READ_MAILBOX))[0] == layout.NEEDS_ADVISOR:
@@ -268,7 +269,7 @@ class SimEnvironment(Environment):
         if tape is not None:
             int(tape.add_load(layout.LOAD_MAILBOX, layout.HINT_COUNT, 0, hint_count))
         if not hint_count:
-            return (), (), 0
+            return (), (), ExcessHints()
         rows = kernel.arrays.mailboxes[self._node, :hint_count].tolist()
         if tape is not None:
             for index, row in enumerate(rows):
@@ -276,7 +277,7 @@ class SimEnvironment(Environment):
                 row[1] = tape.add_load(layout.LOAD_MAILBOX, layout.HINT_ARRIVAL, index, row[1])
         object_ids, arrivals_us = zip(*rows, strict=True)
         hints = tuple(map(self._runtime.objects.items.__getitem__, object_ids))
-        return separate_omissions(hints, arrivals_us, kernel.max_hint_count)
+        return separate_omissions(hints, arrivals_us)
 
     def _add_column(self, item: Register | Table | Routine) -> int:
         column = self._kernel.add_column(NONE if self._call is None else self._call.column, item)

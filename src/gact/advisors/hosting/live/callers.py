@@ -12,6 +12,7 @@ from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.external import ExternalAdvisor, describe_hang
 from gact.advisors.hosting.latency import LatencyModel
+from gact.advisors.hosting.line_budget import LineBudget
 from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.observation import Observation
 from gact.advisors.scripted.advisor import ScriptedFailure
@@ -77,6 +78,7 @@ class BuiltinCaller(LiveCaller):
 
     def _finish_call(self, call: Call, answer: Answer) -> None:
         self._router.route_lines(call, answer.lines)
+        call.count_undecoded_lines(answer.discarded_count)
         self._router.route_omissions(call)
         self._is_answering = False
         self._start_waiting_call()
@@ -95,12 +97,13 @@ class ExternalCaller(LiveCaller):
         super().__init__(router)
         self._advisor = advisor
         self._latency = latency
-        self._max_line_count = context.max_line_count
+        self._context = context
         self._flood_pause_s = max(context.round_interval_ms, 100) / 1000
         self._calls: dict[int, tuple[Call, Observation]] = {}  # the latest calls by round
         self._latest_round = 0
         self._answer: Answer | None = None  # of the latest call; more lines may follow
-        self._line_count = 0  # since reading last resumed
+        self._answer_budget = LineBudget(context)
+        self._read_budget = LineBudget(context)  # since reading last resumed
         self._is_paused = False
         self._sent_s: float | None = None  # of the latest observation, until its answer ends
         self._stopwatch = Stopwatch()  # since the latest observation, or pause in a flood
@@ -150,15 +153,16 @@ class ExternalCaller(LiveCaller):
         self._loop.call_later(duration_s, self._resume_reading)
 
     def _resume_reading(self) -> None:
-        if self._line_count >= self._max_line_count:
+        if self._read_budget.is_exhausted:
             self._stopwatch = Stopwatch()
-        self._is_paused, self._line_count = False, 0
+        self._is_paused, self._read_budget = False, LineBudget(self._context)
         self._loop.add_reader(self._advisor.output_descriptor, self._read_output)
         self._read_output()
 
     def _read_output(self) -> None:
         lines = self._advisor.read_lines(0)
-        self._line_count += max(1, len(lines))
+        for line in lines or [b""]:  # a line without an end is throttled too
+            self._read_budget.charge_line(line)
         for line in filter(None, lines):
             self._route_line(line)
         if self._sent_s is not None and (b"" in lines if self._advisor.ends_answers else lines):
@@ -169,7 +173,7 @@ class ExternalCaller(LiveCaller):
             self._loop.remove_reader(self._advisor.output_descriptor)
             return
         self._start_waiting_call()
-        if self._line_count >= self._max_line_count and not self._is_paused:
+        if self._read_budget.is_exhausted and not self._is_paused:
             self._pause_reading(self._flood_pause_s)
 
     def _route_line(self, line: bytes) -> None:
@@ -184,9 +188,8 @@ class ExternalCaller(LiveCaller):
         answer = self._open_answer(observation)
         if not answer.lines:
             answer.latency_us = self._router.get_time_us() - answer.time_us
-        if len(answer.lines) < self._max_line_count:
-            answer.lines.append(line)
-            self._router.route_lines(call, [line])
+        if self._answer_budget.charge_line(line):
+            answer.lines += self._router.route_lines(call, [line])
         else:
             answer.discarded_count += 1
             call.count_undecoded_lines(1)
@@ -196,4 +199,5 @@ class ExternalCaller(LiveCaller):
         if self._answer is None or self._answer.time_us < observation.time_us:
             self.record_last_answer()
             self._answer = Answer(observation.time_us, observation.round, 0, [])
+            self._answer_budget = LineBudget(self._context)
         return self._answer

@@ -14,9 +14,8 @@ from gact.advisors.hosting.live.wire import (
     LINK_FILE,
     FrameStream,
     LinkSettings,
-    decode_hint_frame,
 )
-from gact.guard.hints import MAX_HINT_BYTES, ReceivedHint
+from gact.guard.hints import MAX_HINT_BYTES, ReceivedHint, decode_hint
 from gact.guard.records import Decision
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 
@@ -48,7 +47,8 @@ class AdvisorLink:
         hint_decisions = tuple(
             replace(item, raw=b"") for item in decision.outcome.hint_decisions[-1:]
         )
-        report = replace(decision, outcome=replace(decision.outcome, hint_decisions=hint_decisions))
+        outcome = replace(decision.outcome, hint_decisions=hint_decisions, excess_packs=())
+        report = replace(decision, outcome=outcome)
         self._stream.send_frame(msgspec.msgpack.encode(report))
 
     def close(self) -> None:
@@ -74,7 +74,7 @@ class AdvisorLink:
             if self._unsent is not None:
                 self.send_decision(self._unsent)
             while True:
-                self._on_hint(decode_hint_frame(await stream.receive_frame(MAX_HINT_BYTES + 1)))
+                self._on_hint(decode_hint(await stream.receive_frame(MAX_HINT_BYTES + 1)))
                 self._frame_count += 1
                 if self._frame_count >= settings.max_frame_count:
                     self._has_evaluated.clear()

@@ -14,7 +14,6 @@ from gact.advisors.calls.call import Call
 from gact.advisors.calls.reports import encode_report
 from gact.advisors.calls.scheduler import CallScheduler
 from gact.advisors.hosting.live.server import LinkServer
-from gact.advisors.hosting.live.wire import encode_hint_frame
 from gact.advisors.observation import Observation
 from gact.advisors.observation_log import ObservationWriter
 from gact.advisors.status import StatusTracker
@@ -80,9 +79,11 @@ class HintRouter:
                 self._observation_writer.append_observation(observation)
         return observation
 
-    def route_lines(self, call: Call, lines: list[bytes]) -> None:
-        self._scheduler.add_lines(call, lines, self.get_time_us())
+    def route_lines(self, call: Call, lines: list[bytes]) -> list[bytes]:
+        """Return the compact forms of `lines`."""
+        compact_lines = self._scheduler.add_lines(call, lines, self.get_time_us())
         self._send_hints(call)
+        return compact_lines
 
     def route_omissions(self, call: Call) -> None:
         call.add_omissions()
@@ -91,7 +92,7 @@ class HintRouter:
     def _send_hints(self, call: Call) -> None:
         if deliveries := call.take_deliveries():
             for node, _, index in deliveries.rows.tolist():
-                self._server.send_hint(node, encode_hint_frame(deliveries.hints[index]))
+                self._server.send_hint(node, deliveries.hints[index].raw)
 
     def record_answer(self, answer: Answer) -> None:
         if self._writer is not None:

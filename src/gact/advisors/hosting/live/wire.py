@@ -9,7 +9,6 @@ import struct
 from msgspec import Struct
 
 from gact.crypto.hashing import DIGEST_BYTES, hash_bytes
-from gact.guard.hints import ReceivedHint, decode_hint
 from gact.transport.authentication import Authenticator, Channel
 from gact.transport.packets import ProtocolError
 
@@ -28,18 +27,6 @@ class LinkSettings(Struct, frozen=True, kw_only=True):
     port: int
     secret: bytes
     max_frame_count: int  # that a node reads per evaluation
-
-
-def encode_hint_frame(received: ReceivedHint) -> bytes:
-    """The prefix of an undecodable line does not determine its error, which follows a newline."""
-    return received.raw + b"\n" + received.error.encode() if received.error else received.raw
-
-
-def decode_hint_frame(body: bytes) -> ReceivedHint:
-    prefix, separator, error = body.rpartition(b"\n")
-    if separator and error in (b"malformed", b"unknown-field", b"size"):
-        return ReceivedHint(prefix, None, error.decode())
-    return decode_hint(body)
 
 
 class FrameStream:

@@ -41,7 +41,7 @@ def _get_packer(word_count: int) -> Callable[..., None]:
 
 class Kernel:
     def __init__(self, node_count: int, address_count: int, max_hint_count: int) -> None:
-        self.node_count, self.max_hint_count = node_count, max_hint_count
+        self.node_count = node_count
         self.arrays = arrays = layout.create_arrays(node_count, address_count, max_hint_count)
         self.rebind_arrays()
         self.run["node_count"] = node_count
