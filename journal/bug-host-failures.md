@@ -6,9 +6,20 @@ Found by a model's independent test of the campaigns.
 
 **Cause.** Only freezes above 5 s on the runner's host were noticed.
 
-**Fix.** Every host samples its clock, its processes and its disks, and a disturbed run is void. A failure of safety or
-`envelope` stands; one of `fallback` does not, because it depends on timing.
+**Fix.** Every host samples its clock, its processes and its disks, and a disturbed run is void. A failure of safety,
+`envelope` or `fallback` stands. The first fix voided a failure of `fallback` too, but that checker uses the node's own traced times.
 
 **Test.** `tests/experiment/test_void_runs.py`
 
-**Cost.** A sampling thread per host, and repeated runs. A cgroup freeze of only some nodes is not detected.
+**Cost.** A sampling thread per host, and repeated runs.
+
+## Repeated stops, and cgroups
+
+A second independent test stopped a control 20 times for 0.42 s, and got `unharmed` for a real harm: only the longest suspension
+counted. Suspensions now add up in a leaky bucket for each process and for the host. The sampling thread's wait for a core is left out,
+so that a busy host is saturated and not void. Host freezes of at most 0.1 s are not counted, because a wait for the GIL looks the same.
+
+A process in a frozen cgroup is in state S or D, not T, so its group's freezer state is read too.
+
+**Tests.** `tests/runtime/test_suspensions.py`, in virtual time; `tests/test_cgroups.py`, on a copy of the kernel's file layout. No test
+uses a real freezer.

@@ -1,7 +1,7 @@
 import pytest
 
 from gact import system
-from gact.cgroups import list_available_memory_bytes, list_core_limits
+from gact.cgroups import is_process_frozen, list_available_memory_bytes, list_core_limits
 
 VERSION_2 = {
     "slurm/memory.max": "max",
@@ -44,3 +44,23 @@ def test_default_worker_count_respects_a_quota(monkeypatch):
     monkeypatch.setattr(system.os, "sched_getaffinity", lambda pid: range(64))
     monkeypatch.setattr(system, "list_core_limits", lambda: iter([8, 2]))
     assert system.count_available_cores() == 2
+
+
+@pytest.mark.parametrize(
+    ("membership", "name", "text", "expected"),
+    [
+        ("0::/job/node", "job/node/cgroup.events", "populated 1\nfrozen 1", True),
+        ("0::/job/node", "job/node/cgroup.events", "populated 1\nfrozen 0", False),
+        ("0::/job/node", "job/other/cgroup.events", "populated 1\nfrozen 1", False),
+        ("6:freezer:/\n0::/job", "unified/job/cgroup.events", "frozen 1", True),
+        ("6:freezer:/job\n0::/", "freezer/job/freezer.state", "FROZEN", True),
+        ("6:freezer:/job\n0::/", "freezer/job/freezer.state", "THAWED", False),
+    ],
+)
+def test_frozen_process_is_detected(tmp_path, membership, name, text, expected):
+    files = {f"sys/fs/cgroup/{name}": text, "proc/7/cgroup": membership}
+    for path, content in files.items():
+        (tmp_path / path).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / path).write_text(content + "\n")
+    assert is_process_frozen(7, tmp_path) == expected
+    assert not is_process_frozen(8, tmp_path)  # it has exited

@@ -1,4 +1,4 @@
-"""The limits of this process's control groups and their ancestors, in cgroup versions 1 and 2."""
+"""The limits and the freezer state of a process's control groups, in cgroup versions 1 and 2."""
 
 from collections.abc import Iterator
 from contextlib import suppress
@@ -28,11 +28,30 @@ def list_available_memory_bytes(root: Path = Path("/")) -> Iterator[int]:
                 yield max(0, int((directory / name).read_text()) - used_bytes)
 
 
+def is_process_frozen(pid: int, root: Path = Path("/")) -> bool:
+    """A group also reports the freeze of an ancestor."""
+    mount = root / "sys/fs/cgroup"
+    for controllers, group in _list_groups(root, str(pid), "freezer"):
+        paths = [mount / "freezer" / group / "freezer.state"]
+        if not controllers:  # beside version 1, version 2 is mounted at unified/
+            paths = [mount / name / group / "cgroup.events" for name in ("", "unified")]
+        for path in paths if group.parts else ():  # the root group cannot be frozen
+            with suppress(OSError):
+                if {"frozen 1", "FREEZING", "FROZEN"} & set(path.read_text().splitlines()):
+                    return True
+    return False
+
+
 def _list_cgroup_directories(root: Path, controller: str) -> Iterator[Path]:
+    for controllers, group in _list_groups(root, "self", controller):
+        mount = root / "sys/fs/cgroup" / (controller if controllers else "")
+        yield from (mount / path for path in (group, *group.parents))
+
+
+def _list_groups(root: Path, process: str, controller: str) -> Iterator[tuple[str, Path]]:
+    """Yield each group that has `controller`, after its controllers. Version 2 lists none."""
     with suppress(OSError):
-        for line in (root / "proc/self/cgroup").read_text().splitlines():
+        for line in (root / "proc" / process / "cgroup").read_text().splitlines():
             _, controllers, name = line.split(":", 2)
             if not controllers or controller in controllers.split(","):
-                mount = root / "sys/fs/cgroup" / (controller if controllers else "")
-                group = Path(name.lstrip("/"))
-                yield from (mount / path for path in (group, *group.parents))
+                yield controllers, Path(name.lstrip("/"))

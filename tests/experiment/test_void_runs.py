@@ -12,6 +12,7 @@ from gact.checks.results import PromiseResult
 from gact.errors import RunError
 from gact.evidence.manifest import read_manifest
 from gact.experiment.runtimes import execute_run
+from gact.runtime.launcher import experiment as launcher
 from gact.runtime.launcher.process_locks import find_process
 from gact.runtime.live.status import read_status
 from tests.campaign.support import GACT
@@ -44,6 +45,15 @@ def test_node_that_is_stopped_from_outside_makes_the_run_void(tmp_path):
     assert not (tmp_path / "manifest.json").exists()
 
 
+def test_disturbed_run_is_kept_if_it_violates_fallback(tmp_path, monkeypatch):
+    def add_violation(checker, _decisions):
+        checker._findings.add_violation("planted")
+
+    monkeypatch.setattr("gact.checks.fallback.FallbackChecker.check_decisions", add_violation)
+    run_with_stopped_node(tmp_path)
+    assert any("node 3 was stopped" in text for text in read_manifest(tmp_path).saturation)
+
+
 def test_disturbed_run_is_kept_if_it_violates_safety(tmp_path, monkeypatch):
     monkeypatch.setattr("gact.checks.run.check_validity", lambda *_: PromiseResult("fail", 1))
     run_with_stopped_node(tmp_path)
@@ -62,6 +72,35 @@ def test_disk_that_is_briefly_full_makes_the_run_void(tmp_path, monkeypatch):
     monkeypatch.setattr(target, lambda _: next(sizes, 1 << 30))
     with pytest.raises(RunError, match=r"void, because the disk of .* was full"):
         execute_run(build_fast_spec(2), tmp_path, "live")
+
+
+@pytest.mark.parametrize(
+    ("are_disks_full", "expected"),
+    [([True, False, True], "kept"), ([True, False, False], "repeated"), ([True, True], "void")],
+)
+def test_full_disk_is_a_result_only_if_it_recurs_with_the_advice_alone(
+    tmp_path, monkeypatch, are_disks_full, expected
+):
+    advisor_kinds, run_live = [], launcher.run_live
+
+    def record_attempt(spec, *arguments):
+        advisor_kinds.append(spec.advisor.kind)
+        return run_live(spec, *arguments)
+
+    monkeypatch.setattr(launcher, "run_live", record_attempt)
+    monkeypatch.setattr(
+        "gact.runtime.launcher.host_agent.measure_free_bytes",
+        lambda _: 0 if are_disks_full[len(advisor_kinds) - 1] else 1 << 30,
+    )
+    spec, directory = build_fast_spec(1, advisor={"kind": "good"}), tmp_path / "advised"
+    if expected == "void":
+        with pytest.raises(RunError, match=r"void, because the disk of .* was full"):
+            execute_run(spec, directory, "live")
+        assert not (directory / "manifest.json").exists()
+    else:
+        execute_run(spec, directory, "live")
+        assert bool(read_manifest(directory).saturation) == (expected == "kept")
+    assert advisor_kinds == ["good", "none", "good"][: len(are_disks_full)]
 
 
 def test_short_freeze_makes_the_run_void(tmp_path):

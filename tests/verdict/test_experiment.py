@@ -12,9 +12,11 @@ from gact.evidence.documents import write_document
 from gact.evidence.entries import NO_JOURNAL, CommittedBlock, LostTail, RecordedEvent
 from gact.evidence.layout import ARM_SUMMARY_FILE, get_archive_path
 from gact.evidence.manifest import FaultRecord, ReplayResult, read_manifest, write_replay_result
+from gact.runtime.sim.experiment import run_sim
 from gact.spec.guard import GuardSpec
 from gact.spec.hardware import HardwareSpec
 from gact.verdict.experiment import read_verdict, write_verdict
+from gact.verdict.pairs import list_pair_runs
 from tests.trace.builders import read_records, simulate_experiment, update_manifest, write_records
 
 CRASH = {"kind": "crash", "nodes": "1", "window_s": [12, 14]}
@@ -200,6 +202,10 @@ def test_unscheduled_fault_that_causes_no_harm_leaves_the_advice_unharmed(direct
     run = directory / "advised"
     fault = FaultRecord(index=-1, kind="crash", nodes=(3,), start_us=29_000_000, end_us=None)
     update_manifest(run, faults=(*read_manifest(run).faults, fault))
+    assert write_verdict(directory).liveness == "inconclusive"  # the advice may have ended it
+    spec = read_manifest(run).spec
+    for replicate in list_pair_runs(spec, 1, spec.duration_s):
+        run_sim(replicate.spec, directory / replicate.path)
     assert get_dimensions(write_verdict(directory)) == ("unharmed",) * 3
 
 

@@ -10,6 +10,8 @@ from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import write_document
 from gact.evidence.entries import CommittedBlock, RecordedEvent
 from gact.evidence.manifest import FaultRecord, read_manifest
+from gact.explain.runner import explain_harm
+from gact.report.page import write_report
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
@@ -21,6 +23,7 @@ from gact.verdict.experiment import (
     compute_verdict,
     read_verdict,
     request_pairs,
+    store_assessment,
     write_verdict,
 )
 from gact.verdict.pairs import PairRequest, list_pair_runs
@@ -317,3 +320,28 @@ def test_symptom_that_recurs_only_with_the_advice_excuses_no_harm(directory, run
 
     assert decide_liveness("*advised") == "harmed"
     assert decide_liveness("advised") == decide_liveness("*advised", "2") == "inconclusive"
+
+
+@pytest.mark.parametrize("add_symptom", [add_saturation, add_exit])
+def test_symptom_that_recurs_only_with_the_advice_is_harm_by_itself(directory, runs, add_symptom):
+    def assess_pairs(pair_count, *patterns):
+        def load_run(path):
+            arm = load_summary(path)
+            has_symptom = any(map(path.match, patterns))
+            return replace(arm, manifest=add_symptom(arm.manifest)) if has_symptom else arm
+
+        for index in range(1, pair_count + 1):
+            if not (directory / "replicates" / str(index)).exists():
+                add_pair(directory, runs, index)
+        return assess_directory(directory, load_run)
+
+    (directory / "advised").symlink_to(runs / "advised-0")
+    assert assess_pairs(3, "*advised").pair_request.needed_count == 4
+    assessment = assess_pairs(4, "*advised")
+    assert (assessment.results["liveness"].status, assessment.pair_request) == ("harmed", None)
+    for patterns in (["advised"], ["*advised", "3"], ["*"]):
+        assert assess_pairs(4, *patterns).results["liveness"].status != "harmed"
+    [harm] = store_assessment(directory, assessment).harms
+    assert "in all 5 advised runs and in no control" in harm.description
+    assert explain_harm(directory, harm).status == "not_reproduced"
+    assert harm.description in write_report(directory).read_text("utf-8")

@@ -1,5 +1,6 @@
 """Selects the runtime. Each is imported on first use, so a sim worker loads no live code."""
 
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -8,12 +9,13 @@ from gact.checks.results import SAFETY_PROMISES
 from gact.errors import RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document
-from gact.evidence.layout import MANIFEST_FILE
+from gact.evidence.layout import CONTROL_DIRECTORY, MANIFEST_FILE
 from gact.heap import request_huge_pages
 from gact.runtime.suspensions import SuspensionMonitor
-from gact.spec.experiment import ExperimentSpec, Runtime
+from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 
-_UNTIMED_PROMISES = (*SAFETY_PROMISES, "envelope")
+# Their checkers use the traced times, so that no disturbance of a host can make them fail.
+_UNTIMED_PROMISES = (*SAFETY_PROMISES, "envelope", "fallback")
 _MIN_HUGE_PAGE_DURATION_S = 300  # a shorter run does not repay the copying
 
 
@@ -30,9 +32,7 @@ def execute_run(
     """
     run_directory.mkdir(parents=True, exist_ok=True)
     if runtime == "live":
-        from gact.runtime.launcher.experiment import run_live
-
-        failures = run_live(spec, run_directory, report_progress, ray_address)
+        _execute_live_run(spec, run_directory, report_progress, ray_address)
     elif spec.advisor.latency == "measured":
         suspensions = SuspensionMonitor(spec)
         suspensions.start_sampling()
@@ -40,17 +40,49 @@ def execute_run(
             _simulate_run(spec, run_directory, report_progress)
         finally:
             failures = suspensions.stop_sampling()
+        _reject_void_run(run_directory, failures)
     else:  # wall time has no effect
         _simulate_run(spec, run_directory, report_progress)
-        return
+
+
+def _execute_live_run(
+    spec: ExperimentSpec,
+    run_directory: Path,
+    report_progress: Callable[[float], None] | None,
+    ray_address: str | None,
+) -> None:
+    """A disk that fills up twice under advice, but not in a control between, is a result."""
+    from gact.runtime.launcher.experiment import run_live
+    from gact.runtime.launcher.host_agent import FULL_DISK_PREFIX
+
+    def list_other_failures(failures: list[str]) -> list[str]:
+        return [text for text in failures if not text.startswith(FULL_DISK_PREFIX)]
+
+    failures = run_live(spec, run_directory, report_progress, ray_address)
     try:
         _reject_void_run(run_directory, failures)
+        return
+    except RunError:
+        if spec.advisor.kind == "none" or not failures or list_other_failures(failures):
+            raise
+        shutil.rmtree(run_directory)
+        (control_directory := run_directory / CONTROL_DIRECTORY).mkdir(parents=True)
+        if run_live(build_control_spec(spec), control_directory, report_progress, ray_address):
+            raise
+        shutil.rmtree(control_directory)
+    failures = run_live(spec, run_directory, report_progress, ray_address)
+    _reject_void_run(run_directory, list_other_failures(failures))
+
+
+def _reject_void_run(run_directory: Path, host_failures: list[str]) -> None:
+    try:
+        _check_hosts(run_directory, host_failures)
     except BaseException:
         (run_directory / MANIFEST_FILE).unlink()
         raise
 
 
-def _reject_void_run(run_directory: Path, host_failures: list[str]) -> None:
+def _check_hosts(run_directory: Path, host_failures: list[str]) -> None:
     """A run is kept all the same if it breaks a promise that no host failure excuses."""
     try:
         if host_failures:

@@ -31,7 +31,7 @@ from gact.spec.node_sets import format_node_set
 from gact.system import suppress_read_only
 from gact.verdict.experiment import read_verdict
 from gact.verdict.metrics import build_metrics
-from gact.verdict.results import DIMENSIONS, Harm
+from gact.verdict.results import DIMENSIONS, SYMPTOM_METRIC, Harm
 
 DEFAULT_MAX_ARM_COUNT = 15.0
 _CPU_MARGIN = 1.1
@@ -66,6 +66,10 @@ def explain_harm(
         explanation.summary = (
             f"{harm.metric} is equal in both runs, so there is nothing to explain."
         )
+        return explanation
+    if harm.metric == SYMPTOM_METRIC:
+        explanation.status = "not_reproduced"
+        explanation.summary = "The simulator cannot reproduce the failure of a live host or node."
         return explanation
     require_intact_evidence(directory, verdict)
     manifest = read_manifest(directory / ADVISED_DIRECTORY)

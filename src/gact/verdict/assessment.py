@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Iterable, Sequence
-from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,7 +12,7 @@ from gact.load.capacity import describe_capacity_warning
 from gact.spec.verdict import VerdictSpec
 from gact.verdict import caveats
 from gact.verdict.comparison import Pair, iterate_differences
-from gact.verdict.confirmation import MIN_PAIR_COUNT
+from gact.verdict.confirmation import MIN_HARM_PAIR_COUNT, MIN_PAIR_COUNT
 from gact.verdict.harms import find_measured_harms, find_promise_harms
 from gact.verdict.measurements import measure_pair
 from gact.verdict.pairs import PairRequest, compute_pair_duration_s
@@ -27,6 +26,7 @@ from gact.verdict.results import (
 )
 from gact.verdict.risks import describe_risky_advice
 from gact.verdict.summary import ArmSummary
+from gact.verdict.symptoms import build_symptom_harm, describe_symptom, do_symptoms_follow_advice
 
 _MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
 _PROMISE_NAMES = {"safety": SAFETY_PROMISES, "liveness": ("progress", "budget"), "recovery": ()}
@@ -57,6 +57,8 @@ class Assessment:
         self.promises, self.control_promises = map(self._merge_promises, (True, False))
         self.statistics, self.differences = {}, tuple[ScreenedDifference, ...]()
         self._advised_runs = [advised, *(pair[0] for pair in pairs)]
+        controls = [arm for name, arm in self.arms.items() if not _is_advised(name)]
+        self._do_symptoms_recur = do_symptoms_follow_advice(self._advised_runs, controls)
         self._is_at_limit, self._risk = len(pairs) >= limit, ""
         if control is not None and control.metrics.block_count:
             self.statistics = measure_pair(advised, control, thresholds)
@@ -72,7 +74,8 @@ class Assessment:
         self.pair_request = None
         if not self._is_at_limit and any(result.is_undecided for result in self.results.values()):
             needed_count = min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit)
-            tested = () if self._risk else self.differences  # a pair that screens is complete
+            # Only a complete pair can screen, or show that a symptom does not recur.
+            tested = () if self._risk or describe_symptom(advised) else self.differences
             durations_s = (compute_pair_duration_s(advised, item) for item in tested)
             duration_s = max(durations_s, default=advised.manifest.spec.duration_s)
             self.pair_request = PairRequest(needed_count, limit, duration_s)
@@ -97,10 +100,18 @@ class Assessment:
             if self.promises[name].status == "fail" != self.control_promises[name].status
         }
         differences = (item for item in self.differences if item.dimension == dimension)
-        return [
+        harms = [
             *find_promise_harms(dimension, failures, self.advised),
             *find_measured_harms(differences, self._advised_runs),
         ]
+        min_pair_count = MIN_PAIR_COUNT if self._is_at_limit else MIN_HARM_PAIR_COUNT
+        if (
+            dimension == "liveness"
+            and self._do_symptoms_recur
+            and self.pair_count >= min_pair_count
+        ):
+            harms.append(build_symptom_harm(self._advised_runs))
+        return harms
 
     def _has_evidence(self, dimension: Dimension) -> bool:
         if dimension == "safety":
@@ -139,9 +150,7 @@ class Assessment:
             return DimensionResult("not_checked")
         if is_timed and (name := self._find_arm(lambda arm: arm.manifest.saturation)):
             reason = f"a host was saturated in the {name} run"
-            if result := self._qualify_symptom(
-                dimension, attrgetter("manifest.saturation"), reason
-            ):
+            if result := self._qualify_symptom(dimension, reason):
                 return result
         for name in [*failures, *["advised"] * has_harm]:
             if arms[name].exceeds_fault_model:
@@ -157,7 +166,7 @@ class Assessment:
         for name, arm in arms.items():
             if is_unpaired and _list_unscheduled_faults(arm) and _is_advised(name) == has_harm:
                 reason = f"the {name} run had an unscheduled fault"
-                if result := self._qualify_symptom(dimension, _has_unscheduled_exit, reason):
+                if result := self._qualify_symptom(dimension, reason):
                     return result
         if has_harm:
             return DimensionResult("harmed")
@@ -165,25 +174,25 @@ class Assessment:
             return DimensionResult("inconclusive", f"{failures['advised']}, which has no control")
         return self._qualify_absence_of_harm(dimension)
 
-    def _qualify_symptom(
-        self, dimension: Dimension, has_symptom: Callable[[ArmSummary], object], reason: str
-    ) -> DimensionResult | None:
-        """Return None if it recurs with the advice only, so that it excuses no harm."""
-        follows_advice = self.advised.manifest.spec.advisor.kind != "none" and all(
-            bool(has_symptom(arm)) == _is_advised(name) for name, arm in self.arms.items()
-        )
-        if follows_advice and self.harms[dimension] and self.pair_count >= MIN_PAIR_COUNT:
+    def _qualify_symptom(self, dimension: Dimension, reason: str) -> DimensionResult | None:
+        """Return None if symptoms recur with the advice only, so that they excuse no harm."""
+        if self._do_symptoms_recur and self.harms[dimension] and self.pair_count >= MIN_PAIR_COUNT:
             return None
-        may_be_harmed = bool(self.harms[dimension]) or any(
-            item.dimension == dimension and item.result in OPEN_RESULTS for item in self.differences
+        may_be_harmed = (
+            dimension == "liveness"
+            or bool(self.harms[dimension])
+            or any(x.dimension == dimension and x.result in OPEN_RESULTS for x in self.differences)
         )
-        return DimensionResult("inconclusive", reason, follows_advice and may_be_harmed)
+        return DimensionResult("inconclusive", reason, self._do_symptoms_recur and may_be_harmed)
 
     def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
         for item in self.differences:
             if item.dimension == dimension and item.result in OPEN_RESULTS:
                 reason = f"{item.description}; replicate_count = {self.pair_count} leaves it open"
                 return DimensionResult("inconclusive", reason, is_undecided=True)
+        if dimension == "liveness" and self._do_symptoms_recur:
+            reason = f"only under advice, {describe_symptom(self.advised)}"
+            return DimensionResult("inconclusive", reason, is_undecided=True)
         reason = caveats.describe_advisor_failure(self.arms)
         if dimension != "safety":
             reason = reason or caveats.describe_idle_schedule(self.arms)
@@ -200,10 +209,6 @@ class Assessment:
 
 def _is_advised(run_path: str) -> bool:
     return run_path.endswith(ADVISED_DIRECTORY)
-
-
-def _has_unscheduled_exit(arm: ArmSummary) -> bool:
-    return any(fault.is_unscheduled and fault.kind == "crash" for fault in arm.manifest.faults)
 
 
 def _list_unscheduled_faults(arm: ArmSummary) -> list[tuple[object, int, int]]:

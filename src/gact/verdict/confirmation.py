@@ -11,7 +11,7 @@ from gact.verdict.results import DifferenceResult, PairValues
 MIN_PAIR_COUNT = 2
 # Stalls last whole numbers of views, so pairs can agree exactly by chance, which a t test takes
 # for certainty. The screening pair and this many others do so with a probability below 0.1%.
-_MIN_HARM_PAIR_COUNT = 4
+MIN_HARM_PAIR_COUNT = 4
 # Of a false confirmation by one test. It is divided among the screened differences.
 _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
 _CLEARING_PROBABILITY = 0.2  # that one test clears a difference that is exactly at its threshold
@@ -49,7 +49,7 @@ def decide_difference(
     probability = _FINAL_HARM_PROBABILITY if is_at_limit else _EARLY_HARM_PROBABILITY
     if (
         is_material
-        and (is_at_limit or len(pairs) >= _MIN_HARM_PAIR_COUNT)
+        and (is_at_limit or len(pairs) >= MIN_HARM_PAIR_COUNT)
         and compute_mean_bounds(log_ratios, probability / screened_count)[0] > 0
     ):
         return "confirmed"

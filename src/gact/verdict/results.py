@@ -19,6 +19,8 @@ from gact.spec.verdict import VerdictSpec
 RARELY_ADVISED_FRACTION = 0.1
 """Below this `advised_mode_fraction`, a verdict says little about the advice."""
 
+SYMPTOM_METRIC = "overloaded_run_count"  # of the harm that `symptoms.py` finds
+
 Dimension = Literal["safety", "liveness", "recovery"]
 DIMENSIONS: tuple[Dimension, ...] = get_args(Dimension)
 DimensionStatus = Literal["unharmed", "harmed", "baseline_defect", "inconclusive", "not_checked"]

@@ -48,6 +48,7 @@ from gact.transport.clock import Clock
 from gact.transport.fault_targets import publish_fault_target
 from gact.transport.membership import ClusterDirectory, Endpoint, is_cluster_directory
 
+FULL_DISK_PREFIX = "the disk of"
 _MIN_FREE_BYTES = 1 << 16
 _FULL_DISK_MESSAGES = os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT)
 
@@ -124,7 +125,7 @@ class HostAgent:
         self._spawn_stopped_nodes()
         for path in (self._cluster_path, self._cluster.get_data_directory(self._nodes.start)):
             if not self._report.failures and measure_free_bytes(path.parent) < _MIN_FREE_BYTES:
-                self._report.failures.append(f"the disk of {path} was full")
+                self._report.failures.append(f"{FULL_DISK_PREFIX} {path} was full")
         now_us = self._clock.get_time_us()
         if now_us >= self._next_sample_us:
             self._next_sample_us = now_us + SAMPLE_INTERVAL_US
@@ -145,7 +146,9 @@ class HostAgent:
         for node, (time_us, event) in self._failures.items():
             self._report.warnings.append(f"at {time_us / 1e6:.1f} s, {event.describe_failure()}")
             if event.last_log_line.endswith(_FULL_DISK_MESSAGES):
-                self._report.failures.append(event.describe_failure())
+                self._report.failures.append(
+                    f"{FULL_DISK_PREFIX} node {node} was full: {event.describe_failure()}"
+                )
             self._report.unscheduled_faults.append(
                 FaultRecord(index=-1, kind="crash", nodes=(node,), start_us=time_us, end_us=None)
             )
