@@ -5,6 +5,7 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | An advisor's run crashed in a Latin-1 output directory. | `advisor.directory` is stored as JSON, which has no such bytes. | They are stored as private-use characters. |
+| `gact report` crashed there. | Polars interprets a path itself. | It gets the bytes. |
 | Two scenarios of `examples/night/` did not run alone. | They had a program and no `advisor.kind`. | They name the kind. |
 | A new file beside the advisor changed a campaign's replay sample. | The sample was ordered by a digest that covers the files. | Its digest omits them. |
 | A failure that mentioned the sandbox became a skip. | A hook asked the product's own probe, even while a test had patched it. | The hook is deleted. |

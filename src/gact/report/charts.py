@@ -34,8 +34,8 @@ def build_chart_data(
         return None
     if not has_intact_series(directory):
         return None
-    seconds = pl.read_parquet(directory / TIMESERIES_FILE, glob=False)
-    modes = pl.read_parquet(directory / MODES_FILE, glob=False)
+    seconds = pl.read_parquet((directory / TIMESERIES_FILE).read_bytes())
+    modes = pl.read_parquet((directory / MODES_FILE).read_bytes())
     end_s = seconds.select(pl.max("time_s")).item() + 1
     step_s = ceil(end_s / max_point_count)
     return {

@@ -24,7 +24,7 @@ def format_conclusion(summary: SearchSummary) -> str:
 
 def write_search_report(directory: Path) -> Path:
     summary = read_document(directory / SUMMARY_FILE, SearchSummary)
-    trials = pl.read_parquet(directory / TRIALS_FILE, glob=False).drop_nulls("harm_ratio")
+    trials = pl.read_parquet((directory / TRIALS_FILE).read_bytes()).drop_nulls("harm_ratio")
     ranked = trials.unique("harm_ratio", keep="first").sort("harm_ratio", descending=True)
     template = create_environment({}).get_template("search.html")
     page = template.render(

@@ -42,7 +42,7 @@ def has_intact_series(directory: Path) -> bool:
         if path.exists():
             return read_document(path, SeriesDigests) == _hash_series(directory)
         for name in _SERIES_FILES:  # beside a verdict of format version 1, they have no digests
-            pl.read_parquet(directory / name, glob=False)
+            pl.read_parquet((directory / name).read_bytes())
     except (GactError, OSError, pl.exceptions.PolarsError, pl.exceptions.PanicException):
         return False
     return True
