@@ -17,7 +17,7 @@ A model's comparison of the documents with the requirements listed 26 such place
 | The baseline's checks are bounded | It stays, and is stated |
 | The night is simulated | It stays: 400 live runs of 30 minutes on 1,000 nodes need thousands of cores |
 | Rare harms were mostly missed | Risky advice now gets all replicate pairs |
-| The simulator ignores real response times | It stays: they would break byte-for-byte replay. `advisor.latency` models them |
+| The simulator ignores real response times | It stays: they would break byte-for-byte replay. `advisor.latency` models them, or measures them |
 
 ## Contradictions
 
