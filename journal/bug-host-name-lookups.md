@@ -11,6 +11,8 @@ ran on the default executor, which refuses work after the main thread.
 **Fix.** `transport/host_names.py` looks each name up once per process, on a thread of its own, and again in the
 background at each connect: a refresh only after a failed one kept an old address that still accepted connections. Each address gets its own timeout, and the one that worked is tried first.
 
+A node also could not listen on a name with only an IPv6 address, because it took every name for IPv4.
+
 **Tests.** `tests/transport/test_host_names.py`.
 
 **Cost.** A changed address is used after one failed connect.

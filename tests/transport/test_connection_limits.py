@@ -3,11 +3,14 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from gact.consensus.messages import Proposal, SyncResponse
 from gact.core.config import ClusterConfig
 from gact.transport import tcp
 from gact.transport.authentication import FRAME_HEADER_BYTES
 from gact.transport.membership import Endpoint, create_cluster_directory
+from tests.support.scripted_network import ScriptedNetwork
 from tests.transport.support import (
     Member,
     RawPeer,
@@ -178,3 +181,26 @@ async def test_frames_without_a_reservation_take_bounded_memory(directory, liste
     for peer in peers:
         peer.writer.write(peer.frame[-1:])
     assert {(await node.received.get())[0] for _ in peers} == set(SESSIONS[4:30])
+
+
+@run_in_event_loop
+async def test_sync_response_is_not_repeated_while_it_is_in_transit(directory, listeners):
+    node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
+    network = ScriptedNetwork()
+    network.run_until_commits(2)
+    first, second = (
+        SyncResponse((proposal,), proposal.header.parent_qc, 2, 0)
+        for proposal in network.list_sent(Proposal)[:2]
+    )
+    sender.send(0, build_message(0))
+    await node.received.get()
+    node._inbound[1].stream.pause_reading()
+    messages = [build_message(1, 6 << 20), first, replace(first, query_id=1), second]
+    for message in messages:
+        sender.send(0, message)
+    node._inbound[1].stream.resume_reading()
+    assert [(await node.received.get())[1] for _ in range(3)] == [messages[0], first, second]
+    node.send(1, build_message(2))  # this carries the TCP acknowledgement, as a query would
+    await sender.received.get()
+    sender.send(0, first)
+    assert await asyncio.wait_for(node.received.get(), 10) == (1, first)

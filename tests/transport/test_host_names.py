@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -81,3 +82,11 @@ async def test_changed_address_is_used_although_the_old_one_accepts(directory, l
         server.addresses = ["127.0.0.1"]
         await wait_until(lambda: sender.connect_peer(0).channel is not None)
         await assert_delivery(sender, node)
+
+
+def test_name_with_only_an_ipv6_address_gets_an_ipv6_listener(monkeypatch):
+    result = (socket.AF_INET6, socket.SOCK_STREAM, 0, "", ("::1", 0, 0, 0))
+    monkeypatch.setattr(socket, "getaddrinfo", lambda *arguments, **options: [result])
+    monkeypatch.setattr(socket, "create_server", create_server := Mock())
+    tcp.bind_listener(Endpoint("node.localhost", 1), 0)
+    assert create_server.call_args.kwargs["family"] == socket.AF_INET6

@@ -1,9 +1,13 @@
 """One TCP connection: the handshake, then authenticated frames in both directions."""
 
 import asyncio
+import fcntl
+import sys
+import termios
 from collections.abc import Callable
 from typing import Protocol, cast
 
+from gact.consensus.messages import SyncResponse
 from gact.transport.authentication import (
     CHALLENGE_BYTES,
     FRAME_HEADER_BYTES,
@@ -70,6 +74,8 @@ class Connection(asyncio.BufferedProtocol):
         self._challenge = b""
         self._queued: list[Packet] = []
         self._queued_bytes = 0
+        self._written_bytes = 0  # of messages' frames
+        self._response_ends: dict[bytes, int] = {}  # in those bytes, by first block's digest
         self._expected_bytes = HELLO_BYTES if self.is_inbound else CHALLENGE_BYTES
         self._remainder = b""  # the start of a unit that has no buffer of its own
         self._header: FrameHeader | None = None  # of the frame whose body is expected
@@ -97,12 +103,28 @@ class Connection(asyncio.BufferedProtocol):
         stream, self._expects_bytes = self.stream, True
         if not self.is_open or stream.get_write_buffer_size() > limit_bytes:
             return
+        if type(packet.message) is SyncResponse and packet.message.proposals:
+            digest = packet.message.proposals[0].header.digest
+            if self._is_in_transit(digest):
+                return  # on a slow link, each retry's copy would delay all later blocks
+            self._response_ends[digest] = self._written_bytes + get_frame_bytes(packet)
+        self._written_bytes += get_frame_bytes(packet)
         self.idle_sweep_count, self._needs_heartbeat = 0, False
         header = self.channel.outgoing.build_frame_header(packet)
         if len(packet.body) <= SMALL_BODY_BYTES:
             stream.write(header + packet.body)
         else:
             stream.writelines((header, packet.body))
+
+    def _is_in_transit(self, digest: bytes) -> bool:
+        """Return whether the peer's kernel has yet to acknowledge a response with that block."""
+        descriptor = self.stream.get_extra_info("socket").fileno()
+        pending_bytes = int.from_bytes(
+            fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder
+        )
+        offset = self._written_bytes - self.stream.get_write_buffer_size() - pending_bytes
+        self._response_ends = {key: end for key, end in self._response_ends.items() if end > offset}
+        return digest in self._response_ends
 
     def record_sweep(self) -> None:
         """Advance the deadlines, and send a heartbeat if the peer's bytes have no reply yet."""

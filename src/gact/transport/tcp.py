@@ -42,8 +42,10 @@ class Shaper(Protocol):
 
 
 def bind_listener(endpoint: Endpoint, node: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in endpoint.host else socket.AF_INET
     try:
+        results = socket.getaddrinfo(endpoint.host, None, type=socket.SOCK_STREAM)
+        has_ipv4 = any(result[0] == socket.AF_INET for result in results)
+        family = socket.AF_INET if has_ipv4 else socket.AF_INET6
         listener = socket.create_server(
             (endpoint.host, endpoint.port), family=family, backlog=socket.SOMAXCONN
         )

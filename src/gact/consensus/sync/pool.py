@@ -16,6 +16,7 @@ _RETRIES_PER_TIMEOUT = 8
 _MAX_LINEAR_BACKOFF = 16
 _MAX_HEDGE_COUNT = 3
 _SHARED_LINK_RETRY_COUNT = 4
+_MAX_TRANSFER_TIMEOUT_COUNT = 5  # the progress deadline is at least this many longest timeouts
 
 
 def get_retry_us(config: ClusterConfig) -> int:
@@ -170,7 +171,13 @@ class SourcePool:
             timeout_us += self.estimate_transfer_us(query.queued_bytes + query.size_bytes)
         if self._has_shared_links:  # the answers to the host's other nodes may precede this one
             timeout_us += _SHARED_LINK_RETRY_COUNT * self.retry_us
-        return min(timeout_us, self._replica.config.max_query_timeout_us)
+        max_timeout_us = self._replica.config.max_query_timeout_us
+        # A block is never split. If the fastest source needed longer, a retry only adds copies.
+        if source.queries and (bytes_per_s := self._state.window.large_bytes_per_s):
+            transfer_us = 2 * source.queries[0].size_bytes * 1_000_000 // bytes_per_s
+            if transfer_us > max_timeout_us:
+                return min(transfer_us, _MAX_TRANSFER_TIMEOUT_COUNT * max_timeout_us)
+        return min(timeout_us, max_timeout_us)
 
     def _estimate_latency_us(self) -> int:
         delay_us = read_exact(sources.estimate_delay_us(self._replica))

@@ -22,6 +22,7 @@ class DownloadWindow(Struct, frozen=True):
     base_timeout_us: int
     round_trip_us: int = 0  # the shortest; 0 before the first sample
     fastest_bytes_per_s: int = 1  # of a single response
+    large_bytes_per_s: int = 0  # the same among large responses; 0 before the first
     response_bytes: int = 0  # of the last response
     received_bytes: int = 0  # in this catch-up
 
@@ -49,6 +50,9 @@ class DownloadWindow(Struct, frozen=True):
             response_bytes=size_bytes,
             received_bytes=self.received_bytes + size_bytes,
         )
+        if size_bytes >= MIN_QUERY_BYTES:
+            bytes_per_s = max(self.large_bytes_per_s, size_bytes * 1_000_000 // latency_us, 1)
+            window = replace(window, large_bytes_per_s=bytes_per_s)
         if latency_us <= window.target_us:
             return window._set_rate(self.bytes_per_s + size_bytes * 1_000_000 // window.target_us)
         delivered_bytes = window.received_bytes - query.received_bytes
