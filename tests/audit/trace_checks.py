@@ -101,19 +101,21 @@ def check_envelope(rows, spec):
                     continue
                 if len(evaluation) + row["excess_count"] > guard["max_hint_count"]:
                     broken.append("rate")
-                if "malformed" not in broken and _is_late(row, entry_times_us, guard):
+                if "malformed" not in broken and _is_late(row, entry_times_us, spec):
                     broken.append("late")
                 if broken:
                     violations.append(f"accepted despite {broken}: {row}")
     return CheckResult(checked_count, violations)
 
 
-def _is_late(row, entry_times_us, guard):
+def _is_late(row, entry_times_us, spec):
     """A round that the node skipped may be arbitrarily old."""
-    hint = row["hint"]
+    hint, guard = row["hint"], spec["guard"]
+    longest_round_ms = guard["timeout_envelope_ms"][1] + spec["cluster"]["min_round_interval_ms"]
+    excess_wait_ms = (row["time_us"] - row["arrival_us"]) / 1000 - longest_round_ms
     age_ms = (row["arrival_us"] - entry_times_us.get(hint["observed_round"], -math.inf)) / 1000
     age_ms = max(age_ms - hint.get("call_delay_ms", 0), hint.get("call_age_ms", 0))
-    return age_ms > guard["advice_deadline_ms"]
+    return max(age_ms, excess_wait_ms) > guard["advice_deadline_ms"]
 
 
 def check_parameters(rows, spec):

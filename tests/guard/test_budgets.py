@@ -63,7 +63,8 @@ def test_outage_leaves_a_bounded_debt():
 
 def test_pause_of_the_node_costs_no_more_than_the_extension():
     driver = GuardDriver().enter_advised_mode(timeout_ms=2500)
-    assert evaluate_hint(driver, {"timeout_ms": 6000}, "qc", 60_000).parameters.timeout_ms == 3500
+    driver.send_hint(60_000, observed_round=driver.observation.round + 1, timeout_ms=6000)
+    assert driver.evaluate("qc", 60_000).parameters.timeout_ms == 3500
 
 
 @pytest.mark.parametrize(

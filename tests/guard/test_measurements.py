@@ -88,6 +88,13 @@ def test_timeout_does_not_restart_the_deadline():
     assert driver.evaluate("tc").hint_decisions[0].rules == ("late",)
 
 
+@pytest.mark.parametrize(("wait_ms", "expected"), [(7200, ()), (7201, ("late",))])
+def test_hint_expires_during_a_pause(wait_ms, expected):
+    driver = GuardDriver().enter_advised_mode()
+    driver.send_hint(10)
+    assert driver.evaluate("timeout", 10 + wait_ms).hint_decisions[0].rules == expected
+
+
 def test_hint_for_a_skipped_round_is_late():
     driver = GuardDriver()
     driver.send_hint(5000, observed_round=3)

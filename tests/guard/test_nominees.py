@@ -9,7 +9,7 @@ DISABLED_RULES = ["advised-leader-failed", "cost-budget"]
 
 def nominate_after(driver, elapsed_ms):
     """Return the outcome for the order [2, 3], in a view that does not precede a reserved one."""
-    driver.send_hint(leader_order=[2, 3])
+    driver.send_hint(elapsed_ms, observed_round=driver.observation.round + 1, leader_order=[2, 3])
     outcome = driver.evaluate("qc", elapsed_ms)
     assert "reserved-view" not in outcome.limits
     return outcome.parameters.nominee, outcome.limits

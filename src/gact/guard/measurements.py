@@ -47,6 +47,7 @@ class Measurement(Struct, frozen=True):
     has_recent_hint: bool  # this evaluation has no hint, but may have overtaken a punctual one
     changes: BalanceChanges
     # These are local integers.
+    time_us: int
     balances_us: Balances
     previous_entry_us: int  # when the node entered the previous evaluation's round
 
@@ -106,6 +107,7 @@ def measure_interval(
         is_session_omitted=events.is_session_omitted,
         has_recent_hint=has_recent_hint,
         changes=coarse.changes,
+        time_us=observation.time_us,
         balances_us=Balances(*balances_us),
         previous_entry_us=previous_entry_us,
     )
@@ -125,6 +127,8 @@ def match_age_rules(
     if hint.observed_round > measurement.facts.round:
         return ("future-round",)
     if usage.round == 0 or hint.call_age_ms > policy.spec.advice_deadline_ms:
+        return ("late",)
+    if measurement.time_us - arrival_us > policy.max_hint_wait_us:
         return ("late",)
     earliest_us = arrival_us - (hint.call_delay_ms * 1000 + policy.advice_deadline_us)
     if hint.observed_round == usage.round:

@@ -19,6 +19,10 @@ class HintAgeChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
         self._deadline_ms = manifest.spec.guard.advice_deadline_ms
+        longest_round_ms = (
+            manifest.spec.guard.timeout_envelope_ms[1] + manifest.spec.cluster.min_round_interval_ms
+        )
+        self._max_wait_ms = longest_round_ms + self._deadline_ms
         protocol = manifest.get_protocol()
         self._is_entry_dated = "entry-dated-hints" in protocol.features
         # A history of round entries also holds the current round.
@@ -35,6 +39,9 @@ class HintAgeChecker:
         is_late = observed_us < decisions.hint_arrivals_us - 1000 * deadlines_ms
         call_ages_ms = decisions.map_hints(lambda hint: parse_hint(hint.raw).get("call_age_ms", 0))
         is_late |= call_ages_ms > self._deadline_ms
+        if self._is_entry_dated:
+            waits_us = decisions.times_us.repeat(decisions.hint_counts) - decisions.hint_arrivals_us
+            is_late |= waits_us > 1000 * self._max_wait_ms
         is_timely = is_dated & ~is_late
         is_accepted = decisions.map_hints(lambda hint: hint.verdict != "rejected", np.bool_)
         is_called_late = decisions.map_hints(lambda hint: "late" in hint.rules, np.bool_)
@@ -44,7 +51,9 @@ class HintAgeChecker:
             raw = decisions.get_outcome(row).hints[index - decisions.hint_ends[row]].raw
             message = describe_wrong_rejection(node, raw, "late")
             if is_late[index]:
-                problem = "it arrived later than advice_deadline_ms after its observation"
+                problem = (
+                    "it arrived later than advice_deadline_ms after its observation, or expired"
+                )
                 message = describe_illegal_hint(node, raw, problem)
             self._findings.add_violation(message, decisions.times_us[row])
 
