@@ -1,8 +1,10 @@
 import os
 import shutil
+import tomllib
 
 import polars as pl
 import pytest
+import tomli_w
 from msgspec.structs import replace
 
 import gact
@@ -12,11 +14,13 @@ from gact.campaign.progress import CampaignProgress
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.campaign.summary import write_results
+from gact.errors import EvidenceError
 from gact.evidence.documents import write_document
 from gact.experiment.recheck import recheck_experiment
 from gact.report.page import write_report
 from gact.verdict.experiment import read_verdict
-from tests.campaign.support import find_borderline_experiment, run_gact, write_campaign
+from tests.campaign.support import CAMPAIGN as SMALL_CAMPAIGN
+from tests.campaign.support import find_borderline_experiment, run_gact, write_campaign, write_model
 
 CAMPAIGN = """
 runtime = "sim"
@@ -237,3 +241,87 @@ def test_experiment_is_unfinished_until_its_control_is_added(uncontrolled_plan, 
     summary = write_results(output)
     assert (summary.failed_count, summary.pending_count, summary.exit_status) == (1, 1, 3)
     assert "killed" in write_report(output).read_text()
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "experiment.toml",
+        "advised/manifest.json",
+        "control/manifest.json",
+        "control/trace/nodes.trace",
+        "replicates/1/trace/nodes.trace",
+        "replicates/1-advised/manifest.json",
+    ],
+)
+def test_damaged_file_of_a_finished_experiment_is_rebuilt(finished_campaign, output, name):
+    plan, original, summary = finished_campaign
+    os.truncate(output / FIRST / name, 0)
+    assert gact.run_campaign(plan, output, 2) == summary
+    assert (output / FIRST / name).read_bytes() == (original / FIRST / name).read_bytes()
+    assert recheck_experiment(output / FIRST).verdict == read_verdict(original / FIRST)
+
+
+def test_damage_that_cannot_be_rebuilt_is_reported(finished_campaign, output):
+    plan, _, summary = finished_campaign
+    os.truncate(path := output / FIRST / "advised/trace/nodes.trace", 40)
+    with pytest.raises(EvidenceError, match=r"advised/trace/nodes\.trace: its digest differs"):
+        gact.run_campaign(plan, output)
+    path.unlink()
+    assert gact.run_campaign(plan, output) == summary
+
+
+def test_resumption_without_controls_keeps_those_that_are_linked(finished_campaign, output):
+    plan, _, summary = finished_campaign
+    for path in output.glob("experiments/*/verdict.json"):
+        path.unlink()
+    expected = set(output.glob("replicates/*"))
+    assert gact.run_campaign(replace(plan, has_controls=False), output, 2) == summary
+    assert set(output.glob("replicates/*")) == expected
+
+
+def test_verdict_of_a_dereferenced_copy_is_not_sent_to_another_host(finished_campaign, tmp_path):
+    plan, original, summary = finished_campaign
+    output = shutil.copytree(original, tmp_path / "output")
+    (output / FIRST / "verdict.json").unlink()
+    assert [job.is_local for job in list_remaining_jobs(plan, output)] == [True]
+    assert gact.run_campaign(plan, output, 2) == summary
+
+
+def test_larger_replay_fraction_adds_replays(tmp_path):
+    for fraction in (0, 1):
+        path = write_campaign(tmp_path, f"replay_fraction = {fraction}" + SMALL_CAMPAIGN)
+        summary = gact.run_campaign(gact.load_campaign(path), tmp_path / "output", 2)
+        assert summary.replayed_count == 2 * fraction
+
+
+def test_pairs_of_a_replaced_model_are_repeated(tmp_path):
+    output, table = tmp_path / "output", tomllib.loads(find_borderline_experiment())
+    timeout_ms = table["advisor"]["phases"][0]["timeout_ms"]
+    table["advisor"] = {"kind": "python", "target": "model.py:Model"}
+    path = write_campaign(tmp_path, 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"')
+    (tmp_path / "base.toml").write_text(tomli_w.dumps(table))
+    write_model(tmp_path)
+    for version in (1, 2):
+        shutil.rmtree(output / "experiments", ignore_errors=True)
+        (tmp_path / "settings.py").write_text(f"TIMEOUT_MS = {timeout_ms}\nVERSION = {version}")
+        summary = gact.run_campaign(gact.load_campaign(path), output, 2)
+        assert (summary.errors, summary.replicate_count > 0) == ({}, True)
+
+
+def test_copy_of_an_experiment_includes_its_advisor(tmp_path):
+    write_model(tmp_path)
+    path = write_campaign(tmp_path, 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"')
+    plan = gact.load_campaign(path, {"advisor.kind": "python", "advisor.target": "model.py:Model"})
+    gact.run_campaign(plan, tmp_path / "output", 2)
+    copy = shutil.copytree(tmp_path / "output/experiments/0000-base", tmp_path / "copy")
+    shutil.rmtree(tmp_path / "output")
+    spec = gact.load_experiment(copy / "experiment.toml")
+    verdict = gact.run_experiment(spec, tmp_path / "again", "sim", control=False)
+    assert verdict.trace_digest == read_verdict(copy).trace_digest
+
+
+def test_edited_experiment_file_is_kept_under_another_name(finished_campaign, output):
+    (output / FIRST / "experiment.toml").write_text("seed = 7")
+    gact.run_campaign(finished_campaign[0], output)
+    assert [path.read_text() for path in output.glob("experiments/*/*.damaged-*")] == ["seed = 7"]

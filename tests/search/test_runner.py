@@ -142,3 +142,17 @@ def test_invalid_objective_creates_nothing(tmp_path, objective, message):
     with pytest.raises(InputError, match=message):
         run_search(load_scenario(tmp_path), tmp_path / "out", objective=objective)
     assert not (tmp_path / "out").exists()
+
+
+def test_finished_search_survives_fewer_trials_and_an_interruption(finished, tmp_path):
+    def interrupt_second_generation(fraction, step):
+        if step.startswith("6 of"):
+            raise KeyboardInterrupt
+
+    search, output = load_scenario(tmp_path), shutil.copytree(finished[0], tmp_path / "out")
+    with pytest.raises(InputError, match=f"expected --trials {TRIAL_COUNT} or more"):
+        run_search(search, output, 1)
+    with pytest.raises(KeyboardInterrupt):
+        run_search(search, output, TRIAL_COUNT, report_progress=interrupt_second_generation)
+    for name in ("search.json", "trials.parquet"):
+        assert (output / name).read_bytes() == (finished[0] / name).read_bytes()

@@ -1,6 +1,6 @@
 """The graph of jobs that a campaign still has to run."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Literal
 
@@ -103,12 +103,16 @@ class JobResult(Struct, frozen=True, kw_only=True):
     needs_evidence: bool = False
 
 
-def build_jobs(plan: CampaignPlan) -> list[Job]:
-    """Return every job, each after its dependencies. A shared control appears once."""
+def build_jobs(plan: CampaignPlan, controlled_ids: Container[str] = ()) -> list[Job]:
+    """Return every job, each after its dependencies. A shared control appears once.
+
+    The experiments in `controlled_ids` have a control even if `plan` has none.
+    """
     jobs: dict[str, Job] = {}
     for experiment in plan.experiments:
         if experiment.spec is not None:
-            for job in _build_experiment_jobs(experiment, experiment.spec, plan.has_controls):
+            has_control = plan.has_controls or experiment.id in controlled_ids
+            for job in _build_experiment_jobs(experiment, experiment.spec, has_control):
                 jobs[job.id] = max(jobs.get(job.id, job), job, key=lambda item: item.timeout_s)
     return list(jobs.values())
 

@@ -1,6 +1,9 @@
 """Decides whether a plan continues the campaign in a directory, and which jobs remain."""
 
+import os
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.jobs import Job, build_jobs
@@ -8,10 +11,10 @@ from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan, refresh_digests
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
-from gact.evidence.layout import ADVISED_DIRECTORY
-from gact.evidence.manifest import read_replay_result
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.evidence.manifest import read_manifest, read_replay_result
 from gact.experiment.integrity import list_mismatches
-from gact.verdict.experiment import read_verdict
+from gact.verdict.experiment import find_differing_key, read_verdict
 from gact.verdict.results import Verdict
 from gact.verdict.timeseries import has_intact_series
 
@@ -28,7 +31,7 @@ def create_copier(plan: CampaignPlan, directory: Path) -> AdvisorCopier:
     return copier
 
 
-def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
+def require_continuation(plan: CampaignPlan, directory: Path) -> None:
     """Raise InputError if `directory` holds a campaign that `plan` does not continue."""
     if is_campaign_directory(directory):
         previous, started_ids = read_plan(directory), _list_started_ids(directory)
@@ -41,14 +44,27 @@ def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
                     f"{directory}: cannot resume the campaign, because {change}; "
                     "expected the original inputs, or a new output directory"
                 )
+
+
+def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
+    """Raise as `require_continuation` does. An experiment that has a control keeps it."""
+    require_continuation(plan, directory)
+    controlled_ids = {
+        name
+        for name in _list_started_ids(directory)
+        if os.path.lexists(directory / EXPERIMENTS_DIRECTORY / name / CONTROL_DIRECTORY)
+    }
     # Only unfinished verdicts need runs, so the traces of finished experiments may be deleted.
     required_ids: set[str] = set()
     remaining_jobs = []
-    for job in reversed(build_jobs(plan)):
+    for job in reversed(build_jobs(plan, controlled_ids)):
         is_required = job.kind == "verdict" or job.id in required_ids
         if is_required and not is_job_finished(job, directory):
             required_ids.update(job.dependency_ids)
-            remaining_jobs.append(job)
+            # A copy of the campaign may have runs in place of links, which only this host can read.
+            control = directory / job.directory / CONTROL_DIRECTORY
+            is_copied = control.is_dir() and not control.is_symlink()
+            remaining_jobs.append(replace(job, needs_evidence=is_copied))
     return remaining_jobs[::-1]
 
 
@@ -85,6 +101,13 @@ def is_job_finished(job: Job, campaign_directory: Path) -> bool:
         return True
     # Without its evidence, the verdict is kept although neither can be rebuilt.
     return any(list_mismatches(directory, verdict).values())
+
+
+def is_replicate_finished(job: Job, campaign_directory: Path) -> bool:
+    """The pairs of a deleted experiment remain, although its advisor may have been corrected."""
+    return is_job_finished(job, campaign_directory) and not find_differing_key(
+        read_manifest(campaign_directory / job.directory), job.spec, job.runtime
+    )
 
 
 def _find_verdict(directory: Path) -> Verdict | None:

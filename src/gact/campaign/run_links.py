@@ -1,4 +1,4 @@
-"""Links each experiment to its shared runs, and deletes the replicate runs that none uses."""
+"""Links each experiment to its shared runs and advisor, and deletes unused replicate runs."""
 
 import os
 import re
@@ -6,16 +6,23 @@ import shutil
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from uuid import uuid4
 
-from gact.campaign.layout import CONTROLS_DIRECTORY
+from msgspec.structs import replace
+
+from gact.advisors.hosting.copies import COPIES_DIRECTORY, get_copy_root, rebase_copy
+from gact.campaign.layout import CONTROLS_DIRECTORY, DAMAGED_INFIX
 from gact.campaign.outcomes import ExperimentOutcome
-from gact.durable_files import sync_path
+from gact.durable_files import sync_path, write_durably
 from gact.evidence.layout import (
     CONTROL_DIRECTORY,
     MANIFEST_FILE,
     REPLICATES_DIRECTORY,
+    SPEC_FILE,
     get_pair_paths,
 )
+from gact.spec.experiment import ExperimentSpec
+from gact.spec.loading import format_experiment
 
 _RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(?P<suffix>-\d+s|)")  # of `build_pair_jobs`
 
@@ -26,6 +33,22 @@ def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str])
             link.parent.mkdir(exist_ok=True)
             link.symlink_to(os.path.relpath(root_directory / target, link.parent))
             sync_path(link.parent)
+
+
+def store_spec_file(directory: Path, root_directory: Path, spec: ExperimentSpec) -> None:
+    """Write `experiment.toml`, unless it is intact.
+
+    It names the advisor's copy through a link in `directory`, so that `cp -rL` includes the copy.
+    """
+    text = format_experiment(replace(spec, advisor=rebase_copy(spec.advisor, directory)), directory)
+    path = directory / SPEC_FILE
+    if (stored := path.read_bytes() if path.exists() else b"") != text.encode():
+        if stored:  # a user may have edited it
+            write_durably(path.with_name(SPEC_FILE + DAMAGED_INFIX + uuid4().hex[:8]), stored)
+        write_durably(path, text.encode())
+    if copy_root := get_copy_root(spec.advisor):
+        name = f"{COPIES_DIRECTORY}/{copy_root.name}"
+        link_runs(directory, root_directory, {name: name})
 
 
 class SharedRuns:

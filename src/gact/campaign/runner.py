@@ -21,7 +21,8 @@ from gact.campaign.layout import (
 )
 from gact.campaign.outcomes import read_outcomes
 from gact.campaign.plan import CampaignPlan, refresh_digests, write_plan
-from gact.campaign.resumption import create_copier, list_remaining_jobs
+from gact.campaign.repairs import CampaignRepair
+from gact.campaign.resumption import create_copier, list_remaining_jobs, require_continuation
 from gact.campaign.run_links import SharedRuns
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
@@ -50,10 +51,15 @@ def run_campaign(
     with lock_output_directory(directory, marker_file):
         copier = create_copier(plan, directory)
         plan = refresh_digests(plan, copier, directory)
-        if is_campaign_directory(directory):
-            with suppress(OSError):  # the file system may not support symbolic links
-                SharedRuns(directory, read_outcomes(directory).outcomes).restore_links()
-        jobs = list_remaining_jobs(plan, directory)
+        require_continuation(plan, directory)
+        outcomes = read_outcomes(directory).outcomes if is_campaign_directory(directory) else []
+        repair = CampaignRepair(directory, outcomes)
+        with suppress(OSError):  # the file system may not support symbolic links
+            SharedRuns(directory, outcomes).restore_links()
+        with suppress(OSError):
+            repair.restore_files(copier)
+        jobs = [*repair.list_control_jobs(), *list_remaining_jobs(plan, directory)]
+        jobs = list({job.id: job for job in jobs}.values())
         with ExitStack() as resources:
             resources.callback(shutil.rmtree, directory / STAGING_DIRECTORY, ignore_errors=True)
             backend = create_backend(plan.code_digest, directory, ray_address if jobs else None)
@@ -83,6 +89,12 @@ def run_campaign(
                 f"{path}: {path.read_text().strip()}; expected equal digests. A host may be "
                 "defective. Run `gact replay` on the stored run, then delete that file and resume"
             )
+        if damage := repair.list_remaining_damage():
+            advice = (
+                "these files cannot be rebuilt. Delete them to keep their verdicts without that "
+                "evidence, or delete their experiments' directories to repeat them, and resume"
+            )
+            raise EvidenceError("\n".join([*damage, advice]))
         return summary
 
 

@@ -16,7 +16,7 @@ from gact.campaign.layout import STAGING_DIRECTORY
 from gact.campaign.runner import create_backend
 from gact.checks.results import RECOVERY_METRICS
 from gact.durable_files import write_durably
-from gact.errors import InputError
+from gact.errors import GactError, InputError
 from gact.evidence.documents import Document, hash_table, read_document, write_document
 from gact.evidence.manifest import get_versions
 from gact.experiment.output import lock_output_directory
@@ -77,6 +77,13 @@ def run_search(
     directory, code_digest = Path(output_directory).absolute(), get_versions().code_digest
     with lock_output_directory(directory, IDENTITY_FILE):
         _check_identity(directory, search, objective, seed, code_digest)
+        finished_count = _read_finished_trial_count(directory)
+        if trial_count < finished_count:
+            raise InputError(
+                f"{directory} holds a finished search of {finished_count} trials, and trial_count "
+                f"= {trial_count}; expected --trials {finished_count} or more, or a new output "
+                "directory"
+            )
         backend = create_backend(code_digest, directory, ray_address)
         evaluator = Evaluator(directory, backend, worker_count, objective)
         stages = _Stages(search, evaluator, trial_count, objective, seed, report_progress)
@@ -85,6 +92,13 @@ def run_search(
         finally:
             backend.close()
             shutil.rmtree(directory / STAGING_DIRECTORY, ignore_errors=True)
+
+
+def _read_finished_trial_count(directory: Path) -> int:
+    try:
+        return read_document(directory / SUMMARY_FILE, SearchSummary).trial_count
+    except GactError:
+        return 0
 
 
 def _has_recovery(spec: ExperimentSpec) -> bool:
@@ -189,12 +203,14 @@ class _Stages:
 
     def _run_trials(self, directory: Path) -> list[Trial]:
         optimizer, trials = self._optimizer, self._optimizer.trials
+        finished_count = _read_finished_trial_count(directory)
         while count := min(self._search.settings.generation_size, self._trial_count - len(trials)):
             step = f"{len(trials)} of {self._trial_count} trials"
             if ratios := [trial.pair.harm_ratio for trial in trials if trial.pair]:
                 step += f", highest ratio {max(ratios):.3f}"
             optimizer.run_generation(count, self._start_step(step, count * self._trial_s))
-            write_trials(directory / TRIALS_FILE, trials, self._objective)
+            if len(trials) >= finished_count:  # an interruption must not shorten a finished table
+                write_trials(directory / TRIALS_FILE, trials, self._objective)
             self._write_violations(directory)
         if not any(trial.pair for trial in trials):
             raise InputError(f"no trial had a valid scenario; the first: {trials[0].error}")

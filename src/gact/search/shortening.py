@@ -1,7 +1,9 @@
 """Shortens a scenario for trials, and keeps every fault and the order of all transitions."""
 
 from itertools import accumulate, chain, pairwise
+from math import inf
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 
@@ -10,10 +12,11 @@ from gact.search.evaluation import Pair
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import FaultSpec
 from gact.spec.load import BurstSpec
+from gact.spec.schema import validate_table
 
 _MIN_INTERVAL_TIMEOUT_COUNT = 6
 _MIN_PERIOD_COUNT = 3
-_MAX_BURST_COUNT = 1000
+_MAX_RATE_MULTIPLIER = 1000.0  # of one burst
 
 
 def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> ExperimentSpec:
@@ -34,9 +37,9 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
     load = replace(spec.load, rate_file=None, bursts=rare)
     times_s, multipliers = load.list_rate_segments(spec.duration_s)
     bursts = [
-        BurstSpec(window_s=window_s, rate_multiplier=multiplier)
+        BurstSpec(window_s=window_s, rate_multiplier=factor)
         for window_s, multiplier in zip(pairwise(times_s), multipliers, strict=True)
-        if multiplier != 1
+        for factor in _split_multiplier(multiplier)
     ]
     windows_s = [item.window_s for item in faults] + [item.window_s for item in spec.byzantine]
     times_s = sorted({*times_s, *(min(time_s, spec.duration_s) for time_s in chain(*windows_s))})
@@ -55,18 +58,21 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
         return spec
     bursts = [replace(item, window_s=map_window(item.window_s)) for item in bursts]
     bursts += [_fit_period(item, map_time(item.window_s[0]), duration_s) for item in frequent]
-    if len(bursts) > _MAX_BURST_COUNT:
-        return spec
     load = replace(spec.load, bursts=tuple(bursts))
     if load.rate_file:
         load = replace(load, rate_speedup=load.rate_speedup * spec.duration_s / duration_s)
-    return replace(
+    shortened = replace(
         spec,
         duration_s=duration_s,
         load=load,
         faults=tuple(replace(item, window_s=map_window(item.window_s)) for item in faults),
         byzantine=tuple(replace(x, window_s=map_window(x.window_s)) for x in spec.byzantine),
     )
+    try:  # it may exceed a limit, such as the number of bursts or of faults
+        validate_table(msgspec.json.decode(msgspec.json.encode(shortened), type=ExperimentSpec))
+    except ValueError:
+        return spec
+    return shortened
 
 
 def extrapolate_ratio(pair: Pair, duration_s: float) -> float:
@@ -81,6 +87,15 @@ def extrapolate_ratio(pair: Pair, duration_s: float) -> float:
     repeat_count = max(1, budget_us / max([1, *charges_us]))
     harmed_fraction = repeat_count * spec.duration_s / duration_s
     return pair.harm_ratio if harmed_fraction >= 1 else 1 + (pair.harm_ratio - 1) * harmed_fraction
+
+
+def _split_multiplier(multiplier: float) -> list[float]:
+    """Return the multipliers of overlapping bursts that have this product."""
+    factors = []
+    while _MAX_RATE_MULTIPLIER < multiplier < inf:
+        factors.append(_MAX_RATE_MULTIPLIER)
+        multiplier /= _MAX_RATE_MULTIPLIER
+    return factors if multiplier == 1 else [*factors, multiplier]
 
 
 def _fit_period(burst: BurstSpec, start_s: float, duration_s: float) -> BurstSpec:

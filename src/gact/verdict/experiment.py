@@ -69,7 +69,7 @@ def assess_directory(
 
     def load_run(path: str, expected: ExperimentSpec) -> ArmSummary:
         run = summarize_run(directory / path)
-        if key := _find_differing_key(run.manifest, expected, advised.manifest.runtime):
+        if key := find_differing_key(run.manifest, expected, advised.manifest.runtime):
             raise InputError(f"{directory / path} is a run of another experiment: {key} differs")
         return run
 
@@ -87,7 +87,7 @@ def assess_directory(
     return assess_arms(advised, control, iterate_pairs(), thresholds or spec.verdict)
 
 
-def _find_differing_key(manifest: Manifest, expected: ExperimentSpec, runtime: str) -> str | None:
+def find_differing_key(manifest: Manifest, expected: ExperimentSpec, runtime: str) -> str | None:
     """Return a setting that affects results, and in which the run is not the `expected` one."""
 
     def tabulate_settings(spec: ExperimentSpec, runtime: str) -> dict[str, Any]:

@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
 from gact.campaign.backends.execution import get_job_result, submit_job
 from gact.campaign.jobs import Job, JobContext, JobResult
@@ -85,7 +86,10 @@ class JobAgent:
 
 def pack_inputs(job: Job, campaign_directory: Path) -> list[Entry]:
     names = [] if job.creates_directory else [job.directory]
-    if job.kind == "verdict":
+    if job.kind == "explain":  # it runs no external advisor, whose copy may be large
+        children = set(os.listdir(campaign_directory / job.directory)) - {COPIES_DIRECTORY}
+        names = [f"{job.directory}/{name}" for name in children]
+    elif job.kind == "verdict":
         runs = [f"{job.directory}/{ADVISED_DIRECTORY}", *job.pair_directories.values()]
         files = (MANIFEST_FILE, ARM_SUMMARY_FILE, REPLAY_RESULT_FILE)
         names = [f"{run}/{name}" for run in (*runs, job.control_directory) if run for name in files]

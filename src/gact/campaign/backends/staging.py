@@ -10,6 +10,7 @@ from uuid import uuid4
 from msgspec import DecodeError
 from zstandard import ZstdError
 
+from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.archives import Entry, unpack_entries
 from gact.campaign.jobs import Job
 from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
@@ -76,8 +77,9 @@ def publish_entries(job: Job, entries: Sequence[Entry], campaign_directory: Path
             publish_directory(job, staging, campaign_directory)
             return
         names = {entry.name for entry in entries if "/" not in entry.name}
-        if job.kind == "verdict":  # it has only links
-            shutil.rmtree(destination / REPLICATES_DIRECTORY, ignore_errors=True)
+        if job.kind == "verdict":
+            for name in (REPLICATES_DIRECTORY, COPIES_DIRECTORY):  # they have only links
+                shutil.rmtree(destination / name, ignore_errors=True)
         for group in filter(None, (names - {VERDICT_FILE}, names & {VERDICT_FILE})):
             for name in group:
                 (staging / name).replace(destination / name)

@@ -8,20 +8,17 @@ from msgspec import DecodeError
 from zstandard import ZstdError
 
 from gact.campaign.jobs import Job, JobContext, JobResult
-from gact.campaign.run_links import link_runs
+from gact.campaign.run_links import link_runs, store_spec_file
 from gact.checks.run import check_replay
-from gact.durable_files import sync_path
 from gact.errors import EvidenceError, GactError
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     ARM_SUMMARY_FILE,
     CONTROL_DIRECTORY,
     REPLICATES_DIRECTORY,
-    SPEC_FILE,
 )
 from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.recheck import read_stored_verdict, recheck_experiment, require_intact_evidence
-from gact.spec.loading import format_experiment
 from gact.verdict.experiment import assess_directory, store_assessment
 from gact.verdict.results import Verdict
 from gact.verdict.summary import ArmSummary, load_summary, read_summary
@@ -66,9 +63,7 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
         assessment.promises["replay"] = stored.promises["replay"]  # its own file may be lost
     if assessment.pair_request or job.replay_id:
         return JobResult(is_unfinished=True, pair_request=assessment.pair_request)
-    text = format_experiment(job.spec, context.campaign_directory / job.directory)
-    (directory / SPEC_FILE).write_text(text, encoding="utf-8")
-    sync_path(directory / SPEC_FILE)
+    store_spec_file(directory, root, job.spec)
     _unlink_pairs(directory, store_assessment(directory, assessment).evidence_digests)
     return JobResult()
 

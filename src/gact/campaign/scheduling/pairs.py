@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, build_pair_jobs
-from gact.campaign.resumption import is_job_finished
+from gact.campaign.resumption import is_replicate_finished
 from gact.campaign.scheduling.graph import JobGraph
 
 
@@ -49,6 +49,6 @@ class PairPlanner:
         is_known = any(
             run.id in ids for ids in (graph.finished_ids, graph.unfinished, graph.speculative)
         )
-        if not is_known and is_job_finished(run, self._directory):
+        if not is_known and is_replicate_finished(run, self._directory):
             graph.finished_ids.add(run.id)
         return run.id in graph.finished_ids

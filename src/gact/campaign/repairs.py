@@ -1,0 +1,103 @@
+"""Rebuilds the damaged files of finished experiments, and finds those that cannot be rebuilt."""
+
+import os
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import DecodeError
+from zstandard import ZstdError
+
+from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
+from gact.campaign.estimates.resources import estimate_run
+from gact.campaign.jobs import Job, compute_default_timeout_s
+from gact.campaign.outcomes import ExperimentOutcome
+from gact.campaign.run_links import store_spec_file
+from gact.errors import GactError
+from gact.evidence.documents import write_document
+from gact.evidence.layout import ADVISED_DIRECTORY, ARM_SUMMARY_FILE, MANIFEST_FILE
+from gact.evidence.manifest import hash_evidence_files, read_manifest
+from gact.spec.experiment import build_control_spec
+from gact.verdict.summary import read_summary
+
+
+class CampaignRepair:
+    """A deleted file is not damage, because users may delete traces."""
+
+    def __init__(self, directory: Path, outcomes: Sequence[ExperimentOutcome]) -> None:
+        self._directory = Path(os.path.normpath(directory))
+        self._outcomes = [outcome for outcome in outcomes if outcome.verdict is not None]
+        self._damaged_runs: list[Path] = []
+
+    def restore_files(self, copier: AdvisorCopier) -> None:
+        """Restore what takes no run: manifests, `experiment.toml` and the advisors' copies."""
+        for outcome in self._outcomes:
+            for name, digest in outcome.verdict.evidence_digests.items() if outcome.verdict else ():
+                _restore_manifest(outcome.directory / name, digest)
+            with suppress(GactError):  # the advised run may have been deleted
+                spec = read_manifest(outcome.directory / ADVISED_DIRECTORY).spec
+                store_spec_file(outcome.directory, self._directory, spec)
+                if (planned := outcome.experiment.spec) and get_copy_root(spec.advisor):
+                    copier.copy_files(planned.advisor, self._directory)
+
+    def list_control_jobs(self) -> list[Job]:
+        """Verify each run that a verdict used, and return the jobs that repeat damaged controls."""
+        jobs, visited_runs = [], set()
+        for outcome in self._outcomes:
+            for name in outcome.verdict.evidence_digests if outcome.verdict else ():
+                run = _follow_link(outcome.directory / name)
+                if run not in visited_runs and _describe_damage(run):
+                    self._damaged_runs.append(run)
+                    if not name.endswith(ADVISED_DIRECTORY) and run.is_relative_to(self._directory):
+                        with suppress(GactError):  # without its manifest, it is only reported
+                            jobs.append(self._build_job(outcome, run, is_replicate="/" in name))
+                visited_runs.add(run)
+        return jobs
+
+    def list_remaining_damage(self) -> list[str]:
+        return [text for run in self._damaged_runs for text in _describe_damage(run)]
+
+    def _build_job(self, outcome: ExperimentOutcome, run: Path, is_replicate: bool) -> Job:
+        experiment, directory = outcome.experiment, str(run.relative_to(self._directory))
+        spec = read_manifest(run).spec if is_replicate or not experiment.spec else experiment.spec
+        spec = build_control_spec(spec)
+        estimate = estimate_run(spec, experiment.runtime)
+        name = "-".join(Path(directory).parts[1:])
+        return Job(
+            id=f"{name}.{'replicate' if is_replicate else 'control'}",
+            kind="run",
+            directory=directory,
+            control_directory=directory,
+            spec=spec,
+            runtime=experiment.runtime,
+            estimate=estimate,
+            timeout_s=experiment.timeout_s or compute_default_timeout_s(estimate),
+        )
+
+
+def _follow_link(path: Path) -> Path:
+    """Unlike `resolve`, keep a campaign's own directories, which may link to another disk."""
+    return Path(os.path.normpath(path.parent / path.readlink() if path.is_symlink() else path))
+
+
+def _restore_manifest(run: Path, evidence_digest: str) -> None:
+    """A run's summary has a copy of its manifest."""
+    try:
+        read_manifest(run)
+    except GactError:
+        with suppress(FileNotFoundError, ZstdError, DecodeError):
+            summary = read_summary(run / ARM_SUMMARY_FILE)
+            if summary.evidence_digest == evidence_digest:
+                write_document(run / MANIFEST_FILE, summary.manifest)
+
+
+def _describe_damage(run: Path) -> list[str]:
+    try:
+        expected = read_manifest(run).file_digests or {}
+    except GactError as error:
+        return [str(error)] if (run / MANIFEST_FILE).exists() else []
+    return [
+        f"{run / name}: its digest differs from the manifest's"
+        for name, digest in hash_evidence_files(run).items()
+        if expected.get(name, digest) != digest
+    ]
