@@ -4,15 +4,18 @@
 
 **Symptom.** After `down --fence`, copies, `up --unfence`, a put and a second `down --fence`, the first copies counted as intact, and
 `recover` dropped the put without `--accept-data-loss`. A repeated `cp -a` had put the new copies inside them. On a cluster of
-99cec7e, copies without any fence counted too.
+99cec7e, copies without any fence counted too, and so did the fenced directories of replaced hosts.
 
 **Cause.** A fence was an empty file, the same in every procedure. It was only looked for beside a readable signing record.
 
 **Fix.** A fence holds its epoch's cluster id and its time, and `up --unfence` leaves its own time. A copy counts only with a fence
-that is later than every cancellation that `recover` can see. A copy that holds another copy is refused.
+that is later than every cancellation that `recover` can see. A copy that holds another copy is refused. No disk counts as intact if a QC on any
+disk has a later vote of its node.
 
 **Rejected.** Counting cancellations needs no clock, but hosts that took part in different procedures would disagree.
 
-**Test.** `test_recovery_counts_no_copy_of_a_cancelled_procedure`.
+**Limit.** If the node ran again only after every surviving disk had stopped, no copy shows it.
+
+**Tests.** `test_recovery_counts_no_copy_of_a_cancelled_procedure`, `test_recovery_counts_no_directory_of_a_replaced_host`.
 
 **Cost.** A host whose clock is behind by more than the time since a cancellation must be fenced again later.

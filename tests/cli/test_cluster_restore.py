@@ -229,3 +229,22 @@ def test_directory_that_missed_an_epoch_cannot_recover(tmp_path):
             error = run_command(stale, "cluster", "recover", *arguments, expected_status=2)
             assert "is of epoch 1" in error
         assert not (stale / "epochs").exists()
+
+
+def test_recovery_counts_no_directory_of_a_replaced_host(tmp_path):
+    with ExitStack() as stack:
+        hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
+        hosts.start_first_time()
+        directory = hosts.directories[0]
+        hosts.run_command(1, "down", "--fence")
+        retired = shutil.copytree(hosts.directories[1], tmp_path / "retired")
+        hosts.replace_host(1)
+        hosts.run_command(1, "up")
+        hosts.run_command(3, "down")
+        put_value(directory, "needs the replacement's vote")
+        for node in range(4):
+            hosts.run_command(node, "down", "--fence")
+        sources = ("--from", retired, "--from", hosts.directories[2])
+        error = run_command(directory, "cluster", "recover", *sources, expected_status=2)
+        assert "intact: 0,2; behind the node's own votes: 1" in error
+        run_command(directory, "cluster", "recover", *sources, "--from", hosts.directories[1])

@@ -90,6 +90,16 @@ class SurvivingBlocks:
         headers = [proposal.header for proposal in proposals]
         return KeptChain(tip, last_round, has_dropped_commit, self._has_conflict(headers))
 
+    def find_last_vote_rounds(self) -> dict[int, int]:
+        """Return the highest round in which a valid QC has each node's vote."""
+        qcs = {certificates.high_qc for certificates in self._certificates}
+        return {
+            node: qc.round
+            for qc in sorted(qcs, key=attrgetter("round"))
+            if self._shared.verifier.is_valid_qc(qc)
+            for node in self._shared.list_signers(qc.voters)
+        }
+
     def _has_conflict(self, certified: list[Header]) -> bool:
         """Return whether a certified block fails to extend a block that was committed before it.
 

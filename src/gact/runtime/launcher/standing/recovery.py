@@ -14,7 +14,7 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.records import RecoveredState
+from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import (
     KeptChain,
     SurvivingBlocks,
@@ -153,10 +153,11 @@ def _read_disks(
         files.disks.extend(disks)
         files.signing_paths.extend(found.signing_paths)
     signed_rounds = _read_signed_rounds(cluster, files.signing_paths)
-    # Once the operator has fenced this host, a copy without a fence is from before the procedure.
-    is_fenced = any(map(has_fence, list_cluster_files(cluster).signing_paths))
+    # Once the operator has fenced a host, a copy without a fence is from before the procedure.
     fenced_names = find_fenced_names(cluster, files.signing_paths)
+    is_fenced = fenced_names or any(map(has_fence, list_cluster_files(cluster).signing_paths))
     statuses = ["not found"] * cluster.config.node_count
+    voted_rounds: dict[int, int] = {}  # of the intact disks
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
         state = _read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
@@ -171,6 +172,13 @@ def _read_disks(
             status = "copied before `down --fence`"
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
+        if state and status == "intact":
+            stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
+            voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
+    # Such a node has run since its copy, for example on a replacement host.
+    for node, round_number in blocks.find_last_vote_rounds().items():
+        if voted_rounds.get(node, round_number) < round_number:
+            statuses[node] = "behind the node's own votes"
     return statuses, max((item.entered_round for item in signed_rounds.values()), default=0)
 
 
