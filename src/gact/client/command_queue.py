@@ -9,9 +9,10 @@ from msgspec import Struct
 from gact.arrays import IntArray
 from gact.client import session_row
 from gact.client.pacing import compute_batch_bytes
+from gact.client.proofs import verify_read_results
 from gact.client.router import Router
 from gact.client.session import Sessions
-from gact.consensus.messages import Reply
+from gact.consensus.messages import ReadResults, Reply
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Signer
 from gact.crypto.hashing import ZERO_DIGEST
@@ -47,7 +48,7 @@ class CommandQueue:
 
     def __init__(self, shared: SharedWork, session: int, signer: Signer, owner_nonce: int) -> None:
         self.deadline_us = NEVER
-        self._config = shared.config
+        self._shared, self._config = shared, shared.config
         self._session = session
         self._owner_nonce = owner_nonce
         self._sessions = Sessions(shared, {session: signer}, {session: 0})
@@ -58,6 +59,7 @@ class CommandQueue:
         self._signed: deque[list[PendingCommand]] = deque()  # one list for each open request
         # by the sequence of a committed request
         self._open_gets: dict[int, list[PendingCommand]] = {}
+        self._repeated_gets: dict[int, list[PendingCommand]] = {}  # a late result still answers
         self._next_cut_us = 0
         self._replaced: deque[list[PendingCommand]] = deque()  # as `Sessions.replaced`
         self._refused_limit_bytes = 0  # which the first of those requests exceeds
@@ -83,6 +85,8 @@ class CommandQueue:
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> Submissions | None:
         self._router.handle_reply(now_us, sender, reply)
+        if self._repeated_gets and type(reply) is ReadResults:
+            self._handle_late_results(reply)
         return self.handle_timer(now_us)
 
     def handle_acknowledgements(self, now_us: int, outcomes: IntArray, height: int) -> None:
@@ -98,10 +102,11 @@ class CommandQueue:
 
     def handle_results(self, now_us: int, entries: ResultTable) -> None:
         for _, entry, *_ in iterate_entries(entries):
-            self._answer_gets(entry)
+            self._repeat_gets(_answer_gets(self._open_gets, entry))
 
     def handle_lost_results(self, session: int, sequence: int) -> None:
-        self._repeat_gets(self._open_gets.pop(sequence, []))
+        commands = self._repeated_gets[sequence] = self._open_gets.pop(sequence, [])
+        self._repeat_gets(commands)
 
     def _replace_refused_request(self, now_us: int, limit_bytes: int) -> None:
         """Sign a rival without puts: a node with other settings may have admitted the request."""
@@ -128,14 +133,18 @@ class CommandQueue:
         commands = [item for request in replaced for item in request if not item.future.done()]
         self._unsigned = OrderedDict.fromkeys([*commands, *self._unsigned])
 
-    def _answer_gets(self, entry: ResultEntry) -> None:
-        results = iter(split_values(entry.value_lengths, entry.values))
-        for sequence, read_count in enumerate(entry.read_counts, entry.first_sequence):
-            request_results = list(islice(results, read_count))
-            commands = self._open_gets.pop(sequence, [])
-            for command, result in zip(commands, request_results, strict=False):
-                command.set_result(result)
-            self._repeat_gets(commands[len(request_results) :])  # beyond the size limit of an entry
+    def _handle_late_results(self, reply: ReadResults) -> None:
+        entries = reply.proof.entries
+        is_well_formed = entries.is_well_formed(self._config.session_count)
+        if is_well_formed and verify_read_results(self._shared, reply):
+            for session, entry, *_ in iterate_entries(entries):
+                if session == self._session:
+                    _answer_gets(self._repeated_gets, entry)
+        self._repeated_gets = {
+            sequence: commands
+            for sequence, commands in self._repeated_gets.items()
+            if not all(command.future.done() for command in commands)
+        }
 
     def _repeat_gets(self, commands: list[PendingCommand]) -> None:
         """A get changes nothing, and its repetition takes effect within the same call."""
@@ -178,3 +187,15 @@ class CommandQueue:
         is_refused = self._router.find_exceeded_limit(self._session) is not None
         cut_us = self._next_cut_us if is_refused or self._may_cut_request() else NEVER
         self.deadline_us = min(cut_us, self._router.deadline_us)
+
+
+def _answer_gets(gets: dict[int, list[PendingCommand]], entry: ResultEntry) -> list[PendingCommand]:
+    """Remove the sequences of `entry` from `gets`. Return the gets beyond its size limit."""
+    results, unanswered = iter(split_values(entry.value_lengths, entry.values)), []
+    for sequence, read_count in enumerate(entry.read_counts, entry.first_sequence):
+        request_results = list(islice(results, read_count))
+        commands = gets.pop(sequence, [])
+        for command, result in zip(commands, request_results, strict=False):
+            command.set_result(result)
+        unanswered += commands[len(request_results) :]
+    return unanswered

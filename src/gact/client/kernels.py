@@ -10,6 +10,7 @@ from gact.client.session_row import (
     AWAITED_COUNT,
     COPY_COUNT,
     GROUP,
+    HAS_NEW_LEADER,
     HAS_UNSENT,
     IS_HEAD_OWN,
     LIMIT_BYTES,
@@ -102,6 +103,7 @@ def send_requests(
     session_count: int,
     heads: IntArray,
     requests: IntArray,
+    awaited: IntArray,
     now_us: int,
     retry_us: int,
     max_queued_us: int,
@@ -115,13 +117,20 @@ def send_requests(
 
     A session sends the requests within UNSOLICITED_BYTES, and offers the rest of LIMIT_BYTES.
     """
-    count = end = 0
+    count = end = awaited_end = 0
     for session in range(session_count):
-        row, start = session * WIDTH, end
+        row, start, awaited_start = session * WIDTH, end, awaited_end
         end += sessions[row + OPEN_COUNT]
+        awaited_end += sessions[row + AWAITED_COUNT]
         if not sessions[row + HAS_UNSENT]:
             continue
         sessions[row + HAS_UNSENT] = 0
+        if sessions[row + HAS_NEW_LEADER] and sessions[row + RESUME_US] == NEVER:
+            sessions[row + HAS_NEW_LEADER] = 0
+            if start == end and awaited_start < awaited_end:  # that leader may certify the results
+                submit, count = count * submit_row.WIDTH, count + 1
+                _add_submit(sessions, session, heads, leader, view, submits, submit)
+                submits[submit + submit_row.OVERDUE_RESULT_SEQUENCE] = awaited[awaited_start]
         index = start + sessions[row + SENT_COUNT]
         stop = start + max(_count_prefix(sessions, row, requests, start, LIMIT_BYTES), 1)
         is_offered = start + sessions[row + OFFERED_COUNT] >= stop

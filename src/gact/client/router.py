@@ -10,6 +10,7 @@ import numpy as np
 from gact.arrays import IntArray
 from gact.client import session_row
 from gact.client.compiled import kernels
+from gact.client.downloads import Downloads
 from gact.client.leader_tracker import LeaderTracker
 from gact.client.outbox import Outbox
 from gact.client.pacing import (
@@ -21,6 +22,7 @@ from gact.client.pacing import (
 )
 from gact.client.proofs import verify_acknowledgement, verify_read_results
 from gact.client.session import Sessions
+from gact.client.transfer_timer import TransferTimer
 from gact.client.uploads import Uploads
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import (
@@ -29,13 +31,15 @@ from gact.consensus.messages import (
     Redirect,
     Refusal,
     Reply,
+    ResultNotice,
     SessionReply,
     UploadGrant,
 )
 from gact.consensus.shared import SharedWork
+from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
 from gact.node.inputs import Submissions
-from gact.state import head_row, request_row
+from gact.state import head_row, request_row, result_row
 from gact.state.heads import HEAD_BYTES, view_heads
 from gact.state.requests import RequestTable
 from gact.state.results import ROW_BYTES, ResultTable
@@ -101,6 +105,7 @@ class Router:
         self._has_unsent = False  # a session's HAS_UNSENT may be set
         self._outbox = Outbox(sessions, self._tracker)
         self._uploads: dict[int, Uploads] = {}  # by session
+        self._downloads: dict[int, Downloads] = {}  # likewise
         # With their senders. They fill the outbox, so they wait until no request is appended.
         self._deferred_replies: list[tuple[int, SessionReply]] = []
 
@@ -123,12 +128,15 @@ class Router:
         if type(reply) is Acknowledgement:
             self._handle_acknowledgement(now_us, reply)
         elif type(reply) is ReadResults:
-            self._handle_results(now_us, reply)
+            self._handle_results(now_us, sender, reply)
         elif type(reply) is Redirect:
             if self._tracker.adopt_certificates(now_us, reply.certificates):
                 self._change_leader(now_us)
         elif isinstance(reply, SessionReply) and self._sessions.is_owned(reply.session):
-            if not isinstance(reply, Refusal) or reply.reason == "too-large":
+            if isinstance(reply, ResultNotice):
+                self._get_downloads(reply.session).handle_notice(now_us, sender, reply)
+                self._has_unsent = True
+            elif not isinstance(reply, Refusal) or reply.reason == "too-large":
                 self._deferred_replies.append((sender, reply))
             elif sender == self._tracker.leader:
                 self._handle_refusal(now_us, reply)
@@ -165,9 +173,9 @@ class Router:
 
     def _send_requests(self, now_us: int) -> IntArray:
         sessions, tracker, requests = self._sessions, self._tracker, self._sessions.requests.rows
-        submits = np.empty((len(requests), submit_row.WIDTH), np.int64)
+        submits = np.empty((len(requests) + len(sessions.awaited), submit_row.WIDTH), np.int64)
         deadline_us = np.array([self.deadline_us])
-        tables = sessions.rows, len(sessions.rows), sessions.heads, requests
+        tables = sessions.rows, len(sessions.rows), sessions.heads, requests, sessions.awaited
         times_us = now_us, now_us + self._retry_interval_us, self._refusal_delay_us
         link = self._bytes_per_s, tracker.leader, tracker.view
         count = kernels.send_requests(*tables, *times_us, *link, submits, deadline_us)
@@ -182,6 +190,7 @@ class Router:
         half_bytes = rows[is_late, session_row.UNSOLICITED_BYTES] // 2
         rows[is_late, session_row.UNSOLICITED_BYTES] = half_bytes.clip(MIN_UNSOLICITED_BYTES)
         rows[:, session_row.REFUSED_SEQUENCE] = NEVER
+        rows[:, session_row.HAS_NEW_LEADER] = 1
         self._block_bytes //= 2
         # The acknowledgements of the other groups are just behind the first redirect.
         self._resume_sending(rows, 0, now_us + self._redirect_delay_us)
@@ -224,7 +233,7 @@ class Router:
             sessions.take_over(head)
             self._resume_sending(sessions.rows[head[head_row.SESSION]], 0, now_us)
 
-    def _handle_results(self, now_us: int, reply: ReadResults) -> None:
+    def _handle_results(self, now_us: int, sender: int, reply: ReadResults) -> None:
         sessions, entries = self._sessions, reply.proof.entries
         tables = sessions.rows, len(sessions.rows), sessions.awaited
         if not entries.is_well_formed(len(sessions.rows)):
@@ -238,6 +247,10 @@ class Router:
         deadline_us, retry_us = np.array([self.deadline_us]), now_us + self._retry_interval_us
         count = kernels.accept_results(*tables, entries.rows, count, now_us, retry_us, deadline_us)
         sessions.awaited, self.deadline_us = sessions.awaited[:count], deadline_us.item()
+        if self._downloads:
+            for session in dict.fromkeys(entries.view_rows()[:, result_row.SESSION].tolist()):
+                if session in self._downloads:
+                    self._downloads[session].remove_finished(now_us, sender)
         self._listener.handle_results(now_us, entries)
 
     def _handle_refusal(self, now_us: int, refusal: Refusal) -> None:
@@ -310,10 +323,16 @@ class Router:
 
     def _query_results(self, now_us: int, session: int) -> None:
         tracker, sessions, row = self._tracker, self._sessions, self._sessions.rows[session]
+        own = sessions.get_range(session, session_row.AWAITED_COUNT)
+        sequence, downloads = sessions.awaited.item(own.start), self._get_downloads(session)
+        if deadline_us := downloads.find_deadline_us(now_us, sequence):
+            row[session_row.RESULT_RETRY_US] = deadline_us
+            return
         row[session_row.RESULT_RETRY_US] = self._schedule_retry(now_us)
         if row[session_row.RESULT_QUERY_COUNT] == RESULT_QUERY_LIMIT:
-            for sequence in sessions.take_awaited(session, row.item(session_row.OVERDUE_SEQUENCE)):
-                self._listener.handle_lost_results(session, sequence)
+            for lost in sessions.take_awaited(session, row.item(session_row.OVERDUE_SEQUENCE)):
+                self._listener.handle_lost_results(session, lost)
+            downloads.remove_finished(now_us, NO_NODE)
             row[session_row.RESULT_QUERY_COUNT] = 0
             if not row[session_row.AWAITED_COUNT]:
                 row[session_row.RESULT_RETRY_US] = NEVER
@@ -324,12 +343,8 @@ class Router:
         certified_round = tracker.clock.certified_round
         row[session_row.RESULT_QUERY_COUNT] += certified_round > row[session_row.RESULT_RETRY_ROUND]
         row[session_row.RESULT_RETRY_ROUND] = certified_round
-        sequence = sessions.awaited.item(
-            sessions.get_range(session, session_row.AWAITED_COUNT).start
-        )
-        for node in dict.fromkeys(
-            [tracker.leader, *tracker.take_rotating_nodes(session, "results")]
-        ):
+        downloads.queried_nodes = [tracker.leader, *tracker.take_rotating_nodes(session, "results")]
+        for node in dict.fromkeys(downloads.queried_nodes):
             self._outbox.add_submit(session, node)[submit_row.OVERDUE_RESULT_SEQUENCE] = sequence
 
     def _schedule_retry(self, now_us: int) -> int:
@@ -337,6 +352,12 @@ class Router:
         if retry_us < self.deadline_us:
             self.deadline_us = retry_us
         return retry_us
+
+    def _get_downloads(self, session: int) -> Downloads:
+        if session not in self._downloads:
+            timer = TransferTimer(self._bytes_per_s, self._retry_interval_us)
+            self._downloads[session] = Downloads(self._sessions, session, self._outbox, timer)
+        return self._downloads[session]
 
     def _get_uploads(self, session: int) -> Uploads:
         if session not in self._uploads:

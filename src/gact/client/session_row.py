@@ -10,6 +10,7 @@
     LIMIT_BYTES,  # how much of the backlog one leader is sent
     UNSOLICITED_BYTES,  # how much of that it is sent without a grant
     HAS_UNSENT,  # a request may have become sendable
+    HAS_NEW_LEADER,  # which does not know of this session yet
     SENT_COUNT,  # of the open requests, to the current leader
     OFFERED_COUNT,  # of the open requests, sent or offered to the current leader
     WAITING_VIEW,  # of the last acknowledgement, or of the first request after it
@@ -25,7 +26,7 @@
     RESULT_QUERY_COUNT,
     OVERDUE_SEQUENCE,  # the head at the first query for the oldest awaited result
     WIDTH,
-) = range(23)
+) = range(24)
 
 NOT_OWNED = -1
 OUTCOME_WIDTH = 5  # see `OutcomeListener.handle_acknowledgements`

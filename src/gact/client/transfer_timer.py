@@ -20,7 +20,8 @@ class TransferTimer:
         return self._delay_us + max(declared_us, estimated_us)
 
     def record_expiry(self) -> None:
-        self._bytes_per_s = max(self._bytes_per_s // 4, 1)
+        """Back off steeply, because each further copy slows all that are in transit."""
+        self._bytes_per_s = max(self._bytes_per_s // 16, 1)
 
     def record_completion(self, size_bytes: int, duration_us: int) -> None:
         """A short transfer is mostly delay, so it gives only a lower bound on the rate."""

@@ -235,7 +235,7 @@ class Submit(WireStruct, frozen=True, tag=16):
     acknowledgements and results as blocks commit, if it leads or was sent the requests.
 
     A client may offer requests instead of sending them. If the node lacks any, it answers with an
-    `UploadGrant` when its link has room.
+    `UploadGrant` when its link has room. A `ResultNotice` precedes or replaces large results.
     """
 
     requests: tuple[Request, ...]
@@ -297,6 +297,16 @@ class UploadReceipt(WireStruct, frozen=True, tag=31):
     session: int
 
 
+class ResultNotice(WireStruct, frozen=True, tag=32):
+    """The node has large results for these requests. They follow if `is_sent`, or on request."""
+
+    session: int
+    first_sequence: int
+    last_sequence: int
+    size_bytes: int
+    is_sent: bool
+
+
 PeerMessage = (
     Header
     | Proposal
@@ -335,6 +345,7 @@ class TimeZero(WireStruct, frozen=True, tag=40):
     unix_ns: int = 0
 
 
-SessionReply = Refusal | UploadGrant | UploadReceipt  # these name one session, and have no proof
+# These name one session, and have no proof.
+SessionReply = Refusal | UploadGrant | UploadReceipt | ResultNotice
 Reply = Acknowledgement | ReadResults | Redirect | SessionReply
 Message = PeerMessage | Encapsulated | TimeZero | Submit | Reply

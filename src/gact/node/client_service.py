@@ -1,5 +1,6 @@
 """The node's side of the client protocol. Every answer carries its own proof."""
 
+from collections.abc import Container
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -7,7 +8,7 @@ import numpy as np
 from gact.arrays import IntArray
 from gact.consensus.mempool import submit_row
 from gact.consensus.mempool.requests import load_mempool, store_mempool
-from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Reply
+from gact.consensus.messages import Acknowledgement, Redirect, Refusal, Reply, ResultNotice
 from gact.consensus.replica import ReplicaState
 from gact.consensus.shared import SharedWork
 from gact.core.effects import Effect, Send
@@ -16,7 +17,9 @@ from gact.core.local import read_exact
 from gact.native.loader import KernelModule
 from gact.node import subscription_row
 from gact.node.inputs import Submissions
+from gact.node.result_delivery import QueryBudget, build_result_replies
 from gact.node.upload_grants import answer_offers
+from gact.state import head_row
 from gact.state.content import list_paths
 from gact.state.heads import view_heads
 
@@ -81,6 +84,8 @@ class ClientService:
             replies,
         ):
             self._send_replies(replies[:count])
+        if (is_query := submits[:, submit_row.OVERDUE_RESULT_SEQUENCE] > 0).any():
+            self._answer_queries(submits[is_query])
         now_us = read_exact(environment.now_us)
         mempool, refusals = load_mempool(environment).add_requests(
             self._shared, submits, requests, tree.committed.head_rows, tree.tip.head_rows, now_us
@@ -129,7 +134,9 @@ class ClientService:
             if acknowledged:
                 self._send_acknowledgement(list(acknowledged))
             if result_sequences:
-                self._send_results(result_sequences)
+                # Other nodes may have this news too, so only one of them sends large results.
+                is_proposer = self._tree.tip.header.proposer == self._environment.node_id
+                self._send_results(result_sequences, result_sequences if is_proposer else ())
             if redirected:
                 self._send_reply(redirected[0], Redirect(self._replica.entry.certificates))
 
@@ -140,13 +147,34 @@ class ClientService:
             paths = list_paths(block.sessions_tree, len(self._subscriptions), indexes)
             self._send_reply(sessions[0], Acknowledgement(heads, paths, block.header, *proof))
 
-    def _send_results(self, result_sequences: dict[int, int]) -> None:
+    def _answer_queries(self, queries: IntArray) -> None:
+        """`queries` are the submits that name an overdue result."""
+        budget, heads = QueryBudget(self._environment), view_heads(self._executed_heads)
+        groups: dict[int, dict[int, int]] = {}
+        fetching_sessions = set()
+        for query in queries.tolist():
+            session, sequence = query[submit_row.SESSION], query[submit_row.OVERDUE_RESULT_SEQUENCE]
+            is_fetch = bool(query[submit_row.SHOULD_SEND_RESULTS])
+            is_executed = sequence <= heads.item(session, head_row.SEQUENCE)
+            if is_executed and budget.admit_query(session, is_fetch):
+                groups.setdefault(query[submit_row.GROUP] or ~session, {})[session] = sequence
+                if is_fetch:
+                    fetching_sessions.add(session)
+        for sequences in groups.values():
+            for reply in self._send_results(sequences, fetching_sessions):
+                if type(reply) is ResultNotice and reply.is_sent:
+                    budget.charge_bytes(reply.session, reply.size_bytes)
+        budget.store_debts()
+
+    def _send_results(self, sequences: dict[int, int], receivers: Container[int]) -> list[Reply]:
+        """Return the sent replies. See `build_result_replies`."""
+        replies: list[Reply] = []
         if self._executed is not None:
-            tree, sessions = self._tree, list(result_sequences)
-            first_sequences = np.zeros(len(self._subscriptions), np.int64)
-            first_sequences[sessions] = list(result_sequences.values())
-            for proof in self._executed.state.results.prove_results(first_sequences):
-                self._send_reply(sessions[0], ReadResults(proof, tree.tip.header, tree.tip_qc))
+            inputs = self._replica, self._executed.state.results, sequences, receivers
+            for session, reply in build_result_replies(*inputs):
+                self._send_reply(session, reply)
+                replies.append(reply)
+        return replies
 
     def _send_reply(self, session: int, reply: Reply) -> None:
         self._effects.append(Send(self._shared.config.node_count + session, reply))

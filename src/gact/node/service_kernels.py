@@ -71,8 +71,7 @@ def renew_subscriptions(
         ]
         subscriptions[row + GROUP] = submits[submit + submit_row.GROUP]
         sequence = get_head_sequence(proven_heads, session)
-        result_sequence = submits[submit + submit_row.OVERDUE_RESULT_SEQUENCE]
-        count = _add_reply(subscriptions, session, sequence, result_sequence, view, replies, count)
+        count = _add_reply(subscriptions, session, sequence, 0, view, replies, count)
     return count
 
 

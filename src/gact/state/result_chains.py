@@ -129,6 +129,28 @@ class ResultChains(Struct, frozen=True, eq=False):
         groups = np.split(np.arange(len(sessions)), np.flatnonzero(np.diff(sessions)) + 1)
         return [self._build_proof(entries.select_entries(indexes)) for indexes in groups]
 
+    def list_large_results(
+        self, first_sequences: IntArray, max_bytes: int
+    ) -> Iterator[tuple[int, int, int, int]]:
+        """Describe each session's part of `prove_results` that exceeds `max_bytes`, without a copy.
+
+        Yield the session, its first and last sequence, and the size.
+        """
+        selections = [(item.table, rows) for item, rows in self._select_windows(first_sequences)]
+        if sum([table.size_bytes for table, _ in selections]) <= max_bytes:
+            return
+        selections.reverse()
+        rows = np.concatenate([table.view_rows()[indexes] for table, indexes in selections])
+        sizes = np.concatenate([table.measure_results(indexes) for table, indexes in selections])
+        sessions = rows[:, result_row.SESSION]
+        for session in np.flatnonzero(np.bincount(sessions, sizes) > max_bytes).tolist():
+            own = np.flatnonzero(sessions == session)
+            totals = sizes[own].cumsum()
+            last = max(int(totals.searchsorted(MAX_RESULT_BYTES, "right")) - 1, 0)
+            first_sequence = rows.item(own[0], result_row.FIRST_SEQUENCE)
+            last_sequence = rows.item(own[last], result_row.LAST_SEQUENCE)
+            yield session, first_sequence, last_sequence, totals.item(last)
+
     def _build_proof(self, entries: ResultTable) -> ResultsProof:
         sessions, _ = _list_leaves(entries.rows)
         return ResultsProof(entries, list_paths(self.tree, self.session_count, sessions))

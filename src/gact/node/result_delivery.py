@@ -1,0 +1,70 @@
+"""Decides which read results a node sends, and which it only announces."""
+
+from collections.abc import Container, Iterator
+
+import numpy as np
+
+from gact.consensus.messages import ReadResults, ResultNotice
+from gact.consensus.replica import ReplicaState
+from gact.core.environment import Environment, Slot
+from gact.core.local import read_exact
+from gact.state.result_chains import ResultChains
+
+MAX_UNANNOUNCED_BYTES = 8 << 10
+"""Several nodes may send a session results up to this size. A larger one should travel once."""
+
+QUERY_BYTES_PER_S = 8 << 20
+"""Bounds the results that a node builds for one session's queries."""
+
+MIN_QUERY_BYTES = 64 << 10  # what a query is charged for its proof
+MAX_QUERY_DEBT_US = 500_000
+
+_QUERY_DEBTS: Slot[dict[int, int] | None] = Slot("query_debts", None)  # by session: the end time
+
+
+def build_result_replies(
+    replica: ReplicaState,
+    results: ResultChains,
+    sequences: dict[int, int],
+    receivers: Container[int],
+) -> Iterator[tuple[int, ResultNotice | ReadResults]]:
+    """Yield replies after their sessions. `sequences` are the first due ones of a group's sessions.
+
+    Large results are announced, and sent only to the sessions in `receivers`.
+    """
+    first_sequences = np.zeros(results.session_count, np.int64)
+    first_sequences[list(sequences)] = list(sequences.values())
+    for session, *extent in results.list_large_results(first_sequences, MAX_UNANNOUNCED_BYTES):
+        first_sequence, last_sequence, size_bytes = extent
+        is_sent = session in receivers
+        yield session, ResultNotice(session, first_sequence, last_sequence, size_bytes, is_sent)
+        first_sequences[session] *= is_sent
+    for proof in results.prove_results(first_sequences):
+        yield (
+            next(iter(sequences)),
+            ReadResults(proof, replica.tree.tip.header, replica.tree.tip_qc),
+        )
+
+
+class QueryBudget:
+    """The work that each session's queries have caused, during one step."""
+
+    def __init__(self, environment: Environment) -> None:
+        self._environment, self._now_us = environment, read_exact(environment.now_us)
+        stored = environment.load_slot(_QUERY_DEBTS) or {}
+        self._ends_us = {key: end_us for key, end_us in stored.items() if end_us > self._now_us}
+
+    def admit_query(self, session: int, is_fetch: bool) -> bool:
+        """A fetch may incur more debt, so that it succeeds after the query for its notice."""
+        debt_us = self._ends_us.get(session, self._now_us) - self._now_us
+        is_admitted = debt_us <= MAX_QUERY_DEBT_US * (1 + is_fetch)
+        if is_admitted:
+            self.charge_bytes(session, MIN_QUERY_BYTES)
+        return is_admitted
+
+    def charge_bytes(self, session: int, size_bytes: int) -> None:
+        start_us = self._ends_us.get(session, self._now_us)
+        self._ends_us[session] = start_us + size_bytes * 1_000_000 // QUERY_BYTES_PER_S
+
+    def store_debts(self) -> None:
+        self._environment.store_slot(_QUERY_DEBTS, self._ends_us or None)
