@@ -1,3 +1,4 @@
+import json
 import shutil
 from collections import Counter
 
@@ -20,7 +21,7 @@ VERDICTS = ("applied", "rejected", "shadow_accepted", "superseded")
 def export_and_compare(directory, output_path):
     export_calls(directory, output_path)
     calls, verdict = pl.read_parquet(output_path), read_verdict(directory)
-    assert len(calls) >= verdict.advisor["call_count"] > 0
+    assert len(calls) == verdict.advisor["call_count"] > 0
     assert calls["hint_count"].sum() == verdict.advisor["hint_count"]
     for name in VERDICTS:
         assert calls[f"{name}_count"].sum() == verdict.advice.verdict_counts[name]
@@ -71,3 +72,20 @@ def test_campaign_is_exported_without_its_damaged_runs(tmp_path):
     for path in (directory / "results.parquet", tmp_path / "calls.csv", tmp_path):
         with pytest.raises(InputError, match="--output"):
             export_calls(directory, path)
+
+
+def test_repeated_hint_keeps_its_position_and_a_dead_advisor_has_no_calls(tmp_path):
+    (tmp_path / "model.py").write_text(
+        "import gact\n"
+        "class Model(gact.Advisor):\n"
+        "    def advise(self, observation):\n"
+        "        assert observation.round < 40\n"
+        "        return [{'timeout_ms': value} for value in (3000, 4000, 3000)]\n"
+    )
+    spec = build_spec(advisor={"kind": "python", "target": f"{tmp_path}/model.py:Model"})
+    gact.run_experiment(spec, tmp_path / "run", "sim", control=False)
+    calls = export_and_compare(tmp_path / "run", tmp_path / "calls.parquet")
+    assert calls["round"].max() == 40
+    row = calls.filter(pl.col("applied_count") > 0).row(-1, named=True)
+    assert [json.loads(line)["timeout_ms"] for line in row["hints"]] == [3000, 4000, 3000]
+    assert row["hint_timeout_ms"] == row["applied_timeout_ms"] == 3000

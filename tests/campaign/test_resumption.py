@@ -70,7 +70,7 @@ def test_tables_have_each_harm_and_the_recovery_times(finished_campaign):
     verdict = read_verdict(output / FIRST)
     harms = pl.read_parquet(output / "harms.parquet").filter(id=(output / FIRST).name)
     assert harms["metric", "advised", "start_s"].rows() == [
-        (harm.metric, harm.advised, harm.window_s[0]) for harm in verdict.harms
+        (harm.metric, harm.advised, harm.window_s[0]) for harm in verdict.harms if harm.is_confirmed
     ]
     row = pl.read_parquet(output / "results.parquet").row(0, named=True)
     for arm, (recovery,) in verdict.recoveries.items():

@@ -185,3 +185,50 @@ def test_reset_options_override_the_experiment_until_other_options():
             environment.reset(options={"load.rate_per_second": 1})
         assert count_offered(environment) == count
         assert count_offered(environment, options={}) == base_count
+
+
+@pytest.mark.parametrize(
+    ("changes", "advisor"),
+    [
+        ({}, {}),
+        ({}, {"latency": {"p50_ms": 50, "p99_ms": 2000}}),
+        (
+            {
+                "load": {"rate_per_s": 20_000, "timeout_ms": 1000},
+                "faults": [{"kind": "crash", "nodes": "0-3", "window_s": [3, 25]}],
+            },
+            {},
+        ),
+    ],
+    ids=["default", "waiting-calls", "expiring-commands"],
+)
+def test_each_step_equals_its_exported_row(tmp_path, changes, advisor):
+    spec = build_experiment(TABLE | changes | {"advisor": write_policy(tmp_path) | advisor})
+    verdict = gact.run_experiment(spec, tmp_path / "run", "sim", control=False)
+    export_calls(tmp_path / "run", tmp_path / "calls.parquet")
+    select_action = create_policy().select_action
+    with create_environment(experiment=spec) as environment:
+        features, _ = environment.reset(seed=spec.seed)
+        for row in pl.read_parquet(tmp_path / "calls.parquet").iter_rows(named=True):
+            features, reward, _, has_ended, info = environment.step(select_action(features))
+            assert reward == pytest.approx(row["reward"], abs=1e-4)
+            for name in ("duration_s", "offered_count", "acknowledged_count", "wait_s"):
+                assert info[name] == pytest.approx(row[f"step_{name}"], abs=0.002)
+    assert has_ended
+    assert info["latency_mean_ms"] == pytest.approx(verdict.advised.latency_mean_ms, abs=0.01)
+
+
+@pytest.mark.parametrize("kind", ["crash", "pause"])
+def test_verdict_fractions_omit_stopped_nodes(kind):
+    class StoppingAdapter(gact.PolicyAdapter):
+        def build_hints(self, action, observation):
+            return super().build_hints(action, observation) if observation.time_us < 20e6 else None
+
+    table = TABLE | {"faults": [{"kind": kind, "nodes": "0-1", "window_s": [12, 29]}]}
+    fractions = {}
+    with create_environment(experiment=table, adapter=StoppingAdapter) as environment:
+        environment.reset(seed=1)
+        while (info := environment.step([0] * 4)[4])["time_s"] < 29:
+            fractions[info["time_s"]] = info["applied_fraction"]
+    assert max(value for time_s, value in fractions.items() if 15 < time_s < 20) == 1
+    assert {value for time_s, value in fractions.items() if time_s > 26} == {0}

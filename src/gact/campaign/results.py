@@ -1,4 +1,4 @@
-"""The result tables: one row per experiment, and one row per harm."""
+"""The result tables: one row per experiment, and one row per confirmed harm."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -68,7 +68,9 @@ def build_harms_table(outcomes: Sequence[ExperimentOutcome]) -> pl.DataFrame:
     rows = []
     for outcome, row in zip(outcomes, _build_rows(outcomes), strict=True):
         if outcome.verdict:
-            rows += [row | _build_harm_columns(harm) for harm in outcome.verdict.harms]
+            rows += [
+                row | _build_harm_columns(harm) for harm in _list_confirmed_harms(outcome.verdict)
+            ]
     return pl.DataFrame({name: [row.get(name) for row in rows] for name in schema}, schema=schema)
 
 
@@ -100,6 +102,10 @@ def redact_parameters(experiment: PlannedExperiment) -> dict[str, str]:
         key: texts.get(parse_key(key)[2:], REDACTED) if is_argv_key(key) else text
         for key, text in experiment.parameters.items()
     }
+
+
+def _list_confirmed_harms(verdict: Verdict) -> list[Harm]:
+    return [harm for harm in verdict.harms if harm.is_confirmed]
 
 
 def _build_rows(outcomes: Sequence[ExperimentOutcome]) -> list[dict[str, Any]]:
@@ -171,7 +177,7 @@ def _build_verdict_columns(verdict: Verdict) -> dict[str, Any]:
             for name, value in asdict(metrics).items()
         },
         "failed_promises": " ".join(verdict.list_failed_promises()),
-        "harms": "; ".join(harm.description for harm in verdict.harms),
+        "harms": "; ".join(harm.description for harm in _list_confirmed_harms(verdict)),
         "warnings": "; ".join(verdict.warnings),
         "trace_digest": verdict.trace_digest,
         **{

@@ -11,18 +11,22 @@ import numpy as np
 import polars as pl
 from msgspec.structs import asdict, replace
 
-from gact.advisors.answers import Answer, read_answers
+from gact.advisors.answers import Answer, count_repeats, read_answers
 from gact.advisors.observation_log import get_log_path, read_observations
 from gact.arrays import FloatArray, IntArray
 from gact.checks.guard.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
 from gact.checks.metrics.latency import Latencies
 from gact.core.hint import Hint
 from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
+from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
+from gact.evidence.clients import read_client_evidence
+from gact.evidence.documents import read_document
 from gact.evidence.manifest import Manifest
 from gact.experiment.reward import compute_default_reward
 from gact.guard.hint_compaction import compact_hint
 from gact.guard.hints import decode_hint
 from gact.load.outcomes import read_request_outcomes
+from gact.load.workload import build_recorded_workload, list_schedules
 from gact.transport.client_status import ClientStatus
 
 Row = dict[str, Any]
@@ -76,6 +80,11 @@ def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
             answers = [by_call.get(call) or Answer(*call, 0, []) for call in calls]
     else:
         observations = _rebuild_observations(run_directory, manifest, answers)
+    if (
+        manifest.runtime == "sim"
+    ):  # its logs continue with empty answers after the advisor's failure
+        status = read_document(run_directory / ADVISOR_DIRECTORY / STATUS_FILE, AdvisorStatus)
+        del answers[status.call_count :], observations[status.call_count :]
     times_us = np.maximum.accumulate(np.array([answer.time_us for answer in answers], np.int64))
     tables = (
         _tabulate_observations(observations),
@@ -133,8 +142,8 @@ def _rebuild_observations(
 
 
 def _describe_answer(answer: Answer) -> Row:
-    lines = list(dict.fromkeys(answer.lines))
-    hint = next(filter(None, (decode_hint(line).hint for line in answer.lines[::-1])), Hint(0))
+    lines = [line for line, _ in count_repeats(answer.lines)]
+    hint = next(filter(None, (decode_hint(line).hint for line in lines[::-1])), Hint(0))
     return {
         "hints": [line.decode(errors="backslashreplace") for line in lines],
         "hint_count": len(answer.lines) + answer.discarded_count,
@@ -190,13 +199,25 @@ def _list_decisions(
     return rows
 
 
+def _read_due_times_us(run_directory: Path, manifest: Manifest) -> IntArray:
+    """Return a time for each row of `read_request_outcomes`."""
+    evidence = read_client_evidence(run_directory, manifest.spec.load.session_count)
+    sessions = list_schedules(build_recorded_workload(manifest.spec, evidence))
+    times_us = [schedule.due_us for schedules in sessions for schedule in schedules]
+    return np.concatenate([np.empty(0, np.int64), *times_us]).clip(max=manifest.end_us)
+
+
 def _tabulate_clients(run_directory: Path, manifest: Manifest, times_us: IntArray) -> pl.DataFrame:
-    """A step lasts from its call to the next one, or to the end of the run."""
+    """A step lasts from its call to the next one, or to the end of the run.
+
+    As in an observation's `clients`, a request and its wait so far count once it is due.
+    """
     spec = manifest.spec
     outcomes = read_request_outcomes(run_directory, spec)
     latencies = Latencies(outcomes, manifest.end_us, 1000 * spec.load.timeout_ms)
     edges_us = np.append(times_us, times_us.max(initial=manifest.end_us))
     scheduled_us, finished_us = latencies.scheduled_us, latencies.finished_us
+    due_us = _read_due_times_us(run_directory, manifest)
     counts = outcomes.command_count.astype(float)
 
     def sum_until_edges(event_times_us: IntArray, weights: FloatArray) -> FloatArray:
@@ -204,10 +225,11 @@ def _tabulate_clients(run_directory: Path, manifest: Manifest, times_us: IntArra
         return sums[: len(edges_us)].cumsum().astype(float)
 
     def integrate_count_s(event_times_us: IntArray) -> FloatArray:
-        totals = sum_until_edges(event_times_us, counts)
-        return (edges_us * totals - sum_until_edges(event_times_us, counts * event_times_us)) / 1e6
+        visible_us = np.maximum(event_times_us, due_us)
+        totals = sum_until_edges(visible_us, counts)
+        return (edges_us * totals - sum_until_edges(visible_us, counts * event_times_us)) / 1e6
 
-    offered_counts = np.diff(sum_until_edges(scheduled_us, counts))
+    offered_counts = np.diff(sum_until_edges(due_us, counts))
     acknowledged = counts * latencies.is_acknowledged
     acknowledged_counts = np.diff(sum_until_edges(finished_us, acknowledged))
     sums_us = np.diff(sum_until_edges(finished_us, acknowledged * (finished_us - scheduled_us)))

@@ -117,12 +117,12 @@ class ConsensusEnv(gymnasium.Env[Any, Any]):
                 self._context, previous, action, hints, current, **info, default_reward=reward
             )
             reward = float(self._compute_reward(transition))
-        verdicts = current.nodes.last_verdict
+        verdicts = episode.list_live_verdicts(current)
         info |= {
             "time_s": current.time_us / 1e6,
             "latency_mean_ms": after.total_wait_ms / max(after.offered_count, 1),
-            "applied_fraction": verdicts.count("applied") / len(verdicts),
-            "rejected_fraction": verdicts.count("rejected") / len(verdicts),
+            "applied_fraction": verdicts.count("applied") / max(len(verdicts), 1),
+            "rejected_fraction": verdicts.count("rejected") / max(len(verdicts), 1),
         }
         return self._compute_features(), reward, False, episode.has_ended, info
 

@@ -70,6 +70,12 @@ class Episode:
             observation = replace(self._latest, time_us=simulation.now_us, clients=clients)
         return wrap_observation(msgspec.json.decode(encode_observation(observation)))
 
+    def list_live_verdicts(self, observation: Record) -> list[str]:
+        """A crashed node stays in `live_nodes` for three rounds, which a stall may never end."""
+        live_nodes = self._simulation.get_states().keys() & set(observation.live_nodes)
+        reports = zip(observation.nodes.node, observation.nodes.last_verdict, strict=True)
+        return [verdict for node, verdict in reports if node in live_nodes]
+
     def send_hints(self, hints: object, round_number: int) -> None:
         lines = [line.encode() for line in encode_hints(hints, round_number)]
         self._simulation.answer_call(lines, self._latency.draw_latency_us())

@@ -21,7 +21,6 @@ class MeteredEvidenceWriter(EvidenceWriter):
         super().__init__(run_directory, content_hash)
         self.measured_us = 0
         self._window_us = spec.cluster.base_timeout_ms * 1000
-        self._timeout_us = spec.load.timeout_ms * 1000
         self._acknowledged_count = self._latency_sum_us = 0
         self._expired_count = self._expired_sum_us = 0
         # Time, offered count, acknowledged count and latency sum, at earlier measurements.
@@ -33,24 +32,22 @@ class MeteredEvidenceWriter(EvidenceWriter):
         self._acknowledged_count += sum(command_counts)
         self._latency_sum_us += sum(waits_us)
 
-    def handle_expiry(
-        self, now_us: int, session: int, sequence: int, request_index: int, waits: Waits
-    ) -> None:
-        """An expired command keeps the wait that was already reported, so the total never falls."""
+    def handle_expiry(self, session: int, sequence: int, request_index: int, waits: Waits) -> None:
         self.record_expiry(session, sequence, request_index)
-        reported_us = waits.total_us - waits.command_count * (now_us - self.measured_us)
-        self._expired_count += waits.command_count
-        self._expired_sum_us += max(reported_us, waits.command_count * self._timeout_us)
+        self._expired_count += waits.expired_count
+        self._expired_sum_us += waits.total_us
 
     def measure_status(self, now_us: int, open_waits: Sequence[Waits]) -> ClientStatus:
         """Rates and the latency start at the last measurement that is a base timeout old."""
         history, self.measured_us = self._history, now_us
         waiting_count = waiting_sum_us = oldest_wait_us = 0
+        expired_count = self._expired_count
         for waits in open_waits:
+            expired_count += waits.expired_count
             waiting_count += waits.command_count
             waiting_sum_us += waits.total_us
             oldest_wait_us = max(oldest_wait_us, waits.longest_us)
-        total_count = self._acknowledged_count + self._expired_count + waiting_count
+        total_count = self._acknowledged_count + expired_count + waiting_count
         history.append((now_us, total_count, self._acknowledged_count, self._latency_sum_us))
         while history[1][0] <= now_us - self._window_us:
             history.popleft()

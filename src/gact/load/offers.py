@@ -3,12 +3,13 @@
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
-from itertools import chain, islice
-from typing import TYPE_CHECKING
+from itertools import chain, islice, starmap
+from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
+from gact.arrays import IntArray
 from gact.client.session import Sessions
 from gact.core.environment import NEVER
 from gact.load import offer_row
@@ -31,27 +32,40 @@ _BATCH_REQUEST_COUNT = 1 << 14  # of all sessions together, which bounds the mem
 
 
 class Waits(Struct, frozen=True):
-    """Of some commands, each from the scheduled time of its request's middle command."""
+    """Of some commands, each from the scheduled time of its request's middle command.
+
+    As in `Latencies`, an unsent request stops waiting one timeout after its last command.
+    """
+
+    command_count: int  # still waiting
+    total_us: int  # including the expired commands
+    longest_us: int
+    expired_count: int = 0
+
+
+ExpiryHandler = Callable[[int, int, int, Waits], None]
+"""Takes a session, its next sequence, the next offered request, and what has expired."""
+
+
+class _PrefixSums(NamedTuple):
+    """Over a session's commands before some request."""
 
     command_count: int
-    total_us: int
-    longest_us: int
-
-
-ExpiryHandler = Callable[[int, int, int, int, Waits], None]
-"""Takes the time, a session, its next sequence, the next offered request, and what has expired."""
+    scheduled_us: int
+    last_scheduled_us: int
 
 
 class _Schedules:
     """One session's schedules from the current chunk's on. Only a backlog has several `items`."""
 
-    def __init__(self, workload: Workload, session: int) -> None:
+    def __init__(self, workload: Workload, session: int, timeout_us: int) -> None:
         self._workload = workload
+        self._timeout_us = timeout_us
         self._iterator = workload.iterate_schedules(session)
         self._upcoming: deque[RequestSchedule] = deque()  # they follow `items`
         self._chunks: deque[tuple[RequestSchedule, CommandChunk]] = deque()
-        # Each with the sum of the scheduled times of the commands in those before it here.
-        self.items: deque[tuple[RequestSchedule, int]] = deque()
+        # Each with the sums over those before it here.
+        self.items: deque[tuple[RequestSchedule, _PrefixSums]] = deque()
 
     def load_schedule(self) -> bool:
         """Return whether there was another."""
@@ -59,8 +73,10 @@ class _Schedules:
             self._upcoming += self._take_batch(self._iterator, _SCHEDULE_BATCH_COUNT)
         if not self._upcoming:
             return False
-        total_us = self._sum_commands(-1, len(self.items[-1][0].due_us))[1] if self.items else 0
-        self.items.append((self._upcoming.popleft(), total_us))
+        sums = _PrefixSums(0, 0, 0)
+        if self.items:
+            sums = self._sum_commands(-1, len(self.items[-1][0].due_us))
+        self.items.append((self._upcoming.popleft(), sums))
         return True
 
     def take_chunk(self) -> CommandChunk:
@@ -82,13 +98,30 @@ class _Schedules:
         items = self.items
         while items[-1][0].due_us[-1] < end_us and self.load_schedule():
             pass
-        index = bisect_left(items, end_us, hi=len(items) - 1, key=lambda item: item[0].due_us[-1])
-        end = int(items[index][0].due_us.searchsorted(end_us))
-        (first_count, first_us), (count, total_us) = map(
-            self._sum_commands, (0, index), (position, end)
+        stop = self._find_request(lambda schedule: schedule.due_us, end_us)
+        expiry = self._find_request(
+            lambda schedule: schedule.last_scheduled_us, now_us - self._timeout_us
         )
-        count, oldest_us = count - first_count, items[0][0].scheduled_us.item(position)
-        return Waits(count, count * now_us - (total_us - first_us), now_us - oldest_us), index, end
+        expiry = min(max(expiry, (0, position)), stop)
+        first, middle, last = starmap(self._sum_commands, ((0, position), expiry, stop))
+        expired_count = middle.command_count - first.command_count
+        count = last.command_count - middle.command_count
+        expiry_sum_us = (
+            middle.last_scheduled_us - first.last_scheduled_us + expired_count * self._timeout_us
+        )
+        total_us = expiry_sum_us + count * now_us - (last.scheduled_us - first.scheduled_us)
+        longest_us = now_us - items[expiry[0]][0].scheduled_us.item(expiry[1]) if count else 0
+        return Waits(count, total_us, longest_us, expired_count), *stop
+
+    def _find_request(
+        self, get_times_us: Callable[[RequestSchedule], IntArray], time_us: int
+    ) -> tuple[int, int]:
+        """Return the index in `items`, and that in it, of the first request from `time_us` on."""
+        items = self.items
+        index = bisect_left(
+            items, time_us, hi=len(items) - 1, key=lambda item: get_times_us(item[0])[-1]
+        )
+        return index, int(get_times_us(items[index][0]).searchsorted(time_us))
 
     def _take_batch(
         self, schedules: Iterator[RequestSchedule], max_count: int
@@ -101,12 +134,15 @@ class _Schedules:
                 break
         return batch
 
-    def _sum_commands(self, index: int, end: int) -> tuple[int, int]:
-        """Return the count and the summed times of the commands before that schedule's request."""
-        schedule, total_us = self.items[index]
+    def _sum_commands(self, index: int, end: int) -> _PrefixSums:
+        schedule, sums = self.items[index]
         bounds = schedule.bounds[: end + 1]
-        total_us += int((bounds[1:] - bounds[:-1]) @ schedule.scheduled_us[:end])
-        return schedule.first_command_index + bounds.item(end), total_us
+        counts = bounds[1:] - bounds[:-1]
+        return _PrefixSums(
+            sums.command_count + bounds.item(end) - bounds.item(0),
+            sums.scheduled_us + int(counts @ schedule.scheduled_us[:end]),
+            sums.last_scheduled_us + int(counts @ schedule.last_scheduled_us[:end]),
+        )
 
 
 class Offers:
@@ -123,7 +159,9 @@ class Offers:
         self.blocked_count = 0  # of the sessions with a due request and a full window
         self._timeout_us = timeout_us
         self._on_expiry = on_expiry
-        self._schedules = [_Schedules(workload, session) for session in range(len(windows))]
+        self._schedules = [
+            _Schedules(workload, session, timeout_us) for session in range(len(windows))
+        ]
         self._chunks = np.empty(len(windows), object)
         self._cursors = np.zeros((len(windows), offer_row.WIDTH), np.int64)
         self._cursors[:, offer_row.WINDOW_BYTES] = [window.size_bytes for window in windows]
@@ -178,7 +216,7 @@ class Offers:
         position = self._cursors.item(session, offer_row.POSITION)
         waits, index, end = schedules.measure_waits(position, expiry_us, now_us)
         schedule = schedules.items[index][0]
-        self._on_expiry(now_us, session, sequence, schedule.first_request_index + end, waits)
+        self._on_expiry(session, sequence, schedule.first_request_index + end, waits)
         if end == len(schedule.due_us):  # the session's last request has expired
             index, end = index + 1, 0
         for _ in range(index):

@@ -104,8 +104,18 @@ def test_line_whose_prefix_is_a_hint_keeps_its_error(tmp_path, start_host, lengt
     assert results == {(256, None, error)}
 
 
-def test_latency_of_a_waiting_call_counts_from_its_start(tmp_path, start_host):
-    host = start_host(kind="neutral", latency={"p50_ms": 300, "p99_ms": 300, "p999_ms": 300})
+def test_response_time_excludes_the_modelled_latency(tmp_path, start_host):
+    latency = {"p50_ms": 1000, "p99_ms": 1000, "p999_ms": 1000}
+    host = start_host(**create_command(ECHO_COMMAND), latency=latency)
+    asyncio.run(exchange_rounds(tmp_path, 3))
+    host.stop()
+    status = read_status(tmp_path)
+    assert status["response_p50_ms"] < 900 < status["latency_p50_ms"]
+
+
+@pytest.mark.parametrize("advisor", [{"kind": "neutral"}, create_command(ECHO_COMMAND)])
+def test_latency_of_a_waiting_call_counts_from_its_start(tmp_path, start_host, advisor):
+    host = start_host(**advisor, latency={"p50_ms": 300, "p99_ms": 300, "p999_ms": 300})
 
     async def measure_two_calls_s():
         drivers, queue = [GuardDriver(node) for node in NODES], asyncio.Queue()

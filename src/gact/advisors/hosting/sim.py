@@ -79,15 +79,15 @@ class SimAdvisor:
         """Yield the deliveries that the reports cause. See `CallScheduler.add_reports`."""
         for call, observation in self._scheduler.add_reports(reports, decisions):
             if observation is not None:
-                self._queue.add_call(call, observation)
+                clients = self.measure_clients(observation.time_us)
+                self._queue.add_call(call, replace(observation, clients=clients))
                 self.start_waiting_call(observation.time_us)
             yield call.take_deliveries()
 
     def start_waiting_call(self, now_us: int) -> None:
         if self.open_call is None:
             if waiting := self._queue.take_call(is_busy=now_us < self._busy_until_us):
-                observation = replace(waiting[1], clients=self.measure_clients(now_us))
-                self.open_call = OpenCall(waiting[0], observation, now_us)
+                self.open_call = OpenCall(*waiting, now_us)
             self._schedule_waiting_call()
 
     def answer_call(self, answer: Answer | None = None) -> Deliveries | None:

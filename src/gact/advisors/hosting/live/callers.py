@@ -40,7 +40,8 @@ class LiveCaller(ABC):
     def _start_waiting_call(self) -> None:
         if self._queue.waiting and (waiting := self._queue.take_call(self._is_busy())):
             call, observation = waiting
-            self._start_call(call, self._router.record_call(observation))
+            self._router.record_call(observation)
+            self._start_call(call, observation)
 
     @abstractmethod
     def _is_busy(self) -> bool: ...
@@ -85,7 +86,7 @@ class BuiltinCaller(LiveCaller):
 
 
 class ExternalCaller(LiveCaller):
-    """A modelled latency postpones the reading of the answer."""
+    """A modelled latency postpones the routing of the answer."""
 
     def __init__(
         self,
@@ -105,6 +106,9 @@ class ExternalCaller(LiveCaller):
         self._answer_budget = LineBudget(context)
         self._read_budget = LineBudget(context)  # since reading last resumed
         self._is_paused = False
+        self._held_lines: list[bytes] = []  # read during the modelled latency
+        self._response_s: float | None = None  # of the latest call, once its answer has ended
+        self._call_start_us = 0
         self._sent_s: float | None = None  # of the latest observation, until its answer ends
         self._stopwatch = Stopwatch()  # since the latest observation, or pause in a flood
 
@@ -139,9 +143,13 @@ class ExternalCaller(LiveCaller):
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
         self._sent_s, self._stopwatch = time.monotonic(), Stopwatch()
+        self._response_s, self._call_start_us = None, self._router.get_time_us()
         self._advisor.send_observation(observation)
         self._write_input()
         self._pause_reading(self._latency.draw_latency_us() / 1e6)
+        self._loop.add_reader(
+            self._advisor.output_descriptor, self._hold_output, LineBudget(self._context)
+        )
 
     def _write_input(self) -> None:
         if not self._advisor.write_input():
@@ -156,17 +164,34 @@ class ExternalCaller(LiveCaller):
         if self._read_budget.is_exhausted:
             self._stopwatch = Stopwatch()
         self._is_paused, self._read_budget = False, LineBudget(self._context)
-        self._loop.add_reader(self._advisor.output_descriptor, self._read_output)
+        if self._advisor.is_running:
+            self._loop.add_reader(self._advisor.output_descriptor, self._read_output)
         self._read_output()
 
-    def _read_output(self) -> None:
+    def _read_lines(self) -> list[bytes]:
         lines = self._advisor.read_lines(0)
+        has_ended = b"" in lines if self._advisor.ends_answers else bool(lines)
+        if has_ended and self._sent_s is not None and self._response_s is None:
+            self._response_s = time.monotonic() - self._sent_s
+        return lines
+
+    def _hold_output(self, budget: LineBudget) -> None:
+        """Read until the answer ends, so that its response time excludes the modelled latency."""
+        lines = self._read_lines()
+        self._held_lines += lines
+        for line in lines or [b""]:
+            budget.charge_line(line)
+        if self._response_s is not None or budget.is_exhausted or not self._advisor.is_running:
+            self._loop.remove_reader(self._advisor.output_descriptor)
+
+    def _read_output(self) -> None:
+        lines, self._held_lines = self._held_lines + self._read_lines(), []
         for line in lines or [b""]:  # a line without an end is throttled too
             self._read_budget.charge_line(line)
         for line in filter(None, lines):
             self._route_line(line)
-        if self._sent_s is not None and (b"" in lines if self._advisor.ends_answers else lines):
-            self._router.tracker.count_response(time.monotonic() - self._sent_s)
+        if self._sent_s is not None and self._response_s is not None:
+            self._router.tracker.count_response(self._response_s)
             self._router.route_omissions(self._calls[self._latest_round][0])
             self._sent_s = None
         if not self._advisor.is_running:
@@ -186,8 +211,9 @@ class ExternalCaller(LiveCaller):
         waiting = self._queue.waiting if self._advisor.has_unread_input() else None
         call, observation = answered or waiting or self._calls[self._latest_round]
         answer = self._open_answer(observation)
-        if not answer.lines:
-            answer.latency_us = self._router.get_time_us() - answer.time_us
+        if not answer.lines:  # as in the simulator, without the wait for the previous answer
+            start_us = max(answer.time_us, self._call_start_us)
+            answer.latency_us = self._router.get_time_us() - start_us
         if self._answer_budget.charge_line(line):
             answer.lines += self._router.route_lines(call, [line])
         else:

@@ -67,17 +67,16 @@ class HintRouter:
         reports = encode_report(self.get_time_us(), decision)
         ((call, observation),) = self._scheduler.add_reports(reports, [decision])
         self._send_hints(call)
-        return call, observation
-
-    def record_call(self, observation: Observation) -> Observation:
-        """Return the observation to send, which includes the clients' latest status."""
-        self.tracker.count_call(observation.time_us)
-        if self._observation_writer is not None:
+        if observation is not None and self._observation_writer is not None:
             self._clients = read_published_status(self._cluster_path) or self._clients
             observation = replace(observation, clients=self._clients)
+        return call, observation
+
+    def record_call(self, observation: Observation) -> None:
+        self.tracker.count_call(observation.time_us)
+        if self._observation_writer is not None:
             with _exit_on_write_error():
                 self._observation_writer.append_observation(observation)
-        return observation
 
     def route_lines(self, call: Call, lines: list[bytes]) -> list[bytes]:
         """Return the compact forms of `lines`."""
