@@ -3,6 +3,7 @@
 from collections import Counter
 from concurrent.futures import Future
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -160,3 +161,22 @@ def test_second_attempt_with_another_digest_is_recorded(jobs, tmp_path, is_defec
     Supervisor(Scheduler(jobs[:1], 0, None), cluster, tmp_path, CampaignObserver()).run_jobs()
     assert cluster.stored_ids == [jobs[0].id]
     assert len(list(tmp_path.glob("logs/*.mismatch"))) == is_defective
+
+
+def test_attempt_that_waits_for_storage_is_closed_at_an_interruption(jobs, tmp_path, monkeypatch):
+    class InterruptingObserver(CampaignObserver):
+        def handle_progress(self, progress):
+            if storage.submit.call_count > 1:  # the first call writes the progress
+                raise KeyboardInterrupt
+
+    def cancel_futures(cancel_futures):
+        for future in futures:
+            future.cancel()
+
+    futures = [Future() for _ in jobs]
+    storage = Mock(submit=Mock(side_effect=futures), shutdown=cancel_futures)
+    monkeypatch.setattr(supervisor, "ThreadPoolExecutor", lambda _: storage)
+    cluster = MockCluster(0, 0)
+    with pytest.raises(KeyboardInterrupt):
+        Supervisor(Scheduler(jobs, 0, None), cluster, tmp_path, InterruptingObserver()).run_jobs()
+    assert cluster.closed == cluster.started

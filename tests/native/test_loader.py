@@ -1,5 +1,8 @@
+import fcntl
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
 from unittest.mock import Mock
 
@@ -106,3 +109,23 @@ def test_calling_a_kernel_does_not_import_numba():
         "print(kernels.fill_slots(row, 1, 1, row, 1), 'numba' in sys.modules)"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "0 False\n"
+
+
+def test_lock_of_a_suspended_process_delays_only_the_first_load(run_compiler, monkeypatch):
+    monkeypatch.setattr("gact.native.cache_lock._HEARTBEAT_TIMEOUT_S", 0.2)
+    (path := loader._get_cache_path(KERNEL_MODULE)).parent.mkdir()
+    with ThreadPoolExecutor() as threads, path.open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        for _ in range(2):
+            future = threads.submit(loader._read_or_compile, KERNEL_MODULE)
+            assert future.result(30) == b"object code"
+    assert run_compiler.call_count == 1
+
+
+def test_concurrent_loads_wait_for_one_long_compilation(run_compiler, monkeypatch):
+    monkeypatch.setattr("gact.native.cache_lock._HEARTBEAT_INTERVAL_S", 0.05)
+    monkeypatch.setattr("gact.native.cache_lock._HEARTBEAT_TIMEOUT_S", 2)
+    run_compiler.side_effect = lambda _: time.sleep(3) or b"object code"
+    with ThreadPoolExecutor() as threads:
+        assert set(threads.map(loader._read_or_compile, [KERNEL_MODULE] * 3)) == {b"object code"}
+    assert run_compiler.call_count == 1

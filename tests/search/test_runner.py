@@ -156,3 +156,11 @@ def test_finished_search_survives_fewer_trials_and_an_interruption(finished, tmp
         run_search(search, output, TRIAL_COUNT, report_progress=interrupt_second_generation)
     for name in ("search.json", "trials.parquet"):
         assert (output / name).read_bytes() == (finished[0] / name).read_bytes()
+
+
+def test_report_names_a_damaged_table_of_trials(finished, tmp_path):
+    output = shutil.copytree(finished[0], tmp_path / "out")
+    (output / "trials.parquet").write_bytes(b"PAR1")
+    assert (
+        "trials.parquet is missing or damaged" in run_gact("report", output, exit_status=1).stderr
+    )

@@ -31,6 +31,7 @@ from gact.errors import EvidenceError
 from gact.evidence.source import store_source
 from gact.experiment.output import lock_output_directory
 from gact.runtime.ray_connection import connect_to_ray
+from gact.runtime.workers.polars_calls import call_with_polars
 
 
 def run_campaign(
@@ -80,9 +81,9 @@ def run_campaign(
                     Supervisor(scheduler, backend, directory, observer).run_jobs()
             except BaseException:
                 with suppress(OSError):  # a full disk must not replace the original error
-                    write_results(directory)
+                    call_with_polars(partial(write_results, directory))
                 raise
-        summary = write_results(directory)
+        summary = call_with_polars(partial(write_results, directory))
         SharedRuns(directory, read_outcomes(directory).outcomes).delete_unused_pairs()
         for path in sorted(directory.glob(f"{LOGS_DIRECTORY}/*{MISMATCH_SUFFIX}")):
             raise EvidenceError(

@@ -5,7 +5,6 @@ Numba's own cache would cost each process 0.7 s and 130 MB. See journal/native-k
 
 import ast
 import ctypes
-import fcntl
 import os
 import subprocess
 import sys
@@ -21,6 +20,7 @@ from blake3 import blake3
 from msgspec import Struct, msgpack
 
 from gact.errors import RunError
+from gact.native.cache_lock import lock_cache_file
 from gact.system import count_available_cores
 
 _CHECKSUM_BYTES = 32
@@ -112,13 +112,16 @@ def _read_or_compile(module_name: str) -> bytes:
             return cached
         _announce_compilation()
         path.parent.mkdir(0o700, parents=True, exist_ok=True)
-        with path.open("ab") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)  # concurrent processes wait for one compilation
+        with lock_cache_file(path):
             if cached := _read_cache_file(path):
                 return cached
             content = _run_compiler(module_name)
-            file.truncate(0)
-            file.write(blake3(content).digest() + content)
+            # The process that held the lock before may still be running.
+            with tempfile.TemporaryDirectory(dir=path.parent) as directory:
+                (new_path := Path(directory, path.name)).write_bytes(
+                    blake3(content).digest() + content
+                )
+                new_path.replace(path)
     return content or _run_compiler(module_name)
 
 

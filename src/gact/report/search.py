@@ -7,8 +7,10 @@ import polars as pl
 
 from gact.campaign.analysis.effects import CONFIDENCE
 from gact.durable_files import write_durably
+from gact.errors import EvidenceError
 from gact.evidence.documents import read_document
 from gact.report.page import REPORT_FILE, create_environment
+from gact.runtime.workers.polars_calls import can_read_parquet
 from gact.search.results import SUMMARY_FILE, TRIALS_FILE, WORST_FILE, SearchSummary
 
 
@@ -24,6 +26,11 @@ def format_conclusion(summary: SearchSummary) -> str:
 
 def write_search_report(directory: Path) -> Path:
     summary = read_document(directory / SUMMARY_FILE, SearchSummary)
+    if not can_read_parquet(directory / TRIALS_FILE):
+        raise EvidenceError(
+            f"{directory / TRIALS_FILE} is missing or damaged; "
+            "repeat the `gact search` command to rebuild it"
+        )
     trials = pl.read_parquet((directory / TRIALS_FILE).read_bytes()).drop_nulls("harm_ratio")
     ranked = trials.unique("harm_ratio", keep="first").sort("harm_ratio", descending=True)
     template = create_environment({}).get_template("search.html")

@@ -19,6 +19,7 @@ from gact.evidence.layout import (
     get_pair_paths,
 )
 from gact.evidence.manifest import Manifest, read_manifest
+from gact.runtime.workers.polars_calls import call_with_polars
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import Assessment, assess_arms
@@ -39,12 +40,16 @@ def write_verdict(directory: Path) -> Verdict:
 
 def store_assessment(directory: Path, assessment: Assessment) -> Verdict:
     """Write the time series and then the verdict. No run directory is read."""
-    from gact.verdict.timeseries import write_timeseries  # polars is slow to import
-
     verdict = build_verdict(assessment)
-    write_timeseries(directory, assessment.advised, assessment.control)
+    call_with_polars(partial(_write_series, directory, assessment.advised, assessment.control))
     write_document(directory / VERDICT_FILE, verdict)
     return verdict
+
+
+def _write_series(directory: Path, advised: ArmSummary, control: ArmSummary | None) -> None:
+    from gact.verdict.timeseries import write_timeseries  # polars is slow to import
+
+    write_timeseries(directory, advised, control)
 
 
 def compute_verdict(directory: Path, *, thresholds: VerdictSpec | None = None) -> Verdict:

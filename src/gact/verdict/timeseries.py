@@ -11,6 +11,7 @@ from gact.durable_files import write_durably
 from gact.errors import GactError
 from gact.evidence.documents import Document, read_document, write_document
 from gact.evidence.layout import MODES_FILE, TIMESERIES_FILE
+from gact.runtime.workers.polars_calls import can_read_parquet
 from gact.verdict.summary import ArmSummary
 
 _DIGESTS_FILE = "series.json"
@@ -41,11 +42,11 @@ def has_intact_series(directory: Path) -> bool:
     try:
         if path.exists():
             return read_document(path, SeriesDigests) == _hash_series(directory)
-        for name in _SERIES_FILES:  # beside a verdict of format version 1, they have no digests
-            pl.read_parquet((directory / name).read_bytes())
-    except (GactError, OSError, pl.exceptions.PolarsError, pl.exceptions.PanicException):
+    except (GactError, OSError):
         return False
-    return True
+    paths = [directory / name for name in _SERIES_FILES]
+    # Beside a verdict of format version 1, they have no digests.
+    return all(map(Path.exists, paths)) and can_read_parquet(*paths)
 
 
 def _hash_series(directory: Path) -> SeriesDigests:

@@ -78,3 +78,23 @@ def test_item_of_a_killed_worker_is_retried_also_for_the_function_of_a_script(tm
 def test_item_that_kills_every_worker_is_an_error():
     with pytest.raises(WorkerError, match="ended with signal 9"), open_workers(2) as map_function:
         list(map_function(signal.raise_signal, [signal.SIGKILL]))
+
+
+@pytest.mark.parametrize("is_task_running", [False, True])
+def test_stopped_fork_server_is_replaced(pool, monkeypatch, is_task_running):
+    monkeypatch.setattr("gact.runtime.workers.process.STOP_TIMEOUT_S", 1)
+    server = psutil.Process(pool.submit_task(os.getppid).future.result())
+    function = partial(os.kill, server.pid, signal.SIGSTOP if is_task_running else 0)
+    if not is_task_running:
+        server.suspend()
+    try:
+        assert pool.submit_task(function).future.result(60) is None
+        assert pool.submit_task(os.getppid).future.result(60) != server.pid
+    finally:
+        server.kill()
+
+
+def test_preload_that_hangs_fails_its_task(pool, monkeypatch):
+    monkeypatch.setattr("gact.runtime.workers.process._PRELOAD_TIMEOUT_S", 0.5)
+    with pytest.raises(WorkerError, match="the fork server did not answer"):
+        pool.submit_task(os.getpid, signal.pause).future.result(60)

@@ -61,7 +61,7 @@ class Supervisor:
         self._pairs = PairPlanner(scheduler.graph, directory)
         self._forecast = Forecast(scheduler)
         self._executions: dict[Attempt, Execution] = {}
-        self._storing: set[Attempt] = set()
+        self._storing: dict[Attempt, Future[None]] = {}
         self._trace_digests: dict[str, str] = {}  # by the id of a run with several attempts
         self._events: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._storage = ThreadPoolExecutor(_STORAGE_THREAD_COUNT)
@@ -86,7 +86,7 @@ class Supervisor:
                 self._handle_events(next_report_s)
         finally:
             for attempt, execution in self._executions.items():
-                if attempt not in self._storing:
+                if attempt not in self._storing or self._storing[attempt].cancel():
                     execution.close()
             self._storage.shutdown(cancel_futures=True)
             self._executions.clear()
@@ -199,8 +199,7 @@ class Supervisor:
         if len(self._scheduler.attempts[job.id]) > 1:
             self._trace_digests[job.id] = result.trace_digest
         self._forecast.record_duration(job, result.wall_s)
-        self._storing.add(attempt)
-        future = self._storage.submit(_store_outputs, execution)
+        future = self._storing[attempt] = self._storage.submit(_store_outputs, execution)
         self._subscribe(future, attempt, partial(self._handle_storage, future))
 
     def _compare_digests(self, attempt: Attempt, digest: str) -> None:
@@ -215,7 +214,7 @@ class Supervisor:
             _append_log(path, text.encode())
 
     def _handle_storage(self, future: Future[None], attempt: Attempt) -> None:
-        self._storing.remove(attempt)
+        del self._storing[attempt]
         if error := future.exception():
             self._record_failure(attempt, describe_failure(error))
             return

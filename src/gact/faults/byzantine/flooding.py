@@ -14,6 +14,7 @@ from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input, Start
 
 _DEFAULT_RATE_PER_S = 10.0
+_MAX_INTERVAL_US = NEVER // 2  # longer than any run, and a time plus it still fits in 64 bits
 _STORED_MESSAGE_COUNT = 16
 # Slot k is replaced every 2**(k + 1) messages, so that all ages are represented.
 _SLOTS = tuple((n & -n).bit_length() - 1 for n in range(1, 2 ** (_STORED_MESSAGE_COUNT - 1) + 1))
@@ -24,7 +25,8 @@ class _Flooder(Behavior):
     timer: Timer
 
     def prepare_behavior(self) -> None:
-        self._interval_us = round(1e6 / (self.spec.rate_per_s or _DEFAULT_RATE_PER_S))
+        interval_us = 1e6 / (self.spec.rate_per_s or _DEFAULT_RATE_PER_S)
+        self._interval_us = round(min(interval_us, _MAX_INTERVAL_US))
         self.timer = Timer("flood")
 
     def build_flood(self, attack: Attack) -> Sequence[Effect]:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from multiprocessing import Pipe
+from multiprocessing.connection import Connection
 from multiprocessing.reduction import send_handle
 from pathlib import Path
 
@@ -41,7 +42,10 @@ class ProcessGroup:
         arguments: Sequence[str],
         log_directory: Path,
         environment: Mapping[str, str] = os.environ,
+        wait_for_reply: Callable[[Connection], None] | None = None,
     ) -> None:
+        """`wait_for_reply` is called after each request, and may raise RunError."""
+        self._wait_for_reply = wait_for_reply
         self.running: set[str] = set()
         self.exits: list[Exit] = []
         self._starting: set[str] = set()
@@ -165,6 +169,8 @@ class ProcessGroup:
             self._connection.send_bytes(msgpack.encode(request))
             for descriptor in descriptors:
                 send_handle(self._connection, descriptor, self.server_pid)
+            if self._wait_for_reply is not None:
+                self._wait_for_reply(self._connection)
             events = _EVENT_DECODER.decode(self._connection.recv_bytes())
         except (EOFError, ConnectionError):
             reason = read_last_line(self.server_log_path) or "it was killed"

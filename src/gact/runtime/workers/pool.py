@@ -125,7 +125,11 @@ class WorkerPool:
         preload: Preload,
         timeout_s: float,
     ) -> _ResultT:
-        worker, reply = self._acquire_worker(preload), None
+        try:
+            worker = self._acquire_worker(preload)
+        except WorkerError:  # the task has not started, so another server may take it
+            worker = self._acquire_worker(preload)
+        reply = None
         try:
             reply = self._wait_for_reply(task, worker, function, timeout_s)
         finally:

@@ -9,12 +9,16 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from multiprocessing import Pipe
+from multiprocessing.connection import Connection
 from pathlib import Path
 from tempfile import mkdtemp
+
+import psutil
 
 from gact.errors import RunError
 from gact.runtime.launcher.process_group import ProcessGroup
 from gact.runtime.workers.child import STOP_TIMEOUT_S
+from gact.system import Stopwatch
 
 Preload = Callable[[], object] | None
 
@@ -25,6 +29,9 @@ _HEAP_SETTINGS = {"MALLOC_MMAP_THRESHOLD_": str(16 << 20), "MALLOC_TRIM_THRESHOL
 _HEAP_SETTINGS["GLIBC_TUNABLES"] = "glibc.malloc.hugetlb=1"  # transparent huge pages
 _MAX_LOG_BYTES = 1 << 20
 _REAP_INTERVAL_S = 0.002
+_POLL_INTERVAL_S = 0.2
+_PRELOAD_TIMEOUT_S = 900
+_REPLY_TIMEOUT_S = 60
 
 
 class WorkerError(RunError):
@@ -40,7 +47,9 @@ class WorkerServer:
         self._pickled_preload = pickle.dumps(preload)
         self._lock = threading.Lock()
         environment = _THREAD_LIMITS | _HEAP_SETTINGS | dict(os.environ)
-        self._group = ProcessGroup(["-m", "gact.runtime.workers"], self.directory, environment)
+        self._group = ProcessGroup(
+            ["-m", "gact.runtime.workers"], self.directory, environment, self._wait_for_reply
+        )
 
     def fork_worker(self, name: str, descriptors: tuple[int, int]) -> int:
         """Return the pid. The first call waits for `preload`."""
@@ -68,11 +77,36 @@ class WorkerServer:
     def interrupt_preload(self) -> None:
         """Kill a server that has no worker yet, because a compilation can take a minute."""
         if self._group.last_pid == 0:
-            with suppress(ProcessLookupError):
-                os.killpg(self._group.server_pid, signal.SIGKILL)
+            self._kill_server()
 
     def close(self) -> None:
         self._group.close()
+
+    def _kill_server(self) -> None:
+        with suppress(ProcessLookupError):
+            os.killpg(self._group.server_pid, signal.SIGKILL)
+
+    def _wait_for_reply(self, connection: Connection) -> None:
+        """Kill a server that hangs. A task's timeout omits this wait, which includes compiling."""
+        is_preloading = self._group.last_pid == 0
+        timeout_s = _PRELOAD_TIMEOUT_S if is_preloading else _REPLY_TIMEOUT_S
+        stopwatch, running_s = Stopwatch(), 0.0
+        while not connection.poll(_POLL_INTERVAL_S):
+            elapsed_s = stopwatch.read_elapsed_s()
+            if not _is_stopped(self._group.server_pid, includes_children=is_preloading):
+                running_s = elapsed_s
+            if elapsed_s > min(timeout_s, running_s + STOP_TIMEOUT_S):
+                self._kill_server()
+                raise RunError(f"the fork server did not answer for {elapsed_s:.0f} s")
+
+
+def _is_stopped(pid: int, includes_children: bool) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        processes = [process := psutil.Process(pid)]
+        processes += process.children() if includes_children else []
+        stopped_statuses = psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP
+        return any(item.status() in stopped_statuses for item in processes)
+    return False
 
 
 class WorkerProcess:
