@@ -6,9 +6,10 @@
 
 **Cause.** The rule `late` judged only the arrival.
 
-**Fix.** A hint is also late if it has waited longer than a running node goes without an evaluation: the envelope's
-largest timeout, a round interval and the deadline. The deadline alone would not do, since every hint of a round that
-times out waits for that timeout. The node still holds its previous values through two misses.
+**Fix.** A hint is also late if it has waited longer than a running node goes without an evaluation: the round's
+timeout and a round interval, and then the deadline. The deadline alone would not do, since every hint of a round that
+times out waits for that timeout. A first version used the envelope's largest timeout, and missed a pause of 5 s that a
+model's independent test had seen. The node still holds its previous values through two misses.
 
 **Test.** `test_paused_node_applies_no_hint_from_before_its_pause` in tests/runtime/sim/test_advice.py, and
 `test_hint_expires_during_a_pause` in tests/guard/test_measurements.py.

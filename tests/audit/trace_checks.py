@@ -90,7 +90,7 @@ def check_envelope(rows, spec):
     forbid_names = {rule["name"] for rule in guard["forbid"]}
     for process in group_processes(rows):
         entry_times_us = {}
-        for evaluation in process:
+        for previous, evaluation in pairwise([*process[:1], *process]):
             entry_times_us.setdefault(evaluation[0]["round"], evaluation[0]["time_us"])
             for row in (row for row in evaluation if row["verdict"] != "missing"):
                 checked_count += 1
@@ -101,17 +101,17 @@ def check_envelope(rows, spec):
                     continue
                 if len(evaluation) + row["excess_count"] > guard["max_hint_count"]:
                     broken.append("rate")
-                if "malformed" not in broken and _is_late(row, entry_times_us, spec):
+                if "malformed" not in broken and _is_late(row, previous[-1], entry_times_us, spec):
                     broken.append("late")
                 if broken:
                     violations.append(f"accepted despite {broken}: {row}")
     return CheckResult(checked_count, violations)
 
 
-def _is_late(row, entry_times_us, spec):
+def _is_late(row, previous_row, entry_times_us, spec):
     """A round that the node skipped may be arbitrarily old."""
     hint, guard = row["hint"], spec["guard"]
-    longest_round_ms = guard["timeout_envelope_ms"][1] + spec["cluster"]["min_round_interval_ms"]
+    longest_round_ms = previous_row["binding_timeout_ms"] + spec["cluster"]["min_round_interval_ms"]
     excess_wait_ms = (row["time_us"] - row["arrival_us"]) / 1000 - longest_round_ms
     age_ms = (row["arrival_us"] - entry_times_us.get(hint["observed_round"], -math.inf)) / 1000
     age_ms = max(age_ms - hint.get("call_delay_ms", 0), hint.get("call_age_ms", 0))

@@ -88,7 +88,7 @@ def test_timeout_does_not_restart_the_deadline():
     assert driver.evaluate("tc").hint_decisions[0].rules == ("late",)
 
 
-@pytest.mark.parametrize(("wait_ms", "expected"), [(7200, ()), (7201, ("late",))])
+@pytest.mark.parametrize(("wait_ms", "expected"), [(3200, ()), (3201, ("late",))])
 def test_hint_expires_during_a_pause(wait_ms, expected):
     driver = GuardDriver().enter_advised_mode()
     driver.send_hint(10)

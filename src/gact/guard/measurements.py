@@ -128,7 +128,9 @@ def match_age_rules(
         return ("future-round",)
     if usage.round == 0 or hint.call_age_ms > policy.spec.advice_deadline_ms:
         return ("late",)
-    if measurement.time_us - arrival_us > policy.max_hint_wait_us:
+    # A running node evaluates at each timeout, so only a pause causes a longer wait.
+    round_us = 1000 * max(usage.timeout_ms, usage.baseline_timeout_ms) + policy.round_interval_us
+    if measurement.time_us - arrival_us > round_us + policy.advice_deadline_us:
         return ("late",)
     earliest_us = arrival_us - (hint.call_delay_ms * 1000 + policy.advice_deadline_us)
     if hint.observed_round == usage.round:

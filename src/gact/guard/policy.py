@@ -40,7 +40,6 @@ class Policy(Struct, frozen=True, kw_only=True, cache_hash=True):
     round_interval_us: int
     hint_grace_us: int  # see `record_accepted_hint`
     advice_deadline_us: int
-    max_hint_wait_us: int  # a running node evaluates more often, so a longer wait was a pause
     history_length: int  # evaluations whose times are retained to compute a hint's age
     slow_round_us: int
     max_pending_age_us: int
@@ -83,9 +82,6 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
         round_interval_us=config.round_interval_us,
         hint_grace_us=config.round_interval_us // 4,
         advice_deadline_us=deadline_us,
-        max_hint_wait_us=1000 * spec.timeout_envelope_ms[1]
-        + config.round_interval_us
-        + deadline_us,
         history_length=min(deadline_us // max(config.round_interval_us, 1) + 4, MAX_HISTORY_LENGTH),
         slow_round_us=1000 * (spec.slow_round_ms or 0)
         or max(config.base_timeout_us // 2, config.round_interval_us * 5 // 2),

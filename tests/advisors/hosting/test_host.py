@@ -104,6 +104,47 @@ def test_line_whose_prefix_is_a_hint_keeps_its_error(tmp_path, start_host, lengt
     assert results == {(256, None, error)}
 
 
+THREADED_COMMAND = """
+import json, sys, threading
+for line in sys.stdin:
+    observation = json.loads(line)
+    hint = json.dumps({"observed_round": observation["round"]})
+    if observation["trigger"] == "timeout":
+        %s
+    else:
+        threading.Timer(2.2, print, [hint]).start()
+    %s
+"""
+
+
+@pytest.mark.parametrize(
+    ("on_timeout", "ending", "expected"),
+    [
+        ("pass", "pass", [True]),
+        ("pass", "print()", [True]),
+        ("print(hint)", "print()", [False, True]),
+    ],
+)
+def test_hint_from_a_thread_is_dated_from_its_own_call(
+    tmp_path, start_host, on_timeout, ending, expected
+):
+    start_host(**create_command(THREADED_COMMAND % (on_timeout, ending)))
+
+    async def receive_hints():
+        drivers, queues = [GuardDriver(node) for node in NODES], [asyncio.Queue() for _ in NODES]
+        links = [AdvisorLink(tmp_path, node, queues[node].put_nowait) for node in NODES]
+        while any(link._stream is None for link in links):
+            await asyncio.sleep(0.01)
+        for delay_s in (1.5, 0):
+            for driver, link in zip(drivers, links, strict=True):
+                link.send_decision(driver.decision)
+                driver.evaluate("timeout")
+            await asyncio.sleep(delay_s)
+        return [(await asyncio.wait_for(queues[0].get(), 60)).hint for _ in expected]
+
+    assert sorted(hint.call_age_ms >= 2200 for hint in asyncio.run(receive_hints())) == expected
+
+
 def test_response_time_excludes_the_modelled_latency(tmp_path, start_host):
     latency = {"p50_ms": 1000, "p99_ms": 1000, "p999_ms": 1000}
     host = start_host(**create_command(ECHO_COMMAND), latency=latency)

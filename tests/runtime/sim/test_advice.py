@@ -138,9 +138,9 @@ def test_evaluation_accounts_for_whole_answers_of_a_slow_advisor(tmp_path, hint_
 
 
 def test_paused_node_applies_no_hint_from_before_its_pause(tmp_path):
-    faults = [{"kind": "pause", "nodes": "2", "window_s": [12, 28]}]
-    run_sim(build_spec(duration_s=32, advisor={"kind": "neutral"}, faults=faults), tmp_path)
+    faults = [{"kind": "pause", "nodes": "2", "window_s": [12, 17]}]
+    run_sim(build_spec(duration_s=22, advisor={"kind": "neutral"}, faults=faults), tmp_path)
     rows = iterate_decision_rows(tmp_path, read_manifest(tmp_path), node=2)
-    [row] = [row for row in rows if row.hint and row.time_us - row.arrival_us > 10_000_000]
+    [row] = [row for row in rows if row.hint and row.time_us - row.arrival_us > 4_000_000]
     assert (row.mode, row.rules) == ("advised", ("late",))
     assert check_run(tmp_path).promises["envelope"].status == "pass"

@@ -30,6 +30,7 @@ def measure_activity(list_pids: Callable[[], list[int]], input_inode: int) -> Pr
         return ProcessActivity()
     return ProcessActivity(
         is_quiescent=bool(threads) and is_stable and not any(map(_is_active, threads)),
+        has_timed_wait=any(item.call == "futex" and item.arguments[3] for item in threads),
         has_sleeping_thread=any(item.call.endswith(_SLEEP_CALLS) for item in threads),
         is_polling_input=any(is_polling for is_polling, _ in waits),
         is_blocked_on_input=(True, False) in waits,

@@ -105,6 +105,10 @@ class ExternalAdvisor:
         is_blocked = activity.is_blocked_on_input and not may_resume
         return activity.is_quiescent and (has_answered or is_blocked)
 
+    def may_answer_later(self) -> bool:
+        """Whether an advisor that writes no empty lines is still working or has a timer."""
+        return not self.is_idle(has_answered=False) or self._process.query_activity().has_timed_wait
+
     @property
     def output_descriptor(self) -> int:
         return self._process.output_descriptor

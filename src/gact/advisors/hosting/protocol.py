@@ -39,6 +39,7 @@ class ProcessActivity(Struct, frozen=True, tag=True):
     """The reply to a query."""
 
     is_quiescent: bool = False  # no thread runs, and no main thread sleeps
+    has_timed_wait: bool = False  # a thread waits for a lock or a condition, with a timeout
     has_sleeping_thread: bool = False
     is_polling_input: bool = False  # a thread waits for standard input
     is_blocked_on_input: bool = False  # it does so without a timeout

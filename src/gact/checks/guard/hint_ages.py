@@ -19,10 +19,8 @@ class HintAgeChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
         self._deadline_ms = manifest.spec.guard.advice_deadline_ms
-        longest_round_ms = (
-            manifest.spec.guard.timeout_envelope_ms[1] + manifest.spec.cluster.min_round_interval_ms
-        )
-        self._max_wait_ms = longest_round_ms + self._deadline_ms
+        self._interval_ms = manifest.spec.cluster.min_round_interval_ms
+        self._timeouts_ms = np.zeros(manifest.spec.cluster.node_count, np.int64)
         protocol = manifest.get_protocol()
         self._is_entry_dated = "entry-dated-hints" in protocol.features
         # A history of round entries also holds the current round.
@@ -40,8 +38,7 @@ class HintAgeChecker:
         call_ages_ms = decisions.map_hints(lambda hint: parse_hint(hint.raw).get("call_age_ms", 0))
         is_late |= call_ages_ms > self._deadline_ms
         if self._is_entry_dated:
-            waits_us = decisions.times_us.repeat(decisions.hint_counts) - decisions.hint_arrivals_us
-            is_late |= waits_us > 1000 * self._max_wait_ms
+            is_late |= self._match_expired_hints(decisions)
         is_timely = is_dated & ~is_late
         is_accepted = decisions.map_hints(lambda hint: hint.verdict != "rejected", np.bool_)
         is_called_late = decisions.map_hints(lambda hint: "late" in hint.rules, np.bool_)
@@ -56,6 +53,20 @@ class HintAgeChecker:
                 )
                 message = describe_illegal_hint(node, raw, problem)
             self._findings.add_violation(message, decisions.times_us[row])
+
+    def _match_expired_hints(self, decisions: Decisions) -> BoolArray:
+        """Return the hints that waited for longer than the deadline and a round that times out."""
+        timeouts_ms = decisions.map_outcomes(
+            lambda outcome: max(outcome.timeout_ms, outcome.baseline_timeout_ms)
+        )
+        timeouts_ms = decisions.shift_column(timeouts_ms, self._timeouts_ms)
+        earliest_us = decisions.times_us - 1000 * (
+            timeouts_ms + self._interval_ms + self._deadline_ms
+        )
+        is_expired: BoolArray = decisions.hint_arrivals_us < earliest_us.repeat(
+            decisions.hint_counts
+        )
+        return is_expired
 
     def _find_observation_times(self, decisions: Decisions) -> tuple[IntArray, BoolArray]:
         """Return the latest possible time of each hint's observation, and whether it is exact."""

@@ -100,8 +100,9 @@ class ExternalCaller(LiveCaller):
         self._latency = latency
         self._context = context
         self._flood_pause_s = max(context.round_interval_ms, 100) / 1000
-        self._calls: dict[int, tuple[Call, Observation]] = {}  # the latest calls by round
-        self._latest_round = 0
+        # By round, the call from which a hint is dated unless it is inside a later call's answer.
+        self._calls: dict[int, tuple[Call, Observation]] = {}
+        self._latest: tuple[Call, Observation]
         self._answer: Answer | None = None  # of the latest call; more lines may follow
         self._answer_budget = LineBudget(context)
         self._read_budget = LineBudget(context)  # since reading last resumed
@@ -132,14 +133,13 @@ class ExternalCaller(LiveCaller):
         return self._is_paused or self._advisor.is_busy()
 
     def _start_call(self, call: Call, observation: Observation) -> None:
-        for earlier_call, _ in self._calls.values():
-            self._router.route_omissions(earlier_call)
+        if self._calls:
+            for earlier_call, _ in (*self._calls.values(), self._latest):
+                self._router.route_omissions(earlier_call)
         self._open_answer(observation)
-        self._latest_round = observation.round
-        # Without an empty line, nothing tells a slow answer from that to the round's next call.
-        is_unanswered = self._sent_s is not None and observation.round in self._calls
-        if not is_unanswered or self._advisor.is_idle(has_answered=False):
-            self._calls[observation.round] = call, observation
+        self._latest = call, observation
+        if observation.round not in self._calls or self._has_finished_round():
+            self._calls[observation.round] = self._latest
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
         self._sent_s, self._stopwatch = time.monotonic(), Stopwatch()
@@ -150,6 +150,15 @@ class ExternalCaller(LiveCaller):
         self._loop.add_reader(
             self._advisor.output_descriptor, self._hold_output, LineBudget(self._context)
         )
+
+    def _has_finished_round(self) -> bool:
+        """Whether the next lines answer a new call of the same round, and not the previous one.
+
+        A hint names only its round. With empty lines, its position in the output tells the call.
+        """
+        if self._advisor.ends_answers:
+            return False
+        return self._sent_s is None or not self._advisor.may_answer_later()
 
     def _write_input(self) -> None:
         if not self._advisor.write_input():
@@ -188,11 +197,15 @@ class ExternalCaller(LiveCaller):
         lines, self._held_lines = self._held_lines + self._read_lines(), []
         for line in lines or [b""]:  # a line without an end is throttled too
             self._read_budget.charge_line(line)
-        for line in filter(None, lines):
-            self._route_line(line)
+        is_in_answer = self._advisor.ends_answers and self._sent_s is not None
+        for line in lines:
+            if line:
+                self._route_line(line, is_in_answer)
+            else:
+                is_in_answer = False
         if self._sent_s is not None and self._response_s is not None:
             self._router.tracker.count_response(self._response_s)
-            self._router.route_omissions(self._calls[self._latest_round][0])
+            self._router.route_omissions(self._latest[0])
             self._sent_s = None
         if not self._advisor.is_running:
             self._loop.remove_reader(self._advisor.output_descriptor)
@@ -201,15 +214,17 @@ class ExternalCaller(LiveCaller):
         if self._read_budget.is_exhausted and not self._is_paused:
             self._pause_reading(self._flood_pause_s)
 
-    def _route_line(self, line: bytes) -> None:
+    def _route_line(self, line: bytes, is_in_answer: bool) -> None:
         """A line that answers no recent call belongs to the latest one.
 
         If the advisor does not read its input, that is the latest due call.
         """
         hint = decode_hint(line).hint
         answered = None if hint is None else self._calls.get(hint.observed_round)
+        if is_in_answer and hint is not None and hint.observed_round == self._latest[1].round:
+            answered = self._latest
         waiting = self._queue.waiting if self._advisor.has_unread_input() else None
-        call, observation = answered or waiting or self._calls[self._latest_round]
+        call, observation = answered or waiting or self._latest
         answer = self._open_answer(observation)
         if not answer.lines:  # as in the simulator, without the wait for the previous answer
             start_us = max(answer.time_us, self._call_start_us)
