@@ -134,7 +134,7 @@ def test_mempool_equals_the_naive_one_under_gaps_forgeries_and_rival_owners():
                 for session, group in groupby(batch, lambda request: request.session):
                     rival = generator.choice(chains[session])[list(group)[-1].sequence - 1]
                     heads[session] = get_head(rival)
-                mempool = mempool.remove_committed(pack_heads(heads), 0)
+                mempool = mempool.remove_committed(pack_heads(heads), pack_heads(heads), 0)
                 naive.remove_committed(heads)
             assert tuple(list_requests(mempool)) == naive.list_requests()
     assert reasons == {"gap", "invalid", "overloaded"}
@@ -155,7 +155,7 @@ def test_versions_that_extend_one_mempool_do_not_change_each_other():
 
 def test_conflicting_head_removes_all_requests():
     heads = pack_heads([SessionHead(2, b"x" * 32), *NO_HEADS[1:]])
-    assert not list_requests(create_mempool(sign_chain(0, 5)).remove_committed(heads, 0))
+    assert not list_requests(create_mempool(sign_chain(0, 5)).remove_committed(heads, heads, 0))
 
 
 def test_queue_advances_when_it_begins_and_when_a_request_of_it_commits():
@@ -165,8 +165,21 @@ def test_queue_advances_when_it_begins_and_when_a_request_of_it_commits():
     mempool, _ = add_requests(mempool, 0, first[2:], now_us=30)
     assert mempool.advanced_us[:2].tolist() == [10, 20]
     heads = pack_heads([SessionHead(), get_head(second[0]), SessionHead()])
-    assert mempool.remove_committed(heads, 40).advanced_us[:2].tolist() == [10, 40]
+    assert mempool.remove_committed(heads, heads, 40).advanced_us[:2].tolist() == [10, 40]
     assert np.array_equal(mempool.advanced_us[:2], [10, 20])
+
+
+def test_requests_after_a_gap_are_no_backlog_until_the_gap_closes():
+    chain, heads = sign_chain(0, 4), pack_heads(NO_HEADS)
+    mempool, _ = add_requests(EMPTY_MEMPOOL, 0, chain[3:], NO_HEADS, 3, now_us=10)
+    mempool = mempool.remove_committed(heads, heads, 20)
+    assert (len(mempool.order), mempool.command_count, mempool.pending_since_us) == (1, 0, 0)
+    mempool, _ = add_requests(mempool, 0, chain[:1], now_us=30)
+    assert (mempool.command_count, mempool.pending_since_us) == (chain[0].command_count, 30)
+    heads = pack_heads([get_head(chain[0]), *NO_HEADS[1:]])
+    assert mempool.remove_committed(heads, heads, 40).command_count == 0
+    mempool = mempool.remove_committed(heads, pack_heads([get_head(chain[2]), *NO_HEADS[1:]]), 40)
+    assert (mempool.command_count, mempool.pending_since_us) == (chain[3].command_count, 40)
 
 
 @pytest.mark.parametrize("indexes", [[0, 1, 1], [0, 1, 0]])

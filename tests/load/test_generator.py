@@ -1,14 +1,19 @@
+import tracemalloc
 from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from gact.consensus.messages import Refusal, Submit
+from gact.consensus.messages import Acknowledgement, Refusal, Submit
 from gact.core.effects import Send
 from gact.evidence.clients import get_evidence_path, read_client_evidence
 from gact.load.catalog import RequestCatalog
 from gact.load.outcomes import read_request_outcomes
 from gact.load.window import WINDOW_REQUEST_COUNT
+from gact.runtime.sim.experiment import SimRun
+from gact.state.heads import iterate_heads
+from tests.runtime.sim.runs import build_spec
 from tests.support.client_network import LoadNetwork, run_load_with_expiry
 
 
@@ -82,3 +87,26 @@ def test_window_bounds_the_signatures_that_a_new_leader_checks(tmp_path):
     largest_count = max(request_counts.values())
     assert len(network.list_committed_requests()) > 2 * WINDOW_REQUEST_COUNT
     assert largest_count == pytest.approx(WINDOW_REQUEST_COUNT / 2, rel=0.05)
+
+
+def test_session_cannot_join_the_reply_group_with_a_guessed_number(tmp_path):
+    network = LoadNetwork(tmp_path, 4, session_count=3)
+    network.intercept = lambda sender, destination, message: [
+        replace(message, group=1) if sender == 4 else message
+    ]
+    network.drain_load()
+    replies = [send.message for send in network.list_effects(Send) if send.destination == 4]
+    heads = [iterate_heads(item.heads) for item in replies if type(item) is Acknowledgement]
+    assert {session for items in heads for session, _ in items} == {0}
+
+
+def test_short_request_interval_takes_little_memory_in_the_simulator(tmp_path):
+    spec = build_spec(duration_s=2, load={"run_interval_ms": 1})
+    with SimRun(spec, tmp_path) as run:
+        run.simulation.run_until(100_000)  # loads the kernels
+        tracemalloc.start()
+        try:
+            run.simulation.run_until(1_100_000)
+            assert tracemalloc.get_traced_memory()[1] < 100 << 20
+        finally:
+            tracemalloc.stop()

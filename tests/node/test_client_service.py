@@ -1,12 +1,22 @@
+import pytest
 from msgspec.structs import replace
 
 from gact.client.proofs import verify_acknowledgement, verify_read_results
 from gact.consensus.effects import Commit
 from gact.consensus.mempool.requests import measure_backlog
-from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Submit
+from gact.consensus.messages import (
+    MAX_DECODED_REQUEST_COUNT,
+    MAX_SUBMIT_REQUEST_COUNT,
+    Acknowledgement,
+    ReadResults,
+    Redirect,
+    Refusal,
+    Submit,
+)
 from gact.core.effects import Send
 from gact.state.commands import SessionHead
 from gact.state.heads import iterate_heads
+from gact.transport.packets import ProtocolError, decode_packet, encode_packet
 from tests.support.scripted_network import ScriptedNetwork
 
 
@@ -100,3 +110,21 @@ def test_integers_beyond_a_column_are_harmless():
     network.run_to_round(6)
     assert list_batches(network) == [(request,)]
     assert {refusal.reason for refusal in network.list_sent(Refusal)} == {"invalid"}
+
+
+def test_false_acknowledged_sequence_creates_no_backlog():
+    network = ScriptedNetwork()
+    _, second = network.build_request(), network.build_request()
+    network.deliver(4, 0, Submit((second,), 0, 1, 0))
+    network.run_for(5)
+    assert measure_backlog(network.nodes[0].environment) == (0, 0)
+
+
+def test_submit_has_a_bounded_number_of_requests():
+    network = ScriptedNetwork()
+    requests = [network.build_request(command_count=1) for _ in range(MAX_SUBMIT_REQUEST_COUNT + 1)]
+    network.submit_requests(*requests, nodes=[0])
+    assert measure_backlog(network.nodes[0].environment)[0] == MAX_SUBMIT_REQUEST_COUNT
+    packet = encode_packet(Submit((requests[0],) * (MAX_DECODED_REQUEST_COUNT + 1), 0, 0, 0))
+    with pytest.raises(ProtocolError, match="length"):
+        decode_packet(packet.body, packet.digest, False)

@@ -34,7 +34,7 @@ def install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
     anchor = replica.shared.validator.restore_anchor(checkpoint)
     tree = block_tree.create_tree(anchor, replica.tree.tip_qc, checkpoint)
     replica.tree = replace(tree, retained_generations=replica.tree.retained_generations)
-    mempool.remove_committed(replica.environment, anchor.block.head_rows)
+    mempool.remove_committed(replica.environment, anchor.block.head_rows, tree.tip.head_rows)
 
 
 def add_proposal(replica: Replica, proposal: Proposal) -> None:
@@ -86,7 +86,7 @@ def apply_qc(replica: Replica, qc: QuorumCertificate) -> None:
         replica.full_blocks = mempool.record_block(replica.full_blocks, block)
     if effects:
         replica.effects += effects
-        mempool.remove_committed(replica.environment, tree.committed.head_rows)
+        mempool.remove_committed(replica.environment, tree.committed.head_rows, tree.tip.head_rows)
     if (checkpoint := block_tree.build_checkpoint(tree)) is not None:
         replica.tree = block_tree.prune_to_checkpoint(tree, checkpoint, retire_generation(replica))
         record = replica.safety.build_record(replica.entry.certificates)

@@ -1,8 +1,9 @@
 """Everything that nodes and clients send. All values are immutable, so runtimes may share them."""
 
 from functools import cached_property
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
 from gact.crypto.hashing import hash_fields
@@ -225,6 +226,13 @@ class RestartAnswer(WireStruct, frozen=True, tag=15):
     certificates: Certificates
 
 
+MAX_DECODED_REQUEST_COUNT = 1 << 14
+"""A longer `Submit` is rejected before its requests are decoded."""
+
+MAX_SUBMIT_REQUEST_COUNT = 1 << 10
+"""A node ignores further requests of one `Submit`, which bounds the time of its step."""
+
+
 class Submit(WireStruct, frozen=True, tag=16):
     """Consecutive requests of the sending session, possibly none.
 
@@ -238,7 +246,7 @@ class Submit(WireStruct, frozen=True, tag=16):
     `UploadGrant` when its link has room. A `ResultNotice` precedes or replaces large results.
     """
 
-    requests: tuple[Request, ...]
+    requests: Annotated[tuple[Request, ...], Meta(max_length=MAX_DECODED_REQUEST_COUNT)]
     view: int  # the highest view that the client knows; 0 at first
     acknowledged_sequence: int
     overdue_result_sequence: int  # 0: no result is overdue

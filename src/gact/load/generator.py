@@ -8,6 +8,7 @@ from gact.client.session import SessionConflictError, Sessions
 from gact.consensus.messages import Reply
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Signer
+from gact.crypto.hashing import hash_fields
 from gact.load.meter import MeteredEvidenceWriter
 from gact.load.offers import Offers
 from gact.load.window import compute_window
@@ -31,9 +32,12 @@ class LoadGenerator:
         config, load, workload = shared.config, spec.load, Workload(spec)
         population = workload.population
         self._evidence = MeteredEvidenceWriter(run_directory, spec, shared.scheme.content_hash)
-        # The sessions of a region share their replies.
-        groups = {session: 1 + region for session, region in enumerate(population.session_regions)}
-        signers = {session: get_signer(config.node_count + session) for session in groups}
+        regions = dict(enumerate(population.session_regions))
+        signers = {session: get_signer(config.node_count + session) for session in regions}
+        # The sessions of a region share their replies. Joining a group takes all sessions' keys.
+        statement = hash_fields("reply-group", config.cluster_id)
+        secret = hash_fields("reply-group", [item.sign(statement) for item in signers.values()])
+        groups = {key: 1 + int.from_bytes(secret[:7]) + region for key, region in regions.items()}
         self._sessions = Sessions(shared, signers, groups)
         windows = [compute_window(spec, config, share) for share in population.session_shares]
         timeout_us, retry_interval_us = load.timeout_ms * 1_000, load.retry_interval_ms * 1_000

@@ -8,7 +8,7 @@ from msgspec.structs import astuple
 
 from gact.arrays import BoolArray, IntArray
 from gact.consensus.mempool import submit_row
-from gact.consensus.messages import Message, Submit
+from gact.consensus.messages import MAX_SUBMIT_REQUEST_COUNT, Message, Submit
 from gact.consensus.records import RecoveredState
 from gact.core.config import NO_NODE
 from gact.state.commands import MAX_SEQUENCE
@@ -44,6 +44,15 @@ class Submissions(Struct, frozen=True, eq=False):
         submits[is_selected, submit_row.SIZE_BYTES : submit_row.REQUEST_COUNT + 1] = 0
         return Submissions(submits, self.requests)
 
+    def drop_unnamed_requests(self) -> "Submissions":
+        """Return the same messages, with a table that has only their requests."""
+        submits = self.submits.copy()
+        counts = submits[:, submit_row.REQUEST_COUNT]
+        starts = counts.cumsum() - counts
+        offsets = (submits[:, submit_row.FIRST_REQUEST] - starts).repeat(counts)
+        submits[:, submit_row.FIRST_REQUEST] = starts
+        return Submissions(submits, self.requests.select_rows(np.arange(len(offsets)) + offsets))
+
     def iterate_messages(self) -> Iterator[tuple[int, int, Submit]]:
         """Yield each message after its session and its destination."""
         for session, node, _, first_index, count, *fields in self.submits.tolist():
@@ -52,9 +61,10 @@ class Submissions(Struct, frozen=True, eq=False):
 
 def tabulate_submit(content: ContentScheme, session: int, submit: Submit) -> Submissions:
     _, *fields = astuple(submit)
-    row = [session, NO_NODE, 0, 0, len(submit.requests)]
+    requests = submit.requests[:MAX_SUBMIT_REQUEST_COUNT]
+    row = [session, NO_NODE, 0, 0, len(requests)]
     row += [min(max(field, 0), MAX_SEQUENCE) for field in fields]
-    return Submissions(np.array([row], np.int64), content.tabulate_requests(submit.requests))
+    return Submissions(np.array([row], np.int64), content.tabulate_requests(requests))
 
 
 Input = Start | TimerExpiry | Submissions | Message

@@ -133,7 +133,7 @@ def admit_requests(
     for index in range(held_index, held_count):
         indexes[count], count = order[index], count + 1
     outputs[0], outputs[1] = source_count, refusals_end
-    outputs[2], outputs[3] = _measure_backlog(rows, indexes, count, advanced_us)
+    outputs[2], outputs[3] = _measure_backlog(rows, indexes, count, tip_heads, now_us, advanced_us)
     return count
 
 
@@ -160,6 +160,7 @@ def list_open_requests(
     rows: IntArray,
     row_count: int,
     heads: Int64Column,
+    tip_heads: Int64Column,
     now_us: int,
     advanced_us: IntArray,
     indexes: IntArray,
@@ -181,20 +182,37 @@ def list_open_requests(
         for index in range(first, end):
             indexes[count], count = index, count + 1
         start = end
-    totals[0], totals[1] = _measure_backlog(rows, indexes, count, advanced_us)
+    totals[0], totals[1] = _measure_backlog(rows, indexes, count, tip_heads, now_us, advanced_us)
     return count
 
 
 def _measure_backlog(
-    rows: IntArray, indexes: IntArray, count: int, advanced_us: IntArray
+    rows: IntArray,
+    indexes: IntArray,
+    count: int,
+    tip_heads: Int64Column,
+    now_us: int,
+    advanced_us: IntArray,
 ) -> tuple[int, int]:
-    """Return the command count of those rows, and the earliest of their sessions' `advanced_us`."""
-    command_count, since_us = 0, NEVER if count else 0
+    """Return the command count of those rows, and the earliest of their sessions' `advanced_us`.
+
+    No leader could propose a request after a gap, so it does not count, and its wait has not begun.
+    """
+    command_count, since_us, session, next_sequence = 0, NEVER, -1, 0
     for position in range(count):
         row = indexes[position] * WIDTH
-        command_count += rows[row + COMMAND_COUNT]
-        since_us = min(since_us, advanced_us[rows[row + SESSION]])
-    return command_count, since_us
+        if rows[row + SESSION] != session:
+            session = rows[row + SESSION]
+            next_sequence = get_head_sequence(tip_heads, session) + 1
+            if rows[row + SEQUENCE] > next_sequence:
+                advanced_us[session] = NEVER
+            else:
+                advanced_us[session] = min(advanced_us[session], now_us)
+            since_us = min(since_us, advanced_us[session])
+        if rows[row + SEQUENCE] <= next_sequence:
+            command_count += rows[row + COMMAND_COUNT]
+            next_sequence = max(next_sequence, rows[row + SEQUENCE] + 1)
+    return command_count, since_us if command_count else 0
 
 
 def list_queues(rows: IntArray, row_count: int, heads: Int64Column, queues: IntArray) -> int:

@@ -59,8 +59,8 @@ class Mempool(Struct, frozen=True):
     storage: _Storage
     order: IntArray  # of the first rows of `storage`, by session and sequence
     advanced_us: IntArray  # per session: when its queue began, or a request of it last committed
-    command_count: int
-    pending_since_us: int  # the earliest `advanced_us` of a session with requests, or 0
+    command_count: int  # of the requests that follow no gap
+    pending_since_us: int  # the earliest `advanced_us` of a session with such requests, or 0
 
     def select_requests(self, positions: IntArray) -> RequestTable:
         """`positions` index `order`."""
@@ -145,14 +145,14 @@ class Mempool(Struct, frozen=True):
             refusals.append(Refusal(session, sequence, name, max_bytes))
         return Mempool(storage, order, advanced_us, command_count, since_us), refusals
 
-    def remove_committed(self, heads: bytes, now_us: int) -> "Mempool":
+    def remove_committed(self, heads: bytes, tip_heads: bytes, now_us: int) -> "Mempool":
         """Remove the requests that `heads` have or conflict with."""
         rows, advanced_us = self.storage.rows.take(self.order, 0), self.advanced_us.copy()
         indexes, totals = np.empty(len(rows), np.int64), np.empty(2, np.int64)
         outputs = advanced_us, indexes, totals
-        count = kernels.list_open_requests(rows, len(rows), heads, now_us, *outputs)
+        count = kernels.list_open_requests(rows, len(rows), heads, tip_heads, now_us, *outputs)
         if count == len(rows):
-            return self
+            return Mempool(self.storage, self.order, advanced_us, *totals.tolist())
         storage = self.storage.copy_rows(self.order.take(indexes[:count]), 2 * len(rows))
         return Mempool(storage, np.arange(count), advanced_us, *totals.tolist())
 
@@ -182,19 +182,21 @@ class Mempool(Struct, frozen=True):
 EMPTY_MEMPOOL = Mempool(_Storage(0), np.empty(0, np.int64), np.empty(0, np.int64), 0, 0)
 
 _MEMPOOL: Slot[Mempool] = Slot("mempool", EMPTY_MEMPOOL)
+_HAS_REQUESTS = Register("has_requests")
 # Every guard evaluation reads these. In a long series of failed views, most nodes have a backlog.
 _BACKLOG_COUNT = Register("backlog_count")
 _PENDING_SINCE = Register("pending_since_us")
 
 
 def load_mempool(environment: Environment) -> Mempool:
-    return environment.load_slot(_MEMPOOL) if environment[_BACKLOG_COUNT] > 0 else EMPTY_MEMPOOL
+    return environment.load_slot(_MEMPOOL) if environment[_HAS_REQUESTS] > 0 else EMPTY_MEMPOOL
 
 
 def store_mempool(environment: Environment, mempool: Mempool) -> None:
     environment[_BACKLOG_COUNT] = mempool.command_count
     environment[_PENDING_SINCE] = mempool.pending_since_us
-    environment.store_slot(_MEMPOOL, mempool if mempool.command_count else EMPTY_MEMPOOL)
+    environment[_HAS_REQUESTS] = min(len(mempool.order), 1)
+    environment.store_slot(_MEMPOOL, mempool if len(mempool.order) else EMPTY_MEMPOOL)
 
 
 def measure_backlog(environment: Environment) -> tuple[int, int]:
@@ -204,9 +206,10 @@ def measure_backlog(environment: Environment) -> tuple[int, int]:
     return environment[_BACKLOG_COUNT], environment.now_us - environment[_PENDING_SINCE]
 
 
-def remove_committed(environment: Environment, heads: bytes) -> None:
+def remove_committed(environment: Environment, heads: bytes, tip_heads: bytes) -> None:
     if (mempool := load_mempool(environment)) is not EMPTY_MEMPOOL:
-        store_mempool(environment, mempool.remove_committed(heads, read_exact(environment.now_us)))
+        now_us = read_exact(environment.now_us)
+        store_mempool(environment, mempool.remove_committed(heads, tip_heads, now_us))
 
 
 def record_block(full_blocks: FullBlocks, block: Block) -> FullBlocks:

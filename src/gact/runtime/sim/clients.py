@@ -20,6 +20,8 @@ else:
     kernels = KernelModule("gact.runtime.sim.client_kernels")
 
 _BATCH_WINDOW_US = 1_000
+_MAX_SHARED_ROW_COUNT = 16
+"""Per submit. An input retains its table of requests until the next garbage collection."""
 
 
 class ClientDriver:
@@ -44,6 +46,8 @@ class ClientDriver:
             self._send_submissions(time_us, submissions)
 
     def _send_submissions(self, time_us: int, submissions: Submissions) -> None:
+        if len(submissions.requests) > _MAX_SHARED_ROW_COUNT * len(submissions.submits):
+            submissions = submissions.drop_unnamed_requests()
         kernel, submits, count = self._kernel, submissions.submits, len(submissions.submits)
         effects = kernel.grow_array("effects", count)
         kernels.list_transmissions(submits, count, kernel.node_count, FRAME_BYTES, effects)
