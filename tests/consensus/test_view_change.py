@@ -2,7 +2,14 @@ import tracemalloc
 
 import pytest
 
-from gact.consensus.messages import Certificates, PayloadQuery, Proposal, Timeout, Vote
+from gact.consensus.messages import (
+    Certificates,
+    PayloadQuery,
+    PayloadResponse,
+    Proposal,
+    Timeout,
+    Vote,
+)
 from gact.core.views import get_view
 from tests.support.scripted_network import ScriptedDecision, ScriptedNetwork
 
@@ -109,7 +116,9 @@ def test_a_million_future_rounds_leave_memory_bounded_and_the_node_catches_up():
     network.run_until_commits(timeout_s=2)
 
 
-@pytest.mark.parametrize(("dropped_type", "has_block"), [(Vote, True), (Proposal, False)])
+@pytest.mark.parametrize(
+    ("dropped_type", "has_block"), [(Vote, True), (Proposal | PayloadResponse, False)]
+)
 def test_observation_tells_whether_a_block_of_the_failed_view_arrived(dropped_type, has_block):
     network = ScriptedNetwork()
     network.drop_messages(lambda sender, destination, message: isinstance(message, dropped_type))
@@ -129,6 +138,7 @@ def test_view_block_query_equals_a_scan_of_the_tree():
         lambda sender, destination, message: (
             isinstance(message, Vote)
             or (isinstance(message, Proposal) and get_view(message.header.round) == 2)
+            or isinstance(message, PayloadResponse)
         )
     )
     network.run_to_round(13)

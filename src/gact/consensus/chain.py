@@ -5,7 +5,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from gact.consensus import block_tree, safety_rules
+from gact.consensus import block_tree, pacemaker, safety_rules
 from gact.consensus.blocks import Block, may_carry_payload
 from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.mempool import requests as mempool
@@ -149,5 +149,6 @@ def _send_vote(replica: Replica, block: Block, parent: Block) -> None:
         )
     except safety_rules.SigningRefusedError:
         return
+    pacemaker.record_vote(replica, vote)
     # One sync covers the payload, the parent QC and the vote, before the vote leaves.
     replica.effects += (Persist(record, sync=True), Send(header.proposer, vote))

@@ -33,6 +33,7 @@ def _propose_block(replica: Replica) -> None:
 TIMERS: dict[Timer, Callable[[Replica], None]] = {
     leader.LEADER_TIMER: _propose_block,
     pacemaker.ROUND_TIMER: rounds.handle_view_timeout,
+    leader.HEADER_TIMER: leader.resend_header,
     pacemaker.SIGNAL_TIMER: pacemaker.send_signal,
     pacemaker.RESEND_TIMER: pacemaker.resend_view_change,
     dissemination.FETCH_TIMER: dissemination.request_payload,
@@ -58,6 +59,8 @@ def _handle_header(replica: Replica, header: Header) -> None:
         entry = replica.shared.verifier.check_header(header)
         if entry is not None and _adopt_header(replica, header, entry):
             dissemination.expect_payload(replica, header)
+    else:
+        pacemaker.resend_vote(replica, header)
 
 
 def _adopt_header(replica: Replica, header: Header, entry: RoundEntry) -> bool:
@@ -114,6 +117,8 @@ def _handle_vote(replica: Replica, vote: messages.Vote) -> None:
         rounds.adopt_entry(replica, entry)
         if is_current and entry.view != get_view(qc.round):
             leader.hand_over(replica)
+        elif is_current:
+            leader.announce_slow_qc(replica)
 
 
 def _handle_timeout(replica: Replica, timeout: messages.Timeout) -> None:

@@ -13,11 +13,15 @@ from gact.consensus.quorum.statements import build_vote_statement
 from gact.consensus.replica import LeaderState, Replica
 from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Persist, Send
-from gact.core.environment import NEVER, Timer
+from gact.core.environment import NEVER, Register, Timer
 from gact.core.local import get_maximum
 from gact.core.views import VIEW_ROUND_COUNT
 
 LEADER_TIMER = Timer("leader")
+HEADER_TIMER = Timer("header_resend")
+_PROPOSAL_TIME = Register("proposal_time_us")
+_HEADER_BYTES = 1 << 10  # with its certificates, approximately
+_RESEND_BANDWIDTH_DIVISOR = 8
 _VOTES = Accumulator("vote")  # grouped by nominee
 
 
@@ -67,7 +71,32 @@ def handle_timer(replica: Replica) -> Proposal | None:
     replica.leader = LeaderState(block)
     _VOTES.clear_shares(environment)
     replica.effects.append(Persist(record, sync=True))
+    environment[_PROPOSAL_TIME] = environment.now_us
+    delay_us = 2 * _get_resend_interval_us(replica)
+    sent_bytes = 2 * replica.config.fan_out * header.payload_bytes
+    delay_us += replica.shared.relay_tree.estimate_transfer_us(sent_bytes)
+    environment[HEADER_TIMER] = environment.now_us + delay_us
     return block.proposal
+
+
+def resend_header(replica: Replica) -> None:
+    """While the round lacks its QC: each node that gets the header fetches, or repeats its vote."""
+    environment, block = replica.environment, replica.leader.block
+    if block is None or block.round != replica.entry.round or replica.pacemaker.is_stalled:
+        environment[HEADER_TIMER] = NEVER
+        return
+    replica.effects.append(Broadcast(block.header))
+    environment[HEADER_TIMER] = environment.now_us + _get_resend_interval_us(replica)
+
+
+def announce_slow_qc(replica: Replica) -> None:
+    """Broadcast the QC of a slow round at once, because the next header waits for a sync.
+
+    A view's first round would otherwise last one sync longer for the followers than for the leader.
+    """
+    environment = replica.environment
+    if 2 * (environment.now_us - environment[_PROPOSAL_TIME]) > replica.config.base_timeout_us:
+        replica.effects.append(Broadcast(replica.entry.certificates))
 
 
 def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:
@@ -88,6 +117,7 @@ def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:
     ):
         return None
     replica.leader = replace(replica.leader, block=None)
+    environment[HEADER_TIMER] = NEVER
     _VOTES.clear_shares(environment)
     bitmaps, signature = result
     # The groups are disjoint, so their sum is their union.
@@ -96,6 +126,14 @@ def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:
     voters = voter_bits.to_bytes(len(bitmaps[nominee]), "little")
     endorsers = bytes(len(voters)) if nominee == NO_NODE else bitmaps[nominee]
     return QuorumCertificate(block.round, block.digest, nominee, voters, endorsers, signature)
+
+
+def _get_resend_interval_us(replica: Replica) -> int:
+    """It grows with the timeout, and leaves most of the link to the payload."""
+    config = replica.config
+    timeout_us = max(config.base_timeout_us, replica.parameters.timeout_ms * 1_000)
+    sent_bytes = _RESEND_BANDWIDTH_DIVISOR * config.node_count * _HEADER_BYTES
+    return max(1_000, timeout_us // 6, replica.shared.relay_tree.estimate_transfer_us(sent_bytes))
 
 
 def _may_propose(replica: Replica) -> bool:

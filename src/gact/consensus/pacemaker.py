@@ -1,4 +1,4 @@
-"""The round timer, the pace of rounds, and the retransmission of this node's timeout.
+"""The round timer, the pace of rounds, and the retransmission of this node's vote and timeout.
 
 A round starts at its entry, but no sooner than one round interval after the previous one was due.
 The leader proposes at that start, and every node's timers count from it. At a shortened timeout
@@ -7,7 +7,7 @@ The leader proposes at that start, and every node's timers count from it. At a s
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import Header, Timeout, TimeoutSignal
+from gact.consensus.messages import Header, Timeout, TimeoutSignal, Vote
 from gact.consensus.replica import PacemakerState, Replica
 from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Multicast, Send, TraceEvent
@@ -61,6 +61,21 @@ def record_header(replica: Replica, header: Header) -> None:
     environment[RESEND_TIMER] = NEVER
     if replica.pacemaker.is_stalled:  # the view may be advancing without this node's votes
         environment[RESEND_TIMER] = environment.now_us + config.resend_interval_us
+
+
+def record_vote(replica: Replica, vote: Vote) -> None:
+    replica.pacemaker = replace(replica.pacemaker, vote=vote)
+
+
+def resend_vote(replica: Replica, header: Header) -> None:
+    """Answer the leader's repetition of the header that got this round's vote."""
+    vote = replica.pacemaker.vote
+    if (
+        vote is not None
+        and vote.block_digest == header.digest
+        and replica.environment.sender == header.proposer
+    ):
+        replica.effects.append(Send(header.proposer, vote))
 
 
 def send_signal(replica: Replica) -> None:

@@ -7,7 +7,7 @@ from msgspec import Struct
 from gact.consensus.block_tree import BlockTree, create_tree
 from gact.consensus.blocks import Block
 from gact.consensus.mempool.requests import FullBlocks
-from gact.consensus.messages import Certificates, Header, SignedShare, Timeout, TimeoutSignal
+from gact.consensus.messages import Certificates, Header, SignedShare, Timeout, TimeoutSignal, Vote
 from gact.consensus.orphans import OrphanPool
 from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.safety_rules import SafetyState
@@ -23,6 +23,7 @@ class PacemakerState(Struct, frozen=True, cache_hash=True):
     timeout: Timeout | None = None  # sent in the current view
     signal: TimeoutSignal | None = None  # sent in the current round
     attempt: int = 0  # counts the transmissions of `timeout`, or else of `signal`
+    vote: Vote | None = None  # sent in the current round, until the node gives up the view
 
     @property
     def is_stalled(self) -> bool:

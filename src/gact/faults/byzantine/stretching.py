@@ -1,10 +1,10 @@
 """A leader that makes its view last as long as the other nodes' timeout allows."""
 
-from gact.consensus.leader import LEADER_TIMER
+from gact.consensus.leader import HEADER_TIMER, LEADER_TIMER
 from gact.consensus.messages import Vote
 from gact.consensus.pacemaker import ROUND_START
 from gact.core.effects import Effect
-from gact.core.environment import Register
+from gact.core.environment import NEVER, Register
 from gact.core.local import get_maximum
 from gact.core.views import VIEW_ROUND_COUNT
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
@@ -36,6 +36,8 @@ class TimeoutStretcher(Behavior):
             start_us = environment[ROUND_START] if is_first_round else environment.now_us
             timeout_us = 1000 * attack.replica.parameters.timeout_ms
             environment[self._proposal_time] = start_us + timeout_us - self._margin_us
+            if block.ends_view:
+                environment[HEADER_TIMER] = NEVER  # it does not ask again for votes that it ignores
             effects = [self.action, *effects]
         if attack.replica.entry.leader in self.nodes:
             environment[LEADER_TIMER] = get_maximum(

@@ -1,0 +1,26 @@
+# Uniformly slow disks stopped commits
+
+**Found by** a model's independent test of the core.
+
+**Symptom.** With syncs of 2.3 s on all nodes, a round took 4.6 s and the largest timeout was 6 s, but nothing committed.
+In the simulator, slow `hardware.disk` failed `progress` with no fault.
+
+**Cause.** Followers enter a view on a certificate, but its second round only on the next header. Their first round thus
+spanned the leader's sync, their own, and the leader's next one. They gave up each view after one QC.
+
+**Fix.** A leader broadcasts a QC at once if it took over half of the base timeout from the proposal. After a shorter
+round, the further sync cannot take the followers past the base timeout.
+
+**Rejected.** Restarting the timer at the first header gives a faulty leader a second timeout per view, which the
+progress deadline does not allow for. Syncing a whole view's proposal rounds in advance would release headers without
+their own sync.
+
+**Cost.** One more broadcast in slow rounds. Longest gaps over 24 seeds at 7 nodes: 172 s before, and 28 s after.
+
+**Still open.** The timeout needs three or four failed views to grow from its base, and each includes a sync for the timeout.
+If a round takes over about 5.2 of the 6 s, or all nodes restart, the first commit came a few seconds after the deadline in
+some of 24 seeds. In the two runs that were examined, one node also led two views in a row, and was still syncing when
+the second began. Commits then continue. Faster growth is what [stretching leaders](timeout-schedule.md) exploit, so it
+needs evidence that no leader can feign, such as the node's own sync time.
+
+**Test.** `tests/faults/test_slow_disks.py`.
