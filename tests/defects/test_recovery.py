@@ -84,7 +84,9 @@ def ignore_signing_record(patch):
     original = recovery.recover_directory
     patch.setattr(
         "gact.storage.store.recover_directory",
-        lambda directory, identity, signed: original(directory, identity, type(signed)()),
+        lambda directory, identity, signed, **options: original(
+            directory, identity, type(signed)(), **options
+        ),
     )
 
 
