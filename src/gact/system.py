@@ -39,7 +39,7 @@ def suppress_read_only(directory: Path) -> Iterator[None]:
     except OSError as error:
         if error.errno not in (errno.EACCES, errno.EPERM, errno.EROFS):
             raise
-        _logger.warning("note: %r is read-only, so the result is not stored", str(directory))
+        _logger.warning("note: %r is read-only, so the result is not stored there", str(directory))
 
 
 def read_last_line(path: str | os.PathLike[str]) -> str:

@@ -1,11 +1,15 @@
+import asyncio
 import os
 import weakref
 from concurrent.futures import Future
+from unittest.mock import Mock
 
 import pytest
 
+from gact.campaign.backends import ray_task
 from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
 from gact.campaign.backends.staging import publish_entries
+from gact.campaign.jobs import JobContext
 from tests.campaign.test_scheduler import create_job
 
 
@@ -48,3 +52,24 @@ def test_outputs_are_freed_without_a_garbage_collection(tmp_path):
     assert transfer() is not None
     del submission
     assert transfer() is None
+
+
+def test_failed_transfer_of_an_advisor_is_repeated_for_the_next_job(tmp_path, monkeypatch):
+    class Reference:
+        def __await__(self):
+            yield from asyncio.sleep(0).__await__()
+            return read_entries()
+
+    async def execute_jobs():
+        arguments = (0, create_job("run"), context, [], [Reference()])
+        with pytest.raises(OSError, match="no space"):
+            await agent.execute_job(*arguments)
+        with pytest.raises(RuntimeError, match="submitted"):
+            await agent.execute_job(*arguments)
+        await agent.close()
+
+    read_entries = Mock(side_effect=[OSError("no space"), [Entry("copy/model", 0o100644, b"")]])
+    monkeypatch.setattr(ray_task, "submit_job", Mock(side_effect=RuntimeError("submitted")))
+    context = JobContext(code_digest="", campaign_directory=tmp_path, root_directory=tmp_path)
+    agent = ray_task.JobAgent()
+    asyncio.run(execute_jobs())

@@ -14,7 +14,7 @@ from gact.campaign.progress import CampaignProgress
 from gact.campaign.resumption import list_remaining_jobs
 from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.campaign.summary import write_results
-from gact.errors import EvidenceError
+from gact.errors import EvidenceError, InputError
 from gact.evidence.documents import write_document
 from gact.experiment.recheck import recheck_experiment
 from gact.report.page import write_report
@@ -325,3 +325,9 @@ def test_edited_experiment_file_is_kept_under_another_name(finished_campaign, ou
     (output / FIRST / "experiment.toml").write_text("seed = 7")
     gact.run_campaign(finished_campaign[0], output)
     assert [path.read_text() for path in output.glob("experiments/*/*.damaged-*")] == ["seed = 7"]
+
+
+@pytest.mark.parametrize("worker_count", [0, -1])
+def test_invalid_worker_count_is_refused(finished_campaign, tmp_path, worker_count):
+    with pytest.raises(InputError, match="worker_count"):
+        gact.run_campaign(finished_campaign[0], tmp_path, worker_count)

@@ -10,6 +10,7 @@ from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec
+from gact.spec.live import LiveSpec
 
 MACHINE = {LOCAL_HOST_ID: HostState(Capacity(core_count=4, memory_bytes=100))}
 
@@ -237,3 +238,17 @@ def test_time_left_of_many_jobs_is_their_work_per_core():
     forecast.record_duration(attempts[0].job, 30)
     finish_job(scheduler, attempts[0].job.id)
     assert forecast.estimate_remaining_s() == pytest.approx(40 * 30 / 4)
+
+
+@pytest.mark.parametrize(
+    ("ports", "expected_count"),
+    [((9000, 9000), 1), ((9000, 9003), 1), ((9003, 9000), 1), ((None, 9000), 1), ((9000, 9004), 2)],
+)
+def test_live_runs_whose_ports_may_collide_do_not_overlap(ports, expected_count):
+    specs = [ExperimentSpec(live=LiveSpec(base_port=port)) for port in ports]
+    jobs = [replace(create_job(str(x), runtime="live"), spec=specs[x]) for x in range(2)]
+    scheduler = create_scheduler(jobs)
+    started_ids = start_jobs(scheduler)
+    assert len(started_ids) == expected_count
+    finish_job(scheduler, started_ids[0])
+    assert len(start_jobs(scheduler)) == 2 - expected_count

@@ -31,10 +31,19 @@ def write_entry(directory, entry):
     return write_campaign(directory, text)
 
 
+def send_signal(process, signal_number):
+    """Return whether the process still existed."""
+    try:
+        process.send_signal(signal_number)
+    except psutil.NoSuchProcess:
+        return False
+    return True
+
+
 def run_with_killed_worker(*arguments):
     command = [*GACT, *map(str, arguments), "--workers", "2"]
     with psutil.Popen(command, stdout=subprocess.PIPE, text=True) as parent:
-        wait_until(lambda: list_workers(parent))[0].kill()
+        wait_until(lambda: any(send_signal(item, signal.SIGKILL) for item in list_workers(parent)))
         descendants = parent.children(recursive=True)
         output = parent.stdout.read()
     assert parent.returncode == 0
@@ -70,10 +79,13 @@ def test_embedded_data_is_in_the_plan_once_and_in_the_estimates(tmp_path):
 
 
 def test_interruption_does_not_wait_for_the_first_compilation(tmp_path):
+    def suspend_compilers():
+        compilers = list_processes(runner, "gact.native.compiler")
+        return [compiler for compiler in compilers if send_signal(compiler, signal.SIGSTOP)]
+
     command = [*GACT, "campaign", write_campaign(tmp_path), "--output", tmp_path / "output"]
     with psutil.Popen(command, env=os.environ | {"XDG_CACHE_HOME": str(tmp_path)}) as runner:
-        for compiler in wait_until(lambda: list_processes(runner, "gact.native.compiler")):
-            compiler.suspend()  # so the compilation never ends
+        wait_until(suspend_compilers)  # so the compilation never ends
         descendants = list_processes(runner, WORKER_SERVER)[0].children()
         runner.send_signal(signal.SIGINT)
         assert runner.wait(60) == 128 + signal.SIGINT

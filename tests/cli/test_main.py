@@ -1,10 +1,19 @@
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
+import gact
 from gact.search.results import IDENTITY_FILE
-from tests.campaign.support import GACT, run_gact, write_campaign
+from tests.campaign.support import (
+    CAMPAIGN,
+    GACT,
+    find_borderline_experiment,
+    read_files,
+    run_gact,
+    write_campaign,
+)
 
 
 def run_into_closed_pipe(*arguments):
@@ -67,3 +76,50 @@ def test_client_of_a_stopped_cluster_says_that_it_is_waiting(tmp_path):
         "client", "--directory", tmp_path, "--timeout-s", 6, "get", "key", exit_status=3
     )
     assert "waiting up to --timeout-s 6" in result.stderr
+
+
+@pytest.mark.parametrize("redirection", ["2>&-", ">&-", "<&- >&- 2>&-"])
+def test_closed_standard_streams_do_not_change_the_exit_status(tmp_path, redirection):
+    command = [*GACT, "campaign", write_campaign(tmp_path), "-o", tmp_path / "out"]
+    assert subprocess.run(["sh", "-c", f'"$@" {redirection}', "sh", *command]).returncode == 0
+    assert (tmp_path / "out/report.html").exists()
+
+
+def test_newline_in_a_name_adds_no_line(tmp_path):
+    name = '"a\\nforged"'
+    path = write_campaign(tmp_path, f"name = {name}" + CAMPAIGN + f"name = {name}")
+    for arguments in (
+        ["campaign", path, "-o", tmp_path / "out"],
+        [
+            "run",
+            tmp_path / "base.toml",
+            "--runtime=sim",
+            f"--set=name={name}",
+            "-o",
+            tmp_path / "r",
+        ],
+    ):
+        result = run_gact(*arguments)
+        assert "a\\nforged" in result.stdout
+        assert "\nforged" not in result.stdout + result.stderr
+
+
+def test_read_only_campaign_can_be_reported_and_explained(tmp_path):
+    def run_command(*arguments):
+        # Root ignores permissions unless it gives up that capability.
+        prefix = [] if os.geteuid() else ["setpriv", "--bounding-set=-dac_override"]
+        environment = os.environ | {"TMPDIR": str(tmp_path)}
+        return subprocess.check_output([*prefix, *GACT, *arguments], text=True, env=environment)
+
+    path = write_campaign(tmp_path, 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"')
+    (tmp_path / "base.toml").write_text(find_borderline_experiment())
+    gact.run_campaign(gact.load_campaign(path), output := tmp_path / "out", 2)
+    files = read_files(output)
+    subprocess.run(["chmod", "-R", "a-w", output], check=True)
+    try:
+        report_path = Path(run_command("report", output).removeprefix("Report: ").strip())
+        assert "0000-base" in report_path.read_text()
+        assert run_command("explain", output).startswith("0000-base: ")
+    finally:
+        subprocess.run(["chmod", "-R", "u+w", output], check=True)
+    assert read_files(output) == files

@@ -6,6 +6,7 @@ import pytest
 import gact
 from gact.errors import InputError
 from gact.evidence.manifest import read_manifest
+from gact.runtime.workers.process import WorkerServer
 from gact.spec.loading import build_experiment
 from tests.campaign.support import list_workers
 from tests.runtime.launcher.processes import wait_until
@@ -55,17 +56,18 @@ def test_interrupted_experiment_keeps_its_finished_run(tmp_path):
 
 
 @pytest.mark.parametrize("is_worker_killed", [False, True])
-def test_overlapped_runs_equal_sequential_runs(tmp_path, is_worker_killed):
-    workers = []
+def test_overlapped_runs_equal_sequential_runs(tmp_path, is_worker_killed, monkeypatch):
+    workers, fork_worker = [], WorkerServer.fork_worker
 
-    def find_worker(fraction, step):
-        if not workers:
-            workers.extend(wait_until(lambda: list_workers(psutil.Process())))
-            for worker in workers if is_worker_killed else ():
-                worker.kill()
+    def record_worker(*arguments):
+        workers.append(pid := fork_worker(*arguments))
+        if is_worker_killed:
+            psutil.Process(pid).kill()
+        return pid
 
+    monkeypatch.setattr(WorkerServer, "fork_worker", record_worker)
     gact.run_experiment(SPEC, tmp_path / "a", "sim")
-    gact.run_experiment(SPEC, tmp_path / "b", "sim", report_progress=find_worker, overlap_runs=True)
+    gact.run_experiment(SPEC, tmp_path / "b", "sim", overlap_runs=True)
     assert len(workers) == 1
     for arm in ("advised", "control"):
         sequential, overlapped = (read_manifest(tmp_path / name / arm) for name in "ab")

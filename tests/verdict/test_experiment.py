@@ -123,6 +123,14 @@ def test_saturation_leaves_only_safety_conclusive(directory):
     assert get_dimensions(write_verdict(directory)) == ("unharmed", "inconclusive", "inconclusive")
 
 
+def test_runs_on_different_hosts_leave_only_safety_conclusive(directory):
+    for name in ("advised", "control"):
+        update_manifest(directory / name, runtime_details={"placement": "nodes 0-3 on 8 cores"})
+    assert "inconclusive" not in get_dimensions(write_verdict(directory))
+    update_manifest(directory / "control", runtime_details={"placement": "nodes 0-3 on 2 cores"})
+    assert get_dimensions(write_verdict(directory)) == ("unharmed", "inconclusive", "inconclusive")
+
+
 def test_damaged_trace_fails_the_trace_promise_and_passes_nothing(directory):
     path = get_archive_path(directory / "advised")
     path.write_bytes(path.read_bytes()[:-1])

@@ -27,7 +27,7 @@ from gact.campaign.run_links import SharedRuns
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.campaign.summary import CampaignSummary, write_results
-from gact.errors import EvidenceError
+from gact.errors import EvidenceError, InputError
 from gact.evidence.source import store_source
 from gact.experiment.output import lock_output_directory
 from gact.runtime.ray_connection import connect_to_ray
@@ -46,6 +46,7 @@ def run_campaign(
 
     After each verdict, its worker calls `store_fragment(directory, spec=spec)`, which is pickled.
     """
+    require_worker_count(worker_count)
     directory = Path(output_directory).absolute()
     observer = observer or CampaignObserver()
     marker_file = PLAN_BACKUP_FILE if (directory / PLAN_BACKUP_FILE).exists() else PLAN_FILE
@@ -97,6 +98,11 @@ def run_campaign(
             )
             raise EvidenceError("\n".join([*damage, advice]))
         return summary
+
+
+def require_worker_count(worker_count: int | None) -> None:
+    if worker_count is not None and worker_count < 1:
+        raise InputError(f"worker_count = {worker_count}: expected at least 1, or None")
 
 
 def _attach_function(job: Job, store_fragment: Callable[..., object] | None) -> Job:

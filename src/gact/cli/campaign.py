@@ -10,7 +10,7 @@ import typer
 
 from gact.cli.options import RayOption, ResultsArgument, SetOption, WorkersOption
 from gact.errors import InputError, RunError
-from gact.report.formatting import escape_controls
+from gact.report.formatting import escape_line
 from gact.spec.experiment import Runtime
 
 
@@ -82,7 +82,7 @@ def run_campaign_file(
                 display.print_line(f"note: {note}")
     report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
     print_summary(outcome_set)
-    print(escape_controls(f"Report: {report_path}"))
+    print(escape_line(f"Report: {report_path}"))
     if fail_on and (summary.harmed_findings or summary.lost_advisor):
         has_failure = summary.harmed_findings or summary.failed_promises
         raise typer.Exit(1 if has_failure else RunError.exit_status)

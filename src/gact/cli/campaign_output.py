@@ -30,7 +30,7 @@ from gact.errors import InputError, RunError
 from gact.experiment.output import is_locked
 from gact.load.capacity import describe_capacity_warning
 from gact.report.findings_text import format_findings
-from gact.report.formatting import escape_controls, format_duration
+from gact.report.formatting import escape_controls, escape_line, format_duration
 from gact.report.ranking import rank_outcomes
 from gact.system import measure_free_bytes
 from gact.verdict.experiment import read_verdict
@@ -50,7 +50,7 @@ class TerminalObserver(CampaignObserver):
     def handle_start(self, remaining_experiment_count: int) -> None:
         self._finished_count = self._valid_count - remaining_experiment_count
         self._display.print_line(
-            f"{self._plan.name}: {remaining_experiment_count} experiments to run, "
+            f"{escape_line(self._plan.name)}: {remaining_experiment_count} experiments to run, "
             f"{self._finished_count} already finished"
         )
         for experiment in self._plan.experiments:
@@ -114,7 +114,8 @@ def print_summary(outcome_set: OutcomeSet) -> None:
         lines.append(f"  replicate pairs: {summary.replicate_count}")
     errors = [f"{experiment_id}: {error}" for experiment_id, error in summary.errors.items()]
     errors += [f"{name}: advisor: {message}" for name, message in summary.advisor_failures.items()]
-    _print_lines([*lines, *errors[:_MAX_ROW_COUNT]])
+    _print_lines(lines)
+    _print_errors(errors[:_MAX_ROW_COUNT])
 
 
 def print_status(directory: Path) -> None:
@@ -149,9 +150,9 @@ def execute_dry_run(
             replay = "yes" if experiment.is_replayed else ""
             rows.append([experiment.id, experiment.runtime, *size, *advice, replay])
     _print_table(rows)
-    _print_lines(f"{item.id} is invalid: {item.error}" for item in plan.experiments if item.error)
+    _print_errors(f"{item.id} is invalid: {item.error}" for item in plan.experiments if item.error)
     jobs, failures = try_advisors(jobs, worker_count)
-    _print_lines(f"{job_id} would fail: {item.message}" for job_id, item in failures.items())
+    _print_errors(f"{job_id} would fail: {item.message}" for job_id, item in failures.items())
     _print_estimates(plan, jobs, (directory or Path()).absolute(), worker_count, ray_address)
     if not all(failure.is_bad_input for failure in failures.values()):
         return RunError.exit_status
@@ -235,4 +236,10 @@ def _print_table(rows: Sequence[Sequence[str]]) -> None:
 
 def _print_lines(lines: Iterable[str]) -> None:
     for line in lines:
-        print(escape_controls(line))
+        print(escape_line(line))
+
+
+def _print_errors(messages: Iterable[str]) -> None:
+    """A message may have several lines."""
+    for message in messages:
+        print(escape_controls(message))

@@ -7,7 +7,7 @@ import typer
 
 from gact.cli.options import ExperimentArgument
 from gact.errors import InputError, RunError
-from gact.report.formatting import escape_controls
+from gact.report.formatting import escape_line
 from gact.spec.verdict import VerdictSpec
 
 
@@ -35,7 +35,7 @@ def check_experiment(
     spec = read_manifest(directory / ADVISED_DIRECTORY).spec
     print_verdict(recheck.verdict, spec.plugins.list_metric_names())
     for note in recheck.notes:
-        print(escape_controls(f"note: {note}"))
+        print(escape_line(f"note: {note}"))
     # Under other thresholds, such as another progress deadline, only the printed verdict counts.
     if (recheck.verdict if assignments else recheck).has_failed_promise:
         raise typer.Exit(1)

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from gact.errors import InputError
-from gact.report.formatting import escape_controls
+from gact.report.formatting import escape_line
 
 
 def copy_examples(
@@ -20,4 +20,4 @@ def copy_examples(
     source = next(iter(import_module("gact_examples").__path__))
     ignore = shutil.ignore_patterns("__pycache__")
     shutil.copytree(source, directory, ignore=ignore, dirs_exist_ok=True)
-    print(escape_controls(f"Copied the examples to {directory}"))
+    print(escape_line(f"Copied the examples to {directory}"))

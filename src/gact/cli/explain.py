@@ -1,5 +1,6 @@
 """`gact explain`."""
 
+import os
 import sys
 from collections.abc import Iterator
 from contextlib import redirect_stdout
@@ -91,18 +92,24 @@ def _explain_campaign(
     from gact.campaign.outcomes import read_outcomes
     from gact.cli.progress import show_progress
     from gact.explain.results import read_explanation
-    from gact.report.explanations import explain_worst_harms
+    from gact.report.explanations import compute_worst_explanations, explain_worst_harms
 
     outcome_set = read_outcomes(directory)
     with show_progress("explaining") as display, redirect_stdout(sys.stderr):  # Ray prints
-        outcomes, notes = explain_worst_harms(
-            outcome_set, directory, count, worker_count, ray_address, display, arm_count
-        )
-    explanations = {
-        item.experiment.id: explanation
-        for item in outcomes
-        if item.verdict and (explanation := read_explanation(item.directory, item.verdict))
-    }
+        if os.access(directory, os.W_OK):
+            outcomes, notes = explain_worst_harms(
+                outcome_set, directory, count, worker_count, ray_address, display, arm_count
+            )
+            explanations = {
+                item.experiment.id: explanation
+                for item in outcomes
+                if item.verdict and (explanation := read_explanation(item.directory, item.verdict))
+            }
+        else:
+            notes = []
+            explanations = compute_worst_explanations(
+                outcome_set, directory, count, worker_count, arm_count
+            )
     if as_json:
         print(msgspec.json.format(msgspec.json.encode(explanations)).decode())
     else:

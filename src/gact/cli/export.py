@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from gact.cli.options import ResultsArgument, WorkersOption
-from gact.report.formatting import escape_controls, format_count
+from gact.report.formatting import escape_line, format_count
 
 
 def export_results(
@@ -26,7 +26,7 @@ def export_results(
     with show_progress("exporting") as display:
         result = export_calls(directory, output_path, worker_count, display)
     for note in result.notes:
-        typer.echo(escape_controls(f"note: {note}"), err=True)
+        typer.echo(escape_line(f"note: {note}"), err=True)
     counts = format_count(result.row_count, "call"), format_count(result.experiment_count, "run")
-    print(escape_controls(f"{counts[0]} of {counts[1]}: {output_path}"))
+    print(escape_line(f"{counts[0]} of {counts[1]}: {output_path}"))
     raise typer.Exit(1 if result.has_damaged_run else 0)

@@ -5,6 +5,7 @@ import logging
 import os
 import signal
 import sys
+import time
 import traceback
 from contextlib import suppress
 from typing import Annotated, NoReturn
@@ -29,6 +30,9 @@ from gact.cli import (
 )
 from gact.errors import GactError, RunError
 from gact.report.formatting import escape_controls
+from gact.runtime.ray_head import add_loss_handler, is_head_lost
+
+_CLEAN_UP_TIMEOUT_S = 30
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -96,7 +100,17 @@ def _run_command() -> None:
         raise
 
 
+def _open_closed_streams() -> None:
+    """Otherwise the stream is None, and the next file that is opened takes its descriptor."""
+    for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
+        if getattr(sys, name) is None:
+            descriptor = os.open(os.devnull, os.O_RDWR)  # the lowest free one
+            os.set_inheritable(descriptor, True)
+            setattr(sys, name, os.fdopen(descriptor, mode, errors="backslashreplace"))
+
+
 def _configure_output() -> None:
+    _open_closed_streams()
     if isinstance(getattr(sys.stdout, "buffer", None), io.RawIOBase):
         # With PYTHONUNBUFFERED, a partial write would drop the remaining bytes without an error.
         sys.stdout = os.fdopen(sys.stdout.fileno(), "w", 1, sys.stdout.encoding, closefd=False)
@@ -113,12 +127,28 @@ def _exit_with_error(message: str, exit_status: int) -> NoReturn:
             stream.flush()
         except OSError:
             os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+    if is_head_lost():  # at its exit, the interpreter would wait for threads that Ray blocks
+        os._exit(exit_status)
     sys.exit(exit_status)
+
+
+def _exit_after_head_loss(error: RunError) -> None:
+    """End a command that is blocked in Ray, and so cannot raise `error` itself."""
+    time.sleep(_CLEAN_UP_TIMEOUT_S)
+    _exit_with_error(f"gact: {error}\n", error.exit_status)
+
+
+def _handle_hangup(signal_number: int, frame: object) -> None:
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # the terminal and the shell each send one
+    signal.raise_signal(signal.SIGTERM)
 
 
 def main() -> None:
     # SIGTERM runs the same clean-up as Ctrl-C.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # `nohup` ignores it
+        signal.signal(signal.SIGHUP, _handle_hangup)
+    add_loss_handler(_exit_after_head_loss)
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # no command uses its thread pool
     _configure_output()
     _show_log_messages()

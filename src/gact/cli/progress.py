@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from gact.report.formatting import escape_controls, format_duration
+from gact.report.formatting import escape_controls, escape_line, format_duration
 
 _MIN_LINE_INTERVAL_S = 10
 _MAX_LINE_INTERVAL_S = 60
@@ -26,7 +26,7 @@ class ProgressDisplay:
     def __init__(self, label: str, bar: Progress) -> None:
         self._label = label
         self._bar = bar
-        self._task = bar.add_task(escape_controls(label), total=1.0, timing="")
+        self._task = bar.add_task(escape_line(label), total=1.0, timing="")
         self._start_s = time.monotonic()
         self._fraction, self._origin = 0.0, (self._start_s, 0.0)
         self._next_line_s: float = _MIN_LINE_INTERVAL_S
@@ -45,7 +45,7 @@ class ProgressDisplay:
         self.show_estimate(fraction, label, remaining_s)
 
     def show_estimate(self, fraction: float, label: str | None, remaining_s: float | None) -> None:
-        self._label, self._fraction = escape_controls(label or self._label), fraction
+        self._label, self._fraction = escape_line(label or self._label), fraction
         elapsed_s = time.monotonic() - self._start_s
         timing = format_timing(fraction, elapsed_s, remaining_s)
         self._bar.update(self._task, completed=fraction, description=self._label, timing=timing)

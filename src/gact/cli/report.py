@@ -7,7 +7,7 @@ import typer
 
 from gact.cli.options import ResultsArgument
 from gact.errors import InputError
-from gact.report.formatting import escape_controls
+from gact.report.formatting import escape_controls, escape_line
 
 
 def create_report(directory: ResultsArgument) -> None:
@@ -17,7 +17,7 @@ def create_report(directory: ResultsArgument) -> None:
     from gact.search.results import IDENTITY_FILE
 
     write_page = write_search_report if (directory / IDENTITY_FILE).exists() else write_report
-    print(escape_controls(f"Report: {write_page(directory)}"))
+    print(escape_line(f"Report: {write_page(directory)}"))
 
 
 def compare_results(

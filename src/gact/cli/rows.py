@@ -15,7 +15,7 @@ from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, MANIFEST_
 from gact.evidence.manifest import read_manifest
 from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
-from gact.report.formatting import escape_controls
+from gact.report.formatting import escape_line
 from gact.spec.experiment import ExperimentSpec
 from gact.trace.queries import ClosedRange, get_guard_level
 from gact.trace.standing.files import read_earlier_level
@@ -74,7 +74,7 @@ def _report_ablations(
 
 
 def _print_gap(node: int, description: str) -> None:
-    print(f"warning: node {node}: {escape_controls(description)}", file=sys.stderr)
+    print(f"warning: node {node}: {escape_line(description)}", file=sys.stderr)
 
 
 def _check_selection(spec: ExperimentSpec, node: int | None) -> None:
@@ -126,4 +126,4 @@ def _format_cell(value: Any) -> str:
         text = ",".join(map(str, value))
     else:
         text = "" if value is None else str(value)
-    return (text or "-") if text.isprintable() else escape_controls(text).replace("\n", "\\n")
+    return (text or "-") if text.isprintable() else escape_line(text)

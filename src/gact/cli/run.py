@@ -25,19 +25,19 @@ def run_experiment_file(
     from gact.cli.verdict_output import print_verdict
     from gact.experiment.runner import run_experiment
     from gact.load.capacity import describe_capacity_warning
-    from gact.report.formatting import escape_controls
+    from gact.report.formatting import escape_line
     from gact.spec.loading import load_experiment
     from gact.spec.overrides import parse_assignments
 
     experiment = load_experiment(spec, parse_assignments(assignments or ()))
     if warning := describe_capacity_warning(experiment):
-        print(escape_controls(f"warning: {warning}"), file=sys.stderr)
+        print(escape_line(f"warning: {warning}"), file=sys.stderr)
     overlap_runs = can_overlap_runs(experiment, runtime)
     with show_progress("starting") as display, redirect_stdout(sys.stderr):  # Ray prints
         verdict = run_experiment(
             experiment, output_directory, runtime, control, ray_address, display, overlap_runs
         )
     print_verdict(verdict, experiment.plugins.list_metric_names())
-    print(escape_controls(f"Results: {output_directory}"))
+    print(escape_line(f"Results: {output_directory}"))
     if verdict.has_failed_promise:
         raise typer.Exit(1)

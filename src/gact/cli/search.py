@@ -8,7 +8,7 @@ from typing import Annotated, Any, cast
 import typer
 
 from gact.cli.options import OutputOption, RayOption, SetOption, WorkersOption
-from gact.report.formatting import escape_controls
+from gact.report.formatting import escape_line
 
 
 def search_advice(
@@ -58,5 +58,5 @@ def search_advice(
         names = ", ".join(violation.messages) + (" (control)" if violation.is_control else "")
         lines.append(f"  {names}: {output_directory / violation.file}")
     lines += [f"Experiment: {output_directory / WORST_FILE}", f"Report: {report_path}"]
-    print(escape_controls("\n".join(lines)))
+    print("\n".join(map(escape_line, lines)))
     raise typer.Exit(1 if summary.violating_run_count else 0)

@@ -7,7 +7,7 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from gact.checks.results import RECOVERY_METRICS, PromiseResult, Recovery, RunMetrics
-from gact.report.formatting import escape_controls
+from gact.report.formatting import escape_line
 from gact.verdict.results import DIMENSIONS, Verdict
 
 _MAX_LISTED_COUNT = 5
@@ -50,7 +50,7 @@ def print_verdict(verdict: Verdict, plugin_metric_names: Container[str]) -> None
     console = Console(markup=False, emoji=False, highlight=False)
     kind = verdict.advisor["kind"] if verdict.advisor else None
     details = f" ({verdict.runtime}, {kind} advisor)" if kind else f" ({verdict.runtime})"
-    heading = Text.assemble((escape_controls(verdict.name), "bold"), details)
+    heading = Text.assemble((escape_line(verdict.name), "bold"), details)
     if names := verdict.list_failed_promises():
         heading.append("  ").append(f"{', '.join(names)} FAILED", _STATUS_STYLES["fail"])
     for dimension in DIMENSIONS:
@@ -75,7 +75,7 @@ def print_verdict(verdict: Verdict, plugin_metric_names: Container[str]) -> None
         table.add_row(f"byzantine[{index}] actions", *(f"{count:,}" for count in counts))
     console.print(table)
     for line in _describe_findings(verdict):
-        console.print(escape_controls(line), soft_wrap=True)
+        console.print(escape_line(line), soft_wrap=True)
 
 
 def _format_metric(metrics: RunMetrics, name: str) -> str:

@@ -8,7 +8,7 @@ from gact.campaign.results import ARMS
 from gact.report.comparison import Changes, ExperimentComparison, ResultComparison
 from gact.report.effect_changes import MIN_RELATIVE_CHANGE, EffectChange
 from gact.report.effect_text import format_effect, format_effect_value
-from gact.report.formatting import format_change, format_count, format_number
+from gact.report.formatting import escape_line, format_change, format_count, format_number
 from gact.spec.schema import format_value
 
 _MAX_LISTED_COUNT = 20
@@ -83,7 +83,7 @@ def _format_effect_groups(effects: Sequence[EffectChange]) -> Iterator[str]:
     for item in effects:
         groups[item.group].append(_format_effect_change(item))
     for group, lines in groups.items():
-        yield from (f"  {group}:", *lines)
+        yield from (f"  {escape_line(group)}:", *lines)
 
 
 def _format_entry(pair: ExperimentComparison, lines: list[str]) -> list[str]:
@@ -112,7 +112,7 @@ def _format_effect_change(item: EffectChange) -> str:
 
 def _format_changes(changes: Changes) -> list[str]:
     return [
-        f"  {key}: {format_value(first)} -> {format_value(second)}"
+        escape_line(f"  {key}: {format_value(first)} -> {format_value(second)}")
         for key, (first, second) in changes.items()
     ]
 

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from gact.report.designs import Contrast, DesignComparison, TradeOff
 from gact.report.effect_text import format_effect
-from gact.report.formatting import format_count, format_number
+from gact.report.formatting import escape_line, format_count, format_number
 
 
 def format_designs(comparison: DesignComparison) -> str:
@@ -19,7 +19,7 @@ def format_designs(comparison: DesignComparison) -> str:
     context_kind = "policy" if comparison.kind == "advisor" else "advisor"
     for contrast in comparison.contrasts:
         lines += ["", *_format_contrast(contrast, context_kind)]
-    return "\n".join(lines)
+    return "\n".join(map(escape_line, lines))
 
 
 def _format_trade_off(trade_off: TradeOff) -> Iterator[str]:

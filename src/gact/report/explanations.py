@@ -5,6 +5,7 @@ from contextlib import closing, suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -20,11 +21,13 @@ from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.errors import RunError
 from gact.evidence.manifest import get_versions
 from gact.explain.planning import estimate_min_cost_s
-from gact.explain.results import read_explanation
+from gact.explain.results import Explanation, read_explanation
 from gact.explain.runner import DEFAULT_MAX_ARM_COUNT, explain_harm
 from gact.report.ranking import rank_harms
 from gact.report.worst_cases import list_worst_cases
 from gact.runtime.workers.child import send_progress
+from gact.runtime.workers.pool import WorkerPool
+from gact.system import count_available_cores
 
 CPU_LIMIT_S = 45  # per explanation at the end of a campaign, by the estimated cost of its run
 _TIMEOUT_S = 3 * CPU_LIMIT_S
@@ -67,6 +70,26 @@ def explain_worst_harms(
     failures = scheduler.graph.failures
     explained = [outcome for job_id, outcome in outcomes.items() if job_id not in failures]
     return explained, notes + [failure.message for failure in failures.values()]
+
+
+def compute_worst_explanations(
+    outcome_set: OutcomeSet,
+    directory: Path,
+    count: int | None,
+    worker_count: int | None,
+    max_arm_count: float,
+) -> dict[str, Explanation]:
+    """For read-only results, in which a job cannot store its explanation. The keys are ids."""
+    cases = list(islice(_iterate_cases(outcome_set.outcomes, directory, max_arm_count), count))
+    with closing(WorkerPool(worker_count or count_available_cores())) as pool:
+        tasks = {
+            outcome.experiment.id: pool.submit_task(
+                partial(job.function, outcome.directory), None, job.timeout_s, _RETRY_COUNT
+            )
+            for outcome, job in cases
+            if job.function is not None
+        }
+        return {name: cast(Explanation, task.future.result()) for name, task in tasks.items()}
 
 
 def _run_jobs(

@@ -9,6 +9,11 @@ def escape_controls(text: str) -> str:
     )
 
 
+def escape_line(text: str) -> str:
+    """Also escape newlines, so that a name cannot add a line to the output."""
+    return escape_controls(text).replace("\n", "\\n")
+
+
 def format_duration(duration_s: float) -> str:
     minutes, seconds = divmod(round(duration_s), 60)
     hours, minutes = divmod(minutes, 60)

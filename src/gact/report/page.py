@@ -17,7 +17,6 @@ from gact.campaign.analysis.untested import list_untested_reasons
 from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.summary import summarize_outcomes
 from gact.checks.results import RECOVERY_METRICS
-from gact.durable_files import write_durably
 from gact.explain.results import read_explanation
 from gact.report.designs import compare_designs
 from gact.report.effect_text import format_effect_change, format_interval
@@ -34,6 +33,7 @@ from gact.report.headline import get_displayed_status, get_finding_status
 from gact.report.overview import build_overview
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.report.redaction import redact_outcome
+from gact.report.storage import store_page
 from gact.report.templating import create_template_environment
 from gact.report.trade_off_figure import format_figure_csv, render_figure
 from gact.runtime.workers.pool import open_workers
@@ -82,8 +82,7 @@ def write_report(directory: Path, outcome_set: OutcomeSet | None = None) -> Path
             (resources.files("plotly") / "package_data/plotly.min.js").read_bytes()
         ),
     )
-    write_durably(directory / REPORT_FILE, page.encode(errors="backslashreplace"))
-    return directory / REPORT_FILE
+    return store_page(directory / REPORT_FILE, page)
 
 
 def _build_campaign_context(outcome_set: OutcomeSet, labels: dict[str, Labels]) -> dict[str, Any]:

@@ -6,10 +6,10 @@ import plotly.io  # type: ignore[import-untyped]
 import polars as pl
 
 from gact.campaign.analysis.effects import CONFIDENCE
-from gact.durable_files import write_durably
 from gact.errors import EvidenceError
 from gact.evidence.documents import read_document
 from gact.report.page import REPORT_FILE, create_environment
+from gact.report.storage import store_page
 from gact.runtime.workers.polars_calls import can_read_parquet
 from gact.search.results import SUMMARY_FILE, TRIALS_FILE, WORST_FILE, SearchSummary
 
@@ -41,8 +41,7 @@ def write_search_report(directory: Path) -> Path:
         top_trials=ranked.head(10).to_dicts(),
         worst_path=directory / WORST_FILE,
     )
-    write_durably(directory / REPORT_FILE, page.encode(errors="backslashreplace"))
-    return directory / REPORT_FILE
+    return store_page(directory / REPORT_FILE, page)
 
 
 def _render_chart(trials: pl.DataFrame, summary: SearchSummary) -> str:

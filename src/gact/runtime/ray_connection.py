@@ -6,7 +6,10 @@ import signal
 from importlib.util import find_spec
 
 from gact.errors import InputError, RunError
+from gact.runtime.ray_head import HeadMonitor, is_head_lost
 from gact.spec.plugins.consent import CONSENT_VARIABLE
+
+_ATTEMPT_COUNT_VARIABLE = "RAY_gcs_server_port_wait_time_s"  # by default 20 attempts, of 40 s each
 
 
 def connect_to_ray(address: str) -> None:
@@ -20,19 +23,29 @@ def connect_to_ray(address: str) -> None:
     if find_spec("ray") is None:
         raise InputError(f'--ray {address}: Ray is not installed; run pip install ".[ray]"')
     os.environ["RAY_AUTH_MODE"] = "token"
+    # Ray then ends this process with exit status 1. `HeadMonitor` reports the loss earlier.
+    os.environ.setdefault("RAY_gcs_rpc_server_reconnect_timeout_s", "600")
     import ray
 
     if ray.is_initialized():
-        return
+        if not is_head_lost():
+            return
+        ray.shutdown()
     consent = os.environ.get(CONSENT_VARIABLE)
     runtime_env = {"env_vars": {CONSENT_VARIABLE: consent}} if consent else None
     handler = signal.getsignal(signal.SIGTERM)
+    has_attempt_count = _ATTEMPT_COUNT_VARIABLE in os.environ
+    os.environ.setdefault(_ATTEMPT_COUNT_VARIABLE, "1")
     try:
         ray.init(address, log_to_driver=False, logging_level=logging.ERROR, runtime_env=runtime_env)
     except (ray.exceptions.RayError, OSError, ValueError, RuntimeError) as error:
         raise RunError(
-            f"--ray {address}: {error}\nExpected a cluster that was started with "
+            f"--ray {address}: {error}\nExpected a running cluster, started with "
             "RAY_AUTH_MODE=token, and its token on this host; see docs/guide/ray.md"
         ) from error
+    finally:
+        if not has_attempt_count:
+            del os.environ[_ATTEMPT_COUNT_VARIABLE]
     if signal.getsignal(signal.SIGTERM) is not handler:  # Ray's handler skips our clean-up
         signal.signal(signal.SIGTERM, handler)
+    HeadMonitor(ray.get_runtime_context().gcs_address)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from gact.campaign.analysis.effects import compute_margin
 from gact.campaign.layout import STAGING_DIRECTORY
-from gact.campaign.runner import create_backend
+from gact.campaign.runner import create_backend, require_worker_count
 from gact.checks.results import RECOVERY_METRICS
 from gact.durable_files import write_durably
 from gact.errors import GactError, InputError
@@ -63,6 +63,7 @@ def run_search(
     """`report_progress` receives the completed fraction and the name of the current step."""
     if objective not in get_args(Objective):
         raise InputError(f"objective = {objective!r}: expected {', '.join(get_args(Objective))}")
+    require_worker_count(worker_count)
     scenarios = search.list_extreme_scenarios()
     if objective in RECOVERY_METRICS and not any(map(_has_recovery, scenarios)):
         raise InputError(

@@ -152,6 +152,8 @@ class Assessment:
             reason = f"a host was saturated in the {name} run"
             if result := self._qualify_symptom(dimension, reason):
                 return result
+        if is_timed and self.control and (difference := caveats.describe_placements(arms)):
+            return DimensionResult("inconclusive", difference)
         for name in [*failures, *["advised"] * has_harm]:
             if arms[name].exceeds_fault_model:
                 reason = f"more than f nodes were Byzantine or rolled back in the {name} run"

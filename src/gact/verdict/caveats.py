@@ -1,6 +1,6 @@
 """What qualifies a verdict: the reasons why an experiment tested nothing, and its warnings."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from operator import attrgetter
 from typing import get_args
 
@@ -127,3 +127,17 @@ def _list_evidence_warnings(run: ArmSummary) -> Iterator[str]:
             f"{run.max_untrusted_count} nodes were Byzantine or rolled back at once, but f is "
             f"{run.manifest.spec.cluster.get_f()}"
         )
+
+
+def describe_placements(arms: Mapping[str, ArmSummary]) -> str | None:
+    """Describe the hosts of live runs if they differ, because their times then do too."""
+    names = {
+        placement: name
+        for name, arm in reversed(list(arms.items()))
+        if (placement := arm.manifest.runtime_details.get("placement"))
+    }
+    if len(names) < 2:
+        return None
+    return "the runs used different hosts: " + "; ".join(
+        f"the {name} run had {placement}" for placement, name in names.items()
+    )

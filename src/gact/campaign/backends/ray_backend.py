@@ -18,6 +18,7 @@ from gact.campaign.backends.ray_task import pack_inputs
 from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
+from gact.runtime.ray_head import is_head_lost
 
 _SUBMISSION_THREAD_COUNT = 4
 
@@ -56,7 +57,7 @@ class RayBackend:
         return _RayExecution(job, self._directory, host, key, submission)
 
     def close(self) -> None:
-        self._threads.shutdown(cancel_futures=True)
+        self._threads.shutdown(wait=not is_head_lost(), cancel_futures=True)
         self._monitor.close()
         self._local.close()
 
@@ -129,7 +130,7 @@ def _await_references(
 
 
 def _cancel_task(submission: Future[_Submission]) -> None:
-    if submission.exception() is None:
+    if submission.exception() is None and not is_head_lost():
         ray.cancel(submission.result().result_reference)
 
 

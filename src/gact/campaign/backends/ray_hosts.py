@@ -15,6 +15,7 @@ from gact.campaign.backends.ray_task import JobAgent
 from gact.campaign.estimates.resources import Capacity
 from gact.campaign.scheduling.hosts import HostState
 from gact.errors import RunError
+from gact.runtime.ray_head import is_head_lost, require_head
 from gact.system import Stopwatch
 
 _REFRESH_INTERVAL_S = 2.0
@@ -86,6 +87,7 @@ class AgentMonitor:
         threading.Thread(target=self._monitor_hosts, daemon=True).start()
 
     def list_states(self) -> dict[str, HostState]:
+        require_head()
         if self._error is not None:
             raise RunError(f"the connection to the Ray cluster failed: {self._error}")
         self._listed_hosts = self._hosts
@@ -101,6 +103,8 @@ class AgentMonitor:
         """Let the agents delete their files. Ray ends an actor that has no handle left."""
         self._is_closed.set()
         hosts, self._hosts, self._listed_hosts = self._hosts, {}, {}
+        if is_head_lost():
+            return
         closings = [(host, host.close_agent()) for host in hosts.values()]
         wait([future for host, future in closings if not self._is_silent(host)], _CLOSE_TIMEOUT_S)
 

@@ -3,7 +3,7 @@
 import asyncio
 import os
 import shutil
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 from typing import Any
@@ -79,8 +79,12 @@ class JobAgent:
         self._directory.cleanup()
 
     async def _fetch_copy(self, reference: Any) -> Path:
-        directory = Path(mkdtemp(dir=self._directory.name))
-        await asyncio.to_thread(unpack_entries, await reference, directory)
+        with ExitStack() as rollback:  # after a failure, the next job tries again
+            rollback.callback(self._advisor_copies.pop, reference)
+            directory = Path(mkdtemp(dir=self._directory.name))
+            rollback.callback(shutil.rmtree, directory, ignore_errors=True)
+            await asyncio.to_thread(unpack_entries, await reference, directory)
+            rollback.pop_all()
         return next(directory.iterdir())
 
 

@@ -123,7 +123,7 @@ class HostSet:
         running_count = sum(len(host.attempts) for host in self.by_id.values())
         # Under Ray a live run uses every host.
         max_count = 1 if has_live_run and self.is_distributed else self._worker_count or inf
-        if running_count >= max_count:
+        if running_count >= max_count or any(_may_share_ports(job, item) for item in local_jobs):
             return None
         # An explicit worker count may oversubscribe one machine, but never with a live run.
         may_oversubscribe = self._worker_count and not has_live_run and not self.is_distributed
@@ -140,6 +140,18 @@ class HostSet:
             )
         )
         return min(fitting, key=lambda host: host.compute_load(job), default=None)
+
+
+def _may_share_ports(first: Job, second: Job) -> bool:
+    """Automatic ports avoid only the ports that are already reserved."""
+    if not (first.is_live_run and second.is_live_run):
+        return False
+    first_port, second_port = first.spec.live.base_port, second.spec.live.base_port
+    if first_port is None or second_port is None:
+        return first_port != second_port
+    return (
+        -first.spec.cluster.node_count < first_port - second_port < second.spec.cluster.node_count
+    )
 
 
 def sum_capacities(states: Mapping[str, HostState]) -> Capacity:

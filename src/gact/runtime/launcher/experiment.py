@@ -124,7 +124,7 @@ def run_live(
         cpu_s=sum(value for name, value in resources.items() if name.endswith("_cpu_s")),
         resources=resources,
         saturation=(*saturation, *failures),
-        runtime_details={"warnings": warnings},
+        runtime_details={"warnings": warnings, "placement": _describe_placement(reports)},
     )
     write_manifest(run_directory, manifest)
     return failures
@@ -142,6 +142,14 @@ def _open_hosts(
 
     hosts = RayHosts(spec, run_directory)
     return hosts, hosts.local_address
+
+
+def _describe_placement(reports: list[HostReport]) -> str:
+    """Omit the addresses: a resumed campaign may get other machines of the same size."""
+    core_counts: dict[str, int] = {}
+    for report in reports:  # a host that was lost has several, and one of them may be empty
+        core_counts[report.nodes] = max(core_counts.get(report.nodes, 0), report.core_count)
+    return ", ".join(f"nodes {nodes} on {count} cores" for nodes, count in core_counts.items())
 
 
 def _summarize_resources(reports: list[HostReport], end_us: int) -> dict[str, float]:

@@ -29,6 +29,12 @@ class Poll(Struct, frozen=True, tag=True):
     """Only collect events."""
 
 
+class RegisterDirectory(Struct, frozen=True, tag=True):
+    """Delete this directory when the connection to the owner closes."""
+
+    path: bytes
+
+
 class Detach(Struct, frozen=True, tag=True):
     """Let the children outlive the owner. The server exits after its last child."""
 
@@ -57,5 +63,5 @@ class Exit(Struct, frozen=True, tag=True):
         return f"{self.name} exited with status {self.status}: {self.last_log_line}"
 
 
-ForkServerRequest = Spawn | SendSignal | Release | Poll | Detach
+ForkServerRequest = Spawn | SendSignal | Release | Poll | RegisterDirectory | Detach
 Event = Spawned | Ready | Exit

@@ -8,6 +8,7 @@ import ctypes
 import gc
 import mmap
 import os
+import shutil
 import signal
 import socket
 import struct
@@ -29,6 +30,7 @@ from gact.runtime.launcher.fork_protocol import (
     Exit,
     ForkServerRequest,
     Ready,
+    RegisterDirectory,
     Release,
     SendSignal,
     Spawn,
@@ -56,6 +58,7 @@ class ForkServer:
         self._prepare_job = prepare_job
         self._children: dict[int, Spawn] = {}
         self._events: list[Event] = []
+        self._temporary_directories: list[bytes] = []
         self._ready_reader, self._ready_writer = socket.socketpair(type=socket.SOCK_DGRAM)
         # Children read the pipe until it closes, and then find time zero in the shared memory.
         self._release_reader, release_descriptor = os.pipe()
@@ -68,11 +71,23 @@ class ForkServer:
         except BaseException as error:
             if not isinstance(error, EOFError | ConnectionError):
                 traceback.print_exc()
-            os.killpg(os.getpid(), signal.SIGKILL)
+            try:
+                self._delete_directories()
+            finally:
+                os.killpg(os.getpid(), signal.SIGKILL)
         with suppress(ChildProcessError):
             while True:
                 os.wait()
         os.killpg(os.getpid(), signal.SIGKILL)  # ends orphaned descendants
+
+    def _delete_directories(self) -> None:
+        if self._temporary_directories:
+            for pid in self._children:
+                os.kill(pid, signal.SIGKILL)
+            for pid in self._children:  # they may be writing there
+                os.waitpid(pid, 0)
+        for path in self._temporary_directories:
+            shutil.rmtree(path, ignore_errors=True)
 
     def _serve_until_detached(self) -> None:
         decoder = msgpack.Decoder(ForkServerRequest)
@@ -113,6 +128,8 @@ class ForkServer:
                         self._reap_child(pid, 0)
                     elif request.signal_number == signal.SIGSTOP:
                         os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            case RegisterDirectory():
+                self._temporary_directories.append(request.path)
             case Release():
                 self._time_zero[:] = _TIME_ZERO.pack(request.time_zero_ns, _get_clock_offset_ns())
                 self._release_writer.close()

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import ExitStack
@@ -16,6 +17,7 @@ from gact.evidence.manifest import FaultRecord
 from gact.faults.conditions import FaultConditions
 from gact.faults.schedule import FaultTransition
 from gact.runtime.drain import are_caught_up
+from gact.runtime.launcher.data_locks import iterate_abandoned_directories, lock_data_directory
 from gact.runtime.launcher.fork_protocol import Exit
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.inspection import inspect_nodes
@@ -36,7 +38,12 @@ from gact.runtime.launcher.node_disks import (
 from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.launcher.process_group import start_process_group
 from gact.runtime.launcher.process_locks import get_node_name
-from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY, LOG_DIRECTORY, get_configured_port
+from gact.runtime.launcher.provisioning import (
+    CLUSTER_DIRECTORY,
+    DATA_ROOT_PATTERN,
+    LOG_DIRECTORY,
+    get_configured_port,
+)
 from gact.runtime.live.launch import NodeLaunch
 from gact.runtime.live.status import read_status
 from gact.runtime.suspensions import SuspensionMonitor
@@ -75,7 +82,7 @@ class HostAgent:
         self._clock = Clock(time.time_ns())
         self._monitor = HostMonitor()
         self._next_sample_us = 0
-        self._port_reservations = ExitStack()
+        self._reservations = ExitStack()  # of the ports and the data directory
         self._group = start_process_group(self._cluster_path, run_directory / LOG_DIRECTORY)
         self._suspensions = SuspensionMonitor(spec, self._group.list_unpaused_pids)
 
@@ -86,12 +93,14 @@ class HostAgent:
 
     def reserve_endpoints(self) -> list[Endpoint]:
         spec, address = self._spec, self._report.address
+        self._delete_abandoned_data()
         check_host_limits(spec, len(self._nodes), self._run_directory)
         first_port = get_configured_port(spec, self._nodes.start)
-        ports = reserve_ports(address, first_port, len(self._nodes), self._port_reservations)
+        ports = reserve_ports(address, first_port, len(self._nodes), self._reservations)
         return [Endpoint(address, port) for port in ports]
 
     def start_nodes(self) -> None:
+        self._claim_data()
         for node in self._nodes:
             initialize_disk(self._cluster, node)
         self._spawn_stopped_nodes(is_first_start=True)
@@ -158,9 +167,21 @@ class HostAgent:
     def close(self) -> None:
         self._suspensions.stop_sampling()
         self._group.close()
-        self._port_reservations.close()
+        self._reservations.close()
         if is_cluster_directory(self._cluster_path):
             delete_disks(self._cluster, self._nodes)
+
+    def _claim_data(self) -> None:
+        """Arrange the deletion of the nodes' data in case this process is killed."""
+        data_root = self._cluster.get_data_directory(0).parent
+        lock_data_directory(data_root, self._reservations)
+        self._group.register_temporary_directory(data_root)
+
+    def _delete_abandoned_data(self) -> None:
+        """It remains after a power loss, or if a run's fork server was killed too."""
+        if parent := self._spec.live.data_directory:
+            for directory in iterate_abandoned_directories(Path(parent), DATA_ROOT_PATTERN):
+                shutil.rmtree(directory, ignore_errors=True)
 
     def _inject_fault(self, transition: FaultTransition) -> None:
         fault = transition.fault

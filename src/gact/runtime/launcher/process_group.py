@@ -22,6 +22,7 @@ from gact.runtime.launcher.fork_protocol import (
     Exit,
     ForkServerRequest,
     Poll,
+    RegisterDirectory,
     Release,
     SendSignal,
     Spawn,
@@ -151,6 +152,10 @@ class ProcessGroup:
         self.send_signal(names, signal.SIGCONT)
         self.wait_until(lambda: not self.running, STOP_TIMEOUT_S)
         self.send_signal(names, signal.SIGKILL)
+
+    def register_temporary_directory(self, directory: Path) -> None:
+        """The server deletes it if this process dies."""
+        self._send_request(RegisterDirectory(os.fsencode(directory)))
 
     def detach_processes(self) -> None:
         self._send_request(Detach())

@@ -11,6 +11,7 @@ from gact.transport.membership import ClusterDirectory, Endpoint, create_cluster
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 CLUSTER_DIRECTORY = "cluster"  # in a run directory
+DATA_ROOT_PATTERN = "gact-" + "[0-9a-f]" * 16  # matches the names of `name_data_root`
 LOG_DIRECTORY = "logs"  # in a run directory, or in a standing cluster's directory
 
 

@@ -1,18 +1,25 @@
 """The Ray actor on each host: a host agent with a private run directory and file transfer."""
 
+import secrets
 import shutil
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from gact.crypto.hashing import hash_bytes
 from gact.durable_files import write_durably
+from gact.errors import GactError
 from gact.evidence.manifest import get_versions
+from gact.runtime.launcher.data_locks import iterate_abandoned_directories, lock_data_directory
 from gact.runtime.launcher.host_agent import HostAgent
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.limits import raise_descriptor_limit
+from gact.runtime.launcher.node_disks import delete_disks
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.spec.experiment import ExperimentSpec
+from gact.transport.membership import ClusterDirectory
 
 TRANSFER_BYTES = 16 << 20
 _DEFAULT_PARENT = "/var/tmp"  # survives a reboot
@@ -29,6 +36,7 @@ class RayAgent(HostAgent):
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         raise_descriptor_limit(spec)
         super().__init__(spec, directory, address, nodes)
+        lock_data_directory(directory, self._reservations)
 
     def get_code_digest(self) -> str:
         return get_versions().code_digest
@@ -71,3 +79,21 @@ class RayAgent(HostAgent):
     def close(self) -> None:
         super().close()
         shutil.rmtree(self._run_directory)
+
+    def _claim_data(self) -> None:
+        """The data outlives a lost agent, because its replacement restarts the nodes."""
+
+    def _delete_abandoned_data(self) -> None:
+        """This run has all CPUs of the host, so no earlier run on its cluster will return."""
+        pattern = self._run_directory.name.rpartition("-")[0] + "-*"
+        for directory in iterate_abandoned_directories(self._run_directory.parent, pattern):
+            with suppress(GactError):
+                cluster = ClusterDirectory(directory / CLUSTER_DIRECTORY)
+                delete_disks(cluster, range(cluster.config.node_count))
+            shutil.rmtree(directory, ignore_errors=True)
+
+
+def generate_directory_name(head_address: str, host_address: str) -> str:
+    """The names for one host of one cluster differ only in their last part."""
+    prefix = hash_bytes(f"{head_address} {host_address}".encode())[:4].hex()
+    return f"gact-run-{prefix}-{secrets.token_hex(8)}"

@@ -2,7 +2,6 @@
 
 import logging
 import math
-import secrets
 import threading
 import time
 from collections import deque
@@ -20,7 +19,7 @@ from gact.evidence.manifest import FaultRecord
 from gact.faults.conditions import FaultConditions
 from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
-from gact.runtime.launcher.ray_agent import TRANSFER_BYTES, RayAgent
+from gact.runtime.launcher.ray_agent import TRANSFER_BYTES, RayAgent, generate_directory_name
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 from gact.transport.clock import Clock
@@ -54,7 +53,8 @@ class RayHost:
         self._agent_class: Any = ray.remote(RayAgent).options(
             num_cpus=0, scheduling_strategy=placement, max_task_retries=-1
         )
-        self._agent_arguments = (spec, f"gact-run-{secrets.token_hex(8)}", address, nodes)
+        directory_name = generate_directory_name(ray.get_runtime_context().gcs_address, address)
+        self._agent_arguments = (spec, directory_name, address, nodes)
         self._agent = self._agent_class.remote(*self._agent_arguments)
         self._ray_ids = self._list_ray_ids()
         self._pending: deque[FaultTransition] = deque()

@@ -18,6 +18,7 @@ from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.runtime.launcher.ray_host import RayHost
+from gact.runtime.ray_head import is_head_lost, require_head
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.placement import split_nodes
 from gact.transport.membership import Endpoint, get_key_path
@@ -83,6 +84,7 @@ class RayHosts:
         return max(answers)
 
     def poll_nodes(self) -> None:
+        require_head()
         for supervisor in self._supervisors:
             if supervisor.done():
                 supervisor.result()  # only an error ends it early
@@ -100,6 +102,9 @@ class RayHosts:
     def close(self) -> None:
         for host in self._hosts:
             host.request_stop(0)
+        if is_head_lost():  # each call to Ray would block
+            self._threads.shutdown(wait=False)
+            return
         alive_addresses = _list_cpu_counts()
         calls = [
             host.submit_call("close") for host in self._hosts if host.address in alive_addresses

@@ -1,0 +1,16 @@
+# A lost Ray head ended a command with exit status 1
+
+Found by a model's independent test of the campaigns.
+
+**Symptom.** The runner ended after 60 s, with the status of a failed promise, no message and no tables. An unreachable
+`--ray` took 14 minutes to fail.
+
+**Cause.** Ray's core worker calls `_Exit(1)` when its head stays unreachable. `ray.init` makes 20 attempts of 40 s.
+
+**Fix.** `HeadMonitor` probes the head, and after 45 s of silence the supervisor and the live timeline raise RunError.
+Clean-up then skips Ray's calls, and a command that is blocked in one exits with 3 after 30 s more. Ray's own timeout is
+raised to 600 s, and one attempt is made to connect.
+
+**Test.** `tests/runtime/test_ray_connection.py`
+
+**Cost.** A head that is frozen for 45 to 60 s now ends the command too.

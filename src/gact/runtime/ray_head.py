@@ -1,0 +1,79 @@
+"""Notices the loss of a Ray cluster's head before Ray does, which ends the process with 1."""
+
+import atexit
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from gact.errors import RunError
+from gact.system import Stopwatch
+
+_HEAD_TIMEOUT_S = 45  # the other hosts leave the cluster after 60 s
+_PROBE_TIMEOUT_S = 5
+_PROBE_INTERVAL_S = 1
+_TICK_INTERVAL_S = 0.1
+
+_error: RunError | None = None
+_loss_handlers: list[Callable[[RunError], None]] = []
+
+
+def add_loss_handler(handler: Callable[[RunError], None]) -> None:
+    """A background thread calls `handler`. The other threads may be blocked in Ray."""
+    _loss_handlers.append(handler)
+
+
+def is_head_lost() -> bool:
+    return _error is not None
+
+
+def require_head() -> None:
+    if _error is not None:
+        raise _error
+
+
+class HeadMonitor:
+    """It ends with Ray's connection. Its clock stops while this process is suspended."""
+
+    def __init__(self, address: str) -> None:
+        global _error
+        import ray
+        from ray._raylet import GcsClient  # type: ignore[attr-defined]
+
+        _error = None
+        self._address = address
+        self._client = GcsClient(address=address)
+        self._stopwatch = Stopwatch()
+        self._now_s = self._answer_s = 0.0
+        self._is_stopped = threading.Event()
+        self._is_connected: Callable[[], bool] = ray.is_initialized
+        self._prober = threading.Thread(target=self._probe_head, daemon=True)
+        self._prober.start()
+        threading.Thread(target=self._detect_loss, daemon=True).start()
+        atexit.register(self._stop_probes)  # a thread in native code can abort the interpreter
+
+    def _stop_probes(self) -> None:
+        self._is_stopped.set()
+        self._prober.join(_PROBE_TIMEOUT_S)
+
+    def _probe_head(self) -> None:
+        while not self._is_stopped.wait(_PROBE_INTERVAL_S):
+            with suppress(Exception):  # Ray has several types for an unreachable server
+                self._client.check_alive([], timeout=_PROBE_TIMEOUT_S)
+                self._answer_s = self._now_s
+
+    def _detect_loss(self) -> None:
+        global _error
+        while self._now_s < self._answer_s + _HEAD_TIMEOUT_S:
+            time.sleep(_TICK_INTERVAL_S)
+            self._now_s = self._stopwatch.read_elapsed_s()
+            if self._is_stopped.is_set() or not self._is_connected():
+                self._is_stopped.set()
+                return
+        self._is_stopped.set()
+        _error = RunError(
+            f"the Ray head at {self._address} has not answered for {_HEAD_TIMEOUT_S} s; "
+            "start the cluster again, and run the same command to resume"
+        )
+        for handler in _loss_handlers:
+            handler(_error)

@@ -1,0 +1,77 @@
+import socket
+import subprocess
+import sys
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+
+from tests.campaign.support import run_gact, write_campaign
+from tests.runtime.launcher.processes import wait_until
+from tests.support.ray_environment import build_ray_environment
+
+pytestmark = [
+    pytest.mark.live,
+    pytest.mark.skipif(find_spec("ray") is None, reason="Ray is not installed"),
+]
+CAMPAIGN = 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"\nsweep = { seed = "1-200" }'
+COMMAND = """
+from gact.cli import main
+from gact.runtime import ray_head
+ray_head._HEAD_TIMEOUT_S = 10
+main.main()
+"""
+
+
+def run_with_head_loss(directory):
+    from ray.cluster_utils import Cluster
+
+    cluster, output = Cluster(), directory / "output"
+    try:
+        options = {"num_cpus": 1, "object_store_memory": 80 << 20, "include_dashboard": False}
+        head = cluster.add_node(node_ip_address="127.0.0.1", **options)
+        arguments = [
+            "campaign",
+            directory / "campaign.toml",
+            "-o",
+            output,
+            "--ray",
+            cluster.address,
+        ]
+        runner = subprocess.Popen([sys.executable, "-c", COMMAND, *arguments])
+        try:
+            wait_until(lambda: any(output.glob("experiments/*/verdict.json")), 240)
+            head.all_processes["gcs_server"][0].process.kill()
+            return runner.wait(120)
+        finally:
+            runner.kill()
+    finally:
+        cluster.shutdown()
+
+
+def test_campaign_that_loses_its_head_is_incomplete_and_writes_its_tables(tmp_path):
+    write_campaign(tmp_path, CAMPAIGN)
+    result = subprocess.run(
+        [sys.executable, "-m", "tests.runtime.test_ray_connection", tmp_path],
+        env=build_ray_environment(tmp_path),
+        cwd=Path(__file__).parents[2],
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 3, result.stderr
+    assert "has not answered" in result.stderr
+    assert (tmp_path / "output/results.csv").exists()
+
+
+def test_unreachable_head_fails_after_one_attempt(tmp_path):
+    environment = build_ray_environment(tmp_path) | {"RAY_py_gcs_connect_timeout_s": "5"}
+    with socket.socket() as reservation:  # it does not listen
+        reservation.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+        arguments = [write_campaign(tmp_path), "-o", tmp_path / "output", "--ray", address]
+        result = run_gact("campaign", *arguments, exit_status=3, env=environment, timeout=90)
+    assert "Expected a running cluster" in result.stderr
+
+
+if __name__ == "__main__":
+    sys.exit(run_with_head_loss(Path(sys.argv[1])))
