@@ -4,6 +4,7 @@ import errno
 import logging
 import os
 import shutil
+import stat
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -63,3 +64,8 @@ class Stopwatch:
         previous_s, self._last_read_s = self._last_read_s, time.monotonic()
         self._elapsed_s += min(self._last_read_s - previous_s, _MAX_STEP_S)
         return self._elapsed_s
+
+
+def is_private(path: Path) -> bool:
+    """Whether only its owner may read it."""
+    return not path.stat().st_mode & (stat.S_IRGRP | stat.S_IROTH)

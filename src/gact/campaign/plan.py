@@ -162,7 +162,10 @@ def load_campaign(
                 table, label, directory = _read_entry(entry, path.parent, source, read_cached_table)
                 table = override_experiment_table(table, layers, label)
                 for key in experiment.parameters:  # a later layer may have replaced its value
-                    experiment.parameters[key] = _format_parameter(get_value(table, key))
+                    value = get_value(table, key)
+                    # A table was merged with unswept values, which may be secret.
+                    if not isinstance(value, dict):
+                        experiment.parameters[key] = _format_parameter(value)
                 spec = build_experiment(table, label, directory)
                 _assign_spec(experiment, spec, copier.compute_digest(spec.advisor))
             except InputError as error:

@@ -13,11 +13,16 @@ from gact.pinning.packages import OWN_PACKAGE
 from gact.pinning.program import Program
 
 # These run a model and are not part of it, so they may differ between hosts.
-_LAUNCHER = re.compile(
-    r"(python|pypy|node|nodejs|deno|bun|sh|bash|dash|zsh|ruby|perl|R|Rscript|julia|lua|java"
-    rf"|env|nice|nohup|stdbuf|taskset|timeout|conda|uv|{OWN_PACKAGE})[0-9.]*"
+INTERPRETER = re.compile(
+    r"(python|pypy|node|nodejs|deno|bun|sh|bash|dash|zsh|ruby|perl|R|Rscript|julia|lua|java|uv)"
+    r"[0-9.]*"
 )
-_SHELL_COMMAND = re.compile(r"""(?m)(?:^|[;&|(]|\bexec |\benv )(?=[ \t"']*([\w.+/-]+))""")
+_LAUNCHER = re.compile(
+    rf"{INTERPRETER.pattern}|env|nice|nohup|stdbuf|taskset|timeout|conda|{OWN_PACKAGE}"
+)
+# Any word may be a command, after an assignment, a keyword or a wrapper.
+_SHELL_WORD = re.compile(r"[\w.+/-]+")
+_SHELL_COMMENT = re.compile(r"(?m)^[ \t]*#.*")
 _SYSTEM_DIRECTORIES = ("/bin", "/sbin", "/usr/bin", "/usr/sbin")
 
 
@@ -30,9 +35,9 @@ def find_commands(
     """
     directory = Path(program.directory)
     main_paths = list_programs(program.argv[:1], directory)
-    text = "\n".join((*program.argv[1:], *shell_scripts))
+    text = _SHELL_COMMENT.sub("", "\n".join((*program.argv[1:], *shell_scripts)))
     commands = {}
-    for name in (*program.argv[:1], *map(str, main_paths[1:]), *_SHELL_COMMAND.findall(text)):
+    for name in (*program.argv[:1], *map(str, main_paths[1:]), *_SHELL_WORD.findall(text)):
         command = str(program.locate_path(name)) if "/" in name else name
         path = locate_command(command)
         if path is None or path in copied_paths or _LAUNCHER.fullmatch(path.name):

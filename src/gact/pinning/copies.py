@@ -226,7 +226,7 @@ def require_installations(table: str, index: CopyIndex, site_directories: Sequen
         if versions.get(name, "") != expected
     ]
     causes += [
-        f"the package {name} was reinstalled with other files; expected the same"
+        f"the package {name} was edited, or reinstalled with other files; expected the same"
         for name, expected in index.package_digests.items()
         if digests.get(name) != expected
     ]

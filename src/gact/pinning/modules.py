@@ -6,7 +6,6 @@ selected too, because a name can be computed, or be inside a pickle.
 
 import os
 import re
-import stat
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -15,6 +14,7 @@ from gact.pinning.fingerprints import IGNORED_NAMES
 from gact.pinning.installations import SOURCE_SUFFIXES, is_environment, read_script
 from gact.pinning.packages import OWN_PACKAGE, ImportRoot
 from gact.spec.output_directories import is_output_directory
+from gact.system import is_private
 
 _PYTHON_SUFFIXES = {".py", ".so", ".egg-info"}
 _JAVASCRIPT_SUFFIXES = {".js", ".mjs", ".cjs", ".ts", ".node", ".wasm"}
@@ -209,11 +209,6 @@ class ModuleSelector:
 
     def _is_named(self, path: Path) -> bool:
         return path.name.partition(".")[0] in self._words
-
-
-def is_private(path: Path) -> bool:
-    """Whether only its owner may read it."""
-    return not path.stat().st_mode & (stat.S_IRGRP | stat.S_IROTH)
 
 
 def _list_words(text: str) -> set[str]:

@@ -10,6 +10,7 @@ from pathlib import Path
 from blake3 import blake3
 from msgspec import Struct, field
 
+from gact.pinning.fingerprints import MetadataSnapshot
 from gact.pinning.installations import (
     is_environment,
     list_default_programs,
@@ -26,7 +27,7 @@ OWN_PACKAGE = "gact"  # the code digest covers it
 _HOOK_ENTRY = re.compile(r"""(?:['"]([\w.]+)['"][:,] ?)?['"](/[^'"\n]+)['"]""")
 _REQUIREMENT = re.compile(r"(?m)^Requires-Dist: *(?!.*\bextra *==)([\w.-]+)")
 # An entry of RECORD with a hash, other than the metadata and scripts that installers write.
-_PACKAGE_FILE = re.compile(r"(?m)^(?!\.\./|[^/\n]*\.dist-info/).*,\w+=[\w-]+")
+_PACKAGE_FILE = re.compile(r'(?m)^"?(?!"|(?:\.\./)+bin/|[^/\n]*\.dist-info/)(.*?)"?,\w+=[\w-]+,')
 
 
 class ImportRoot(Struct, frozen=True):
@@ -122,13 +123,20 @@ def find_distributions(directories: Sequence[Path], module_names: Collection[str
 def hash_local_packages(directories: Sequence[Path], names: Collection[str]) -> dict[str, str]:
     """Digest those that were installed from a directory or a URL, whose version proves nothing."""
     return {
-        name: blake3("\n".join(sorted(entries)).encode()).hexdigest()
+        name: _hash_entries(path.parent, entries)
         for name, path in _map_metadata(directories if names else ()).items()
         if name in names
         and os.path.exists(path / "direct_url.json")
         and not _is_editable(path)
         and (entries := _PACKAGE_FILE.findall(read_text(path / "RECORD")))
     }
+
+
+def _hash_entries(site_directory: Path, entries: Collection[str]) -> str:
+    """Digest the current content of a package's top-level entries, and of its data files."""
+    names = sorted({item if item[:3] == "../" else item.partition("/")[0] for item in entries})
+    digests = [MetadataSnapshot(str(site_directory / name)).compute_digest() for name in names]
+    return blake3("\n".join(names + digests).encode()).hexdigest()
 
 
 def _find_site_directories(program: Program) -> list[Path]:

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import Struct, field
 
 from gact.errors import InputError
-from gact.pinning.commands import find_commands
+from gact.pinning.commands import INTERPRETER, find_commands
 from gact.pinning.installations import (
     SOURCE_SUFFIXES,
     is_installed_program,
@@ -17,7 +17,7 @@ from gact.pinning.installations import (
     list_programs,
     read_script,
 )
-from gact.pinning.modules import ModuleSelector, TreeLister, is_private
+from gact.pinning.modules import ModuleSelector, TreeLister
 from gact.pinning.packages import (
     PYTHON_PATH,
     ImportRoot,
@@ -27,6 +27,7 @@ from gact.pinning.packages import (
 )
 from gact.pinning.program import Program
 from gact.spec.output_directories import is_output_directory
+from gact.system import is_private
 
 FILES_DIRECTORY = "files"
 _ABSOLUTE_DIRECTORY = "absolute"
@@ -221,7 +222,7 @@ def _add_arguments(program: Program, lister: TreeLister, selector: ModuleSelecto
     for name in arguments:
         path = program.locate_path(name)
         if os.path.isfile(path) and not lister.is_inside_output(path):
-            is_listed = _is_entry_point(argv, name) or path in selector.sources
+            is_listed = _is_entry_point(program, name) or path in selector.sources
             if not is_listed and _has_private_part(path, directory):
                 continue  # `require_pinned_parameters` refuses it, unless it is in `read_paths`
             names.append(name)
@@ -245,15 +246,18 @@ def _has_private_part(path: Path, directory: Path) -> bool:
     return any(map(is_private, parts))
 
 
-def _is_entry_point(argv: tuple[str, ...], name: str) -> bool:
-    """Whether `name` is the program, or the script of an interpreter, and not an option's value."""
-    if name == argv[0]:
+def _is_entry_point(program: Program, name: str) -> bool:
+    """Whether `name` is the program, or the first file that an interpreter is given, as code."""
+    if name == program.argv[0]:
         return True
-    for argument in argv:
-        if argument.startswith("--") or argument in ("-m", "-c"):
+    has_interpreter = False
+    for argument in program.argv:
+        if INTERPRETER.fullmatch(Path(argument).name):
+            has_interpreter = True
+        elif has_interpreter and re.match("-[mc]", argument):
             return False
-        if Path(argument).suffix in SOURCE_SUFFIXES:
-            return argument == name
+        elif has_interpreter and os.path.isfile(program.locate_path(argument)):
+            return argument == name and Path(name).suffix in SOURCE_SUFFIXES
     return False
 
 

@@ -10,6 +10,8 @@ _OUTPUT_MARKERS = (
     (LOCK_FILE, "identity.json"),
     (LOCK_FILE, "campaign.json"),
     (LOCK_FILE, "trials.parquet"),
+    ("search-identity.json",),
+    ("search.json", "trials.parquet"),
     ("campaign.json", "experiments"),
     ("advised", "advised/trace"),
     ("manifest.json", "trace"),

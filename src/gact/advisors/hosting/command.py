@@ -69,9 +69,11 @@ def build_command(
     temporary_paths: list[Path] = []
     link_entry = partial(_link_search_entry, create_directory, temporary_paths)
     environment |= _build_search_paths(copy_root, index, environment, link_entry)
-    encoded_context = json.dumps(
-        msgspec.to_builtins(replace(context, options=options)), separators=(",", ":")
-    ).encode()
+    context = replace(context, options=options)
+    try:
+        encoded_context = msgspec.json.encode(context)
+    except UnicodeEncodeError:  # a path is not UTF-8
+        encoded_context = json.dumps(msgspec.to_builtins(context)).encode()
     if len(encoded_context) < _MAX_VARIABLE_BYTES:
         environment[_CONTEXT_VARIABLE] = encoded_context.decode()
     else:

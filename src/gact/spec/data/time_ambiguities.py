@@ -13,11 +13,21 @@ _COMPACT_DATE = re.compile(
     rf"(19[89]|20\d)\d{_MONTH}({_DAY}(\d\d){{0,3}})?"  # such as 202401, up to 20240131134500
     rf"|\d\d{_MONTH}{_DAY}"
 )
+_RATE_WORDS = {"per", "rate", "req", "requests", "ops", "commands"}  # their unit is not the times'
+_CLOCK_AND_SUFFIX = re.compile(r".* (\d\d:\d\d) ?-(.*)")
 
 
-def may_be_minutes(block: Block, words: set[str]) -> bool:
-    """Whether `words` say that times such as 01:30 are durations, or have seconds."""
-    units = list_units(words)
+def has_time_ranges(block: Block) -> bool:
+    """Whether each 13:00-14:00 is a range. A zone would not change with the time of day."""
+    matches = list(filter(None, map(_CLOCK_AND_SUFFIX.fullmatch, block.cells)))
+    clocks, suffixes = ({match[index] for match in matches} for index in (1, 2))
+    return len(suffixes) >= max(2, len(clocks))
+
+
+def may_be_minutes(block: Block, name_words: set[str], title_words: set[str]) -> bool:
+    """Whether the words say that times such as 01:30 are durations, or have seconds."""
+    words = name_words | title_words
+    units = list_units(name_words if title_words & _RATE_WORDS else words)
     is_duration = words & {"ss", "elapsed", "duration", "offset"} or units & {"s", "min"}
     has_hours = "hh" in words or "h" in units
     return bool(is_duration and not has_hours and re.fullmatch(r"\d\d?:\d\d", block.cells[0]))

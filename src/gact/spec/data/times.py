@@ -11,7 +11,12 @@ from gact.arrays import FloatArray, IntArray
 from gact.spec.data.cells import Block, is_number, parse_block, parse_numbers
 from gact.spec.data.names import UNIT_WORDS, UNITS_US, list_units, list_words
 from gact.spec.data.tables import Table
-from gact.spec.data.time_ambiguities import may_be_compact, may_be_minutes, refuse_wrap
+from gact.spec.data.time_ambiguities import (
+    has_time_ranges,
+    may_be_compact,
+    may_be_minutes,
+    refuse_wrap,
+)
 
 _TIME_WORDS = {"time", "timestamp", "datetime", "date", "ts", "t", "epoch", "arrival", "period"}
 _QUALIFIERS = {"unix", "utc", "at", "in", "created", "start", "elapsed", "request", "stamp"}
@@ -24,9 +29,9 @@ _DATES = (
 )
 _CLOCKS = ("%H:%M", "%H:%M:%S", "%H:%M:%S.%f", "%I:%M %p", "%I:%M:%S %p")
 _FORMATS = ("%d/%b/%Y:%H:%M:%S %z", *_DATES, *_CLOCKS, *map(" ".join, product(_DATES, _CLOCKS)))
-# `fromisoformat` also reads 13.30 as a fraction of a second, and 13:00-14:00 as a time with a zone.
+# `fromisoformat` also reads 13.30 as a fraction of a second.
 _ISO_SHAPE = re.compile(
-    r"""(?!.*\ \d\d:\d\d\ ?-)  [\dW-]{7,10}
+    r"""[\dW-]{7,10}
     (?: [T\ _] \d\d (?: :?\d\d (?: :?\d\d (?:[.,:]\d+)? )? (?:\ ?[+-]\d\d (?::?\d\d)?)? )? Z? )?""",
     re.VERBOSE | re.IGNORECASE,
 )
@@ -49,7 +54,7 @@ def parse_times(table: Table, block: Block, time_format: str | None) -> tuple[In
     """Return the times, and their unit or format."""
     name = table.names[block.indexes[0]]
     if time_format not in UNITS_US and (time_format or not is_number(block.cells[0])):
-        if not time_format and may_be_minutes(block, list_words(name) | table.title_words):
+        if not time_format and may_be_minutes(block, list_words(name), table.title_words):
             raise block.build_error(0, f'it may be "%M:%S" or "%H:%M"; {_EXPECTATION}')
         return _parse_timestamps(block, time_format)
     numbers = parse_numbers(block, table.delimiter, "a time", 9e18)
@@ -99,6 +104,8 @@ def _parse_timestamps(block: Block, time_format: str | None) -> tuple[IntArray, 
             raise ValueError(text) from None
 
     tiers = [[time_format]] if time_format else [[_ISO], list(_FORMATS)]
+    if not time_format and has_time_ranges(block):
+        del tiers[0]
     times_us, name = parse_block(
         block,
         [{name: partial(parse_offset_us, name) for name in tier} for tier in tiers],

@@ -3,7 +3,7 @@
 import ast
 import sys
 import sysconfig
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from importlib.util import decode_source, find_spec, resolve_name
 from pathlib import Path
@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from gact.errors import InputError
 from gact.spec.plugins.table import PluginSource, PluginsSpec
+from gact.system import is_private
 
 MAX_SOURCE_BYTES = 1 << 20
 _LIBRARY_PATH_NAMES = ("stdlib", "platstdlib", "purelib", "platlib")
@@ -31,6 +32,7 @@ def embed_sources(
     for target in plugins.list_targets():
         try:
             collector.add_target(target.rpartition(":")[0])
+            collector.check_private_files(plugins.list_targets())
         except (OSError, SyntaxError, ValueError, ImportError) as error:
             raise InputError(f"{source}: the plug-in {target!r} cannot be read: {error}") from None
     sources = tuple(item for _, item in sorted(collector.sources.items()))
@@ -53,6 +55,17 @@ class _Collector:
             self._add_module(module, location, self._base_directory)
         if module not in self.paths:
             raise ImportError(f"there is no Python source of the module {module}")
+
+    def check_private_files(self, targets: Iterable[str]) -> None:
+        """The text is stored in results and reports, so a private file must be named itself."""
+        modules = [target.rpartition(":")[0] for target in targets]
+        for module, path in self.paths.items():
+            is_named = any(f"{item}.".startswith(f"{module}.") for item in modules)
+            if not is_named and is_private(path):
+                raise ValueError(
+                    f"it imports {path}, which only its owner may read, and whose text would be "
+                    "stored in the results; run `chmod g+r` on it to allow that"
+                )
 
     def _add_module(self, module: str, location: _Location | None, directory: Path) -> None:
         """Add `module` and its packages, as far as they exist."""
