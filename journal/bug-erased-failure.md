@@ -11,3 +11,6 @@ Found by a model's independent test of the campaigns.
 **Test.** `tests/campaign/test_resumption.py`
 
 **Cost.** Without that summary, the experiment is an error row.
+
+A second independent test erased the failure with a deleted trace and a damaged `verdict.json`, because only a readable verdict protected
+the run. A damaged one now does too, and is rebuilt from the run's summary (`test_damaged_verdict_repeats_no_run_whose_trace_was_deleted`).

@@ -23,3 +23,7 @@ A process in a frozen cgroup is in state S or D, not T, so its group's freezer s
 
 **Tests.** `tests/runtime/test_suspensions.py`, in virtual time; `tests/test_cgroups.py`, on a copy of the kernel's file layout. No test
 uses a real freezer.
+
+The same test stopped an external advisor's own process, which no monitor watched. That now marks the advisor as failed, so the verdict is
+`inconclusive` unless it finds a harm. A void run would let an advisor discard its own results
+(`test_external_advisor_that_is_stopped_has_failed`).

@@ -224,6 +224,16 @@ def uncontrolled_plan(tmp_path):
     return plan
 
 
+def test_damaged_verdict_repeats_no_run_whose_trace_was_deleted(finished_campaign, output):
+    plan, _, summary = finished_campaign
+    stored = read_verdict(output / FIRST)
+    shutil.rmtree(output / FIRST / "advised/trace")
+    os.truncate(output / FIRST / "verdict.json", 1000)
+    assert gact.run_campaign(plan, output, 2) == summary
+    assert read_verdict(output / FIRST) == stored
+    assert not (output / FIRST / "advised/trace").exists()
+
+
 def test_adding_controls_repeats_no_run_whose_trace_was_deleted(uncontrolled_plan, tmp_path):
     output = tmp_path / "output"
     expected = gact.load_results(output)["advised_wall_s"]

@@ -218,6 +218,12 @@ def test_commit_with_too_few_copies_fails_durability(evidence):
     index = evidence.find_index(2, SentVote, lambda item: item.round > vote.round)
     del evidence.records[2][index:-1]
     evidence.assert_failures()
+    assert evidence.check_promises()["durability"].status == "not_checked"
+    # A process that only exited has traced each vote that it sent.
+    evidence.records[2].pop()
+    fault = FaultRecord(index=-1, kind="crash", nodes=(2,), start_us=17_000_000, end_us=None)
+    evidence.manifest.faults += (fault,)
+    evidence.assert_failures(**expected)
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ from gact.core.effects import Persist
 from gact.guard import budgets, control, decision, waits
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
+from gact.state import request_row
 from gact.state.requests import NO_REQUESTS
 from gact.state.value_sources import ValueSource
 
@@ -224,3 +225,15 @@ def depend_on_process_state(patch):
             (NO_REQUESTS, False) if next(call_counter) == 5 else original(*arguments)
         ),
     )
+
+
+def starve_first_session(patch):
+    """Every batch claims to be full, and leaves out session 0."""
+    original = Mempool.select_batch
+
+    def select_batch(*arguments):
+        requests, _ = original(*arguments)
+        sessions = requests.rows[:, request_row.SESSION]
+        return requests.select_rows(sessions.nonzero()[0]), True
+
+    patch.setattr(Mempool, "select_batch", select_batch)

@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from gact.checks.run import check_run
 from gact.evidence.manifest import read_manifest
@@ -146,3 +147,44 @@ def test_dependence_on_process_state_fails_replay(monkeypatch, tmp_path):
     injected.depend_on_process_state(monkeypatch)
     run_sim(build_experiment(LIGHT), tmp_path / "defective")
     assert replay_sim(tmp_path / "defective").difference
+
+
+def test_starved_session_fails_progress_among_many_with_full_blocks(assert_detection):
+    load = {"rate_per_s": 100, "session_count": 64, "key_count": 10}
+    table = {"duration_s": 150, "load": load, "advisor": {"kind": "none"}}
+    assert_detection(injected.starve_first_session, table, "progress", "session 0 had pending")
+
+
+@pytest.mark.parametrize("session_count", [300, 1500])
+def test_sessions_that_take_turns_in_full_blocks_pass_progress(tmp_path, session_count):
+    """A block holds one request, so that a session waits beyond its deadline of 5.5 s."""
+    load = {"rate_per_s": 100, "session_count": session_count, "client_count": 3000}
+    table = {
+        "duration_s": 30,
+        "drain_timeout_s": 200,
+        "load": load | {"command_size_bytes": 3000, "timeout_ms": 300_000},
+        "cluster": {"max_run_bytes": 4096, "max_block_bytes": 4096},
+        "advisor": {"kind": "none"},
+        "verdict": {"progress_deadline_ms": 2000},
+    }
+    run_sim(build_experiment(table), tmp_path)
+    run = check_run(tmp_path)
+    assert run.metrics.latency_p50_ms > 60_000
+    assert run.promises["progress"].violations == run.promises["trace"].violations == ()
+
+
+def test_untraced_batch_limit_fails_trace_although_one_request_was_large(assert_detection):
+    """The burst's requests would not fit the traced limit, but they are not the ones left out."""
+    burst = {"window_s": [18, 18.2], "rate_multiplier": 100}
+    table = {
+        "load": LIGHT["load"] | {"bursts": [burst]},
+        "guard": {"batch_limit_envelope": [100, 120]},
+        "advisor": {"kind": "none"},
+    }
+    defect = injected.change_parameters(
+        lambda item: replace(
+            item.parameters,
+            batch_limit=item.parameters.batch_limit if item.observation.round > 20 else 30,
+        )
+    )
+    assert_detection(defect, table, "trace", "left out a request that fits")

@@ -10,10 +10,12 @@ import pytest
 
 from gact.checks.results import PromiseResult
 from gact.errors import RunError
+from gact.evidence.advisor_status import AdvisorStatus
+from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
 from gact.experiment.runtimes import execute_run
 from gact.runtime.launcher import experiment as launcher
-from gact.runtime.launcher.process_locks import find_process
+from gact.runtime.launcher.process_locks import ADVISOR_PROCESS, find_process
 from gact.runtime.live.status import read_status
 from tests.campaign.support import GACT
 from tests.runtime.launcher.processes import wait_until
@@ -112,3 +114,21 @@ def test_short_freeze_makes_the_run_void(tmp_path):
         suspend_processes([runner])
         messages = runner.stderr.read()
     assert runner.returncode == 3 and "its host was frozen" in messages
+
+
+def test_external_advisor_that_is_stopped_has_failed(tmp_path):
+    """A void run would let an advisor that stops itself discard its own results."""
+    (tmp_path / "model.py").write_text(
+        "import gact\nclass Model(gact.Advisor):\n    def advise(self, observation): pass\n"
+    )
+    advisor = {"kind": "python", "target": f"{tmp_path}/model.py:Model"}
+    call_indexes = count()
+
+    def stop_advisor(_fraction):
+        if next(call_indexes) == 1:
+            host = psutil.Process(find_process(tmp_path / "run/cluster", ADVISOR_PROCESS))
+            suspend_processes([x for x in host.children(recursive=True) if not x.children()])
+
+    execute_run(build_fast_spec(4, advisor=advisor), tmp_path / "run", "live", stop_advisor)
+    status = read_document(tmp_path / "run/advisor/status.json", AdvisorStatus)
+    assert status.has_failed and "was stopped for" in status.message

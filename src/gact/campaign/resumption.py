@@ -9,6 +9,7 @@ from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.jobs import Job, build_jobs
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan, refresh_digests
+from gact.campaign.run_summaries import has_decided_summary
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
@@ -91,7 +92,9 @@ def is_job_finished(job: Job, campaign_directory: Path) -> bool:
     directory = campaign_directory / job.directory
     if job.kind != "verdict":
         if list_run_mismatches(directory):
-            return directory.name == ADVISED_DIRECTORY and bool(_find_verdict(directory.parent))
+            return directory.name == ADVISED_DIRECTORY and (
+                bool(_find_verdict(directory.parent)) or has_decided_summary(directory.parent, None)
+            )
         return job.kind == "run" or read_replay_result(directory) is not None
     verdict = _find_verdict(directory)
     if verdict is None or not verdict.is_complete(job.control_directory is not None):

@@ -1,8 +1,11 @@
 """The deadlines of the `progress` promise. docs/reference/promises.md derives them."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import groupby
 
+import numpy as np
+
+from gact.evidence.entries import CommittedBlock
 from gact.evidence.protocol import ProtocolConstants
 from gact.spec.experiment import ExperimentSpec
 
@@ -44,6 +47,40 @@ class Deadlines:
     def compute_turn_delay_us(self, full_block_count: int) -> int:
         """Sessions take turns in full blocks, and up to half of a view's blocks are empty."""
         return 2000 * self._round_ms * min(self._spec.load.session_count - 1, full_block_count)
+
+
+class SessionTurns:
+    """The time for which a waiting session has to let the others go first."""
+
+    def __init__(
+        self,
+        deadlines: Deadlines,
+        history_count: int | None,
+        full_blocks: Sequence[tuple[int, CommittedBlock]],
+    ) -> None:
+        """`full_blocks` has each one's first commit time, in ascending order."""
+        self._deadlines, self._history_count = deadlines, history_count
+        self._times_us = np.array([time_us for time_us, _ in full_blocks], np.int64)
+        # By block: the index of the previous full block of its least recently served session.
+        self._previous_indexes = np.zeros(len(full_blocks), np.int64)
+        last_indexes: dict[int, int] = {}
+        for index, (_, block) in enumerate(full_blocks):
+            sessions = [span.session for span in block.spans]
+            previous = (last_indexes.get(session, -1) for session in sessions)
+            self._previous_indexes[index] = min(previous, default=index)
+            last_indexes.update(dict.fromkeys(sessions, index))
+
+    def measure_delay_us(self, start_us: int, end_us: int) -> int:
+        """A full block is a turn only if it serves a session that had none during the wait."""
+        first, last = self._times_us.searchsorted((start_us, end_us)).tolist()
+        if self._history_count is None:
+            return self._deadlines.compute_turn_delay_us(last - first)
+        bounds = np.maximum(first, np.arange(first, last) - self._history_count)
+        times_us = self._times_us[first:last][self._previous_indexes[first:last] < bounds]
+        turns_us = np.diff(times_us, prepend=start_us)
+        max_turn_us = self._deadlines.compute_turn_delay_us(1)
+        max_delay_us = self._deadlines.compute_turn_delay_us(len(turns_us))
+        return min(int(turns_us.clip(0, max_turn_us).sum()), max_delay_us)
 
 
 def _measure_longest_run(leaders: Iterable[int], faulty_nodes: frozenset[int]) -> int:

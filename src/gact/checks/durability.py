@@ -45,6 +45,7 @@ class DurabilityChecker:
         self._disks = [_Disk(max_vote_count) for _ in range(cluster.node_count)]
         self._copy_counts: Counter[BlockHeader] = Counter()  # correct nodes that synced, then voted
         self._lost_blocks: dict[BlockHeader, tuple[int, int]] = {}  # with a node and a time
+        self._unproven_block_count = 0  # their quorum needs nodes whose records were lost
 
     def check_segment(self, segment: Segment) -> None:
         is_event = segment.match_entries((LogSync, SentVote, Start))
@@ -106,7 +107,9 @@ class DurabilityChecker:
             if missing_count <= len(self._byzantine_nodes):
                 continue
             unobserved_count = self.count_unobserved_nodes(lost_tail_nodes, header.round)
-            if missing_count > unobserved_count:
+            if missing_count <= unobserved_count:
+                self._unproven_block_count += 1
+            else:
                 self._findings.add_violation(
                     f"the block at height {header.height} is committed, but only "
                     f"{self._copy_counts[header]} correct nodes synced it before voting and "
@@ -151,6 +154,11 @@ class DurabilityChecker:
                 f"request {outcomes.sequence[row]} of session {outcomes.session[row]} was "
                 f"acknowledged but is not in the log at height {outcomes.acknowledged_height[row]}",
                 outcomes.acknowledged_us[row],
+            )
+        if self._unproven_block_count:
+            self._findings.mark_undecided(
+                f"durability is undecided: {self._unproven_block_count:,} committed blocks have "
+                f"{self._required_count} synced votes only if nodes whose records were lost voted"
             )
 
     def _check_vote(self, node: int, vote: SentVote) -> None:

@@ -5,11 +5,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import cache
 from itertools import chain
+from operator import itemgetter
 
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.checks.deadline import Deadlines
+from gact.checks.deadline import Deadlines, SessionTurns
 from gact.checks.findings import Findings
 from gact.checks.scanning.faults import (
     Interval,
@@ -43,7 +44,7 @@ class ProgressChecker:
         self._min_gap_us = min(self.deadline_us, _OPEN_STALL_TIMEOUT_COUNT * timeout_us)
         self._last_commit_us = np.zeros(manifest.spec.cluster.node_count, np.int64)
         self._node_gaps: list[tuple[int, int, int]] = []  # node, start_us, end_us
-        self._full_block_times_us: dict[int, int] = {}  # by height
+        self._full_blocks: dict[int, tuple[int, CommittedBlock]] = {}  # by height, with a time
 
     def check_segment(self, segment: Segment) -> None:
         commits = NodeRows(segment, segment.find_rows(CommittedBlock))
@@ -56,8 +57,8 @@ class ProgressChecker:
         first_times_us = np.full(len(segment.entries), NEVER)
         np.minimum.at(first_times_us, commits.indexes[rows], times_us[rows])
         for index in (first_times_us != NEVER).nonzero()[0].tolist():
-            height = segment.entries[index].header.height
-            self._full_block_times_us.setdefault(height, first_times_us.item(index))
+            block = segment.entries[index]
+            self._full_blocks.setdefault(block.header.height, (first_times_us.item(index), block))
         rounds = segment.map_entries(Observation, lambda observation: observation.round)
         rounds = rounds[segment.entry_row_counts > 0]
         self._highest_round = int(rounds.max(initial=self._highest_round))
@@ -163,16 +164,16 @@ class ProgressChecker:
             outcomes.last_scheduled_us[is_sent] + self._manifest.spec.load.get_request_interval_us()
         )
         starts_us[1:] = np.maximum(starts_us[1:], ends_us[:-1] * (sessions[1:] == sessions[:-1]))
-        full_times_us = np.sort(np.fromiter(self._full_block_times_us.values(), np.int64))
+        full_blocks = sorted(self._full_blocks.values(), key=itemgetter(0))
+        turns = SessionTurns(deadlines, self._protocol.turn_history_block_count, full_blocks)
         compute_deadline_us = cache(deadlines.compute_session_deadline_us)
         for row in (ends_us - starts_us > self._min_gap_us).nonzero()[0]:
             subject = f"session {sessions[row]} had pending commands and no acknowledgement"
             for index, (start_us, wait_us) in self._split_gap(
                 periods, starts_us[row], ends_us[row]
             ):
-                first, last = full_times_us.searchsorted((start_us, start_us + wait_us))
                 deadline_us = compute_deadline_us(periods[index].nodes)
-                deadline_us += deadlines.compute_turn_delay_us(last - first)
+                deadline_us += turns.measure_delay_us(start_us, start_us + wait_us)
                 self._check_gap(subject, start_us, wait_us, deadline_us)
 
     def _check_gap(self, subject: str, start_us: int, gap_us: int, deadline_us: int) -> None:

@@ -55,7 +55,7 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
     if damage is None:
         byzantine_nodes = set(spec.list_byzantine_nodes())
         unobserved_count = len(byzantine_nodes | scan.lost_tail_nodes)
-        scan.check_log(log, outcomes)
+        scan.check_log(log, outcomes, commit_heights if has_client_evidence else None)
         if budget and budget.is_enforced and budget.waits and has_client_evidence:
             budget.waits.check_log(log, clients.sessions, outcomes, commit_heights)
         scan.durability.check_acknowledgements(len(log), outcomes, commit_heights, unobserved_count)

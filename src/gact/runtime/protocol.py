@@ -1,5 +1,6 @@
 """Describes this version of the protocol for a run's manifest."""
 
+from gact.consensus.mempool.requests import MAX_FULL_BLOCK_COUNT
 from gact.consensus.schedule import NEAR_COLLECTOR_COUNT, LeaderSchedule
 from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
@@ -38,6 +39,7 @@ def describe_protocol(spec: ExperimentSpec) -> ProtocolConstants:
         traced_prefix_bytes=TRACED_PREFIX_BYTES,
         round_time_epoch_round_count=ROUND_TIME_EPOCH_ROUND_COUNT,
         hint_grace_us=policy.hint_grace_us,
+        turn_history_block_count=MAX_FULL_BLOCK_COUNT,
         busy_command_count=BUSY_COMMAND_COUNT,
         voter_round_count=VOTER_ROUND_COUNT,
         nominee_backoff_us=BACKOFF_TIMEOUT_COUNT * config.base_timeout_us,

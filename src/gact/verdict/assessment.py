@@ -196,6 +196,8 @@ class Assessment:
             reason = f"only under advice, {describe_symptom(self.advised)}"
             return DimensionResult("inconclusive", reason, is_undecided=True)
         reason = caveats.describe_advisor_failure(self.arms)
+        if dimension == "safety" and self.advised.is_durability_undecided:
+            reason = reason or self.advised.promises["durability"].note
         if dimension != "safety":
             reason = reason or caveats.describe_idle_schedule(self.arms)
         if dimension == "liveness" and self.advised.manifest.spec.plugins.metrics:

@@ -117,6 +117,7 @@ def _list_evidence_warnings(run: ArmSummary) -> Iterator[str]:
     yield from run.manifest.runtime_details.get("warnings", ())
     for name, result in run.promises.items():
         is_undecided = name == "progress" and run.is_progress_undecided
+        is_undecided |= name == "durability" and run.is_durability_undecided
         if result.note and (result.status == "pass" or is_undecided):
             yield result.note
     if run.lost_tail_nodes:

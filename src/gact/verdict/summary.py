@@ -60,6 +60,11 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
         return self.max_untrusted_count > self.manifest.spec.cluster.get_f()
 
     @property
+    def is_durability_undecided(self) -> bool:
+        result = self.promises["durability"]
+        return result.status == "not_checked" and bool(result.note) and not self.lost_evidence
+
+    @property
     def is_progress_undecided(self) -> bool:
         """Whether the run ended in a gap that had not reached its deadline."""
         return bool(self.promises["progress"].note) and not self.lost_evidence

@@ -1,7 +1,6 @@
 """The job that links an experiment's runs, and requests replicate pairs or writes the verdict."""
 
 from collections.abc import Container
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec import DecodeError
@@ -9,19 +8,16 @@ from zstandard import ZstdError
 
 from gact.campaign.jobs import Job, JobContext, JobResult
 from gact.campaign.run_links import link_runs, store_spec_file
-from gact.checks.run import check_replay
-from gact.errors import EvidenceError, GactError
+from gact.campaign.run_summaries import has_decided_summary, read_stored_summary
+from gact.errors import GactError
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
-    ARM_SUMMARY_FILE,
     CONTROL_DIRECTORY,
     REPLICATES_DIRECTORY,
 )
-from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.recheck import read_stored_verdict, recheck_experiment, require_intact_evidence
 from gact.verdict.experiment import assess_directory, store_assessment
-from gact.verdict.results import Verdict
-from gact.verdict.summary import ArmSummary, load_summary, read_summary
+from gact.verdict.summary import ArmSummary, load_summary
 
 
 def decide_verdict(job: Job, context: JobContext) -> JobResult:
@@ -47,14 +43,14 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
         return JobResult()
     _unlink_pairs(directory, ())  # those of an earlier invocation are not verified
     link_runs(directory, root, job.pair_directories)
-    # After a verdict without a control, the user may have deleted the advised run's traces.
+    # The traces may be deleted after a verdict, which may now be damaged or lack its control.
     advised = directory / ADVISED_DIRECTORY
-    is_summarized = stored is not None and _has_bound_summary(advised, stored)
+    is_summarized = has_decided_summary(directory, stored)
 
     def summarize_run(run_directory: Path) -> ArmSummary:
         if context.has_evidence and not (is_summarized and run_directory == advised):
             return load_summary(run_directory)
-        return _read_stored_summary(run_directory)
+        return read_stored_summary(run_directory)
 
     if context.has_evidence:
         require_intact_evidence(directory, None, [ADVISED_DIRECTORY] if is_summarized else [])
@@ -72,19 +68,3 @@ def _unlink_pairs(directory: Path, kept_names: Container[str]) -> None:
     for link in directory.glob(f"{REPLICATES_DIRECTORY}/*"):
         if link.is_symlink() and str(link.relative_to(directory)) not in kept_names:
             link.unlink()
-
-
-def _has_bound_summary(advised_directory: Path, stored: Verdict) -> bool:
-    with suppress(GactError, OSError, ZstdError, DecodeError):
-        digest = _read_stored_summary(advised_directory).evidence_digest
-        return digest == stored.evidence_digests[ADVISED_DIRECTORY]
-    return False
-
-
-def _read_stored_summary(run_directory: Path) -> ArmSummary:
-    summary = read_summary(run_directory / ARM_SUMMARY_FILE)
-    expected = get_versions().code_digest, read_manifest(run_directory)
-    if (summary.code_digest, summary.manifest) != expected:
-        raise EvidenceError(f"{run_directory / ARM_SUMMARY_FILE} describes another run")
-    summary.promises["replay"] = check_replay(run_directory, summary.manifest)
-    return summary

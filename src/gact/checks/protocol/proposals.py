@@ -3,11 +3,15 @@
 from collections import defaultdict
 from typing import NamedTuple
 
+import numpy as np
+
+from gact.arrays import IntArray
 from gact.checks.findings import Findings
 from gact.checks.scanning.decisions import NO_NODE, Decisions
 from gact.checks.scanning.node_rows import NodeRows
-from gact.evidence.entries import BlockHeader, LogSync
+from gact.evidence.entries import BlockHeader, CommittedBlock, LogSync
 from gact.evidence.manifest import Manifest
+from gact.load.outcomes import RequestOutcomes
 
 
 class _Limits(NamedTuple):
@@ -44,18 +48,35 @@ class ProposalChecker:
                 if header.proposer == node:
                     self._check_header(header)
 
-    def check_full_blocks(self, max_request_command_count: int) -> None:
-        """A full block with room for the clients' largest request shows an untraced limit."""
+    def check_full_blocks(
+        self,
+        log: list[CommittedBlock],
+        outcomes: RequestOutcomes,
+        commit_heights: IntArray | None,
+        commit_times_us: IntArray,
+    ) -> None:
+        """A full block with room for each request that it can have left out has an untraced limit.
+
+        `commit_heights` is by request, or None if the clients' evidence is incomplete.
+        """
         command_bytes = self._protocol.command_overhead_bytes + max(
             size.size_bytes for size in self._spec.load.list_command_sizes()
         )
-        request_bytes = min(
-            self._protocol.request_overhead_bytes + max_request_command_count * command_bytes,
-            self._spec.cluster.max_run_bytes,
-        )
+        max_count = int(outcomes.command_count.max(initial=0))
+        next_counts = None
+        if commit_heights is not None and self._full_headers:
+            next_counts = _find_next_request_counts(outcomes, commit_heights, commit_times_us)
         for header in self._full_headers:
+            count = max_count
+            is_committed = header.height <= len(log) and log[header.height - 1].header == header
+            if next_counts is not None and is_committed:
+                count = next_counts.item(header.height)
+            request_bytes = min(
+                self._protocol.request_overhead_bytes + count * command_bytes,
+                self._spec.cluster.max_run_bytes,
+            )
             if all(
-                header.command_count + max_request_command_count <= limits.batch_limit
+                header.command_count + count <= limits.batch_limit
                 and header.payload_bytes + request_bytes <= limits.window_bytes
                 for limits in self._limits[header.proposer, header.round]
             ):
@@ -81,3 +102,26 @@ class ProposalChecker:
             f"{header.payload_bytes} bytes in round {header.round} {detail}, but its traced "
             f"(batch_limit, window_bytes, nominee) values are {limits}"
         )
+
+
+def _find_next_request_counts(
+    outcomes: RequestOutcomes, commit_heights: IntArray, commit_times_us: IntArray
+) -> IntArray:
+    """Return, by height, the most commands in a request that could have followed that block.
+
+    That is the next request of any session, if it was scheduled before the block's commit.
+    """
+    height_count = len(commit_times_us) + 1
+    rows = outcomes.sequence.nonzero()[0]
+    ends = np.where(commit_heights[rows] > 0, commit_heights[rows], height_count)
+    starts = 1 + commit_times_us.searchsorted(outcomes.first_scheduled_us[rows])
+    is_successor = outcomes.session[rows[1:]] == outcomes.session[rows[:-1]]
+    starts[1:] = np.maximum(starts[1:], ends[:-1] * is_successor)
+    is_next = starts < ends
+    starts, ends, counts = starts[is_next], ends[is_next], outcomes.command_count[rows[is_next]]
+    next_counts = np.zeros(height_count, np.int64)
+    np.maximum.at(next_counts, starts, counts)
+    for row in (ends - starts > 1).nonzero()[0].tolist():
+        later_counts = next_counts[starts[row] : ends[row]]
+        np.maximum(later_counts, counts[row], out=later_counts)
+    return next_counts

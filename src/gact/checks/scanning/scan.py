@@ -5,6 +5,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from gact.arrays import IntArray
 from gact.checks.agreement import AgreementChecker
 from gact.checks.budget import BudgetChecker, describe_missing_budgets
 from gact.checks.durability import DurabilityChecker
@@ -60,9 +61,9 @@ class TraceScan:
         self.progress = ProgressChecker(manifest, findings["progress"])
         self.recovery = RecoveryTracker(manifest)
         self.advice = AdviceStatistics(manifest)
-        # An unscheduled fault may be a real power loss, which can cut a journal between frames.
-        unscheduled_faults = (fault for fault in manifest.faults if fault.is_unscheduled)
-        self.lost_tail_nodes = {node for fault in unscheduled_faults for node in fault.nodes}
+        # A real power loss can cut a journal between frames. The exit of a process cannot.
+        outages = (x for x in manifest.faults if x.is_unscheduled and x.kind != "crash")
+        self.lost_tail_nodes = {node for fault in outages for node in fault.nodes}
         self.untraced_nodes: set[int] = set()
         self._manifest = manifest
         self._rollbacks = RollbackTracker(manifest)
@@ -147,8 +148,13 @@ class TraceScan:
         for check_decisions in self._decision_checks:
             check_decisions(decisions)
 
-    def check_log(self, log: list[CommittedBlock], outcomes: RequestOutcomes) -> None:
-        """Call this after the last segment of an undamaged trace."""
+    def check_log(
+        self, log: list[CommittedBlock], outcomes: RequestOutcomes, commit_heights: IntArray | None
+    ) -> None:
+        """Call this after the last segment of an undamaged trace.
+
+        `commit_heights` is by request, or None if the clients' evidence is incomplete.
+        """
         durability, lost_tail_nodes = self.durability, self.lost_tail_nodes
         durability.check_log(log, lost_tail_nodes)
         count_unobserved = partial(durability.count_unobserved_nodes, lost_tail_nodes)
@@ -158,7 +164,8 @@ class TraceScan:
         if self._nominees is not None:
             byzantine_nodes = self._manifest.spec.list_byzantine_nodes()
             self._nominees.check_votes(lost_tail_nodes.union(byzantine_nodes))
-        self._proposals.check_full_blocks(int(outcomes.command_count.max(initial=0)))
+        commit_times_us = self.agreement.list_commit_times_us()
+        self._proposals.check_full_blocks(log, outcomes, commit_heights, commit_times_us)
 
     def count_untrusted_nodes(self) -> int:
         """Return the most nodes that could break the voting rules at once.

@@ -25,7 +25,7 @@ else:
 REFUSAL_REASONS = ("", "invalid", "gap", "overloaded", "too-large")
 
 _REFUSALS_START = 4  # in the `outputs` of `admit_requests`
-_MAX_FULL_BLOCK_COUNT = 1024
+MAX_FULL_BLOCK_COUNT = 1024
 _FULL_BLOCK_LIFETIME_FACTOR = 8
 
 FullBlocks = tuple[tuple[int, bytes], ...]
@@ -214,7 +214,7 @@ def remove_committed(environment: Environment, heads: bytes, tip_heads: bytes) -
 
 def record_block(full_blocks: FullBlocks, block: Block) -> FullBlocks:
     """Note which sessions a certified block has served while others had to wait."""
-    count = min(len(block.session_counts), _MAX_FULL_BLOCK_COUNT)
+    count = min(len(block.session_counts), MAX_FULL_BLOCK_COUNT)
     if block.header.is_full and block.header.command_count:
         full_blocks = (*full_blocks, (block.height, block.session_counts))[-count:]
     # Old entries expire, so that a node which skipped blocks ends up with the same list.

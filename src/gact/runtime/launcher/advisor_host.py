@@ -18,8 +18,10 @@ from gact.runtime.launcher.jobs import AdvisorJob
 from gact.runtime.launcher.process_group import start_process_group
 from gact.runtime.launcher.process_locks import ADVISOR_PROCESS
 from gact.runtime.launcher.provisioning import LOG_DIRECTORY
+from gact.runtime.suspensions import SuspensionMonitor
 
 _STOP_TIMEOUT_S = 20.0
+_LISTING_INTERVAL_S = 1.0  # listing the descendants reads the state of every process of the host
 
 
 class AdvisorHost:
@@ -30,6 +32,9 @@ class AdvisorHost:
         self._directory = Path(launch.run_directory, ADVISOR_DIRECTORY)
         self._is_recorded = launch.is_recorded
         self._is_stopped = False
+        self._is_monitored = launch.is_recorded and launch.spec.advisor.is_external
+        self._suspensions = SuspensionMonitor(launch.spec, self._list_advisor_pids)
+        self._advisor_pids, self._listing_time_s = dict[str, int](), -inf
         self.group = group = start_process_group(
             Path(launch.cluster_directory), Path(launch.run_directory, LOG_DIRECTORY)
         )
@@ -46,6 +51,8 @@ class AdvisorHost:
 
     def start_clock(self) -> None:
         self.group.release_processes(time.time_ns())
+        if self._is_monitored:
+            self._suspensions.start_sampling()
 
     def get_cpu_s(self) -> float:
         """Return the CPU time of the host and the advisor. Call it before `stop`."""
@@ -61,6 +68,7 @@ class AdvisorHost:
         if self._is_stopped:
             return
         self._is_stopped = True
+        suspensions = self._suspensions.stop_sampling()
         with closing(self.group) as group:
             group.poll_events()
             # An exited process stays a zombie until the next request, so the pid is valid.
@@ -70,13 +78,23 @@ class AdvisorHost:
         exit_status, status = next((item.status for item in group.exits), None), self._read_status()
         if status.state == "changed" and self._is_recorded:
             raise InputError(status.message)
-        if exit_status == 0 or status.state != "ok":
+        if (exit_status == 0 and not suspensions) or status.state != "ok":
             return
-        if exit_status is None:
+        if exit_status == 0:  # not a void run, because the advisor may have stopped itself
+            status.state, status.message = "unresponsive", suspensions[0]
+        elif exit_status is None:
             status.state, status.message = "unresponsive", f"{HOST_NAME} stopped responding"
         else:
             status.state, status.message = "crashed", self._describe_exit(exit_status)
         write_document(self._directory / STATUS_FILE, status)
+
+    def _list_advisor_pids(self) -> dict[str, int]:
+        if time.monotonic() >= self._listing_time_s + _LISTING_INTERVAL_S:
+            self._listing_time_s = time.monotonic()
+            with suppress(psutil.Error):
+                processes = psutil.Process(self.pid).children(recursive=True)
+                self._advisor_pids = {f"its process {item.pid}": item.pid for item in processes}
+        return self._advisor_pids
 
     def _read_status(self) -> AdvisorStatus:
         return read_document(self._directory / STATUS_FILE, AdvisorStatus)

@@ -1,0 +1,27 @@
+# Checkers passed violations
+
+Found by reading the journal's own lists of what the checkers cannot see. A defect was planted for each, and passed before its fix.
+
+| Check | Blind spot | Fix |
+|---|---|---|
+| `progress` | Each full block added 12.8 s to a session's deadline, so a starved session among 64 had 892 s. | A full block counts only if it serves a session that had no turn during the wait, and only with the time that it took. That session now fails after about 90 s. |
+| `trace` | A block that claimed to be full was excused if the run's largest request did not fit, whenever that was sent. | It is compared with the requests that it can have left out: each session's next one, if that was already scheduled. |
+| `durability` | A node with an unscheduled fault counted as a synced vote in every round that its trace lacked. | A process that exits has traced every vote that it sent, so it counts for nothing. If a block needs a node whose records were really lost, the result is `not_checked`, and safety `inconclusive`. |
+
+**Tests.** The last three of `tests/defects/test_checkers.py`; `test_commit_with_too_few_copies_fails_durability`
+
+**False failures.** None in 1,500 schedules of `gact explore --seed 41`, and none in 120 random runs with blocks of 8 to 256 KiB, up to
+300 sessions and up to four times the capacity. In 40 of those the p99 latency was above the plain deadline.
+
+**Cost.** The manifest has the constant `turn_history_block_count`. Stored runs lack it, and keep the earlier deadline.
+
+## Still open
+
+`tests/known_issues/test_checker_blind_spots.py` shows both. Neither fix was built.
+
+- **Peers.** `trace` sees a wrong parameter, but not a selector that bypasses its parameters and reports nothing. The runtimes would have to
+  record the recipients of each payload and query, and the trace each certificate's signers and each node's unresponsive peers, so that a
+  checker could repeat the baseline's choice.
+- **Waits.** `budget` counts at most three rounds of a command's wait, and none before a failed view. The guard has the same counts, so a
+  stricter checker alone would fail every correct guard. Both need other counts in each block's summary. The comparison with the control
+  sees these waits.

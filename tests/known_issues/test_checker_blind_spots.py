@@ -1,0 +1,43 @@
+"""Losses and defects that a checker does not see."""
+
+import pytest
+
+from gact.checks.run import check_run
+from gact.consensus.payloads.relay_tree import RelayTree
+from gact.runtime.sim.experiment import run_sim
+from gact.spec.loading import build_experiment
+from tests.defects.experiments import LIGHT
+
+
+def check_table(directory, table):
+    run_sim(build_experiment(LIGHT | table), directory)
+    return check_run(directory)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`trace` trusts the reported peers")
+def test_relay_selection_that_bypasses_the_parameters_fails_trace(tmp_path, monkeypatch):
+    select_relays = RelayTree.select_relays
+    monkeypatch.setattr(
+        RelayTree, "select_relays", lambda tree, header, _: select_relays(tree, header, (5,))
+    )
+    cluster = {"node_count": 16, "direct_broadcast_bytes": 0}
+    run = check_table(tmp_path, {"duration_s": 5, "cluster": cluster, "advisor": {"kind": "none"}})
+    assert run.promises["trace"].status == "fail"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only three rounds of a wait count")
+def test_budget_charge_grows_with_the_wait_that_advised_leaders_add(tmp_path):
+    def measure_costs(delay_ms):
+        censor = {"behavior": "censor", "nodes": "0-2", "sessions": [0, 1], "delay_ms": delay_ms}
+        table = {
+            "duration_s": 90,
+            "cluster": {"node_count": 16},
+            "guard": {"level": "off"},
+            "advisor": {"kind": "faulty-leaders"},
+            "byzantine": [censor],
+        }
+        run = check_table(tmp_path / str(delay_ms), table)
+        return run.metrics.latency_mean_ms, run.max_budget_deficit_us
+
+    (short_ms, short_us), (long_ms, long_us) = map(measure_costs, (1200, 4800))
+    assert long_us / short_us >= long_ms / short_ms
