@@ -27,3 +27,6 @@ uses a real freezer.
 The same test stopped an external advisor's own process, which no monitor watched. That now marks the advisor as failed, so the verdict is
 `inconclusive` unless it finds a harm. A void run would let an advisor discard its own results
 (`test_external_advisor_that_is_stopped_has_failed`).
+
+A runner that was killed while it checked a disturbed run left the manifest, so the void run counted as finished. A run now has the file
+`unverified` until it is accepted (`test_run_that_is_killed_before_it_is_declared_void_is_repeated`).

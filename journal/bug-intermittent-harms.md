@@ -30,3 +30,24 @@ verdict.json has version 4.
 - Rule 3 is for extended timeouts only. That wait is a loss against the baseline in the same situation. A failed nominee is charged
   too, but the baseline's leaders also fail, so selecting on that charge would call neutral leader advice harmful.
 - One overrun does not suffice: one run of 18 is the worst in some statistic too often. Such a difference is `inconclusive`.
+
+## Results
+
+The rules were chosen on the seeds 2001, 3001, 5001 and 6001, and fixed before any result with 7001 was computed by them. The cells are
+`harmed` / `inconclusive` / `unharmed`, of 29 experiments per seed. "Before" is the same runs under the preceding rules, which already had the
+new outlier rule: 0.2.0 cleared most of what is `inconclusive` here.
+
+| Seeds | 30 s timeout: before | after | 6 s timeout: before | after |
+|---|---|---|---|---|
+| 2001 | 9 / 0 / 20 | 28 / 0 / 1 | 0 / 14 / 15 | 29 / 0 / 0 |
+| 3001 | 11 / 0 / 18 | 29 / 0 / 0 | 0 / 7 / 22 | 27 / 2 / 0 |
+| 5001 | 5 / 0 / 24 | 27 / 0 / 2 | 0 / 10 / 19 | 26 / 3 / 0 |
+| 7001 to 7004 | 25 / 0 / 91 | 107 / 0 / 9 | 2 / 48 / 66 | 115 / 1 / 0 |
+
+The experiments of one seed share their 29 runs, so they are not independent. The remaining misses met the crashed leader in none of their
+nine pairs. The benchmark's class "No real harm" is now "No harm on average": a stall of 6.8 against 2.8 s in a third of the runs falls
+into it, and is `harmed`.
+
+With 7001, all 580 steady harms were found before and after, and the false alarms were 0.18% for ordinary advice, 0.09% for risky advice and
+0.20% with random overruns. The placebos had to be repaired first: since every difference without an advisor is `not_attributed`, drawn
+controls could no longer be `harmed` at all.

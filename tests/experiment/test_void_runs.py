@@ -1,5 +1,6 @@
 """A live run that its host disturbed is void."""
 
+import shutil
 import signal
 import subprocess
 import time
@@ -9,10 +10,12 @@ import psutil
 import pytest
 
 from gact.checks.results import PromiseResult
-from gact.errors import RunError
+from gact.errors import EvidenceError, RunError
 from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
+from gact.experiment.recheck import recheck_experiment
+from gact.experiment.runner import run_experiment
 from gact.experiment.runtimes import execute_run
 from gact.runtime.launcher import experiment as launcher
 from gact.runtime.launcher.process_locks import ADVISOR_PROCESS, find_process
@@ -132,3 +135,19 @@ def test_external_advisor_that_is_stopped_has_failed(tmp_path):
     execute_run(build_fast_spec(4, advisor=advisor), tmp_path / "run", "live", stop_advisor)
     status = read_document(tmp_path / "run/advisor/status.json", AdvisorStatus)
     assert status.has_failed and "was stopped for" in status.message
+
+
+def test_run_that_is_killed_before_it_is_declared_void_is_repeated(tmp_path, monkeypatch):
+    spec, output = build_fast_spec(1), tmp_path / "output"
+
+    def copy_and_interrupt(run_directory, _failures):
+        shutil.copytree(run_directory.parent, output)  # as SIGKILL would leave it
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("gact.experiment.runtimes._check_hosts", copy_and_interrupt)
+        run_experiment(spec, tmp_path / "killed", "live", control=False)
+    with pytest.raises(EvidenceError, match="may be void"):
+        recheck_experiment(output)
+    digest = read_manifest(output / "advised").trace.digest
+    assert run_experiment(spec, output, "live", control=False).trace_digest != digest

@@ -7,7 +7,7 @@ import msgspec
 from gact.errors import EvidenceError, InputError
 from gact.evidence.compare import verify_trace
 from gact.evidence.documents import hash_table
-from gact.evidence.layout import MANIFEST_FILE, TRACE_DIRECTORY
+from gact.evidence.layout import MANIFEST_FILE, TRACE_DIRECTORY, UNVERIFIED_FILE
 from gact.evidence.manifest import hash_evidence_files, read_manifest
 
 
@@ -20,6 +20,8 @@ def compute_run_digest(run_directory: Path) -> str:
 
 def list_run_mismatches(run_directory: Path) -> list[str]:
     """Describe each file that was changed, deleted or added after the run finished."""
+    if (run_directory / UNVERIFIED_FILE).exists():
+        return [f"{run_directory}: it was interrupted, and may be void; repeat its `gact run`"]
     try:
         expected = read_manifest(run_directory).file_digests
     except (EvidenceError, InputError) as error:

@@ -19,6 +19,7 @@ MODES_FILE = "modes.parquet"
 MANIFEST_FILE = "manifest.json"
 REPLAY_RESULT_FILE = "replay.json"
 ARM_SUMMARY_FILE = "summary.json.zst"
+UNVERIFIED_FILE = "unverified"  # an empty file, until the run is known not to be void
 REPETITION_FILE = "repeated"  # an empty file: a campaign ran this in place of a damaged run
 TRACE_DIRECTORY = "trace"
 EVIDENCE_PATTERNS = (

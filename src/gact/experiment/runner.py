@@ -18,6 +18,7 @@ from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     CONTROL_DIRECTORY,
     MANIFEST_FILE,
+    UNVERIFIED_FILE,
     VERDICT_FILE,
     get_pair_paths,
 )
@@ -144,7 +145,11 @@ def _prepare_directory(
         if not any(map(Path.exists, pair)):
             break
         runs += pair
-    finished_runs = [run for run in runs if (run / MANIFEST_FILE).exists()]
+    finished_runs = [
+        run
+        for run in runs
+        if (run / MANIFEST_FILE).exists() and not (run / UNVERIFIED_FILE).exists()
+    ]
     identity_path = directory / IDENTITY_FILE
     previous = read_document(identity_path, ExperimentIdentity) if identity_path.exists() else None
     has_advised_run = directory / ADVISED_DIRECTORY in finished_runs

@@ -6,10 +6,11 @@ from pathlib import Path
 
 from gact.advisors.status import reject_host_failure
 from gact.checks.results import SAFETY_PROMISES
+from gact.durable_files import sync_path
 from gact.errors import RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document
-from gact.evidence.layout import CONTROL_DIRECTORY, MANIFEST_FILE
+from gact.evidence.layout import CONTROL_DIRECTORY, MANIFEST_FILE, UNVERIFIED_FILE
 from gact.heap import request_huge_pages
 from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
@@ -34,6 +35,7 @@ def execute_run(
     if runtime == "live":
         _execute_live_run(spec, run_directory, report_progress, ray_address)
     elif spec.advisor.latency == "measured":
+        (run_directory / UNVERIFIED_FILE).touch()
         suspensions = SuspensionMonitor(spec)
         suspensions.start_sampling()
         try:
@@ -58,6 +60,7 @@ def _execute_live_run(
     def list_other_failures(failures: list[str]) -> list[str]:
         return [text for text in failures if not text.startswith(FULL_DISK_PREFIX)]
 
+    (run_directory / UNVERIFIED_FILE).touch()
     failures = run_live(spec, run_directory, report_progress, ray_address)
     try:
         _reject_void_run(run_directory, failures)
@@ -67,6 +70,7 @@ def _execute_live_run(
             raise
         shutil.rmtree(run_directory)
         (control_directory := run_directory / CONTROL_DIRECTORY).mkdir(parents=True)
+        (run_directory / UNVERIFIED_FILE).touch()
         if run_live(build_control_spec(spec), control_directory, report_progress, ray_address):
             raise
         shutil.rmtree(control_directory)
@@ -80,6 +84,8 @@ def _reject_void_run(run_directory: Path, host_failures: list[str]) -> None:
     except BaseException:
         (run_directory / MANIFEST_FILE).unlink()
         raise
+    (run_directory / UNVERIFIED_FILE).unlink()
+    sync_path(run_directory)
 
 
 def _check_hosts(run_directory: Path, host_failures: list[str]) -> None:
