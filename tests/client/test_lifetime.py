@@ -2,6 +2,8 @@
 
 import asyncio
 import multiprocessing
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -55,6 +57,25 @@ def test_close_releases_the_session_while_a_forked_child_runs(cluster):
     finally:
         stop_event.set()
         child.join()
+
+
+@pytest.mark.parametrize("early_import", ["", "gact.Client"])
+def test_client_works_after_the_main_thread_has_returned(cluster, early_import):
+    program = f"""
+import sys, threading, gact
+{early_import}
+def use_client():
+    threading.main_thread().join()
+    with gact.Client(sys.argv[1], timeout_s=0.2) as client:
+        try:
+            client.get(b"k")
+        except TimeoutError:
+            print("timeout")
+threading.Thread(target=use_client).start()
+"""
+    command = [sys.executable, "-c", program, cluster.path]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=300, check=False)
+    assert result.stdout == "timeout\n", result.stderr
 
 
 def test_new_epoch_fails_open_and_later_calls(cluster):

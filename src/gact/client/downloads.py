@@ -30,7 +30,8 @@ class Downloads:
 
     def handle_notice(self, now_us: int, node: int, notice: ResultNotice) -> None:
         """Await or fetch the announced results, unless they are in transit from another node."""
-        sequences = range(notice.first_sequence, notice.last_sequence + 1)
+        last_sequence = min(notice.last_sequence, self._sessions.get_head_sequence(self._session))
+        sequences = range(notice.first_sequence, last_sequence + 1)
         size_bytes = min(max(notice.size_bytes, 0), MAX_RESULT_BYTES)
         active = [item for item in self._downloads if not item.is_expired]
         for download in active:

@@ -9,7 +9,7 @@ import os
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent import futures
 from contextlib import suppress
 from functools import cache
 from importlib.util import find_spec
@@ -72,8 +72,12 @@ class KernelModule:
 
 def load_declared_kernels() -> None:
     """Load the module of each `KernelModule` so far. Uncached ones compile in parallel."""
-    with ThreadPoolExecutor(count_available_cores()) as executor:
-        list(executor.map(load_kernels, sorted(_declared_module_names)))
+    names = sorted(_declared_module_names)
+    # Once the main thread has returned, an executor can be neither imported nor given work.
+    with suppress(RuntimeError), futures.ThreadPoolExecutor(count_available_cores()) as executor:
+        list(executor.map(load_kernels, names))
+    for name in names:
+        load_kernels(name)
     _declared_module_names.clear()
 
 
