@@ -1,6 +1,8 @@
+import ast
 import fcntl
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from importlib.metadata import version
@@ -129,3 +131,19 @@ def test_concurrent_loads_wait_for_one_long_compilation(run_compiler, monkeypatc
     with ThreadPoolExecutor() as threads:
         assert set(threads.map(loader._read_or_compile, [KERNEL_MODULE] * 3)) == {b"object code"}
     assert run_compiler.call_count == 1
+
+
+def test_parallel_load_parses_sources_in_the_calling_thread_only(run_compiler, monkeypatch):
+    threads, parse = set(), loader.ast.parse
+
+    def record_thread(source):
+        threads.add(threading.current_thread())
+        return parse(source)
+
+    monkeypatch.setattr(loader, "ast", Mock(wraps=loader.ast, parse=record_thread))
+    loader.ast.Import, loader.ast.ImportFrom = ast.Import, ast.ImportFrom
+    monkeypatch.setattr(loader, "load_kernels", loader._read_or_compile)
+    monkeypatch.setattr(loader, "_declared_module_names", {KERNEL_MODULE, "gact.client.kernels"})
+    loader._list_imports.cache_clear()
+    loader.load_declared_kernels()
+    assert threads == {threading.current_thread()}

@@ -73,6 +73,8 @@ class KernelModule:
 def load_declared_kernels() -> None:
     """Load the module of each `KernelModule` so far. Uncached ones compile in parallel."""
     names = sorted(_declared_module_names)
+    for name in [*names, _COMPILER_MODULE]:
+        _collect_sources(name, {})  # concurrent calls of `ast.parse` can raise SystemError
     # Once the main thread has returned, an executor can be neither imported nor given work.
     with suppress(RuntimeError), futures.ThreadPoolExecutor(count_available_cores()) as executor:
         list(executor.map(load_kernels, names))
