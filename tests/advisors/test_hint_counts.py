@@ -34,7 +34,7 @@ def run_model(directory, runtime, expression):
         "duration_s": 12,
         "cluster": {"node_count": 4},
         "load": {"rate_per_s": 50},
-        "advisor": {"kind": "python", "target": "model.py:Model", "response_timeout_s": 30},
+        "advisor": {"kind": "python", "target": "model.py:Model"},
     }
     spec, run_directory = build_experiment(table, "test", directory), directory / "output/advised"
     verdict = gact.run_experiment(spec, run_directory.parent, runtime, control=False)

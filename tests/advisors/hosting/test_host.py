@@ -50,8 +50,8 @@ def start_host(tmp_path, request):
     return start_process
 
 
-async def exchange_rounds(directory, round_count, frame_count=1):
-    """Return each node's last frame of the last round."""
+async def exchange_rounds(directory, round_count, frame_count=1, kept_count=1):
+    """Return the last `kept_count` frames of the last round, each for all nodes."""
     drivers = [GuardDriver(node) for node in NODES]
     queues = [asyncio.Queue() for _ in NODES]
     links = [AdvisorLink(directory, node, queues[node].put_nowait) for node in NODES]
@@ -59,11 +59,12 @@ async def exchange_rounds(directory, round_count, frame_count=1):
         for driver, link in zip(drivers, links, strict=True):
             link.send_decision(driver.decision)
             driver.evaluate()
+        lines = []
         for _ in range(frame_count):
-            lines = [await asyncio.wait_for(queue.get(), 60) for queue in queues]
+            lines += [await asyncio.wait_for(queue.get(), 60) for queue in queues]
     for link in links:
         link.close()
-    return lines
+    return lines[-kept_count * len(NODES) :]
 
 
 @pytest.mark.parametrize("advisor", [{"kind": "good"}, create_command(ECHO_COMMAND)])
@@ -81,10 +82,10 @@ def test_every_node_gets_one_hint_per_round(tmp_path, start_host, advisor):
 def test_lines_beyond_the_limit_reach_each_node_as_a_count(tmp_path, start_host, line_count):
     source = f"""while input(): print('{{"observed_round":0}}\\n' * {line_count})"""
     start_host(**create_command(source))
-    has_undecoded_lines = line_count > 1024  # their count follows the record of the decoded ones
-    frames = asyncio.run(exchange_rounds(tmp_path, 3, frame_count=17 + has_undecoded_lines))
-    expected = line_count - (1024 if has_undecoded_lines else 16)
-    assert [item.omitted_count for item in frames] == [expected] * len(NODES)
+    # The count of the undecoded lines follows the record of the decoded ones.
+    counts = [line_count - 16] if line_count <= 1024 else [1024 - 16, line_count - 1024]
+    frames = asyncio.run(exchange_rounds(tmp_path, 3, 16 + len(counts), kept_count=len(counts)))
+    assert [item.omitted_count for item in frames] == [count for count in counts for _ in NODES]
 
 
 def test_node_gets_a_padded_hint_only_in_compact_form(tmp_path, start_host, monkeypatch):

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from gact.evidence.documents import hash_table
 from gact.evidence.inputs import iterate_inputs
 from gact.evidence.manifest import read_manifest
+from gact.guard.hints import split_original
 from gact.runtime.launcher import host_agent
 from gact.runtime.launcher.experiment import run_live
 from gact.runtime.launcher.node_disks import apply_disk_fault
@@ -94,7 +95,9 @@ def test_padded_hints_and_stored_counters_replay_from_small_inputs(tmp_path, mon
     tables = {"advisor": {"kind": "command", "argv": argv}, "guard": {"budget_percent": 100}}
     run_live(build_fast_spec(4, faults=faults, **tables), tmp_path)
     inputs = [decode_record(item) for node in range(4) for item in iterate_inputs(tmp_path, node)]
-    assert max(len(item.raw) for item in inputs if isinstance(item, HintInput)) == 256
+    lines = [split_original(item.raw)[0] for item in inputs if isinstance(item, HintInput)]
+    assert max(len(line) for line in lines if b"peers" not in line) == 256
+    assert {len(json.loads(line)["peers"]) for line in lines if b"peers" in line} == {1900}
     states = [item.recovered for item in inputs if isinstance(item, StartInput) and item.nonce]
     first_debt_ms, second_debt_ms = (dict(state.counters)["leader"] for state in states)
     assert 0 < second_debt_ms < first_debt_ms == 60_000
