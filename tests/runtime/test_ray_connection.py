@@ -21,9 +21,24 @@ from gact.runtime import ray_head
 ray_head._HEAD_TIMEOUT_S = 10
 main.main()
 """
+LIVE_RUN = """
+import sys
+import gact
+from gact.runtime import ray_head
+from gact.spec.loading import build_experiment
+ray_head._HEAD_TIMEOUT_S = 10
+*_, output, _, address = sys.argv
+live = {"data_directory": f"{output}-data"}
+spec = build_experiment({"duration_s": 3, "load": {"rate_per_s": 50}, "live": live})
+try:
+    gact.run_experiment(spec, output, ray_address=address)
+except gact.GactError as error:
+    print(error)
+"""
 
 
-def run_with_head_loss(directory):
+def run_with_head_loss(directory, script, pattern):
+    """Kill the head once `pattern` has a match. `script` gets the arguments of a campaign."""
     from ray.cluster_utils import Cluster
 
     cluster, output = Cluster(), directory / "output"
@@ -38,9 +53,9 @@ def run_with_head_loss(directory):
             "--ray",
             cluster.address,
         ]
-        runner = subprocess.Popen([sys.executable, "-c", COMMAND, *arguments])
+        runner = subprocess.Popen([sys.executable, "-c", script, *arguments])
         try:
-            wait_until(lambda: any(output.glob("experiments/*/verdict.json")), 240)
+            wait_until(lambda: any(output.glob(pattern)), 240)
             head.all_processes["gcs_server"][0].process.kill()
             return runner.wait(120)
         finally:
@@ -49,15 +64,25 @@ def run_with_head_loss(directory):
         cluster.shutdown()
 
 
-def test_campaign_that_loses_its_head_is_incomplete_and_writes_its_tables(tmp_path):
-    write_campaign(tmp_path, CAMPAIGN)
-    result = subprocess.run(
-        [sys.executable, "-m", "tests.runtime.test_ray_connection", tmp_path],
-        env=build_ray_environment(tmp_path),
+def run_scenario(directory, script, pattern):
+    return subprocess.run(
+        [sys.executable, "-m", "tests.runtime.test_ray_connection", directory, script, pattern],
+        env=build_ray_environment(directory),
         cwd=Path(__file__).parents[2],
         capture_output=True,
         text=True,
     )
+
+
+def test_live_run_that_loses_its_head_raises_an_error(tmp_path):
+    result = run_scenario(tmp_path, LIVE_RUN, "advised/logs/load.log")
+    assert result.returncode == 0, result.stderr
+    assert "has not answered" in result.stdout
+
+
+def test_campaign_that_loses_its_head_is_incomplete_and_writes_its_tables(tmp_path):
+    write_campaign(tmp_path, CAMPAIGN)
+    result = run_scenario(tmp_path, COMMAND, "experiments/*/verdict.json")
     assert result.returncode == 3, result.stderr
     assert "has not answered" in result.stderr
     assert (tmp_path / "output/results.csv").exists()
@@ -74,4 +99,4 @@ def test_unreachable_head_fails_after_one_attempt(tmp_path):
 
 
 if __name__ == "__main__":
-    sys.exit(run_with_head_loss(Path(sys.argv[1])))
+    sys.exit(run_with_head_loss(Path(sys.argv[1]), *sys.argv[2:]))

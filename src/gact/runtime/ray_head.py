@@ -4,7 +4,9 @@ import atexit
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future, wait
 from contextlib import suppress
+from typing import TypeVar
 
 from gact.errors import RunError
 from gact.system import Stopwatch
@@ -13,6 +15,7 @@ _HEAD_TIMEOUT_S = 45  # the other hosts leave the cluster after 60 s
 _PROBE_TIMEOUT_S = 5
 _PROBE_INTERVAL_S = 1
 _TICK_INTERVAL_S = 0.1
+_ResultT = TypeVar("_ResultT")
 
 _error: RunError | None = None
 _loss_handlers: list[Callable[[RunError], None]] = []
@@ -30,6 +33,23 @@ def is_head_lost() -> bool:
 def require_head() -> None:
     if _error is not None:
         raise _error
+
+
+def call_head(function: Callable[[], _ResultT]) -> _ResultT:
+    """Raise RunError if the head is lost, because `function` would then never return."""
+    future = Future[_ResultT]()
+
+    def store_outcome() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    require_head()
+    threading.Thread(target=store_outcome, daemon=True).start()
+    while wait([future], _TICK_INTERVAL_S).not_done:
+        require_head()
+    return future.result()
 
 
 class HeadMonitor:

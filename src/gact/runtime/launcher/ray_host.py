@@ -20,6 +20,7 @@ from gact.faults.conditions import FaultConditions
 from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.ray_agent import TRANSFER_BYTES, RayAgent, generate_directory_name
+from gact.runtime.ray_head import call_head, require_head
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 from gact.transport.clock import Clock
@@ -142,6 +143,7 @@ class RayHost:
             self._agent = self._agent_class.remote(*self._agent_arguments)
         probe, has_returned = self.submit_call("get_time_ns"), False
         while not has_returned and time.monotonic() < self._return_deadline_s:
+            require_head()
             has_returned = bool(ray.wait([probe], timeout=_POLL_INTERVAL_S)[0])
         report, now_us = self._reports[-1], clock.get_time_us()
         report.unscheduled_faults.append(
@@ -167,7 +169,7 @@ class RayHost:
         """Each start of Ray on the host has a new id."""
         return {
             host["NodeID"]
-            for host in ray.nodes()  # type: ignore[no-untyped-call]
+            for host in call_head(ray.nodes)
             if host["Alive"] and host["NodeManagerAddress"] == self.address
         }
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -18,7 +19,7 @@ from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.runtime.launcher.ray_host import RayHost
-from gact.runtime.ray_head import is_head_lost, require_head
+from gact.runtime.ray_head import call_head, is_head_lost, require_head
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.placement import split_nodes
 from gact.transport.membership import Endpoint, get_key_path
@@ -56,7 +57,7 @@ class RayHosts:
         self._supervisors: list[Future[list[HostReport]]] = []
 
     def reserve_endpoints(self) -> list[Endpoint]:
-        if not self._group.wait(self._spec.live.start_timeout_s):
+        if not call_head(partial(self._group.wait, self._spec.live.start_timeout_s)):
             raise RunError(
                 f"the CPUs of {len(self._hosts)} Ray hosts were not free within "
                 f"live.start_timeout_s = {self._spec.live.start_timeout_s:g}"
@@ -111,7 +112,7 @@ class RayHosts:
         ]
         if calls:
             ray.wait(calls, num_returns=len(calls), timeout=STOP_TIMEOUT_S)
-        remove_placement_group(self._group)  # kills the agents
+        call_head(partial(remove_placement_group, self._group))  # kills the agents
         self._threads.shutdown()
 
     def _prepare_host(self, host: RayHost) -> list[Endpoint]:
@@ -149,6 +150,6 @@ def _select_hosts(host_count: int | None) -> dict[str, float]:
 def _list_cpu_counts() -> dict[str, float]:
     return {
         host["NodeManagerAddress"]: host["Resources"]["CPU"]
-        for host in ray.nodes()  # type: ignore[no-untyped-call]
+        for host in call_head(ray.nodes)
         if host["Alive"] and host["Resources"].get("CPU")
     }
