@@ -1,4 +1,5 @@
 import json
+import os
 import shutil
 from collections import Counter
 
@@ -89,3 +90,12 @@ def test_repeated_hint_keeps_its_position_and_a_dead_advisor_has_no_calls(tmp_pa
     row = calls.filter(pl.col("applied_count") > 0).row(-1, named=True)
     assert [json.loads(line)["timeout_ms"] for line in row["hints"]] == [3000, 4000, 3000]
     assert row["hint_timeout_ms"] == row["applied_timeout_ms"] == 3000
+
+
+def test_directories_need_not_be_utf_8(tmp_path):
+    directory = tmp_path / os.fsdecode(b"caf\xe9 [1]")
+    verdict = gact.run_experiment(build_spec(duration_s=3), directory, "sim", control=False)
+    run_gact("export", directory, "-o", directory / "calls.parquet")
+    calls = pl.read_parquet((directory / "calls.parquet").read_bytes())
+    assert len(calls) == verdict.advisor["call_count"]
+    assert calls["id"][0] == gact.load_results(directory)["id"].item()

@@ -1,5 +1,6 @@
 import polars as pl
 import pytest
+from markupsafe import Markup
 from msgspec.structs import asdict, replace
 
 from gact.campaign.analysis.findings import build_findings_table, compute_findings
@@ -150,4 +151,8 @@ def test_command_fails_on_a_harm_that_only_the_pooled_seeds_show(tmp_path):
     (row,) = pl.read_parquet(directory / "findings.parquet").to_dicts()
     assert (row["liveness"], row["seed_count"], row["harmed_count"]) == ("harmed", 4, 0)
     assert "failover_ms" in row["pooled_harms"]
-    assert "Pooled: " in (directory / "report.html").read_text("utf-8")
+    page = (directory / "report.html").read_text("utf-8")
+    assert "Pooled: " in page
+    # A second value beside the effect's, from other runs, would contradict it.
+    line = Markup(page.partition("Pooled: ")[2].partition("</td>")[0]).striptags()
+    assert "_ms" in line and "against" not in line

@@ -1,5 +1,6 @@
 """Writes the advisor calls of a run or a campaign as one Parquet file."""
 
+import os
 from collections.abc import Callable, Generator
 from contextlib import closing
 from pathlib import Path
@@ -61,11 +62,22 @@ def export_calls(
         if len(errors) == len(outcomes):
             raise EvidenceError(errors[0])
         merged_path = Path(scratch_directory, "calls.parquet")
-        table = pl.scan_parquet(list(filter(Path.exists, paths)), glob=False)
-        table.sink_parquet(merged_path, row_group_size=10_000)
-        row_count = table.select(pl.len()).collect().item()
+        row_count = _merge_parts(list(filter(Path.exists, paths)), merged_path)
         rename_durably(merged_path, output_path)
     return ExportResult(row_count, len(outcomes) - len(errors), notes + errors, bool(errors))
+
+
+def _merge_parts(paths: list[Path], merged_path: Path) -> int:
+    """Return the row count. Polars takes only UTF-8 paths, so it gets one through a descriptor."""
+    descriptor = os.open(merged_path.parent, os.O_PATH)
+    try:
+        directory = Path(f"/proc/self/fd/{descriptor}")
+        table = pl.scan_parquet([directory / path.name for path in paths], glob=False)
+        with merged_path.open("wb") as file:
+            table.sink_parquet(file, row_group_size=10_000)
+        return int(table.select(pl.len()).collect().item())
+    finally:
+        os.close(descriptor)
 
 
 def _check_output_path(directory: Path, path: Path) -> None:
@@ -102,5 +114,6 @@ def _write_part(part: tuple[ExperimentOutcome, Path]) -> str | None:
     }
     columns = [pl.lit(value, pl.String).alias(name) for name, value in labels.items()]
     seed = pl.lit(manifest.spec.seed, pl.Int64).alias("seed")
-    table.select(*columns, seed, pl.all()).write_parquet(path)
+    with path.open("wb") as file:
+        table.select(*columns, seed, pl.all()).write_parquet(file)
     return None

@@ -49,7 +49,7 @@ def read_outcomes(directory: Path) -> OutcomeSet:
     verdict = read_verdict(directory)
     manifest = read_manifest(directory / ADVISED_DIRECTORY)
     experiment = PlannedExperiment(
-        id=directory.resolve().name,
+        id=directory.resolve().name.encode(errors="backslashreplace").decode(),
         name=manifest.spec.name,
         runtime=manifest.runtime,
         spec=manifest.spec,

@@ -199,7 +199,7 @@ def _build_recovery_columns(recoveries: Sequence[Recovery]) -> dict[str, Any]:
         "open_recovery_count": sum(bool(item.lower_bounds_ms) for item in recoveries),
     }
     for name in RECOVERY_METRICS:
-        times_ms = [getattr(item, name) for item in recoveries]
+        times_ms = [getattr(item, name) for item in recoveries if item.has_metric(name)]
         columns[f"recovery_{name}"] = None if None in times_ms else max(times_ms, default=None)
     return columns
 

@@ -102,3 +102,7 @@ class Recovery(Struct, frozen=True, kw_only=True):
     has_committed: bool
     has_caught_up: bool
     lower_bounds_ms: dict[str, float] = field(default_factory=dict)  # of times that never ended
+
+    def has_metric(self, name: str) -> bool:
+        """Only a fault has a fail-over."""
+        return name != "failover_ms" or self.table == "faults"

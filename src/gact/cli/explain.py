@@ -12,10 +12,11 @@ import typer
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.cli.options import RayOption, ResultsArgument, WorkersOption, reject_search
 from gact.errors import InputError, RunError
-from gact.report.formatting import escape_controls, format_number
+from gact.report.formatting import escape_controls, format_bound, format_number
 
 if TYPE_CHECKING:
     from gact.explain.results import Explanation
+    from gact.verdict.results import Verdict
 
 
 def explain_experiment(
@@ -76,7 +77,7 @@ def explain_experiment(
     if as_json:
         print(msgspec.json.format(msgspec.json.encode(explanation)).decode())
     else:
-        print(escape_controls("\n".join(_format_lines(explanation))))
+        print(escape_controls("\n".join(_format_lines(explanation, verdict))))
 
 
 def _explain_campaign(
@@ -119,15 +120,17 @@ def _explain_campaign(
         raise RunError("\n".join(notes))
 
 
-def _format_lines(explanation: "Explanation") -> Iterator[str]:
+def _format_lines(explanation: "Explanation", verdict: "Verdict") -> Iterator[str]:
+    from gact.report.effect_text import describe_harm
+
     if explanation.harm:
         subject = "Harm" if explanation.harm.is_confirmed else "Difference"
-        yield f"{subject}: {explanation.harm.description}"
+        yield f"{subject}: {describe_harm(explanation.harm, verdict)}"
     yield explanation.summary
     if effect := explanation.effect:
         yield f"\n{effect.metric} from {effect.window_s[0]} s to {effect.window_s[1]} s, with"
-        for label, value in effect.label_values().items():
-            yield f"  {label:<18}{format_number(value):>12}"
+        for label, (value, is_open) in effect.label_values().items():
+            yield f"  {label:<18}{format_bound(is_open) + format_number(value):>12}"
     if mechanism := explanation.mechanism:
         yield "\nMechanism"
         yield from (f"  {line}" for line in mechanism.description)

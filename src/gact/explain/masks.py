@@ -40,10 +40,12 @@ class HintFilter:
 
     A hint that has lost all its fields is still sent. Its nodes then have the baseline's values and
     stay in advised mode, so a later hint does not have to complete the success streak again.
+    With `omits_hints`, a set has whole lines, invalid ones too, and a removed line is not sent.
     """
 
-    def __init__(self, spec: ExperimentSpec, mask: Mask) -> None:
+    def __init__(self, spec: ExperimentSpec, mask: Mask, omits_hints: bool = False) -> None:
         self._spec = spec
+        self._omits_hints = omits_hints
         self._envelopes = build_envelopes(spec.guard, spec.cluster.node_count)
         self._set, self._keeps_set = mask
         self._used_fields: set[HintField] = set()
@@ -51,7 +53,8 @@ class HintFilter:
         self._target_sets: dict[frozenset[int], None] = {}
 
     def filter_lines(self, time_us: int, lines: list[bytes]) -> list[bytes]:
-        results = {line: self._filter_line(time_us, line) for line in dict.fromkeys(lines)}
+        filter_line = self._select_line if self._omits_hints else self._filter_line
+        results = {line: filter_line(time_us, line) for line in dict.fromkeys(lines)}
         return [result for line in lines for result in results[line]]
 
     def get_used_set(self) -> HintSet:
@@ -85,10 +88,7 @@ class HintFilter:
         inside: frozenset[int] = frozenset()
         if fields and self._set.window_s[0] <= second < self._set.window_s[1]:
             inside = targets & self._set.nodes
-        if inside:
-            self._used_fields.update(fields)
-            self._used_seconds.add(second)
-            self._target_sets[inside] = None
+        self._record_use(fields, inside, second)
         lines = []
         for nodes, selected in ((inside, fields), (targets - inside, [])):
             if nodes:
@@ -98,6 +98,34 @@ class HintFilter:
                     masked = replace(masked, nodes=format_node_set(nodes))
                 lines.append(line if masked == hint else msgspec.json.encode(masked))
         return lines
+
+    def _select_line(self, time_us: int, line: bytes) -> list[bytes]:
+        """A line without valid targets reaches all nodes or none."""
+        hint, second = decode_hint(line).hint, time_us // 1_000_000
+        targets = self._resolve_targets(hint) if hint else frozenset()
+        if hint is None or not targets:
+            hint, targets = None, frozenset(range(self._spec.cluster.node_count))
+        inside: frozenset[int] = frozenset()
+        if self._set.window_s[0] <= second < self._set.window_s[1]:
+            inside = targets & self._set.nodes
+        if hint is None:
+            self._record_use([], inside and targets, second)
+            return [line] if bool(inside) == self._keeps_set else []
+        fields = [name for name in FIELDS if getattr(hint, name) is not None]
+        removed = [name for name in fields if name not in self._set.fields and self._keeps_set]
+        self._record_use([name for name in fields if name not in removed], inside, second)
+        if not (nodes := inside if self._keeps_set else targets - inside):
+            return []
+        masked = replace(hint, **dict.fromkeys(removed))
+        if nodes != targets:
+            masked = replace(masked, nodes=format_node_set(nodes))
+        return [line if masked == hint else msgspec.json.encode(masked)]
+
+    def _record_use(self, fields: list[HintField], nodes: frozenset[int], second: int) -> None:
+        if nodes:
+            self._used_fields.update(fields)
+            self._used_seconds.add(second)
+            self._target_sets[nodes] = None
 
     def _resolve_targets(self, hint: Hint) -> frozenset[int]:
         """Return no node if `hint.nodes` is invalid."""

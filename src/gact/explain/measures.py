@@ -7,9 +7,10 @@ from msgspec.structs import astuple
 
 from gact.arrays import FloatArray, IntArray
 from gact.checks.checked_run import sum_stalls_ms
-from gact.checks.metrics.disturbances import QuorumClock
+from gact.checks.metrics.disturbances import QuorumClock, iterate_disturbances
 from gact.checks.metrics.latency import Latencies
-from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS
+from gact.checks.metrics.recovery import find_failover_us
+from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS, Recovery
 from gact.checks.run import check_run
 from gact.checks.scanning.faults import list_outages
 from gact.errors import InputError
@@ -18,10 +19,10 @@ from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.load.outcomes import RequestOutcomes, read_request_outcomes
 from gact.spec.experiment import ExperimentSpec
-from gact.verdict.measurements import measure_recovery
+from gact.verdict.measurements import Measurement, identify_recovery, measure_recovery
 from gact.verdict.results import Harm
 
-_CHECKED_METRICS = (*PROMISE_NAMES, *RECOVERY_METRICS, "max_node_lag_ms")
+_CHECKED_METRICS = {*PROMISE_NAMES, *RECOVERY_METRICS, "max_node_lag_ms"} - {"failover_ms"}
 
 
 def needs_checkers(spec: ExperimentSpec, metric: str) -> bool:
@@ -30,19 +31,41 @@ def needs_checkers(spec: ExperimentSpec, metric: str) -> bool:
 
 
 def measure_harm(
-    run_directory: Path, manifest: Manifest, harm: Harm, window_s: tuple[int, int]
+    run_directory: Path,
+    manifest: Manifest,
+    harm: Harm,
+    window_s: tuple[int, int],
+    recovery: Recovery | None = None,
 ) -> float:
-    if needs_checkers(manifest.spec, harm.metric):
-        value = _measure_checked_run(run_directory, harm, window_s)
-    elif harm.metric == "max_commit_gap_ms":
+    return measure_window(run_directory, manifest, harm.metric, window_s, recovery).value
+
+
+def measure_window(
+    run_directory: Path,
+    manifest: Manifest,
+    metric: str,
+    window_s: tuple[int, int],
+    recovery: Recovery | None = None,
+) -> Measurement:
+    """`recovery` identifies the one to measure, if `metric` is among RECOVERY_METRICS."""
+    if needs_checkers(manifest.spec, metric):
+        value, is_open = _measure_checked_run(run_directory, metric, window_s, recovery)
+    elif metric == "failover_ms":
+        value, is_open = _measure_failover(run_directory, manifest, window_s, recovery)
+    elif metric == "max_commit_gap_ms":
         edges_us = _read_gap_edges_us(run_directory, manifest, window_s)
-        value = np.diff(QuorumClock(list_outages(manifest)).convert_times(edges_us)).max() / 1000
-    elif harm.metric == "stall_time_ms":
+        gaps_ms = np.diff(QuorumClock(list_outages(manifest)).convert_times(edges_us)) / 1000
+        value, is_open = gaps_ms.max(), gaps_ms.argmax() == len(gaps_ms) - 1
+    elif metric == "stall_time_ms":
         gaps_ms = np.diff(_read_gap_edges_us(run_directory, manifest, window_s)) / 1000
-        value = sum_stalls_ms(gaps_ms, manifest.spec.cluster.base_timeout_ms)
+        timeout_ms = manifest.spec.cluster.base_timeout_ms
+        value = sum_stalls_ms(gaps_ms, timeout_ms)
+        is_open = sum_stalls_ms(gaps_ms[-1:], timeout_ms) > 0
     else:
-        value = _measure_clients(run_directory, manifest, harm.metric, window_s)
-    return round(float(value), 3)
+        latencies = _read_latencies(run_directory, manifest, window_s)
+        value = _measure_clients(latencies, manifest.spec, metric, window_s)
+        is_open = metric.endswith("_ms") and not latencies.is_acknowledged.all()
+    return Measurement(round(float(value), 3), window_s, bool(is_open))
 
 
 def compute_waits_ms(run_directory: Path, manifest: Manifest, second_count: int) -> FloatArray:
@@ -70,10 +93,9 @@ def _sum_by_second(latencies: Latencies, second_count: int) -> tuple[FloatArray,
 
 
 def _measure_clients(
-    run_directory: Path, manifest: Manifest, metric: str, window_s: tuple[int, int]
+    latencies: Latencies, spec: ExperimentSpec, metric: str, window_s: tuple[int, int]
 ) -> float:
-    spec, (start_s, end_s) = manifest.spec, window_s
-    latencies = _read_latencies(run_directory, manifest, window_s)
+    start_s, end_s = window_s
     match metric:
         case "latency_mean_ms":
             return latencies.compute_mean_ms()
@@ -116,17 +138,45 @@ def _read_gap_edges_us(
         np.minimum.at(times_us, segment.indexes[rows], segment.values[rows])
         for height, time_us in zip(heights.tolist(), times_us.tolist(), strict=True):
             first_commits_us[height] = min(time_us, first_commits_us.get(height, time_us))
-    return np.sort([start_us, *first_commits_us.values(), end_us]).clip(start_us)
+    # A node that catches up commits old heights, whose first commits precede the segments.
+    edges_us, tip_height = [start_us], -1
+    for time_us, height in sorted(
+        (time_us, height) for height, time_us in first_commits_us.items()
+    ):
+        if height > tip_height and time_us < end_us:
+            edges_us.append(max(time_us, start_us))
+            tip_height = height
+    return np.array([*edges_us, max(start_us, end_us)])
 
 
-def _measure_checked_run(run_directory: Path, harm: Harm, window_s: tuple[int, int]) -> float:
+def _measure_failover(
+    run_directory: Path, manifest: Manifest, window_s: tuple[int, int], recovery: Recovery | None
+) -> tuple[float, bool]:
+    """The checkers list a fault only once it has ended, which a trial does not wait for."""
+    for item in iterate_disturbances(manifest):
+        if recovery and item[:3] == identify_recovery(recovery):
+            clock, onset_us = QuorumClock(list_outages(manifest)), item.interval.start_us
+            edges_us = _read_gap_edges_us(run_directory, manifest, window_s)
+            end_us = find_failover_us(clock, edges_us[edges_us > edges_us[0]], onset_us)
+            duration_us = np.ptp(clock.convert_times(np.array((onset_us, end_us))))
+            return duration_us / 1000, end_us == edges_us[-1]
+    return 0, False
+
+
+def _measure_checked_run(
+    run_directory: Path, metric: str, window_s: tuple[int, int], recovery: Recovery | None
+) -> tuple[float, bool]:
     run = check_run(run_directory)
-    if harm.metric in run.plugin_metrics:
-        return run.plugin_metrics[harm.metric]
-    if harm.metric in PROMISE_NAMES:
-        return run.promises[harm.metric].violation_count
-    if harm.metric == "max_node_lag_ms":
-        return float(run.node_lags.lags_us[slice(*window_s)].max(initial=0) / 1000)
-    times = (measure_recovery(recovery, harm.metric) for recovery in run.recoveries)
-    nearest = min(times, key=lambda item: abs(item.window_s[0] - harm.window_s[0]), default=None)
-    return nearest.value if nearest else 0
+    if metric in run.plugin_metrics:
+        return run.plugin_metrics[metric], False
+    if metric in PROMISE_NAMES:
+        return run.promises[metric].violation_count, False
+    if metric == "max_node_lag_ms":
+        lags_us = run.node_lags.lags_us
+        lag_us = lags_us[slice(*window_s)].max(initial=0)
+        return lag_us / 1000, run.metrics.is_node_lag_open and lag_us == lags_us.max(initial=0)
+    for item in run.recoveries:
+        if recovery and identify_recovery(item) == identify_recovery(recovery):
+            time = measure_recovery(item, metric)
+            return time.value, time.is_open
+    return 0, False

@@ -14,7 +14,11 @@ MIN_SHARE = 0.5
 
 # Each stage retains this much of the effect that it started with. A single threshold would let the
 # first bisection use all the slack, and leave none for the later stages' noise.
-_FIELD_RETENTION = 0.85
+_FIELD_RETENTION = 0.75
+# A metric can saturate, as the stall time does once most views fail, and hide most of what a field
+# adds. So a field stays if its removal lowers the effect at all, and the excess latency much.
+_NOISE_RETENTION = 0.99
+_LATENCY_RETENTION = 2 / 3
 _NODE_RETENTION = 0.8
 _TIME_RETENTION = 0.9
 _TIME_STEP_COUNT = 10  # a bisection ends at this fraction of the window
@@ -27,10 +31,16 @@ class BudgetExhaustedError(Exception):
 
 
 class Reducer:
-    """`run_trial` simulates only a set, and returns a trial whose value is its effect's share."""
+    """`run_trial` simulates only a set, and returns a trial whose value is its effect's share.
 
-    def __init__(self, start: Trial, run_trial: Callable[[HintSet], Trial]) -> None:
+    Its `latency_mean_ms` is the excess over that with no hints.
+    """
+
+    def __init__(
+        self, start: Trial, run_trial: Callable[[HintSet], Trial], requires_fields: bool = True
+    ) -> None:
         self.best = start
+        self._requires_fields = requires_fields
         self.recipients = frozenset[int]()  # the nodes before arbitrary parts were removed
         self._run_trial = run_trial
         self._required_share = 1.0
@@ -64,12 +74,24 @@ class Reducer:
         self._required_share = max(MIN_SHARE, retention * min(1.0, self.best.value))
 
     def _try_set(self, candidate: HintSet) -> bool:
-        if not (candidate.fields and candidate.nodes) or candidate == self.best.hint_set:
+        current = self.best.hint_set
+        if not (candidate.nodes and (candidate.fields or not self._requires_fields)):
+            return False
+        if candidate == current:
             return False
         trial = self._run_trial(candidate)
-        if trial.value >= self._required_share:
+        lacks_cause = candidate.fields != current.fields and self._is_weaker(trial)
+        if trial.value >= self._required_share and not lacks_cause:
             self.best = trial
         return self.best is trial
+
+    def _is_weaker(self, trial: Trial) -> bool:
+        excess_ms = self.best.latency_mean_ms
+        return (
+            trial.value < _NOISE_RETENTION * self.best.value
+            and excess_ms != 0
+            and trial.latency_mean_ms / excess_ms < _LATENCY_RETENTION
+        )
 
     def _try_fields(self, names: Sequence[HintField]) -> bool:
         current = self.best.hint_set

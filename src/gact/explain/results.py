@@ -22,16 +22,22 @@ class CounterfactualValues(Struct, frozen=True, kw_only=True):
     only_set: float | None = None
     without_set: float | None = None
     without_fields: float | None = None  # on any node, at any time; only if `without_set` is harmed
+    open_keys: tuple[str, ...] = ()  # of the values that are lower bounds; none in format version 1
 
-    def label_values(self) -> dict[str, float]:
-        values = {
-            "all hints": self.all_hints,
-            "only the set": self.only_set,
-            "all but the set": self.without_set,
-            "only other fields": self.without_fields,
-            "no hints": self.no_hints,
+    def label_values(self) -> dict[str, tuple[float, bool]]:
+        """Return each value, and whether it is a lower bound."""
+        keys = {
+            "all hints": "all_hints",
+            "only the set": "only_set",
+            "all but the set": "without_set",
+            "only other fields": "without_fields",
+            "no hints": "no_hints",
         }
-        return {label: value for label, value in values.items() if value is not None}
+        return {
+            label: (value, key in self.open_keys)
+            for label, key in keys.items()
+            if (value := getattr(self, key)) is not None
+        }
 
     def compute_share(self, value: float) -> float:
         """Return 0 for the value with no hints, and 1 for that with all."""
@@ -60,6 +66,7 @@ class Mechanism(Struct, frozen=True, kw_only=True):
 class Explanation(SealedDocument, kw_only=True):
     FIRST_SEALED_VERSION = 1
 
+    format_version: int = 2
     status: Literal["explained", "not_reproduced", "no_harm"]
     summary: str
     fields: tuple[HintField, ...] = ()

@@ -22,7 +22,7 @@ from gact.explain.activity import Activity
 from gact.explain.masks import FIELDS, NO_HINTS, HintSet, Mask
 from gact.explain.measures import measure_harm
 from gact.explain.mechanism import build_mechanism
-from gact.explain.planning import TrialPlan, plan_trials
+from gact.explain.planning import TrialPlan, plan_trials, widen_plan
 from gact.explain.reduction import MIN_SHARE, BudgetExhaustedError, Reducer
 from gact.explain.results import CounterfactualValues, Explanation
 from gact.explain.text import list_notes, summarize_result
@@ -108,21 +108,23 @@ class _Investigation:
         self._nodes = frozenset(range(manifest.spec.cluster.node_count))
 
     def fill_explanation(self, explanation: Explanation, scratch_directory: Path) -> None:
-        runner, start, effect = self._measure_extremes(explanation, scratch_directory)
+        runner, effect = self._choose_runner(explanation, scratch_directory)
         plan = runner.plan
         hint_set = self._build_full_set(plan)
         recipients = frozenset[int]()
         if self._is_material(effect):
-            reducer = Reducer(start._replace(value=1.0), _bind_trial(runner, effect))
+            run_trial = _bind_trial(runner, effect)
+            reducer = Reducer(run_trial(hint_set), run_trial, not runner.omits_hints)
             activity = Activity(self._directory / ADVISED_DIRECTORY, hint_set, plan.end_s)
             effective_fields = [name for name in FIELDS if activity.value_counts[name]]
             explanation.is_complete = reducer.reduce_set(effective_fields, plan.likely_window_s)
             hint_set, recipients = reducer.best.hint_set, reducer.recipients
             only, without = (runner.run_trial(Mask(hint_set, keeps)) for keeps in (True, False))
-            effect = replace(effect, only_set=only.value, without_set=without.value)
+            effect = _add_trials(effect, only_set=only, without_set=without)
             mask = Mask(replace(self._build_full_set(plan), fields=hint_set.fields), False)
-            if effect.compute_share(without.value) >= MIN_SHARE and runner.can_afford(mask):
-                effect = replace(effect, without_fields=runner.run_trial(mask).value)
+            is_unnecessary = effect.compute_share(without.value) >= MIN_SHARE
+            if is_unnecessary and not runner.omits_hints and runner.can_afford(mask):
+                effect = _add_trials(effect, without_fields=runner.run_trial(mask))
             explanation.status = "explained"
             explanation.fields, explanation.window_s = hint_set.fields, hint_set.window_s
             explanation.node_ids = tuple(sorted(hint_set.nodes))
@@ -133,40 +135,73 @@ class _Investigation:
             hint_set = replace(hint_set, window_s=plan.window_s)
         explanation.effect, explanation.fork_s = effect, plan.fork_s
         explanation.summary = summarize_result(explanation, effect)
-        explanation.notes = tuple(list_notes(self._manifest, plan, explanation, effect, recipients))
+        explanation.notes = tuple(
+            list_notes(self._manifest, runner, explanation, effect, recipients)
+        )
         advised, control = (
             Activity(self._directory / arm, hint_set, plan.end_s)
             for arm in (ADVISED_DIRECTORY, CONTROL_DIRECTORY)
         )
         explanation.mechanism = build_mechanism(self._spec, advised, control)
 
-    def _measure_extremes(
+    def _choose_runner(
         self, explanation: Explanation, scratch_directory: Path
-    ) -> tuple[TrialRunner, Trial, CounterfactualValues]:
-        """Simulate all hints and none. Fork earlier while the harm persists with none."""
+    ) -> tuple[TrialRunner, CounterfactualValues]:
+        """Fork earlier while the harm persists with no hints, and widen a plan that lacks it."""
         directory, harm, budget = self._directory, self._harm, self._budget
         plan = plan_trials(directory, self._manifest, harm, budget.limit_s)
         control = directory / CONTROL_DIRECTORY
-        control_value = measure_harm(control, read_manifest(control), harm, plan.window_s)
         while True:
-            runner = TrialRunner(directory, self._spec, harm, plan, budget, scratch_directory)
-            start = runner.run_trial(Mask(self._build_full_set(plan), keeps_set=True))
-            no_hints = runner.run_trial(NO_HINTS).value
-            effect = CounterfactualValues(
-                metric=harm.metric, window_s=plan.window_s, all_hints=start.value, no_hints=no_hints
+            runner, effect = self._measure_extremes(plan, scratch_directory)
+            control_value = measure_harm(
+                control, read_manifest(control), harm, plan.window_s, plan.recovery
             )
-            is_cause_earlier = self._is_material(
-                replace(effect, all_hints=no_hints, no_hints=control_value)
-            ) and (
-                not self._is_material(effect)
-                or abs(no_hints - control_value) > abs(start.value - no_hints)
+            residue = replace(effect, all_hints=effect.no_hints, no_hints=control_value)
+            has_residue, is_material = self._is_material(residue), self._is_material(effect)
+            is_residue_larger = abs(effect.no_hints - control_value) > abs(
+                effect.all_hints - effect.no_hints
             )
-            # The prefix, the two extremes and the trial without the set.
-            is_affordable = budget.can_spend(4 * (plan.end_s + plan.check_cost_s))
-            explanation.is_complete = not (plan.fork_s and is_cause_earlier)
-            if explanation.is_complete or not is_affordable:
-                return runner, start, effect
-            plan = plan._replace(fork_s=max(0, plan.fork_s - 3 * (plan.end_s - plan.fork_s)))
+            if has_residue and (is_residue_larger or not is_material):
+                fork_s = max(0, plan.fork_s - 3 * (plan.end_s - plan.fork_s))
+                next_plan = plan._replace(fork_s=fork_s)
+            elif not is_material and self._manifest.runtime == "sim":
+                next_plan = widen_plan(plan, self._manifest, harm)
+            else:
+                next_plan = plan
+            explanation.is_complete = next_plan == plan
+            if explanation.is_complete or not self._can_afford(next_plan):
+                break
+            plan = next_plan
+        # Empty and invalid hints, which those trials retain, may have an effect of their own.
+        if has_residue or not is_material:
+            if not self._can_afford(plan):
+                explanation.is_complete = False
+                return runner, effect
+            other_runner, other = self._measure_extremes(plan, scratch_directory, omits_hints=True)
+            if self._is_material(other) and (
+                not is_material or self._is_material(replace(other, all_hints=effect.no_hints))
+            ):
+                return other_runner, other
+        return runner, effect
+
+    def _can_afford(self, plan: TrialPlan) -> bool:
+        """Count the prefix, the two extremes and the trial without the set."""
+        return self._budget.can_spend(4 * (plan.end_s + plan.check_cost_s))
+
+    def _measure_extremes(
+        self, plan: TrialPlan, scratch_directory: Path, omits_hints: bool = False
+    ) -> tuple[TrialRunner, CounterfactualValues]:
+        harm, budget = self._harm, self._budget
+        runner = TrialRunner(
+            self._directory, self._spec, harm, plan, budget, scratch_directory, omits_hints
+        )
+        return runner, _add_trials(
+            CounterfactualValues(
+                metric=harm.metric, window_s=plan.window_s, all_hints=0, no_hints=0
+            ),
+            all_hints=runner.run_trial(Mask(self._build_full_set(plan), keeps_set=True)),
+            no_hints=runner.run_trial(NO_HINTS),
+        )
 
     def _build_full_set(self, plan: TrialPlan) -> HintSet:
         return HintSet(FIELDS, self._nodes, (plan.fork_s, plan.end_s))
@@ -188,12 +223,18 @@ class _Investigation:
         )
 
 
+def _add_trials(effect: CounterfactualValues, **trials: Trial) -> CounterfactualValues:
+    open_keys = *effect.open_keys, *(key for key, trial in trials.items() if trial.is_open)
+    return replace(effect, open_keys=open_keys, **{key: item.value for key, item in trials.items()})
+
+
 def _bind_trial(runner: TrialRunner, effect: CounterfactualValues) -> Callable[[HintSet], Trial]:
     def run_trial(hint_set: HintSet) -> Trial:
         mask = Mask(hint_set, keeps_set=True)
         if not runner.can_afford(mask):
             raise BudgetExhaustedError
         trial = runner.run_trial(mask)
-        return trial._replace(value=effect.compute_share(trial.value))
+        excess_ms = trial.latency_mean_ms - runner.run_trial(NO_HINTS).latency_mean_ms
+        return trial._replace(value=effect.compute_share(trial.value), latency_mean_ms=excess_ms)
 
     return run_trial

@@ -3,10 +3,9 @@
 from collections.abc import Iterator
 
 from gact.evidence.manifest import Manifest, get_versions
-from gact.explain.planning import TrialPlan
 from gact.explain.reduction import MIN_SHARE
 from gact.explain.results import CounterfactualValues, Explanation
-from gact.explain.trials import uses_recorded_hints
+from gact.explain.trials import TrialRunner, uses_recorded_hints
 from gact.verdict.harms import format_value
 
 _MAX_NODE_SET_LENGTH = 60
@@ -15,11 +14,14 @@ _MAX_NODE_SET_LENGTH = 60
 def summarize_result(explanation: Explanation, effect: CounterfactualValues) -> str:
     if explanation.window_s is None or effect.only_set is None or explanation.nodes is None:
         result = "do no material harm" if _is_harm(explanation) else "do not cause this difference"
+        all_hints, no_hints = (
+            "at least " * (key in effect.open_keys) + format_value(getattr(effect, key))
+            for key in ("all_hints", "no_hints")
+        )
         return (
             f"In the simulator, the hints from {explanation.fork_s} s on {result}, so "
             "none is named as the cause: "
-            f"{effect.metric} is {format_value(effect.all_hints)} with all hints and "
-            f"{format_value(effect.no_hints)} with none."
+            f"{effect.metric} is {all_hints} with all hints and {no_hints} with none."
         )
     nodes = f"node{'s' * (len(explanation.node_ids) > 1)} {explanation.nodes}"
     if explanation.nodes == "all":
@@ -27,8 +29,9 @@ def summarize_result(explanation: Explanation, effect: CounterfactualValues) -> 
     elif len(explanation.nodes) > _MAX_NODE_SET_LENGTH:
         nodes = f"{len(explanation.node_ids)} nodes"
     start_s, end_s = explanation.window_s
+    fields = f" on {' and '.join(explanation.fields)}" if explanation.fields else ""
     return (
-        f"The hints on {' and '.join(explanation.fields)} for {nodes} from {start_s} s to "
+        f"The hints{fields} for {nodes} from {start_s} s to "
         f"{end_s} s have {effect.compute_share(effect.only_set):.0%} of the effect of all hints "
         f"on {effect.metric}."
     )
@@ -40,7 +43,7 @@ def _is_harm(explanation: Explanation) -> bool:
 
 def list_notes(
     manifest: Manifest,
-    plan: TrialPlan,
+    runner: TrialRunner,
     explanation: Explanation,
     effect: CounterfactualValues,
     recipients: frozenset[int],
@@ -73,7 +76,15 @@ def list_notes(
         )
     if effect.without_set is not None and effect.compute_share(effect.without_set) >= MIN_SHARE:
         yield "The set is sufficient but not necessary: the other hints have such an effect too."
-    if plan.is_excerpt:
-        yield f"The effect continues after {plan.window_s[1]} s; the cost limit excluded that part."
+    if runner.omits_hints:
+        yield (
+            "Hints without values, or invalid ones, have such an effect too. The simulations "
+            "therefore send no line outside the set, and the nodes fall back there."
+        )
+    if effect.open_keys:
+        yield "Some times had not ended with their simulation, so the share is approximate."
+    if runner.plan.is_excerpt:
+        end_s = effect.window_s[1]
+        yield f"The effect continues after {end_s} s; the cost limit excluded that part."
     if not explanation.is_complete:
         yield "The search ended at its cost limit. A higher --max-cost may find a smaller set."

@@ -16,7 +16,7 @@ from gact.advisors.context import build_context
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
 from gact.advisors.observation import Observation
 from gact.explain.masks import ALL_HINTS, NO_HINTS, HintFilter, HintSet, Mask
-from gact.explain.measures import measure_harm
+from gact.explain.measures import measure_window
 from gact.explain.planning import TrialPlan
 from gact.runtime.sim.copying import GraphCopier
 from gact.runtime.sim.experiment import SimRun
@@ -33,6 +33,8 @@ class Trial(NamedTuple):
     value: float
     hint_set: HintSet  # the part of the mask's set that the advisor used
     node_groups: list[frozenset[int]]
+    is_open: bool = False  # the metric's value is a lower bound
+    latency_mean_ms: float = 0
 
 
 class Budget:
@@ -78,8 +80,9 @@ class TrialRunner:
         plan: TrialPlan,
         budget: Budget,
         scratch_directory: Path,
+        omits_hints: bool = False,
     ) -> None:
-        self.plan = plan
+        self.plan, self.omits_hints = plan, omits_hints
         self._spec, self._harm, self._budget = spec, harm, budget
         self._scratch_directory = scratch_directory
         self._trials: dict[Mask, Trial] = {}
@@ -105,7 +108,7 @@ class TrialRunner:
         return self._trials[mask]
 
     def _simulate_mask(self, mask: Mask) -> Trial:
-        plan, hint_filter = self.plan, HintFilter(self._spec, mask)
+        plan, hint_filter = self.plan, HintFilter(self._spec, mask, self.omits_hints)
         fork = self._fork_checkpoint(self._checkpoints[self._find_start_s(mask)], hint_filter)
         if mask == NO_HINTS:
             step_s = ceil((plan.end_s - plan.fork_s) / (_CHECKPOINT_COUNT + 2))
@@ -113,13 +116,16 @@ class TrialRunner:
                 self._advance_run(fork.run, time_s)
                 self._checkpoints[time_s] = self._fork_checkpoint(fork, None)
         self._advance_run(fork.run, plan.end_s)
-        value = measure_harm(
-            fork.run.run_directory, fork.run.finish_run(), self._harm, plan.window_s
+        directory, manifest = fork.run.run_directory, fork.run.finish_run()
+        measurement, latency = (
+            measure_window(directory, manifest, metric, plan.window_s, plan.recovery)
+            for metric in (self._harm.metric, "latency_mean_ms")
         )
-        shutil.rmtree(fork.run.run_directory)
+        shutil.rmtree(directory)
         self._budget.charge_time(_FORK_COST_S + plan.check_cost_s)
         self._budget.trial_count += 1
-        return Trial(value, hint_filter.get_used_set(), hint_filter.list_node_groups())
+        used_set, node_groups = hint_filter.get_used_set(), hint_filter.list_node_groups()
+        return Trial(measurement.value, used_set, node_groups, measurement.is_open, latency.value)
 
     def _find_start_s(self, mask: Mask) -> int:
         first_s = max(self.plan.fork_s, mask.hint_set.window_s[0] if mask.keeps_set else 0)
@@ -147,6 +153,8 @@ class TrialRunner:
             answer = advisor(observation)
             if hint_filter is not None:
                 answer.lines = hint_filter.filter_lines(observation.time_us, answer.lines)
+                if self.omits_hints and not answer.lines:
+                    answer.discarded_count = 0
             return answer
 
         return _Checkpoint(source.run.fork(directory, compute_masked_answer), advisor)

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 import polars as pl
 
+from gact.arrays import FloatArray
 from gact.campaign.analysis.effects import is_lower_bound
 from gact.checks.results import RunMetrics
 from gact.errors import GactError
@@ -18,7 +19,10 @@ from gact.verdict.results import Verdict
 from gact.verdict.timeseries import has_intact_series
 
 _LATENCY_COLUMNS = ("latency_p50_ms", "latency_p99_ms")
-_TRIMMED_EXCESS_FRACTION = 0.005  # at each end of a harm's window
+# A second's excess latency is noise below both of these fractions.
+_NOISE_PEAK_FRACTION = 0.05
+_NOISE_TIMEOUT_FRACTION = 0.25
+_MERGED_GAP_TIMEOUT_COUNT = 2
 
 
 def build_chart_data(
@@ -56,7 +60,7 @@ def _list_harm_windows(
 ) -> list[tuple[float, float]]:
     """Return the periods of the confirmed harms in the first pair of runs.
 
-    The window of a total, such as a mean, is its whole phase or run. It is narrowed to the seconds
+    The window of a total, such as a mean, is its whole phase or run. It is split into the periods
     that hold the excess latency.
     """
     advised, control = (
@@ -66,18 +70,25 @@ def _list_harm_windows(
     count = min(len(advised), len(control))
     factor = (verdict.thresholds or spec.verdict).mean_latency_factor
     excesses_ms = np.nan_to_num(advised[:count] - factor * control[:count]).clip(0).sum(axis=1)
-    windows_s = []
+    windows_s: list[tuple[float, float]] = []
     for harm in (item for item in verdict.harms if item.is_confirmed and not item.pair_index):
         start_s, end_s = harm.window_s
-        totals_ms = excesses_ms[int(start_s) : ceil(end_s)].cumsum()
-        if harm.window_s in (harm.phase_s, (0, spec.duration_s)) and totals_ms.any():
-            fractions = _TRIMMED_EXCESS_FRACTION, 1 - _TRIMMED_EXCESS_FRACTION
-            first, last = (totals_ms / totals_ms[-1]).searchsorted(fractions).tolist()
-            start_s, end_s = start_s + first, start_s + last + 1
-        windows_s.append((start_s, end_s))
+        inside_ms = excesses_ms[int(start_s) : ceil(end_s)]
+        if harm.window_s in (harm.phase_s, (0, spec.duration_s)) and inside_ms.any():
+            periods_s = _list_excess_periods(inside_ms, spec.cluster.base_timeout_ms)
+            windows_s += [(start_s + first, start_s + last) for first, last in periods_s]
+        else:
+            windows_s.append((start_s, end_s))
     # Most windows start at a whole second. Another may have the exact onset within that second.
     onsets_s = {int(start_s): start_s for start_s, _ in sorted(windows_s)}
     return sorted({(min(onsets_s[int(start_s)], end_s), end_s) for start_s, end_s in windows_s})
+
+
+def _list_excess_periods(excesses_ms: FloatArray, timeout_ms: int) -> list[tuple[int, int]]:
+    noise_ms = min(_NOISE_PEAK_FRACTION * excesses_ms.max(), _NOISE_TIMEOUT_FRACTION * timeout_ms)
+    (seconds,) = (excesses_ms > noise_ms).nonzero()
+    (gaps,) = (np.diff(seconds) - 1 > _MERGED_GAP_TIMEOUT_COUNT * timeout_ms / 1000).nonzero()
+    return [(part.item(0), part.item(-1) + 1) for part in np.split(seconds, gaps + 1)]
 
 
 def _aggregate_seconds(
@@ -89,14 +100,20 @@ def _aggregate_seconds(
     is_open = (pl.col(_LATENCY_COLUMNS) >= bound_ms) & is_lower_bound(metrics, "latency_mean_ms")
     points = seconds.group_by(pl.col("time_s") // step_s * step_s, maintain_order=True).agg(
         pl.mean("offered_count", "acknowledged_count").round_sig_figs(3),
-        pl.max(*_LATENCY_COLUMNS).round_sig_figs(3),
+        pl.max(*_LATENCY_COLUMNS),
         is_open.any().name.suffix("_is_open"),
         pl.sum("view_change_count"),
         pl.mean("^(timeout_ms|batch_limit)$").round(),  # absent beside a verdict of version 1
         advised_mode_percent=(100 * pl.mean("advised_mode_fraction")).round(),
     )
     midpoint_s = pl.col("time_s") + step_s / 2
-    points = points.with_columns(midpoint_s, pl.col("view_change_count").cum_sum())
+    latencies_ms = (  # a lower bound is never rounded up
+        pl.when(f"{name}_is_open")
+        .then(pl.col(name).floor())
+        .otherwise(pl.col(name).round_sig_figs(3))
+        for name in _LATENCY_COLUMNS
+    )
+    points = points.with_columns(midpoint_s, pl.col("view_change_count").cum_sum(), *latencies_ms)
     return points.to_dict(as_series=False)
 
 
@@ -111,7 +128,8 @@ def _build_heat_map(modes: pl.DataFrame, node_count: int, end_s: int) -> dict[st
     is_inside = (cells[0] < percents.shape[0]) & (cells[1] < percents.shape[1])
     values = np.rint(100 * modes["advised_mode_fraction"].to_numpy()).astype(np.int64)
     percents[cells[0][is_inside], cells[1][is_inside]] = values[is_inside]
-    return {"step_s": step_s, "node_step": node_step, "percents": percents.tolist()}
+    node_edges = [*range(0, node_count, node_step), node_count]
+    return {"step_s": step_s, "node_edges": node_edges, "percents": percents.tolist()}
 
 
 def _list_faults(

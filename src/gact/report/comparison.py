@@ -7,8 +7,9 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
+from gact.campaign.analysis.effects import is_lower_bound
 from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.results import ARMS, build_row
 from gact.errors import InputError
@@ -32,6 +33,7 @@ class ExperimentComparison(Struct, frozen=True, kw_only=True):
     inputs: Changes  # the specification, the runtime and the versions
     verdicts: Changes
     metrics: Changes
+    lower_bounds: dict[str, tuple[bool, bool]] = field(default_factory=dict)  # by key of `metrics`
 
 
 class ResultComparison(Document, kw_only=True):
@@ -81,14 +83,23 @@ def _compare_outcomes(first: ExperimentOutcome, second: ExperimentOutcome) -> Ex
     inputs = _find_changes(_read_inputs(first), _read_inputs(second))
     if pair := inputs.get("advisor.argv"):
         inputs["advisor.argv"] = redact_argv(pair[0] or ()), redact_argv(pair[1] or ())
+    metrics = {key: pair for key, pair in changes.items() if key.startswith(metric_prefixes)}
+    bounds = {key: (_is_open(first, key), _is_open(second, key)) for key in metrics}
     return ExperimentComparison(
         first_id=first.experiment.id,
         second_id=second.experiment.id,
         has_same_trace=first.verdict is not None and "trace_digest" not in changes,
         inputs=inputs,
         verdicts={key: pair for key, pair in changes.items() if key.startswith(verdict_prefixes)},
-        metrics={key: pair for key, pair in changes.items() if key.startswith(metric_prefixes)},
+        metrics=metrics,
+        lower_bounds={key: pair for key, pair in bounds.items() if any(pair)},
     )
+
+
+def _is_open(outcome: ExperimentOutcome, column: str) -> bool:
+    arm, _, key = column.partition("_")
+    metrics = getattr(outcome.verdict, arm, None)
+    return metrics is not None and is_lower_bound(metrics, key)
 
 
 def _read_inputs(outcome: ExperimentOutcome) -> dict[str, Any]:

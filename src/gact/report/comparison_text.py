@@ -8,7 +8,13 @@ from gact.campaign.results import ARMS
 from gact.report.comparison import Changes, ExperimentComparison, ResultComparison
 from gact.report.effect_changes import MIN_RELATIVE_CHANGE, EffectChange
 from gact.report.effect_text import format_effect, format_effect_value
-from gact.report.formatting import escape_line, format_change, format_count, format_number
+from gact.report.formatting import (
+    escape_line,
+    format_bound,
+    format_count,
+    format_number,
+    format_ratio,
+)
 from gact.spec.schema import format_value
 
 _MAX_LISTED_COUNT = 20
@@ -100,8 +106,12 @@ def _format_effect_change(item: EffectChange) -> str:
     change, metric = item.change, item.change.metric
     is_effect = item.quantity == "effect"
     first, second = (
-        format_effect_value(metric, value) if is_effect else format_number(value) + metric.unit
-        for value in (change.control, change.advised)
+        format_bound(open_count > 0)
+        + (format_effect_value(metric, value) if is_effect else format_number(value) + metric.unit)
+        for value, open_count in (
+            (change.control, change.control_open_count),
+            (change.advised, change.open_count),
+        )
     )
     seeds = format_count(change.seed_count, "paired seed" if item.is_paired else "unpaired seed")
     return (
@@ -120,11 +130,13 @@ def _format_changes(changes: Changes) -> list[str]:
 def _format_metrics(
     pair: ExperimentComparison, keys: Sequence[str], min_change: float
 ) -> list[str]:
-    return [
-        f"  {key}: {format_number(first)} -> {format_number(second)}"
-        + (f" ({format_change(100 * (second / first - 1))})" if first else "")
-        for key, (first, second) in pair.metrics.items()
-        if key in keys
-        and None not in (first, second)
-        and abs(second - first) >= min_change * abs(first)
-    ]
+    lines = []
+    for key, (first, second) in pair.metrics.items():
+        if key in keys and None not in (first, second):
+            was_open, is_open = pair.lower_bounds.get(key, (False, False))
+            line = f"  {key}: {format_bound(was_open)}{format_number(first)} -> "
+            line += format_bound(is_open) + format_number(second)
+            if first:
+                line += f" ({format_bound(is_open, was_open)}{format_ratio(second / first)})"
+            lines += [line] if abs(second - first) >= min_change * abs(first) else []
+    return lines

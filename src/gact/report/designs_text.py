@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from gact.report.designs import Contrast, DesignComparison, TradeOff
-from gact.report.effect_text import format_effect
-from gact.report.formatting import escape_line, format_count, format_number
+from gact.report.effect_text import format_arm_values, format_effect
+from gact.report.formatting import escape_line, format_count
 
 
 def format_designs(comparison: DesignComparison) -> str:
@@ -44,5 +44,5 @@ def _format_contrast(contrast: Contrast, context_kind: str) -> Iterator[str]:
     yield f"  {'experiments with harm':<22} {' -> '.join(map(str, contrast.harmed_counts))}"
     for effect in contrast.effects.values():
         metric, direction = effect.metric, effect.direction.replace("unclear", "")
-        values = f"{format_number(effect.control)} -> {format_number(effect.advised)}{metric.unit}"
+        values = format_arm_values(effect)
         yield f"  {metric.title:<22} {values:<22} {format_effect(effect)} {direction}".rstrip()

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from gact.campaign.analysis.effects import (
     METRICS,
+    Arm,
     ArmValues,
     PooledEffect,
     PooledMetric,
@@ -100,6 +101,11 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
                 is_significant = change.direction != "unclear" and _measure_size(change) >= 1
                 if is_significant:
                     changed_keys.add(metric.key)
+                change = replace(
+                    change,
+                    open_count=_count_open_runs(second, metric.key),
+                    control_open_count=_count_open_runs(first, metric.key),
+                )
                 yield EffectChange(
                     group=name,
                     quantity=quantity,
@@ -107,6 +113,11 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
                     is_paired=is_paired,
                     is_significant=is_significant,
                 )
+
+
+def _count_open_runs(group: _Group, key: str) -> int:
+    arms: list[Arm] = [(item, "advised") for verdicts in group.values() for item in verdicts]
+    return compare_arms([(0, arm, arm) for arm in arms])[key].open_count
 
 
 def _measure_seeds(group: _Group, quantity: _Quantity) -> dict[str, dict[int, float]]:

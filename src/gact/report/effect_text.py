@@ -1,7 +1,8 @@
-"""The text form of a pooled effect."""
+"""The text forms of pooled effects and harms, with their lower bounds marked."""
 
-from gact.campaign.analysis.effects import PooledEffect, PooledMetric
+from gact.campaign.analysis.effects import PooledEffect, PooledMetric, is_lower_bound
 from gact.report.formatting import format_bound, format_number, format_ratio
+from gact.verdict.results import Harm, Verdict
 
 
 def format_effect_value(metric: PooledMetric, value: float) -> str:
@@ -25,3 +26,15 @@ def format_interval(effect: PooledEffect) -> str:
 
 def format_effect(effect: PooledEffect) -> str:
     return f"{format_effect_change(effect)} ({format_interval(effect)})"
+
+
+def format_arm_values(effect: PooledEffect) -> str:
+    control = format_bound(effect.control_open_count > 0) + format_number(effect.control)
+    advised = format_bound(effect.open_count > 0) + format_number(effect.advised)
+    return f"{control} -> {advised}{effect.metric.unit}"
+
+
+def describe_harm(harm: Harm, verdict: Verdict) -> str:
+    """The description of an open harm says itself that its time never ended."""
+    is_bound = not harm.is_open and is_lower_bound(verdict.advised, harm.metric)
+    return harm.description + " (a lower bound)" * is_bound

@@ -18,8 +18,9 @@ from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.summary import summarize_outcomes
 from gact.checks.results import RECOVERY_METRICS
 from gact.explain.results import read_explanation
+from gact.report.commands import format_trace_options
 from gact.report.designs import compare_designs
-from gact.report.effect_text import format_effect_change, format_interval
+from gact.report.effect_text import describe_harm, format_effect_change, format_interval
 from gact.report.filters import build_filter_fields
 from gact.report.formatting import (
     format_bound,
@@ -168,6 +169,8 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
             verdict.thresholds or spec.verdict, spec
         ),
         untested_reasons=list_untested_reasons,
+        trace_options=format_trace_options,
+        described=describe_harm,
         ranked_harms=rank_harms,
         trade_off_svg=render_figure,
         trade_off_csv=format_figure_csv,

@@ -8,6 +8,7 @@ from gact.campaign.analysis.labels import Labels
 from gact.campaign.analysis.untested import list_untested_reasons
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.results import list_statuses
+from gact.report.effect_text import describe_harm
 from gact.report.headline import UNDECIDED_STATUSES
 from gact.report.ranking import rank_harms, rank_outcomes
 from gact.spec.experiment import ExperimentSpec
@@ -46,7 +47,7 @@ def _describe_case(verdict: Verdict, spec: ExperimentSpec) -> str | None:
             return result.violations[0]
     for harm in rank_harms(verdict, spec):
         if getattr(verdict, harm.dimension) == "harmed":
-            return harm.description
+            return describe_harm(harm, verdict)
     if not UNDECIDED_STATUSES.isdisjoint(list_statuses(verdict)):
         return next(iter((*verdict.reasons.values(), *verdict.warnings[-1:])), "no conclusion")
     return None

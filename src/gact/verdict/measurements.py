@@ -22,7 +22,7 @@ from gact.verdict.summary import ArmSummary
 
 # Where a disturbance is active, the extremes vary too much for a comparison by phase.
 _DISTURBED_PHASE_METRICS = ("acknowledged_count", "latency_mean_ms")
-_identify_recovery = attrgetter("table", "fault_index", "occurrence_index")
+identify_recovery = attrgetter("table", "fault_index", "occurrence_index")
 
 StatisticKey = tuple[str, tuple[int, int] | None, ScheduleTable | None]  # metric, phase_s, table
 Statistics = dict[StatisticKey, ComparedStatistic]
@@ -151,11 +151,11 @@ def _measure_recoveries(
     advised: ArmSummary, control: ArmSummary
 ) -> Iterator[tuple[StatisticKey, Measurement, float]]:
     """Each table has its own means, so that frequent bursts cannot dilute a few faults."""
-    controls = {_identify_recovery(recovery): recovery for recovery in control.recoveries}
+    controls = {identify_recovery(recovery): recovery for recovery in control.recoveries}
     pairs = defaultdict[StatisticKey, list[tuple[Measurement, Measurement]]](list)
     for recovery, metric in product(advised.recoveries, RECOVERY_METRICS):
-        other = controls.get(_identify_recovery(recovery))
-        if other is None or (metric == "failover_ms" and recovery.table != "faults"):
+        other = controls.get(identify_recovery(recovery))
+        if other is None or not recovery.has_metric(metric):
             continue
         time, control_time = measure_recovery(recovery, metric), measure_recovery(other, metric)
         # A control's lower bound shows only that a shorter time that ended is better.

@@ -266,9 +266,7 @@ def _measure_arm(verdict: Verdict, arm: str, key: str) -> tuple[float | None, bo
         return None, False
     if hasattr(metrics, key):
         return getattr(metrics, key), is_lower_bound(metrics, key)
-    recoveries = [
-        item for item in verdict.recoveries[arm] if key != "failover_ms" or item.table == "faults"
-    ]
+    recoveries = [item for item in verdict.recoveries[arm] if item.has_metric(key)]
     times_ms = (item.lower_bounds_ms.get(key, getattr(item, key)) for item in recoveries)
     longest_ms = max((time_ms for time_ms in times_ms if time_ms is not None), default=None)
     return longest_ms, any(key in item.lower_bounds_ms for item in recoveries)

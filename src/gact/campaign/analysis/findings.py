@@ -6,6 +6,7 @@ journal/pooled-findings.md has the rules that were tried, with their error rates
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
+from itertools import chain
 from statistics import fmean
 from typing import Any, NamedTuple
 
@@ -63,18 +64,25 @@ class PooledHarm(Struct, frozen=True, kw_only=True):
     statistic: StatisticKey
     node_count: int | None  # None: all
     seed_count: int
-    advised: float  # geometric means
+    replicate_count: int
+    advised: float  # geometric means, with the replicate pairs
     control: float
 
     @property
-    def description(self) -> str:
+    def subject(self) -> str:
         metric, phase_s, table = self.statistic
-        subject = f"the mean {metric} of [[{table}]]" if table else metric
-        location = f" from {phase_s[0]} s to {phase_s[1]} s" if phase_s else ""
+        name = f"the mean {metric} of [[{table}]]" if table else metric
+        return name + (f" from {phase_s[0]} s to {phase_s[1]} s" if phase_s else "")
+
+    @property
+    def description(self) -> str:
         nodes = f" with {self.node_count} nodes" if self.node_count else ""
+        pairs = (
+            f", including {self.replicate_count} replicate pairs" if self.replicate_count else ""
+        )
         return (
-            f"{subject}{location} is {format_value(self.advised)} against the controls' "
-            f"{format_value(self.control)} over {self.seed_count} seeds{nodes}"
+            f"{self.subject} is {format_value(self.advised)} against the controls' "
+            f"{format_value(self.control)} over {self.seed_count} seeds{nodes}{pairs}"
         )
 
 
@@ -258,6 +266,7 @@ def _test_statistics(
                 statistic=statistic,
                 node_count=node_count,
                 seed_count=len(pairs),
+                replicate_count=sum(x.index > 0 for x in chain(*samples[statistic].values())),
                 advised=advised,
                 control=control,
             )

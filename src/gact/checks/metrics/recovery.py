@@ -93,7 +93,7 @@ class RecoveryTracker:
             caught_up_us, has_caught_up = catch_up.find_end_us()
             drained_us = max(start_us, drain_times_us.item(scheduled_us.searchsorted(start_us)))
             onset_us = disturbance.interval.start_us
-            failover_us = commit_times_us.item(commit_times_us.searchsorted(onset_us))
+            failover_us = find_failover_us(self._clock, commit_times_us, onset_us)
             periods = (
                 (start_us, commit_us, commit_us != NEVER),
                 (start_us, max(commit_us, caught_up_us), commit_us != NEVER and has_caught_up),
@@ -127,6 +127,14 @@ class RecoveryTracker:
         """Leave out the time without a quorum, and that after the run's end."""
         times_us = np.array((start_us, min(end_us, self._manifest.end_us)))
         return int(np.ptp(self._clock.convert_times(times_us)))
+
+
+def find_failover_us(clock: QuorumClock, commit_times_us: IntArray, onset_us: int) -> int:
+    """Return the time of the next commit with a quorum. An earlier one was already in flight.
+
+    `commit_times_us` is sorted. Its last element is the result if there is no such commit.
+    """
+    return commit_times_us.item(commit_times_us[:-1].searchsorted(clock.skip_outage(onset_us)))
 
 
 def _needs_recovery(manifest: Manifest, disturbance: Disturbance) -> bool:

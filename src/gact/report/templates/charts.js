@@ -90,15 +90,18 @@ function buildPanels({ arms, modes, faults, harm_windows_s, step_s }) {
     type: "heatmap",
     x0: modes.step_s / 2,
     dx: modes.step_s,
-    y0: 0,
-    dy: modes.node_step,
+    y: modes.node_edges.map((node) => node - 0.5),
     z: modes.percents,
+    text: modes.percents.map((percents, index) => {
+      const [first, last] = [modes.node_edges[index], modes.node_edges[index + 1] - 1];
+      return percents.map(() => (first === last ? `node ${first}` : `nodes ${first}-${last}`));
+    }),
     zmin: 0,
     zmax: 100,
     colorscale: [[0, COLORS.baseline], [1, COLORS.advised]],
     showscale: false,
     hoverongaps: false,
-    hovertemplate: "node %{y}: %{z}% advised<extra></extra>",
+    hovertemplate: "%{text}: %{z}% advised<extra></extra>",
   };
   return [
     buildEventPanel(faults, harm_windows_s),

@@ -6,7 +6,7 @@ function listTraceRows(trace, stepS) {
   }
   if (trace.type === "heatmap") {
     return trace.z.flatMap((percents, rowIndex) =>
-      percents.map((percent, index) => [`node ${rowIndex * trace.dy}`, index * trace.dx, (index + 1) * trace.dx, percent]),
+      percents.map((percent, index) => [trace.text[rowIndex][index], index * trace.dx, (index + 1) * trace.dx, percent]),
     );
   }
   return trace.x.map((timeS, index) => [trace.name, timeS - stepS / 2, timeS + stepS / 2, (trace.base ?? trace.y)[index]]);
