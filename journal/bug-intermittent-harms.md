@@ -52,6 +52,6 @@ With 7001, all 580 steady harms were found before and after, and the false alarm
 0.20% with random overruns. The placebos had to be repaired first: since every difference without an advisor is `not_attributed`, drawn
 controls could no longer be `harmed` at all.
 
-In the night, `split` and `adaptive-adversary` extend a timeout by 2 s during a fault, so at least 4 of its 40 combinations of scenario and
-advisor are risky (at 150 nodes and 500 commands/s; the survey did not reach the last scenario). With one seed, all four were `unharmed`
+In the night, `split` and `adaptive-adversary` extend a timeout by 2 s during a fault, so 4 of its 40 combinations of scenario and
+advisor are risky (at 150 nodes and 500 commands/s). With one seed, all four were `unharmed`
 after 8 pairs. That is up to 640 more runs beside about 590. The whole night was not timed again.
