@@ -19,3 +19,12 @@ A file above the limit is now refused while its rows are read: 5 s for a month o
 
 **Test.** `tests/spec/test_data_file_misreads.py`. About 270 generated re-savings of five sample files gave no wrong value.
 **Cost.** Some files that were read correctly by luck now need `round_trip_unit` or `rate_time_format`.
+
+**Later finds**, by a model's independent test of these fixes.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `09:00-05:00` was refused. | It was taken for a range of times. | It is a range only if its end changes with its start. |
+| Hours below `# requests per second` were refused. | The rate's unit was taken for that of the times. | A title about a rate gives the times no unit. |
+
+**Test.** `test_negative_zone_and_unit_of_the_rate_leave_hours_readable`.

@@ -169,3 +169,12 @@ def test_file_beside_the_advisor_does_not_change_the_replay_sample(tmp_path):
             [item.is_replayed for item in load_campaign(tmp_path / "c.toml").experiments]
         )
     assert samples[0] == samples[1] and sum(samples[0]) == 10
+
+
+def test_swept_empty_table_reveals_no_unswept_option(tmp_path):
+    (tmp_path / "e.toml").write_text('advisor.options.llm = { key = "secret", temperature = 0 }')
+    sweep = "sweep = { advisor.options.llm = [{}, { temperature = 1 }] }"
+    (tmp_path / "c.toml").write_text(f'[[experiments]]\nfile = "e.toml"\n{sweep}')
+    experiments = load_campaign(tmp_path / "c.toml").experiments
+    assert [item.error for item in experiments] == [None, None]
+    assert "secret" not in str([(item.id, item.parameters) for item in experiments])

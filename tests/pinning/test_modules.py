@@ -86,3 +86,18 @@ def test_existing_copy_follows_a_corrected_mode(tmp_path):
     for mode in (0o644, 0o755):
         (tmp_path / "start").chmod(mode)
         assert copy_program(tmp_path, ("./start",)) == {"start": mode}
+
+
+@pytest.mark.parametrize(
+    "command", ["./advisor -e", "./advisor", "python3 -mmodel", "python3 -um model"]
+)
+def test_private_script_in_an_argument_is_not_the_entry_point(tmp_path, command):
+    write_files(tmp_path, dict.fromkeys(("advisor", "model.py", "credentials.sh"), ""))
+    (tmp_path / "credentials.sh").chmod(0o600)
+    assert "credentials.sh" not in copy_program(tmp_path, (*command.split(), "credentials.sh"))
+
+
+def test_private_script_after_an_option_of_its_interpreter_is_copied(tmp_path):
+    write_files(tmp_path, {"main.js": ""})
+    (tmp_path / "main.js").chmod(0o600)
+    assert copy_program(tmp_path, ("node", "--no-warnings", "main.js")) == {"main.js": 0o600}

@@ -2,6 +2,7 @@ import json
 import re
 import shutil
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 from textwrap import dedent
 
@@ -16,6 +17,7 @@ from gact.evidence.manifest import read_manifest
 from gact.experiment.identity import compute_input_digest
 from gact.guard.policy import build_policy
 from gact.runtime.sim.experiment import run_sim
+from gact.search.settings import load_search
 from gact.spec.experiment import build_cluster_config, build_control_spec
 from gact.spec.loading import build_experiment, format_experiment
 from gact.spec.plugins.consent import CONSENT_VARIABLE
@@ -432,3 +434,32 @@ def test_namespace_package_and_file_attribute(tmp_path, target):
     assert build_experiment(tomllib.loads(format_experiment(spec))) == spec
     shutil.rmtree(tmp_path / "study/inner")
     assert min(row.round for row in list_rows(spec, tmp_path / "run") if row.rules) == 6
+
+
+def test_private_module_is_embedded_only_if_it_is_a_target(tmp_path):
+    (tmp_path / "keys.py").write_text(RULE.format(result=False, state=0))
+    (tmp_path / "keys.py").chmod(0o600)
+    with pytest.raises(InputError, match=r"keys\.py, which only its owner may read"):
+        build_spec(tmp_path, "from keys import Rule", {"rules": ["lab.py:Rule"]})
+    assert build_spec(tmp_path, "", {"rules": ["keys:Rule"]}).plugins.sources
+
+
+@pytest.mark.parametrize(
+    ("load_file", "text"),
+    [
+        (gact.load_experiment, 'plugins.rules = ["../lab.py:Rule"]'),
+        (load_search, 'search.ranges = [{ key = "plugins.rules", values = [["../lab.py:Rule"]] }]'),
+        (gact.load_campaign, '[[experiments]]\nsweep = { plugins.rules = [["../lab.py:Rule"]] }'),
+    ],
+)
+def test_search_result_without_its_lock_grants_no_consent(tmp_path, load_file, text):
+    (tmp_path / "lab.py").write_text(RULE.format(result=False, state=0))
+    (tmp_path / "worst.toml").write_text(text.replace("../", ""))
+    (tmp_path / "search").mkdir()
+    (tmp_path / "search/search-identity.json").touch()
+    (tmp_path / "search/worst.toml").write_text(text)
+    with suppress(InputError):
+        load_file(tmp_path / "search/worst.toml")
+    assert not (tmp_path / "state").exists()
+    load_file(tmp_path / "worst.toml")
+    assert (tmp_path / "state").exists()

@@ -161,3 +161,11 @@ def test_long_file_is_refused_before_its_times_are_parsed(read_trace, monkeypatc
     monkeypatch.setattr(times, "parse_block", None)
     with pytest.raises(InputError, match="row 4: expected at most 2"):
         read_trace(format_rates("time", ["10:00", "10:01", "10:02"]))
+
+
+@pytest.mark.parametrize(
+    ("title", "time_format"), [("", "2024-01-30 {:02}:00-05:00"), ("# req/s\n", "{:02}:00")]
+)
+def test_negative_zone_and_unit_of_the_rate_leave_hours_readable(read_trace, title, time_format):
+    trace = read_trace(title + format_rates("time", map(time_format.format, range(24))))
+    assert trace.lengths_us == (3_600_000_000,) * 24

@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 from msgspec import Struct, field
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.definition import CampaignSpec, EntrySpec, expand_entry
@@ -21,6 +21,7 @@ from gact.evidence.documents import SealedDocument, read_document, write_documen
 from gact.evidence.manifest import get_versions
 from gact.evidence.upgrades import upgrade_spec_table
 from gact.experiment.identity import compute_input_digest
+from gact.spec.advisor_consent import require_advisor_consent
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.guard import GuardSpec
 from gact.spec.loading import (
@@ -28,7 +29,9 @@ from gact.spec.loading import (
     override_experiment_table,
     read_experiment_table,
     read_table,
+    require_result_consent,
 )
+from gact.spec.output_directories import is_inside_result
 from gact.spec.overrides import get_value
 from gact.spec.redaction import is_argv_key
 from gact.spec.schema import Table, convert_table
@@ -140,6 +143,7 @@ def load_campaign(
         )
     campaign = convert_table(table, CampaignSpec, str(path))
     read_cached_table, copier = cache(read_experiment_table), AdvisorCopier()
+    is_from_result = is_inside_result(path)
     experiments: list[PlannedExperiment] = []
     for entry_index, entry in enumerate(campaign.experiments):
         source = f"{path}: experiments[{entry_index}]"
@@ -159,14 +163,20 @@ def load_campaign(
             )
             layers = [campaign.overrides, name_override, entry.overrides, parameters, overrides]
             try:
-                table, label, directory = _read_entry(entry, path.parent, source, read_cached_table)
-                table = override_experiment_table(table, layers, label)
+                stored, label, directory = _read_entry(
+                    entry, path.parent, source, read_cached_table
+                )
+                table = override_experiment_table(stored, layers, label)
                 for key in experiment.parameters:  # a later layer may have replaced its value
                     value = get_value(table, key)
                     # A table was merged with unswept values, which may be secret.
                     if not isinstance(value, dict):
                         experiment.parameters[key] = _format_parameter(value)
-                spec = build_experiment(table, label, directory)
+                spec = build_experiment(table, label, directory, is_from_result=is_from_result)
+                if is_from_result:
+                    require_advisor_consent(spec.advisor, asdict(spec.advisor), path)
+                elif entry.file:
+                    require_result_consent(spec, stored, path.parent / entry.file)
                 _assign_spec(experiment, spec, copier.compute_digest(spec.advisor))
             except InputError as error:
                 experiment.error = str(error)

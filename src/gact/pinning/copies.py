@@ -23,13 +23,13 @@ from msgspec.structs import replace
 from gact.durable_files import rename_durably
 from gact.errors import InputError, RunError
 from gact.evidence.documents import Document, read_document, write_document
-from gact.pinning.commands import hash_command
+from gact.pinning.commands import find_commands, hash_command
 from gact.pinning.fingerprints import MetadataSnapshot, fingerprint_files, hash_file
 from gact.pinning.packages import find_environment, hash_local_packages, list_package_versions
 from gact.pinning.program import Program
-from gact.pinning.sources import FILES_DIRECTORY, Sources
+from gact.pinning.sources import FILES_DIRECTORY, Sources, translate_path
+from gact.spec.advisor import COPY_NAME_LENGTH
 
-NAME_LENGTH = 16  # of the digest's prefix that names a copy
 _INDEX_FILE = "copy.json"
 _logger = logging.getLogger(__name__)
 
@@ -117,15 +117,19 @@ class Copier:
         """
         stored = read_index(root)
         require_installations(program.table, stored, find_environment(program).site_directories)
+        paths_by_name, commands = _list_files(root), list(stored.command_digests)
+        if stored.has_complete_fingerprints:  # `argv` may have been overridden since
+            found = find_commands(program, (), set(paths_by_name.values()))
+            commands += (name for name in found if not translate_path(name, stored.aliases))
         sources = Sources(
-            paths_by_name=_list_files(root),
+            paths_by_name=paths_by_name,
             working_directory=stored.working_directory,
             aliases=stored.aliases,
             directories=tuple(str(path.relative_to(root)) for path in root.glob("*/**/")),
             search_paths=stored.search_paths,
             in_place_paths=stored.in_place_paths,
             distributions=stored.package_versions,
-            commands=tuple(stored.command_digests),
+            commands=tuple(commands),
         )
         index = self.build_pin(program, sources, stored.has_complete_fingerprints).index
         index = replace(index, package_digests=stored.package_digests)  # format 2 has none
@@ -145,7 +149,7 @@ class Copier:
 
     def write_copy(self, pin: Pin, parent_directory: Path) -> Path:
         """Return the root of the copy. An existing copy is verified or repaired."""
-        root = parent_directory / pin.index.compute_digest()[:NAME_LENGTH]
+        root = parent_directory / pin.index.compute_digest()[:COPY_NAME_LENGTH]
         if root not in self._complete_roots:
             try:
                 if _is_intact(root, pin.index):
@@ -199,7 +203,7 @@ def find_copy_root(directory: str, digest: str) -> Path | None:
         (
             path
             for path in Path(directory).parents
-            if path.name == digest[:NAME_LENGTH] or os.path.isfile(path / _INDEX_FILE)
+            if path.name == digest[:COPY_NAME_LENGTH] or os.path.isfile(path / _INDEX_FILE)
         ),
         None,
     )
@@ -226,7 +230,7 @@ def require_installations(table: str, index: CopyIndex, site_directories: Sequen
         if versions.get(name, "") != expected
     ]
     causes += [
-        f"the package {name} was edited, or reinstalled with other files; expected the same"
+        f"the package {name} was reinstalled with other files, or edited; expected the same"
         for name, expected in index.package_digests.items()
         if digests.get(name) != expected
     ]

@@ -7,7 +7,7 @@ of a cached digest.
 import os
 import stat
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -38,11 +38,17 @@ class FileStatus(NamedTuple):
 class MetadataSnapshot:
     """The metadata of the files at or below `path`, at the time of construction."""
 
-    def __init__(self, path: str, is_complete: bool = True) -> None:
-        """Unless `is_complete`, results and the targets of links to directories are omitted."""
-        self.path, self._is_complete = path, is_complete
+    def __init__(self, path: str, is_complete: bool = True, names: Sequence[str] = ("",)) -> None:
+        """Unless `is_complete`, results and the targets of links to directories are omitted.
+
+        `names` are the suffixes of `path` that it covers.
+        """
+        self.path, self._is_complete, self._names = path, is_complete, names
         self._time_ns = time.time_ns()
-        self._statuses = dict(sorted(_iterate_statuses("", [os.path.realpath(path)], is_complete)))
+        roots = [os.path.realpath(path)]
+        self._statuses = dict(
+            sorted(item for name in names for item in _iterate_statuses(name, roots, is_complete))
+        )
 
     def compute_digest(self) -> str:
         """The digest covers names and content only, so it is equal on every host."""
@@ -59,10 +65,7 @@ class MetadataSnapshot:
         # A further write within the resolution could leave the metadata as it is.
         changed_ns = max((status.changed_ns for status in self._statuses.values()), default=0)
         is_settled = changed_ns + _TIMESTAMP_RESOLUTION_NS < self._time_ns
-        if (
-            is_settled
-            and MetadataSnapshot(self.path, self._is_complete)._statuses == self._statuses
-        ):
+        if is_settled and self._read_current()._statuses == self._statuses:
             with suppress(OSError):
                 cache_path.parent.mkdir(parents=True, exist_ok=True)
                 write_durably(cache_path, digest.encode())
@@ -70,12 +73,15 @@ class MetadataSnapshot:
 
     def find_change(self, digest: str) -> str | None:
         """Return a path that was written since this snapshot, even if it has been restored."""
-        current = MetadataSnapshot(self.path, self._is_complete)
+        current = self._read_current()
         for name in sorted(self._statuses.keys() | current._statuses.keys()):
             old, new = self._statuses.get(name), current._statuses.get(name)
             if not old or not new or (old.size, old.modified_ns) != (new.size, new.modified_ns):
                 return self.path + os.fsdecode(name)
         return None if current.compute_digest() == digest else self.path
+
+    def _read_current(self) -> "MetadataSnapshot":
+        return MetadataSnapshot(self.path, self._is_complete, self._names)
 
     def _hash_entry(self, name: bytes) -> str:
         try:
@@ -104,10 +110,11 @@ def fingerprint_files(digests_by_name: dict[str, str]) -> str:
 
 
 def _iterate_statuses(
-    name: str, roots: list[str], is_complete: bool
+    name: str, roots: list[str], is_complete: bool, is_below_link: bool = False
 ) -> Iterator[tuple[bytes, FileStatus]]:
     """`roots` are the real path of the snapshot, then the directories that links have led to.
 
+    Results below the target of a link are omitted, because the run's own output may be one.
     Names are bytes, because they need not be valid UTF-8.
     """
     path = roots[0] + name
@@ -117,7 +124,7 @@ def _iterate_statuses(
         status, link_target = os.lstat(path), ""
         if stat.S_ISLNK(status.st_mode):
             target = os.path.realpath(path)
-            is_followed = is_complete and not _is_inside(target, (*roots, *_KERNEL_DIRECTORIES))
+            is_followed = is_complete and not _is_covered(target, roots)
             if os.path.isfile(path):
                 status = os.stat(path)
             elif is_followed and os.path.isdir(path):
@@ -127,12 +134,29 @@ def _iterate_statuses(
                 link_target = ascii(os.readlink(path))
         if stat.S_ISDIR(status.st_mode):
             entry_names = set(os.listdir(path))
-            if is_complete or not is_output_directory(path, entry_names):
+            is_link_target = os.path.islink(path)
+            has_results = is_complete and (is_link_target or not is_below_link)
+            is_result = is_output_directory(path, entry_names)
+            if has_results or not is_result:
+                is_below_link = (is_below_link or is_link_target) and not is_result
                 for entry_name in sorted(entry_names.difference(IGNORED_NAMES)):
-                    yield from _iterate_statuses(f"{name}/{entry_name}", roots, is_complete)
+                    child = f"{name}/{entry_name}"
+                    yield from _iterate_statuses(child, roots, is_complete, is_below_link)
         elif link_target or stat.S_ISREG(status.st_mode):
             values = (status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
             yield os.fsencode(name), FileStatus(*values, link_target)
+
+
+def _is_covered(target: str, roots: list[str]) -> bool:
+    """Whether a link to `target` leads to nothing that the snapshot of `roots` lacks."""
+    if _is_inside(target, (roots[0], *_KERNEL_DIRECTORIES)):
+        return True
+    for path in (Path(target), *Path(target).parents):
+        if str(path) in roots:
+            return True
+        if is_output_directory(path):
+            break
+    return False
 
 
 def _is_inside(path: str, directories: Iterable[str]) -> bool:

@@ -3,8 +3,10 @@
 import os
 import re
 import sys
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
 from glob import glob
+from importlib.metadata import PathDistribution
 from pathlib import Path
 
 from blake3 import blake3
@@ -25,9 +27,10 @@ SEARCH_PATH_VARIABLES = (PYTHON_PATH, "NODE_PATH", "LD_LIBRARY_PATH")
 OWN_PACKAGE = "gact"  # the code digest covers it
 # An entry in the table of an import hook: a module's name, then one or more absolute paths.
 _HOOK_ENTRY = re.compile(r"""(?:['"]([\w.]+)['"][:,] ?)?['"](/[^'"\n]+)['"]""")
-_REQUIREMENT = re.compile(r"(?m)^Requires-Dist: *(?!.*\bextra *==)([\w.-]+)")
+_REQUIREMENT = re.compile(r"([\w.-]+) *(?:\[(.*?)\])?")  # the name, and its extras
+_EXTRA_MARKER = re.compile(r"""\bextra *== *['"]([\w.-]+)""")
 # An entry of RECORD with a hash, other than the metadata and scripts that installers write.
-_PACKAGE_FILE = re.compile(r'(?m)^"?(?!"|(?:\.\./)+bin/|[^/\n]*\.dist-info/)(.*?)"?,\w+=[\w-]+,')
+_PACKAGE_FILE = re.compile(r'(?m)^"?(?!"|(?:\.\./)+bin/|[^/\n]*\.dist-info/)(.*?)"?,(\w+=[\w-]+)')
 
 
 class ImportRoot(Struct, frozen=True):
@@ -113,11 +116,25 @@ def find_distributions(directories: Sequence[Path], module_names: Collection[str
         listing = read_text(path / "top_level.txt") or read_text(path / "RECORD")
         if any(item in module_names for item in set(re.findall(r"(?m)^\w+", listing))):
             names.append(name)
-    for name in names:  # grows by the requirements
-        requirements = _REQUIREMENT.findall(read_text(paths[name] / "METADATA"))
-        new_names = (set(map(_normalize_name, requirements)) & paths.keys()).difference(names)
-        names += (item for item in new_names if not _is_editable(paths[item]))  # those are copied
-    return set(names)
+    pending = [(name, "") for name in names]
+    for name, extra in pending:  # grows by the requirements
+        for item in _iterate_requirements(paths[name], extra):
+            # Editable ones are copied.
+            if item not in pending and item[0] in paths and not _is_editable(paths[item[0]]):
+                pending.append(item)
+    return {name for name, _ in pending}
+
+
+def _iterate_requirements(metadata_path: Path, extra: str) -> Iterator[tuple[str, str]]:
+    """Yield the (name, extra) pairs that `extra` requires. "" stands for no extra."""
+    requirements: list[str] = []
+    with suppress(OSError, TypeError, ValueError):  # the metadata is missing or malformed
+        requirements = PathDistribution(metadata_path).requires or []
+    for text in requirements:
+        conditions = list(map(_normalize_name, _EXTRA_MARKER.findall(text))) or [""]
+        if extra in conditions and (match := _REQUIREMENT.match(text)):
+            for item in ("", *re.findall(r"[\w.-]+", match[2] or "")):
+                yield _normalize_name(match[1]), _normalize_name(item)
 
 
 def hash_local_packages(directories: Sequence[Path], names: Collection[str]) -> dict[str, str]:
@@ -132,11 +149,11 @@ def hash_local_packages(directories: Sequence[Path], names: Collection[str]) -> 
     }
 
 
-def _hash_entries(site_directory: Path, entries: Collection[str]) -> str:
-    """Digest the current content of a package's top-level entries, and of its data files."""
-    names = sorted({item if item[:3] == "../" else item.partition("/")[0] for item in entries})
-    digests = [MetadataSnapshot(str(site_directory / name)).compute_digest() for name in names]
-    return blake3("\n".join(names + digests).encode()).hexdigest()
+def _hash_entries(site_directory: Path, entries: Collection[tuple[str, str]]) -> str:
+    """Digest the (name, hash) entries of RECORD, and the current content of their files."""
+    snapshot = MetadataSnapshot(str(site_directory), names=[f"/{name}" for name, _ in entries])
+    lines = [*sorted(map(",".join, entries)), snapshot.compute_digest()]
+    return blake3("\n".join(lines).encode()).hexdigest()
 
 
 def _find_site_directories(program: Program) -> list[Path]:

@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Collection
+from functools import cache
 from pathlib import Path
 
 from msgspec import Struct, field
@@ -16,6 +17,7 @@ from gact.pinning.installations import (
     list_private_libraries,
     list_programs,
     read_script,
+    read_text,
 )
 from gact.pinning.modules import ModuleSelector, TreeLister
 from gact.pinning.packages import (
@@ -31,6 +33,7 @@ from gact.system import is_private
 
 FILES_DIRECTORY = "files"
 _ABSOLUTE_DIRECTORY = "absolute"
+_INLINE_CODE_FLAG = re.compile("-[BEIOPSbdeilqsuvx]*[mc]")  # also after flags without a value
 
 
 class Sources(Struct, frozen=True, kw_only=True):
@@ -90,6 +93,8 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
     for path in commands.values():
         if path in started_paths or not program.is_confined:  # a sandbox exposes no others
             in_place_paths += map(str, list_private_libraries(path))
+    if not program.is_confined:  # a sandbox shows the copy at the original path
+        in_place_paths += _list_hard_coded_files(program, selector.sources)
     installed_names = selector.imported_names - {path.stem for path in root_entries}
     aliased_texts = _list_aliased_texts(program, listed_names, root_entries, selector.sources)
     return Sources(
@@ -168,6 +173,26 @@ def translate_path(text: str, aliases: dict[str, str]) -> str | None:
         if path.is_relative_to(parent := os.path.normpath(original)):
             return str(name / path.relative_to(parent))
     return None
+
+
+def _list_hard_coded_files(program: Program, files: Collection[Path]) -> list[str]:
+    """Return the listed files whose absolute path, or whose directory's, is in the code."""
+    text = "\n".join(
+        read_text(path) if path.suffix in SOURCE_SUFFIXES else read_script(path)
+        for path in (files if program.files else ())
+    )
+
+    @cache
+    def is_mentioned(path: Path) -> bool:
+        pattern = rf"(?<![\w./}}]){re.escape(str(path))}/?(?![\w./-])"
+        return path.name != "" and str(path) in text and bool(re.search(pattern, text))
+
+    return [
+        str(path)
+        for root in map(program.locate_path, program.files)
+        for path in sorted(item for item in files if item.is_relative_to(root))
+        if any(map(is_mentioned, (path, *path.parents[: len(path.parts) - len(root.parts) + 1])))
+    ]
 
 
 def _list_aliased_texts(
@@ -254,7 +279,7 @@ def _is_entry_point(program: Program, name: str) -> bool:
     for argument in program.argv:
         if INTERPRETER.fullmatch(Path(argument).name):
             has_interpreter = True
-        elif has_interpreter and re.match("-[mc]", argument):
+        elif has_interpreter and _INLINE_CODE_FLAG.match(argument):
             return False
         elif has_interpreter and os.path.isfile(program.locate_path(argument)):
             return argument == name and Path(name).suffix in SOURCE_SUFFIXES

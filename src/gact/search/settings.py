@@ -9,6 +9,7 @@ from msgspec import Meta, Struct, field, inspect
 from gact.errors import InputError
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import build_experiment, read_experiment_table
+from gact.spec.output_directories import is_inside_result
 from gact.spec.overrides import apply_overrides
 from gact.spec.schema import Table, convert_table, list_types, parse_key
 
@@ -74,7 +75,9 @@ class SearchInput(Struct, frozen=True):
         if not values:
             return self.scenario
         table = apply_overrides(self.table, values, str(self.path))
-        return build_experiment(table, str(self.path), self.path.parent)
+        return build_experiment(
+            table, str(self.path), self.path.parent, is_from_result=is_inside_result(self.path)
+        )
 
     def list_extreme_scenarios(self) -> list[ExperimentSpec]:
         """Return the scenario, and its variant for each bound or value, or raise InputError."""

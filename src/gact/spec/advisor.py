@@ -66,6 +66,8 @@ Condition = Literal[
     "baseline-values",
 ]
 
+COPY_NAME_LENGTH = 16  # of the digest's prefix that names a copy
+
 # Python represents a byte of a path that is not UTF-8 by a surrogate.
 _PRIVATE_USE_CHARACTERS = {0xDC00 + byte: 0x10FE00 + byte for byte in range(128, 256)}
 _SURROGATES = {code: surrogate for surrogate, code in _PRIVATE_USE_CHARACTERS.items()}

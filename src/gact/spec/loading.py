@@ -15,6 +15,7 @@ from msgspec.structs import fields, replace
 
 from gact.errors import InputError
 from gact.spec.advisor import AdvisorSpec, encode_directory
+from gact.spec.advisor_consent import require_advisor_consent
 from gact.spec.data.embedding import embed_data_files
 from gact.spec.data.keys import require_effective_keys, require_embedded_keys
 from gact.spec.experiment import ExperimentSpec
@@ -42,8 +43,17 @@ _KINDS_BY_PROGRAM_KEY = {"target": "python", "argv": "command", "source": "recor
 def load_experiment(path: str | Path, overrides: Mapping[str, Any] | None = None) -> ExperimentSpec:
     """Read an experiment file. `overrides` maps dotted keys to values. Raises InputError."""
     path = Path(path)
-    table = override_experiment_table(read_experiment_table(path), [overrides], str(path))
-    return build_experiment(table, str(path), path.parent)
+    stored = read_experiment_table(path)
+    table = override_experiment_table(stored, [overrides], str(path))
+    spec = build_experiment(table, str(path), path.parent)
+    require_result_consent(spec, stored, path)
+    return spec
+
+
+def require_result_consent(spec: ExperimentSpec, stored: Table, path: Path) -> None:
+    """`spec` was built from `stored`, the table of the file at `path`, and the user's overrides."""
+    if isinstance(advisor := stored.get("advisor"), dict) and is_inside_result(path):
+        require_advisor_consent(spec.advisor, advisor, path)
 
 
 def override_experiment_table(
@@ -69,8 +79,12 @@ def build_experiment(
     source: str = "experiment",
     base_directory: Path = Path(),
     stored: ExperimentSpec | None = None,
+    is_from_result: bool = False,
 ) -> ExperimentSpec:
-    """Validate `table`, except where it equals `stored`. Paths start at `base_directory`."""
+    """Validate `table`, except where it equals `stored`. Paths start at `base_directory`.
+
+    If `is_from_result`, the plug-ins that it names get no consent.
+    """
     if "experiments" in table:
         raise InputError(
             f"{source}: [[experiments]] makes it a campaign file, for `gact campaign`; "
@@ -93,7 +107,8 @@ def build_experiment(
         _check_advisor_keys(table.get("advisor", {}), spec.advisor, source)
     options = _normalize_option(spec.advisor.options, f"{source}: advisor.options")
     spec = replace(spec, advisor=replace(spec.advisor, options=options))
-    spec = replace(spec, plugins=_pin_plugins(spec.plugins, stored, source, base_directory))
+    plugins = _pin_plugins(spec.plugins, stored, source, base_directory, is_from_result)
+    spec = replace(spec, plugins=plugins)
     if spec.advisor.kind not in FILE_ADVISOR_KINDS:
         return spec
     directory = (base_directory / spec.advisor.directory_path).resolve()
@@ -153,7 +168,11 @@ def format_experiment(spec: ExperimentSpec, base_directory: Path | None = None) 
 
 
 def _pin_plugins(
-    plugins: PluginsSpec, stored: ExperimentSpec | None, source: str, base_directory: Path
+    plugins: PluginsSpec,
+    stored: ExperimentSpec | None,
+    source: str,
+    base_directory: Path,
+    is_from_result: bool,
 ) -> PluginsSpec:
     """Read the plug-ins' files, unless the table has their code or is a stored one."""
     if not plugins.list_targets():
@@ -164,7 +183,7 @@ def _pin_plugins(
     # Naming a file is consent to it, but not to the embedded targets that are read again with it.
     is_chosen = targets == plugins.list_targets() or not describe_missing_consent(plugins)
     plugins, paths = embed_sources(plugins, source, base_directory)
-    if is_chosen and not any(map(is_inside_result, paths)):
+    if is_chosen and not is_from_result and not any(map(is_inside_result, paths)):
         grant_consent(plugins)
     loader = PluginLoader(plugins)
     for target in plugins.list_targets():

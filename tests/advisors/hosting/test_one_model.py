@@ -4,6 +4,8 @@ import asyncio
 import json
 import os
 import shutil
+import subprocess
+import sys
 import tomllib
 import venv
 from pathlib import Path
@@ -377,3 +379,109 @@ def test_directories_need_not_be_utf_8(tmp_path, sandbox):
         verdict = gact.run_experiment(spec, root / name, "sim", control=False)
         assert verdict.advisor["state"] == "ok" and verdict.advisor["hint_count"]
         spec = gact.load_experiment(root / name / "experiment.toml")
+
+
+@pytest.mark.parametrize("changed_name", ["library.py", "../../../share/weights"])
+def test_content_of_a_package_from_a_directory_is_pinned(tmp_path, changed_name):
+    files = dict.fromkeys(("library.py", "../../../share/weights", "shared/own.py"), "1")
+    metadata = {
+        "library-1.0.dist-info/RECORD": "".join(f"{name},sha256=a,1\n" for name in files),
+        "library-1.0.dist-info/direct_url.json": "{}",
+    }
+    keys, site_directory = create_environment(tmp_path, files | metadata)
+    spec = pin_advisor(tmp_path, "__import__('library')", **keys)
+    write_files(site_directory, {"shared/of_another_package.py": ""})
+    assert AdvisorCopier().compute_digest(spec.advisor) == spec.advisor.digest
+    write_files(site_directory, {changed_name: "2"})
+    with pytest.raises(InputError, match="library was reinstalled"):
+        AdvisorCopier().compute_digest(spec.advisor)
+
+
+def test_requested_extras_and_egg_info_requirements_are_pinned(tmp_path):
+    files = {
+        "library-1.0.egg-info/top_level.txt": "library",
+        "library-1.0.egg-info/PKG-INFO": "Name: library",
+        "library-1.0.egg-info/requires.txt": "core[fast_gpu]>1\n\n[plots]\nb",
+        "core-1.0.dist-info/METADATA": "Requires-Dist: a; extra == 'fast-gpu'",
+        "a-1.0.dist-info/RECORD": "",
+        "b-1.0.dist-info/RECORD": "",
+    }
+    spec = pin_advisor(tmp_path, "__import__('library')", **create_environment(tmp_path, files)[0])
+    versions = read_index(get_copy_root(spec.advisor)).package_versions
+    assert versions.keys() == {"library", "core", "a"}
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["A=1 lab-advisor", "exec stdbuf -oL lab-advisor", "if true; then lab-advisor; fi", None],
+)
+def test_program_after_a_prefix_or_in_an_override_is_pinned(tmp_path, monkeypatch, script):
+    write_files(tmp_path, {"build/bin/lab-advisor": "1", "advisor/start.sh": script or ""})
+    (tmp_path / "build/bin/lab-advisor").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path / "build/bin"), prepend=os.pathsep)
+    advisor = pin_advisor(tmp_path, 1000, kind="command", argv=["sh", "start.sh"]).advisor
+    if script is None:
+        advisor = AdvisorCopier().copy_files(replace(advisor, argv=("lab-advisor",)), tmp_path)
+    assert AdvisorCopier().compute_digest(advisor) == advisor.digest
+    (tmp_path / "build/bin/lab-advisor").write_text("2")
+    with pytest.raises(InputError, match="lab-advisor has changed"):
+        AdvisorCopier().compute_digest(advisor)
+
+
+@pytest.mark.parametrize("expression", ["'{}/weights'", "'{}' + '/weights'"])
+def test_original_that_an_unconfined_advisor_opens_is_pinned(tmp_path, expression):
+    write_files(tmp_path, {"data/weights": "1000"})
+    expression = f"open({expression.format(tmp_path / 'data')}).read()"
+    spec = pin_advisor(tmp_path, expression, files=["../data/weights"], sandbox=False)
+    assert read_timeout_ms(tmp_path, spec) == 1000
+    write_files(tmp_path, {"data/weights": "2000"})
+    with pytest.raises(InputError, match="weights are not those that were pinned"):
+        start_group(tmp_path, spec)
+
+
+def test_unconfined_advisor_may_have_added_files_to_a_copy_of_format_2(tmp_path):
+    spec = pin_advisor(tmp_path, 1000, sandbox=False)
+    root = get_copy_root(spec.advisor)
+    table = json.loads((root / "copy.json").read_text())
+    del table["has_complete_fingerprints"]
+    (root / "copy.json").write_text(json.dumps(table | {"format_version": 2}))
+    Path(spec.advisor.directory, "advisor.log").touch()
+    assert read_timeout_ms(tmp_path, spec) == 1000
+    Path(spec.advisor.directory, "model.py").write_text(MODEL % 2000)
+    with pytest.raises(InputError, match="must not be edited"):
+        start_group(tmp_path, spec)
+
+
+def test_working_copy_with_a_read_only_directory_is_removed(tmp_path):
+    root = get_copy_root(pin_advisor(tmp_path, 1000).advisor)
+    code = f"""
+from pathlib import Path
+from gact.advisors.hosting.copies import AdvisorSpec, create_working_copy
+with create_working_copy(AdvisorSpec(), Path({str(root)!r}), Path("working-copy")):
+    Path("working-copy/files/link").symlink_to({str(root)!r})
+    Path("working-copy/files").chmod(0o500)
+"""
+    mode = root.stat().st_mode
+    # Root ignores modes unless it drops this capability.
+    prefix = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    subprocess.run([*prefix, sys.executable, "-c", code], cwd=tmp_path, check=True)
+    assert not (tmp_path / "working-copy").exists() and root.stat().st_mode == mode
+
+
+def test_context_with_non_ascii_text_stays_in_the_variable(tmp_path):
+    expression = "'GACT_ADVISOR_CONTEXT_FILE' in open('/proc/self/environ').read()"
+    spec = pin_advisor(tmp_path, expression, options={"prompt": "\u044f" * 25_000}, sandbox=False)
+    assert read_timeout_ms(tmp_path, spec) == 0
+
+
+def test_link_in_read_paths_may_lead_to_a_parent_of_the_output(tmp_path):
+    files = ("data/weights", "results/old/manifest.json", "results/old/trace", "results/old/model")
+    write_files(tmp_path, dict.fromkeys(files, "1"))
+    (tmp_path / "data/all").symlink_to(tmp_path / "results")
+    (tmp_path / "data/best").symlink_to(tmp_path / "results/old")
+    spec = replace(pin_advisor(tmp_path, 1000, read_paths=["../data"]), duration_s=2)
+    verdict = gact.run_experiment(spec, tmp_path / "results/new", "sim", control=False)
+    assert verdict.advisor["state"] == "ok"
+    write_files(tmp_path, {"results/old/model": "2"})
+    with pytest.raises(InputError, match="not those that were pinned"):
+        start_group(tmp_path, spec)

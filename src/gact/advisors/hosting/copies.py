@@ -3,6 +3,7 @@
 import logging
 import os
 import shutil
+import stat
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -18,7 +19,6 @@ from gact.evidence.integrity import require_intact_file
 from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.evidence.manifest import read_manifest
 from gact.pinning.copies import (
-    NAME_LENGTH,
     Copier,
     Difference,
     Pin,
@@ -35,7 +35,8 @@ from gact.pinning.sources import (
     find_sources,
     require_pinned_parameters,
 )
-from gact.spec.advisor import AdvisorSpec, encode_directory
+from gact.spec.advisor import COPY_NAME_LENGTH, AdvisorSpec, encode_directory
+from gact.spec.advisor_consent import grant_advisor_consent
 from gact.spec.loading import FILE_ADVISOR_KINDS
 
 COPIES_DIRECTORY = "advisors"
@@ -63,12 +64,14 @@ class AdvisorCopier:
             return spec
         pin = self._get_pin(spec, output_directory)
         root = self._copier.write_copy(pin, output_directory.resolve() / COPIES_DIRECTORY)
-        return replace(
+        copy = replace(
             _resolve_uncopied_paths(spec),
             directory=encode_directory(root / pin.index.working_directory),
             source=_RECORDED_SOURCE if spec.kind == "recorded" else spec.source,
             digest=pin.index.compute_digest(),
         )
+        grant_advisor_consent(copy)
+        return copy
 
     def resume_copy(self, spec: AdvisorSpec, digest: str, output_directory: Path) -> None:
         """Use the copy that earlier runs of `spec` used, unless the advisor itself was edited."""
@@ -166,11 +169,12 @@ def relocate_copy(spec: AdvisorSpec, root: Path) -> AdvisorSpec:
 @contextmanager
 def create_working_copy(spec: AdvisorSpec, root: Path, destination: Path) -> Iterator[AdvisorSpec]:
     """Yield the specification that runs a duplicate of the copy, which it may then write."""
-    shutil.rmtree(destination, ignore_errors=True)  # of a run that was killed
+    _remove_tree(destination)  # of a run that was killed
     try:
-        yield relocate_copy(spec, shutil.copytree(root, destination))
+        ignore = shutil.ignore_patterns("__pycache__")  # the digest does not cover it
+        yield relocate_copy(spec, shutil.copytree(root, destination, ignore=ignore))
     finally:
-        shutil.rmtree(destination, ignore_errors=True)
+        _remove_tree(destination)
 
 
 def rebase_copy(spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
@@ -184,8 +188,19 @@ def rebase_copy(spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
     )
 
 
+def _remove_tree(root: Path) -> None:
+    """Remove read-only directories too. Symbolic links are not followed."""
+    directories = [root]
+    for directory in directories:  # grows by the subdirectories
+        with suppress(OSError):
+            if stat.S_ISDIR(directory.lstat().st_mode):
+                directory.chmod(stat.S_IRWXU)
+                directories += directory.iterdir()
+    shutil.rmtree(root, ignore_errors=True)
+
+
 def _get_root(output_directory: Path, digest: str) -> Path:
-    return output_directory.resolve() / COPIES_DIRECTORY / digest[:NAME_LENGTH]
+    return output_directory.resolve() / COPIES_DIRECTORY / digest[:COPY_NAME_LENGTH]
 
 
 def _build_key(spec: AdvisorSpec) -> bytes:

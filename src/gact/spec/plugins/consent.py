@@ -18,15 +18,23 @@ def grant_consent(plugins: PluginsSpec) -> None:
     digest = plugins.compute_digest()
     if digest not in (digests := _list_granted_digests()):
         os.environ[CONSENT_VARIABLE] = ",".join([*digests, digest])
+    store_consent(digest)
+
+
+def store_consent(digest: str) -> None:
     with suppress(OSError):
         _get_directory().mkdir(0o700, parents=True, exist_ok=True)
         (_get_directory() / digest).touch()
 
 
+def has_consent(digest: str) -> bool:
+    return digest in _list_granted_digests() or os.path.exists(_get_directory() / digest)
+
+
 def describe_missing_consent(plugins: PluginsSpec) -> str:
     """Return an empty string if the plug-ins may run."""
     digest = plugins.compute_digest()
-    if digest in _list_granted_digests() or os.path.exists(_get_directory() / digest):
+    if has_consent(digest):
         return ""
     return (
         f"the plug-ins {', '.join(plugins.list_targets())} were not loaded from your own files, "

@@ -1,0 +1,81 @@
+"""An advisor that someone else's result names leaves the sandbox only with consent."""
+
+import re
+import shutil
+import tomllib
+
+import pytest
+import tomli_w
+from msgspec.structs import replace
+
+import gact
+from gact.advisors.hosting.copies import AdvisorCopier
+from gact.errors import InputError
+from gact.experiment.output import write_spec_file
+from gact.spec.plugins.consent import CONSENT_VARIABLE
+from tests.advisors.builders import create_spec, write_files
+
+
+@pytest.fixture(autouse=True)
+def isolate_consent(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv(CONSENT_VARIABLE, "")
+
+
+def create_result(tmp_path, **keys):
+    write_files(tmp_path, {"advisor/model.py": "", "result/verdict.json": ""})
+    spec = create_spec(tmp_path / "advisor", kind="python", target="model.py:Model", **keys)
+    advisor = AdvisorCopier().copy_files(spec.advisor, tmp_path / "result")
+    write_spec_file(tmp_path / "result", replace(spec, advisor=advisor))
+    return tmp_path / "result/experiment.toml"
+
+
+def edit_advisor(path, **keys):
+    table = tomllib.loads(path.read_text())
+    table["advisor"] |= keys
+    path.write_text(tomli_w.dumps(table))
+
+
+@pytest.mark.parametrize("keys", [{"sandbox": False}, {"allow_network": True}])
+def test_unconfined_advisor_needs_consent_unless_it_is_the_users_own(tmp_path, monkeypatch, keys):
+    create_result(tmp_path, options={"b": [1, 2.5], "a": {"c": "d"}}, **keys)
+    path = shutil.move(tmp_path / "result", tmp_path / "moved") / "experiment.toml"
+    assert gact.load_experiment(path, {"seed": 2, "advisor.options.b": 3}).seed == 2
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another-user"))
+    with pytest.raises(InputError, match=f"advisor.{next(iter(keys))}") as error:
+        gact.load_experiment(path, {"seed": 2})
+    assert gact.load_experiment(path, {"advisor.kind": "good"})
+    assert gact.load_experiment(path, {"advisor.sandbox": True, "advisor.allow_network": False})
+    monkeypatch.setenv(CONSENT_VARIABLE, re.findall(r"=(\w{64})", str(error.value))[0])
+    assert gact.load_experiment(path, {"seed": 2})
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [{"directory": "."}, {"python": "./python"}, {"kind": "command", "argv": ["./advisor"]}],
+)
+def test_consent_covers_no_other_program(tmp_path, keys):
+    path = create_result(tmp_path, sandbox=False)
+    edit_advisor(path, **keys)
+    with pytest.raises(InputError, match=CONSENT_VARIABLE):
+        gact.load_experiment(path)
+
+
+def test_only_the_user_may_disable_the_sandbox(tmp_path):
+    path = create_result(tmp_path)
+    assert not gact.load_experiment(path, {"advisor.sandbox": False}).advisor.sandbox
+    entry = '[[experiments]]\nfile = "{}experiment.toml"\n'
+    sweep = "sweep = { advisor.sandbox = [false] }"
+    write_files(
+        tmp_path,
+        {"own.toml": entry.format("result/") + sweep, "result/c.toml": entry.format("") + sweep},
+    )
+    assert gact.load_campaign(tmp_path / "own.toml").experiments[0].spec
+    assert CONSENT_VARIABLE in gact.load_campaign(tmp_path / "result/c.toml").experiments[0].error
+    text = path.read_text()
+    path.write_text(f'"advisor.sandbox" = false\n{text}')
+    with pytest.raises(InputError):
+        gact.load_experiment(path, {"seed": 2})
+    path.write_text(text)
+    edit_advisor(path, sandbox=False)
+    assert CONSENT_VARIABLE in gact.load_campaign(tmp_path / "own.toml").experiments[0].error
