@@ -14,3 +14,7 @@ raised to 600 s, and one attempt is made to connect.
 **Test.** `tests/runtime/test_ray_connection.py`
 
 **Cost.** A head that is frozen for 45 to 60 s now ends the command too.
+
+**Failed attempt.** If the runner's own Ray processes are frozen too, a Python program gets its error, but Ray's exit
+handler then waits for them. Unregistering that handler made the interpreter end with SIGSEGV, so it stays. The `gact`
+command skips the exit handlers.

@@ -57,7 +57,6 @@ class HeadMonitor:
 
     def __init__(self, address: str) -> None:
         global _error
-        import ray
         from ray._raylet import GcsClient  # type: ignore[attr-defined]
 
         _error = None
@@ -66,7 +65,6 @@ class HeadMonitor:
         self._stopwatch = Stopwatch()
         self._now_s = self._answer_s = 0.0
         self._is_stopped = threading.Event()
-        self._is_connected: Callable[[], bool] = ray.is_initialized
         self._prober = threading.Thread(target=self._probe_head, daemon=True)
         self._prober.start()
         threading.Thread(target=self._detect_loss, daemon=True).start()
@@ -84,10 +82,12 @@ class HeadMonitor:
 
     def _detect_loss(self) -> None:
         global _error
+        import ray
+
         while self._now_s < self._answer_s + _HEAD_TIMEOUT_S:
             time.sleep(_TICK_INTERVAL_S)
             self._now_s = self._stopwatch.read_elapsed_s()
-            if self._is_stopped.is_set() or not self._is_connected():
+            if self._is_stopped.is_set() or not ray.is_initialized():
                 self._is_stopped.set()
                 return
         self._is_stopped.set()

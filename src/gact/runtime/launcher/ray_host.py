@@ -20,7 +20,7 @@ from gact.faults.conditions import FaultConditions
 from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.ray_agent import TRANSFER_BYTES, RayAgent, generate_directory_name
-from gact.runtime.ray_head import call_head, require_head
+from gact.runtime.ray_head import call_head
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 from gact.transport.clock import Clock
@@ -31,6 +31,11 @@ _REPORT_INTERVAL_US = 5_000_000
 _CLOCK_SAMPLE_COUNT = 8
 _MAX_SILENCE_S = 3  # a host cannot notice that it was cut off, or paused together with its clock
 _logger = logging.getLogger(__name__)
+
+
+def wait_for_calls(calls: list[Any], timeout_s: float) -> list[Any]:
+    """Return those that have ended. Ray's timeout does not apply if the head's host is frozen."""
+    return call_head(lambda: ray.wait(calls, num_returns=len(calls), timeout=timeout_s)[0])
 
 
 class RayHost:
@@ -73,11 +78,11 @@ class RayHost:
     def call_agent(self, method: str, *arguments: object) -> Any:
         call = self.submit_call(method, *arguments)
         # A host that vanishes closes no connection, so its calls never fail by themselves.
-        while not ray.wait([call], timeout=_LIVENESS_INTERVAL_S)[0]:
+        while not wait_for_calls([call], _LIVENESS_INTERVAL_S):
             if not self._ray_ids <= self._list_ray_ids():
                 raise RayActorError(error_msg=f"host {self.address} is no longer alive")
         try:
-            return ray.get(call)
+            return call_head(lambda: ray.get(call))
         except RayTaskError as error:
             if isinstance(error.cause, GactError | OSError):
                 raise RunError(f"host {self.address}: {error.cause}") from None
@@ -143,8 +148,7 @@ class RayHost:
             self._agent = self._agent_class.remote(*self._agent_arguments)
         probe, has_returned = self.submit_call("get_time_ns"), False
         while not has_returned and time.monotonic() < self._return_deadline_s:
-            require_head()
-            has_returned = bool(ray.wait([probe], timeout=_POLL_INTERVAL_S)[0])
+            has_returned = bool(wait_for_calls([probe], _POLL_INTERVAL_S))
         report, now_us = self._reports[-1], clock.get_time_us()
         report.unscheduled_faults.append(
             FaultRecord(

@@ -18,7 +18,7 @@ from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
-from gact.runtime.launcher.ray_host import RayHost
+from gact.runtime.launcher.ray_host import RayHost, wait_for_calls
 from gact.runtime.ray_head import call_head, is_head_lost, require_head
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.placement import split_nodes
@@ -79,7 +79,7 @@ class RayHosts:
     def find_leader(self) -> tuple[int, int]:
         calls = [host.submit_call("find_leader") for host in self._hosts]
         answers = [(0, 0)]
-        for call in ray.wait(calls, num_returns=len(calls), timeout=_LEADER_QUERY_TIMEOUT_S)[0]:
+        for call in wait_for_calls(calls, _LEADER_QUERY_TIMEOUT_S):
             with suppress(RayError):
                 answers.append(ray.get(call))
         return max(answers)
@@ -111,7 +111,7 @@ class RayHosts:
             host.submit_call("close") for host in self._hosts if host.address in alive_addresses
         ]
         if calls:
-            ray.wait(calls, num_returns=len(calls), timeout=STOP_TIMEOUT_S)
+            wait_for_calls(calls, STOP_TIMEOUT_S)
         call_head(partial(remove_placement_group, self._group))  # kills the agents
         self._threads.shutdown()
 
