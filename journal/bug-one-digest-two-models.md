@@ -27,7 +27,7 @@ interpreters would refuse every stored experiment after a security update.
 |---|---|---|
 | A local package's edited module or retrained `data_files` ran. | Only RECORD's text was hashed, without `../` entries. | The listed files are hashed too. Hashing whole directories was tried first, and included other packages of a namespace. |
 | `A=1 mymodel` or `stdbuf mymodel` in a script was not pinned. | Only the first word of a command counted. | Every word that names an installed program counts. |
-| A program set with `--set advisor.argv` on a result was not pinned. | Opening a copy reused its list of programs. | The programs in `argv` are added. |
+| A program set with `--set advisor.argv` on a result was not pinned. | Opening a copy reused its list of programs. | The programs in `argv`, and the package of `-m`, are added. |
 | Requirements of an extra or of an egg-info package were not pinned. | Only plain `Requires-Dist` lines were read. | `importlib.metadata` reads them, and requested extras are followed. |
 | An unsandboxed advisor read a listed file's changed original. | Only a sandbox redirects an absolute path. | An original whose path is in the code is verified too. |
 | An upgraded cluster lost an unsandboxed advisor that had written a log. | Before format 3 it ran in the copy. | Such a copy may have added files. |

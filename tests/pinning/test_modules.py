@@ -89,7 +89,8 @@ def test_existing_copy_follows_a_corrected_mode(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "command", ["./advisor -e", "./advisor", "python3 -mmodel", "python3 -um model"]
+    "command",
+    ["./advisor -e", "./advisor", "./advisor --shell bash", "python3 -mmodel", "python3 -um model"],
 )
 def test_private_script_in_an_argument_is_not_the_entry_point(tmp_path, command):
     write_files(tmp_path, dict.fromkeys(("advisor", "model.py", "credentials.sh"), ""))

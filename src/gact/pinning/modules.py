@@ -23,7 +23,7 @@ _JAVASCRIPT_NAMES = ("node_modules", "package.json")
 _IMPORT = re.compile(
     r"""(?m)(?:^|[;:'"])[ \t]*(?:from\s+(\w+)[\w.]*\s+import\b|import\s+([\w., ]+))"""
 )
-_LOADED_MODULE = re.compile(
+LOADED_MODULE = re.compile(
     r"""(?:(?<![\w-])-[a-zA-Z]?m|import_module\(|__import__\()[\s'",]*(\w+)"""
 )
 
@@ -118,7 +118,7 @@ class ModuleSelector:
         if is_referenced:
             for package, modules in _IMPORT.findall(text):
                 self.imported_names.update(re.findall(r"(?:^|,)\s*(\w+)", package or modules))
-            self.imported_names.update(_LOADED_MODULE.findall(text))
+            self.imported_names.update(LOADED_MODULE.findall(text))
 
     def add_file(self, path: Path, source: Path, is_referenced: bool = True) -> None:
         self.sources[path] = source

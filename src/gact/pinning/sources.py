@@ -275,6 +275,10 @@ def _is_entry_point(program: Program, name: str) -> bool:
     """Whether `name` is the program, or the first file that an interpreter is given, as code."""
     if name == program.argv[0]:
         return True
+    first = program.argv[0]
+    is_own = "/" in first and not is_installed_program(first, Path(program.directory))
+    if is_own and not INTERPRETER.fullmatch(Path(first).name):
+        return False  # its arguments may mean anything
     has_interpreter = False
     for argument in program.argv:
         if INTERPRETER.fullmatch(Path(argument).name):

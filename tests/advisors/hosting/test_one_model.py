@@ -485,3 +485,12 @@ def test_link_in_read_paths_may_lead_to_a_parent_of_the_output(tmp_path):
     write_files(tmp_path, {"results/old/model": "2"})
     with pytest.raises(InputError, match="not those that were pinned"):
         start_group(tmp_path, spec)
+
+
+def test_package_in_an_override_is_pinned(tmp_path):
+    keys, _ = create_environment(tmp_path, {"library-1.0.dist-info/RECORD": "library.py,,"})
+    advisor = pin_advisor(tmp_path, 1000, kind="command", argv=[keys["python"], "model.py"]).advisor
+    advisor = replace(advisor, argv=(keys["python"], "-m", "library"))
+    advisor = AdvisorCopier().copy_files(advisor, tmp_path)
+    assert read_index(get_copy_root(advisor)).package_versions == {"library": "1.0"}
+    assert AdvisorCopier().compute_digest(advisor) == advisor.digest
