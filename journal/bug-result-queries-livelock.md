@@ -14,8 +14,8 @@ measured rate, and a late result still answers its call. A node builds 8 MiB/s f
 result without copying it (`node/result_delivery.py`). The second case now receives its 8 MiB once.
 
 **Failed attempt.** Dividing the estimated rate by 4 at each timeout made four copies of 1 MiB on a link that needs 20 s
-for one. With 16 it makes three. The client still cannot tell a slow undeclared link from a dead sender, so its first
-large read on such a link can take 2.5 times the link's time.
+for one. With 16 it makes three. No timeout can tell a slow undeclared link from a dead sender, so the library also
+reads its socket's progress, and waits while the frame advances.
 
 **Cost.** If the proposer fails while it sends, the client waits 2.4 s plus 1 s per MiB, instead of 1.2 s.
 

@@ -29,8 +29,21 @@ c901cd1, and none does now. The live case acknowledges all 16 puts, with a longe
   broadcast's copies share only the outgoing link, so that choice keeps the outgoing rate.
 - One rotation through the nodes for all retries gave periodic callers the same node every time.
 
+**Second attempt.** A model's independent test of that fix found four more cases.
+
+| Case | Cause | Fix | Now |
+|---|---|---|---|
+| 100 puts of 1 MB on real links of 10 Mbit/s halted the cluster | Uploads kept every link full, whether or not blocks took them | A node holds four blocks' worth of uploads | Longest commit gap 12 s |
+| 500 small puts on 0.5 Mbit/s halted it | Offers, small retries and redirects grow with the session count | Retries back off, and redirects have a budget | 18 to 31 s |
+| 300 slow clients starved a fast one | Each held the only grant until it expired | More grants while rounds stay fast | 7 to 16 s per put |
+| 20 puts of 1 MB behind one 5 Mbit/s link missed their deadline | A timeout cannot tell a slow link from a dead node | The library reads its sockets' progress | 53 s; the link needs 34 |
+
+Delaying each session's send to a new leader by a random part of its backoff left single clients sending to past
+leaders. Only the sessions of one process now take turns.
+
 **Cost.** A request beyond the unasked share, 256 KiB by default, takes one more round trip. With a backlog and a round
 trip of 1 s, the mean latency rose by 30% to 60%, and threefold in one case with 100 sessions. `Submit` has new fields,
-so clients and nodes are upgraded together.
+so clients and nodes are upgraded together. With over 500 sessions, or fewer on thin links, a session notices the end of
+an outage only at its next retry, up to 40 s later.
 
 **Tests.** `tests/client/test_uploads.py`.

@@ -30,6 +30,11 @@ class _Links:
         self.deadline_us = min(self.deadline_us, self._network.now_us + TICK_US)
         return []
 
+    def measure_transfers(self, session, node):
+        address = self._network.config.node_count + session
+        outgoing, incoming = (self._queues.get(pair) for pair in ((address, node), (node, address)))
+        return sum(item[0] for item in outgoing or ()), incoming[0][0] if incoming else 0
+
     def handle_timer(self, now_us):
         senders, receivers = (Counter(pair[end] for pair in self._queues) for end in (0, 1))
         arrivals = []

@@ -118,6 +118,7 @@ class AsyncClient:
             self._driver = NetworkDriver(
                 self._queue, self._directory, shapers, clock, self._shut_down
             )
+            self._queue.attach_probe(self._driver.measure_transfers)
         return self._driver
 
     def _reload_membership(self) -> None:

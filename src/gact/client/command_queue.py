@@ -12,6 +12,7 @@ from gact.client.pacing import compute_batch_bytes
 from gact.client.proofs import verify_read_results
 from gact.client.router import Router
 from gact.client.session import Sessions
+from gact.client.transfer_timer import TransferProbe
 from gact.consensus.messages import ReadResults, Reply
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Signer
@@ -63,6 +64,9 @@ class CommandQueue:
         self._next_cut_us = 0
         self._replaced: deque[list[PendingCommand]] = deque()  # as `Sessions.replaced`
         self._refused_limit_bytes = 0  # which the first of those requests exceeds
+
+    def attach_probe(self, measure_transfers: TransferProbe) -> None:
+        self._router.measure_transfers = measure_transfers
 
     def add_command(self, command: PendingCommand) -> None:
         self._unsigned[command] = None

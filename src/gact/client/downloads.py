@@ -5,7 +5,7 @@ from msgspec import Struct
 from gact.client import session_row
 from gact.client.outbox import Outbox
 from gact.client.session import Sessions
-from gact.client.transfer_timer import TransferTimer
+from gact.client.transfer_timer import Progress, TransferProbe, TransferTimer
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import ResultNotice
 from gact.core.config import MAX_RESULT_BYTES
@@ -15,7 +15,7 @@ class _Download(Struct):
     node: int
     sequences: range
     size_bytes: int
-    start_us: int
+    progress: Progress
     queued_bytes: int  # of the downloads that were in transit at the start
     is_expired: bool = False  # its results still count, and measure the link
 
@@ -47,20 +47,25 @@ class Downloads:
             return
         queued_bytes = min(sum(item.size_bytes for item in active), MAX_RESULT_BYTES)
         sequences = range(sequence, sequences.stop)
-        self._downloads.append(_Download(node, sequences, size_bytes, now_us, queued_bytes))
+        progress = Progress(now_us, 2 * MAX_RESULT_BYTES)
+        self._downloads.append(_Download(node, sequences, size_bytes, progress, queued_bytes))
         if not notice.is_sent:
             submit = self._outbox.add_submit(self._session, node)
             submit[submit_row.OVERDUE_RESULT_SEQUENCE] = sequence
             submit[submit_row.SHOULD_SEND_RESULTS] = 1
 
-    def find_deadline_us(self, now_us: int, sequence: int) -> int | None:
+    def find_deadline_us(self, now_us: int, sequence: int, probe: TransferProbe) -> int | None:
         """Return until when the results of `sequence` count as in transit, or None."""
         for download in self._downloads:
             if not download.is_expired and sequence in download.sequences:
                 size_bytes = download.queued_bytes + download.size_bytes
-                deadline_us = download.start_us + self._timer.compute_timeout_us(size_bytes)
+                deadline_us = download.progress.start_us + self._timer.compute_timeout_us(
+                    size_bytes
+                )
                 if now_us < deadline_us:
                     return deadline_us
+                if download.progress.observe_bytes(now_us, probe(self._session, download.node)[1]):
+                    return now_us + self._timer.delay_us
                 download.is_expired = True
                 self._timer.record_expiry()
         return None
@@ -73,7 +78,7 @@ class Downloads:
                 unfinished.append(download)
             elif download.node == node:
                 size_bytes = download.queued_bytes + download.size_bytes
-                self._timer.record_completion(size_bytes, now_us - download.start_us)
+                self._timer.record_completion(size_bytes, now_us - download.progress.start_us)
         self._downloads = unfinished
 
     def _may_use_node(self, node: int, sequence: int) -> bool:

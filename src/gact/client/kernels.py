@@ -8,6 +8,7 @@ from gact.arrays import IntArray
 from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES
 from gact.client.session_row import (
     AWAITED_COUNT,
+    BACKOFF_US,
     COPY_COUNT,
     GROUP,
     HAS_NEW_LEADER,
@@ -137,7 +138,8 @@ def send_requests(
         if start == end or is_offered or sessions[row + RESUME_US] != NEVER:
             continue
         if sessions[row + RETRY_US] == NEVER:
-            sessions[row + RETRY_US], sessions[row + WAITING_VIEW] = retry_us, view
+            sessions[row + RETRY_US] = retry_us + sessions[row + BACKOFF_US]
+            sessions[row + WAITING_VIEW] = view
             deadline_us[0] = min(deadline_us[0], retry_us)
         sent_stop = index  # a grant may be in transit for the offered requests
         if sessions[row + OFFERED_COUNT] == sessions[row + SENT_COUNT]:
@@ -324,7 +326,8 @@ def acknowledge_requests(
                 outcomes[outcome + 4] = wait_us
             else:
                 foreign_indexes[foreign_count], foreign_count = new_index - 1, foreign_count + 1
-            sessions[row + RETRY_US] = retry_us if start < end else NEVER
+            backoff_us = sessions[row + BACKOFF_US] = sessions[row + BACKOFF_US] // 2
+            sessions[row + RETRY_US] = retry_us + backoff_us if start < end else NEVER
             sessions[row + RETRY_ROUND] = sessions[row + REFUSED_SEQUENCE] = NEVER
             sessions[row + COPY_COUNT] = 1
         for index in range(start, end):

@@ -60,6 +60,9 @@ class NetworkDriver:
             delay_ms = -((self._clock.get_time_us() - self._timer_us) // 1_000)
             self._timer = self._loop.call_later(delay_ms / 1e3, self._handle_timer)
 
+    def measure_transfers(self, session: int, node: int) -> tuple[int, int]:
+        return self._transports[session].measure_transfers(node)
+
     def close(self) -> None:
         self._timer_us = -NEVER  # no deadline is earlier, so the timer stays off
         if self._timer is not None:

@@ -24,6 +24,19 @@ MIN_UNSOLICITED_BYTES = 512
 """An offer, its grant and the receipt take as much."""
 
 
+RETRY_MESSAGE_BYTES = 600
+"""A session's retry and its answers on one node's link, with their frames and packet headers."""
+
+MAX_ASSUMED_BYTES_PER_S = 1 << 20
+MAX_RETRY_US = 40_000_000
+
+
+def compute_max_retry_us(config: ClusterConfig) -> int:
+    """Return the interval at which all sessions' retries take a quarter of a node's link."""
+    bytes_per_s = min(config.egress_bytes_per_s, MAX_ASSUMED_BYTES_PER_S)
+    return min(4_000_000 * config.session_count * RETRY_MESSAGE_BYTES // bytes_per_s, MAX_RETRY_US)
+
+
 def compute_batch_bytes(config: ClusterConfig) -> int:
     """Return the size up to which commands share a request: several such fit into a fast round."""
     size_bytes = config.count_relayed_bytes(config.base_timeout_us // 16)

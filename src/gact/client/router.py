@@ -17,12 +17,13 @@ from gact.client.pacing import (
     MAX_COPY_BYTES,
     MIN_UNSOLICITED_BYTES,
     RETRY_BYTES_PER_S,
+    compute_max_retry_us,
     compute_send_limits,
     compute_unsolicited_bytes,
 )
 from gact.client.proofs import verify_acknowledgement, verify_read_results
 from gact.client.session import Sessions
-from gact.client.transfer_timer import TransferTimer
+from gact.client.transfer_timer import TransferProbe, TransferTimer
 from gact.client.uploads import Uploads
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import (
@@ -84,11 +85,13 @@ class Router:
         retry_interval_us: int,
     ) -> None:
         self.deadline_us = NEVER
+        self.measure_transfers: TransferProbe = lambda session, node: (0, 0)
         self._shared = shared
         self._sessions = sessions
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
         self._redirect_delay_us = shared.config.round_interval_us // 40
         self._retry_interval_us = retry_interval_us
+        self._max_backoff_us = max(compute_max_retry_us(shared.config) - retry_interval_us, 0)
         self._bytes_per_s = shared.config.egress_bytes_per_s
         self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener
@@ -165,7 +168,7 @@ class Router:
     def _handle_upload_reply(self, now_us: int, node: int, reply: SessionReply) -> None:
         uploads, self._has_unsent = self._get_uploads(reply.session), True
         if isinstance(reply, UploadGrant):
-            uploads.handle_grant(now_us, node, reply)
+            uploads.handle_grant(now_us, node, reply, self.measure_transfers)
         elif isinstance(reply, Refusal):
             uploads.record_size_limit(node, reply.max_request_bytes)
         else:
@@ -193,7 +196,12 @@ class Router:
         rows[:, session_row.HAS_NEW_LEADER] = 1
         self._block_bytes //= 2
         # The acknowledgements of the other groups are just behind the first redirect.
-        self._resume_sending(rows, 0, now_us + self._redirect_delay_us)
+        resume_us: int | IntArray = now_us + self._redirect_delay_us
+        if self._max_backoff_us:  # this process's sessions do not all send at once
+            ranks = (rows[:, session_row.GROUP] != session_row.NOT_OWNED).cumsum()
+            turns = (ranks + 89 * self._tracker.view) % ranks[-1]
+            resume_us += rows[:, session_row.BACKOFF_US] * turns // ranks[-1]
+        self._resume_sending(rows, 0, resume_us)
 
     def _handle_acknowledgement(self, now_us: int, reply: Acknowledgement) -> None:
         sessions, tracker, new_count = self._sessions, self._tracker, len(reply.heads) // HEAD_BYTES
@@ -281,7 +289,7 @@ class Router:
         self.deadline_us = max(kernels.find_deadline(rows, len(rows)), earliest_us)
         self._has_unsent = True
 
-    def _resume_sending(self, rows: IntArray, held_count: int, resume_us: int) -> None:
+    def _resume_sending(self, rows: IntArray, held_count: int, resume_us: int | IntArray) -> None:
         """Send nothing until `resume_us`, and then every request after the first `held_count`."""
         for column, bound in (
             (session_row.SENT_COUNT, held_count),
@@ -289,17 +297,17 @@ class Router:
             (session_row.RESUME_US, resume_us),
         ):
             np.minimum(rows[..., column], bound, out=rows[..., column])
-        self.deadline_us = min(self.deadline_us, resume_us)
+        self.deadline_us = min(self.deadline_us, int(np.min(resume_us)))
 
     def _resend_overdue_requests(self, now_us: int, session: int) -> None:
         """The earlier copies may be in transit, so a retry offers all but small requests."""
         sessions, tracker, row = self._sessions, self._tracker, self._sessions.rows[session]
-        row[session_row.RETRY_US] = self._schedule_retry(now_us)
+        row[session_row.RETRY_US] = self._schedule_retry(now_us + self._back_off(row))
         row[session_row.REFUSED_SEQUENCE] = NEVER
         first_index = sessions.get_range(session, session_row.OPEN_COUNT).start
         size_bytes, uploads = sessions.get_size_bytes(first_index), self._get_uploads(session)
         uploads.repeat_requests(
-            tracker.leader, first_index, first_index + row.item(session_row.OFFERED_COUNT)
+            tracker.leader, first_index, first_index + max(row.item(session_row.OFFERED_COUNT), 1)
         )
         uploads.offer_ahead()
         nodes = [tracker.get_fallback_leader()]
@@ -325,10 +333,10 @@ class Router:
         tracker, sessions, row = self._tracker, self._sessions, self._sessions.rows[session]
         own = sessions.get_range(session, session_row.AWAITED_COUNT)
         sequence, downloads = sessions.awaited.item(own.start), self._get_downloads(session)
-        if deadline_us := downloads.find_deadline_us(now_us, sequence):
+        if deadline_us := downloads.find_deadline_us(now_us, sequence, self.measure_transfers):
             row[session_row.RESULT_RETRY_US] = deadline_us
             return
-        row[session_row.RESULT_RETRY_US] = self._schedule_retry(now_us)
+        row[session_row.RESULT_RETRY_US] = self._schedule_retry(now_us + self._back_off(row))
         if row[session_row.RESULT_QUERY_COUNT] == RESULT_QUERY_LIMIT:
             for lost in sessions.take_awaited(session, row.item(session_row.OVERDUE_SEQUENCE)):
                 self._listener.handle_lost_results(session, lost)
@@ -346,6 +354,12 @@ class Router:
         downloads.queried_nodes = [tracker.leader, *tracker.take_rotating_nodes(session, "results")]
         for node in dict.fromkeys(downloads.queried_nodes):
             self._outbox.add_submit(session, node)[submit_row.OVERDUE_RESULT_SEQUENCE] = sequence
+
+    def _back_off(self, row: IntArray) -> int:
+        """Quadruple the session's retry interval. Return its excess over the configured one."""
+        backoff_us = 4 * row.item(session_row.BACKOFF_US) + 3 * self._retry_interval_us
+        row[session_row.BACKOFF_US] = backoff_us = min(backoff_us, self._max_backoff_us)
+        return backoff_us
 
     def _schedule_retry(self, now_us: int) -> int:
         retry_us = now_us + self._retry_interval_us

@@ -18,6 +18,7 @@
     LINK_FREE_US,  # when the submitted requests have left, at the declared bandwidth
     REFUSED_SEQUENCE,  # the lowest since the last acknowledgement, redirect or retry
     RETRY_US,
+    BACKOFF_US,  # added to the retry interval; each acknowledgement halves it
     PAYLOAD_RETRY_US,  # an earlier retry gives no rotating node a copy
     RETRY_ROUND,  # the tracker's `progress_round` at the last retry
     COPY_COUNT,  # the rotating nodes that the last retry went to
@@ -26,7 +27,7 @@
     RESULT_QUERY_COUNT,
     OVERDUE_SEQUENCE,  # the head at the first query for the oldest awaited result
     WIDTH,
-) = range(24)
+) = range(25)
 
 NOT_OWNED = -1
 OUTCOME_WIDTH = 5  # see `OutcomeListener.handle_acknowledgements`

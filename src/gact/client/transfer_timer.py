@@ -1,8 +1,35 @@
 """Decides when a transfer that has not ended counts as lost."""
 
+from collections.abc import Callable
+
+from msgspec import Struct
+
+TransferProbe = Callable[[int, int], tuple[int, int]]
+"""Takes a session and a node. Returns the bytes that their connection has yet to send, and those
+that an incoming frame lacks. Both are 0 if the runtime cannot tell."""
+
+STALL_US = 5_000_000
+MAX_PROGRESS_US = 40_000_000
+"""A faulty node can move a few bytes at a time, so progress counts only for this long."""
+
 INITIAL_BYTES_PER_S = 2 << 20
 MAX_UNDECLARED_US = 64_000_000
 """A faulty node can feign a slow link, so the time beyond the declared bandwidth is bounded."""
+
+
+class Progress(Struct):
+    """The observations of one transfer's connection."""
+
+    start_us: int
+    remaining_bytes: int
+    stall_us: int = 0
+
+    def observe_bytes(self, now_us: int, remaining_bytes: int) -> bool:
+        """Return whether the transfer is advancing, however slowly."""
+        if remaining_bytes < self.remaining_bytes:
+            self.stall_us = now_us + STALL_US
+        self.remaining_bytes = remaining_bytes
+        return remaining_bytes > 0 and now_us < min(self.stall_us, self.start_us + MAX_PROGRESS_US)
 
 
 class TransferTimer:
@@ -11,13 +38,13 @@ class TransferTimer:
     def __init__(self, declared_bytes_per_s: int, retry_interval_us: int) -> None:
         self._declared_bytes_per_s = declared_bytes_per_s
         self._max_bytes_per_s = self._bytes_per_s = min(declared_bytes_per_s, INITIAL_BYTES_PER_S)
-        self._delay_us = 2 * retry_interval_us
+        self.delay_us = 2 * retry_interval_us
 
     def compute_timeout_us(self, size_bytes: int) -> int:
         """Allow twice the transfer time, because other traffic shares the link."""
         declared_us = 2_000_000 * size_bytes // self._declared_bytes_per_s
         estimated_us = min(2_000_000 * size_bytes // self._bytes_per_s, MAX_UNDECLARED_US)
-        return self._delay_us + max(declared_us, estimated_us)
+        return self.delay_us + max(declared_us, estimated_us)
 
     def record_expiry(self) -> None:
         """Back off steeply, because each further copy slows all that are in transit."""
@@ -26,6 +53,6 @@ class TransferTimer:
     def record_completion(self, size_bytes: int, duration_us: int) -> None:
         """A short transfer is mostly delay, so it gives only a lower bound on the rate."""
         bytes_per_s = size_bytes * 1_000_000 // max(duration_us, 1)
-        if duration_us <= self._delay_us:
+        if duration_us <= self.delay_us:
             bytes_per_s = max(bytes_per_s, self._bytes_per_s)
         self._bytes_per_s = max(min(bytes_per_s, self._max_bytes_per_s), 1)

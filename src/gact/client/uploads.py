@@ -7,7 +7,7 @@ from gact.client.leader_tracker import LeaderTracker
 from gact.client.outbox import Outbox
 from gact.client.pacing import MAX_SUBMIT_BYTES, MIN_UNSOLICITED_BYTES
 from gact.client.session import Sessions
-from gact.client.transfer_timer import TransferTimer
+from gact.client.transfer_timer import Progress, TransferProbe, TransferTimer
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import UploadGrant
 from gact.consensus.shared import SharedWork
@@ -20,10 +20,11 @@ MAX_UPLOAD_COUNT = 2
 
 
 class _Upload(Struct):
-    start_us: int
+    progress: Progress
     view: int
     size_bytes: int
     deadline_us: int
+    is_advancing: bool = False  # its connection is seen to use the session's link
     is_expired: bool = False  # its receipt still measures the link
 
 
@@ -45,6 +46,9 @@ class Uploads:
         self._offered_nodes: set[int] = set()  # by a retry, which entitles each to one upload
         self._lag_view_count = 0  # the views that passed during the last upload, if it was slow
         self._target_view = 0  # a reserved one, whose leader can be reached before it leads
+        # A head and a view. Until either passes, the node that has a slow upload will probably
+        # lead before another upload could arrive.
+        self._pause = 0, 0
 
     def repeat_requests(self, node: int, start: int, stop: int) -> None:
         """Offer that range of `Sessions.requests`, or send it if that takes no more bytes."""
@@ -65,9 +69,11 @@ class Uploads:
             self._target_view = earliest_view + -earliest_view % RESERVED_VIEW_PERIOD
         self.repeat_requests(self._get_target_node(), own.start, own.stop)
 
-    def handle_grant(self, now_us: int, node: int, grant: UploadGrant) -> None:
+    def handle_grant(
+        self, now_us: int, node: int, grant: UploadGrant, probe: TransferProbe
+    ) -> None:
         """Upload, or decline so that the node can serve another session."""
-        busy_nodes = self._list_busy_nodes(now_us)
+        busy_nodes = self._list_busy_nodes(now_us, probe)
         if node in busy_nodes:  # the upload in transit ends this grant too
             return
         own, row, is_leader = self._get_open_range(), self._row, node == self._tracker.leader
@@ -83,7 +89,8 @@ class Uploads:
             self._outbox.add_submit(self._session, node)
         else:
             deadline_us = now_us + self._timer.compute_timeout_us(size_bytes)
-            self._unconfirmed[node] = _Upload(now_us, self._tracker.view, size_bytes, deadline_us)
+            progress = Progress(now_us, size_bytes)
+            self._unconfirmed[node] = _Upload(progress, self._tracker.view, size_bytes, deadline_us)
             link_us = size_bytes * 1_000_000 // self._shared.config.egress_bytes_per_s
             row[session_row.LINK_FREE_US] = max(row[session_row.LINK_FREE_US], now_us) + link_us
         self._outbox.submits[-1][submit_row.ENDS_UPLOAD] = 1
@@ -94,10 +101,13 @@ class Uploads:
     def handle_receipt(self, now_us: int, node: int) -> None:
         if (upload := self._unconfirmed.pop(node, None)) is None:
             return
-        duration_us = now_us - upload.start_us
+        duration_us = now_us - upload.progress.start_us
         self._timer.record_completion(upload.size_bytes, duration_us)
         is_slow = duration_us > (VIEW_ROUND_COUNT - 1) * self._shared.config.round_interval_us
         self._lag_view_count = self._tracker.view - upload.view if is_slow else 0
+        if self._lag_view_count + RESERVED_VIEW_PERIOD >= (count := self._shared.config.node_count):
+            head_sequence = self._sessions.get_head_sequence(self._session)
+            self._pause = head_sequence, self._tracker.view + count * (self._lag_view_count > 1)
         self.offer_ahead()
         if node != self._tracker.leader:  # the leader's grant may have been declined
             self._renew_leader_offer()
@@ -140,15 +150,23 @@ class Uploads:
             return NO_NODE
         return self._shared.schedule.get_baseline_leader(self._target_view)
 
-    def _list_busy_nodes(self, now_us: int) -> list[int]:
-        for upload in self._unconfirmed.values():
-            if not upload.is_expired and now_us >= upload.deadline_us:
+    def _list_busy_nodes(self, now_us: int, probe: TransferProbe) -> list[int]:
+        for node, upload in self._unconfirmed.items():
+            upload.is_advancing = upload.progress.observe_bytes(
+                now_us, probe(self._session, node)[0]
+            )
+            if now_us >= upload.deadline_us and not (upload.is_expired or upload.is_advancing):
                 upload.is_expired = True
                 self._timer.record_expiry()
         return [node for node, upload in self._unconfirmed.items() if not upload.is_expired]
 
     def _get_upload_limit(self, node: int) -> int:
         """Return how many uploads may be in transit together with one to `node`, including it."""
+        sequence, end_view = self._pause
+        is_head_equal = sequence == self._sessions.get_head_sequence(self._session)
+        is_advancing = any(upload.is_advancing for upload in self._unconfirmed.values())
+        if is_advancing or (is_head_equal and self._tracker.view < end_view):
+            return 0
         if node in self._offered_nodes and node == self._get_target_node():
             return MAX_UPLOAD_COUNT
         if node == self._tracker.leader:

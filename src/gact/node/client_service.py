@@ -18,7 +18,7 @@ from gact.native.loader import KernelModule
 from gact.node import subscription_row
 from gact.node.inputs import Submissions
 from gact.node.result_delivery import QueryBudget, build_result_replies
-from gact.node.upload_grants import answer_offers
+from gact.node.upload_grants import answer_offers, renew_grants
 from gact.state import head_row
 from gact.state.content import list_paths
 from gact.state.heads import view_heads
@@ -30,6 +30,9 @@ else:
 
 SUBSCRIPTION_VIEW_COUNT = 3
 """A session hears from a node for this many views after the view of its last `Submit`."""
+
+REDIRECT_BYTES = 400  # with its frame and packet headers
+MIN_REDIRECT_COUNT = 8
 
 _SUBSCRIPTIONS: Slot[IntArray | None] = Slot("subscriptions", None)
 PUBLISHING_VIEW = Register("publishing_view", NEVER)
@@ -83,7 +86,7 @@ class ClientService:
             view + SUBSCRIPTION_VIEW_COUNT,
             replies,
         ):
-            self._send_replies(replies[:count])
+            self._send_replies(replies[:count], count)
         if (is_query := submits[:, submit_row.OVERDUE_RESULT_SEQUENCE] > 0).any():
             self._answer_queries(submits[is_query])
         now_us = read_exact(environment.now_us)
@@ -92,11 +95,9 @@ class ClientService:
         )
         for refusal in refusals:
             self._send_reply(refusal.session, refusal)
-        for reply in answer_offers(
-            self._shared.config, self._replica, environment, mempool, submits
-        ):
-            self._send_reply(reply.session, reply)
         store_mempool(environment, mempool)
+        for reply in answer_offers(self._shared.config, self._replica, environment, submits):
+            self._send_reply(reply.session, reply)
         environment.store_slot(_SUBSCRIPTIONS, self._subscriptions)
         environment[PUBLISHING_VIEW] = 0
 
@@ -111,13 +112,24 @@ class ClientService:
         flags, heads = np.empty(2, np.int64), (self._proven_heads, self._executed_heads)
         inputs = subscriptions, len(subscriptions), *heads, entry.view
         if count := kernels.publish_progress(*inputs, is_leading, has_handed_over, replies, flags):
-            self._send_replies(replies[:count])
+            self._send_replies(replies[:count], self._count_redirects(is_leading))
+        for reply in renew_grants(self._shared.config, self._replica, environment):
+            self._send_reply(reply.session, reply)
         has_subscriptions, is_awaited = flags.tolist()
         next_view = entry.view if is_leading or is_awaited else entry.view + 1
         environment.store_slot(_SUBSCRIPTIONS, subscriptions if has_subscriptions else None)
         environment[PUBLISHING_VIEW] = next_view if has_subscriptions else NEVER
 
-    def _send_replies(self, replies: IntArray) -> None:
+    def _count_redirects(self, is_leading: bool) -> int:
+        """Return how many groups hear of a view unasked. The others learn of it by a retry.
+
+        The view's first proposal and votes share the links with these, and with what they cause.
+        """
+        config = self._shared.config
+        count = config.egress_bytes_per_s * config.base_timeout_us // (8_000_000 * REDIRECT_BYTES)
+        return max(count if is_leading else 2 * count // config.node_count, MIN_REDIRECT_COUNT)
+
+    def _send_replies(self, replies: IntArray, max_redirect_count: int) -> None:
         """The sessions of a group share each kind of reply, which goes to the first of them."""
         groups: dict[int, tuple[dict[int, None], dict[int, int], list[int]]] = {}
         for group, session, has_head, result_sequence, has_view in replies.tolist():
@@ -130,6 +142,9 @@ class ClientService:
                 result_sequences[session] = result_sequence
             if has_view:
                 redirected.append(session)
+        firsts = [redirected[0] for *_, redirected in groups.values() if redirected]
+        start = max_redirect_count * self._replica.entry.view % max(len(firsts), 1)
+        selected = set((firsts[start:] + firsts[:start])[:max_redirect_count])
         for acknowledged, result_sequences, redirected in groups.values():
             if acknowledged:
                 self._send_acknowledgement(list(acknowledged))
@@ -137,7 +152,7 @@ class ClientService:
                 # Other nodes may have this news too, so only one of them sends large results.
                 is_proposer = self._tree.tip.header.proposer == self._environment.node_id
                 self._send_results(result_sequences, result_sequences if is_proposer else ())
-            if redirected:
+            if redirected and redirected[0] in selected:
                 self._send_reply(redirected[0], Redirect(self._replica.entry.certificates))
 
     def _send_acknowledgement(self, sessions: list[int]) -> None:

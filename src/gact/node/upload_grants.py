@@ -5,22 +5,28 @@ blocks' worth of requests be in transit, and grants more as they arrive.
 """
 
 from collections.abc import Iterator
+from copy import copy
 
+import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from gact.arrays import IntArray
 from gact.consensus.mempool import submit_row
-from gact.consensus.mempool.requests import Mempool
+from gact.consensus.mempool.requests import Mempool, load_mempool
 from gact.consensus.messages import Refusal, SessionReply, UploadGrant, UploadReceipt
 from gact.consensus.replica import ReplicaState
 from gact.core.config import ClusterConfig
 from gact.core.environment import Environment, Slot
 from gact.core.local import read_exact
+from gact.core.views import VIEW_ROUND_COUNT
 from gact.state import head_row
 from gact.state.heads import view_heads
 
 GRANTED_WINDOW_COUNT = 2
 """The congestion window follows what the links really carry, so it bounds the granted bytes."""
+
+MAX_OVERCOMMIT_FACTOR = 16
 
 
 class _Offer(Struct, frozen=True):
@@ -31,44 +37,73 @@ class _Offer(Struct, frozen=True):
     view: int  # of the node, when the offer arrived
 
 
-class _Uploads(Struct, frozen=True):
-    """Each table is by session."""
+class _Grant(Struct, frozen=True):
+    size_bytes: int
+    start_us: int
+    height: int  # of the tip at the start
 
+
+class _Uploads(Struct):
+    """Each table is by session. A stored instance is never changed."""
+
+    last_sequences: IntArray  # the node had all requests up to this one after the last upload
     offers: dict[int, _Offer] = {}  # those without a grant, oldest first
-    grants: dict[int, tuple[int, int]] = {}  # the size and the expiry time
+    grants: dict[int, _Grant] = {}
     # Through this view, the session ranks behind others: it was served, or let a grant expire.
     demoted_views: dict[int, int] = {}
+    # Multiplies the limits on grants while slow sessions leave the link idle.
+    overcommit_factor: int = 1
 
 
 _UPLOADS: Slot[_Uploads | None] = Slot("uploads", None)
 
 
 def answer_offers(
-    config: ClusterConfig,
-    replica: ReplicaState,
-    environment: Environment,
-    mempool: Mempool,
-    submits: IntArray,
+    config: ClusterConfig, replica: ReplicaState, environment: Environment, submits: IntArray
 ) -> list[SessionReply]:
-    """`mempool` has admitted the requests of `submits`.
-
-    No timer is needed for an expired grant, because the waiting sessions repeat their offers.
-    """
+    """The mempool has admitted the requests of `submits`."""
     is_selected = submits[:, submit_row.OFFERED_SEQUENCE] | submits[:, submit_row.ENDS_UPLOAD]
     if not is_selected.any():
         return []
-    stored, now_us = environment.load_slot(_UPLOADS) or _Uploads(), read_exact(environment.now_us)
-    uploads = _Uploads(dict(stored.offers), dict(stored.grants), dict(stored.demoted_views))
-    for session, (_, expiry_us) in stored.grants.items():
-        if now_us >= expiry_us:
-            del uploads.grants[session]
-            uploads.demoted_views[session] = replica.entry.view + 2 * config.node_count
+    return _update_uploads(config, replica, environment, submits[is_selected > 0].tolist())
+
+
+def renew_grants(
+    config: ClusterConfig, replica: ReplicaState, environment: Environment
+) -> list[SessionReply]:
+    """Call this at a new tip. No timer is needed, because waiting sessions repeat their offers."""
+    stored = environment.load_slot(_UPLOADS)
+    return _update_uploads(config, replica, environment, []) if stored and stored.offers else []
+
+
+def _update_uploads(
+    config: ClusterConfig, replica: ReplicaState, environment: Environment, submits: list[list[int]]
+) -> list[SessionReply]:
+    stored = environment.load_slot(_UPLOADS) or _Uploads(np.zeros(config.session_count, np.int64))
+    uploads, mempool = _Uploads(*map(copy, astuple(stored))), load_mempool(environment)
+    now_us = read_exact(environment.now_us)
+    _expire_grants(config, replica, uploads, now_us)
     replies: list[SessionReply] = []
-    for submit in submits[is_selected > 0].tolist():
+    for submit in submits:
         replies += _record_submit(config, replica, mempool, uploads, submit)
-    replies += _issue_grants(config, replica, uploads, now_us)
+    replies += _issue_grants(config, replica, mempool, uploads, now_us)
     environment.store_slot(_UPLOADS, uploads)
     return replies
+
+
+def _expire_grants(
+    config: ClusterConfig, replica: ReplicaState, uploads: _Uploads, now_us: int
+) -> None:
+    """If rounds were fast meanwhile, the slow link was the session's and not this node's."""
+    fast_round_us = max(config.round_interval_us * 3 // 2, config.base_timeout_us // 4)
+    for session, grant in list(uploads.grants.items()):
+        if (age_us := now_us - grant.start_us) < config.base_timeout_us:
+            break
+        del uploads.grants[session]
+        uploads.demoted_views[session] = replica.entry.view + 2 * config.node_count
+        is_idle = replica.tree.tip.height - grant.height >= age_us // fast_round_us
+        factor = min(uploads.overcommit_factor + 1, MAX_OVERCOMMIT_FACTOR)
+        uploads.overcommit_factor = factor if is_idle else 1
 
 
 def _record_submit(
@@ -79,13 +114,17 @@ def _record_submit(
     submit: list[int],
 ) -> Iterator[SessionReply]:
     session, view = submit[submit_row.SESSION], replica.entry.view
+    tip_sequence = view_heads(replica.tree.tip.head_rows).item(session, head_row.SEQUENCE)
     if submit[submit_row.ENDS_UPLOAD]:
-        uploads.grants.pop(session, None)
-        uploads.demoted_views[session] = view
+        is_timely = uploads.grants.pop(session, None) is not None
+        uploads.last_sequences[session] = mempool.find_missing_sequence(session, tip_sequence) - 1
+        if is_timely and submit[submit_row.REQUEST_COUNT]:
+            uploads.overcommit_factor = max(uploads.overcommit_factor // 2, 1)
+        if is_timely or submit[submit_row.REQUEST_COUNT]:
+            uploads.demoted_views[session] = view
         yield UploadReceipt(session)
     if session in uploads.grants:  # its upload will be followed by a new offer
         return
-    tip_sequence = view_heads(replica.tree.tip.head_rows).item(session, head_row.SEQUENCE)
     known_sequence = max(tip_sequence, submit[submit_row.ACKNOWLEDGED_SEQUENCE])
     sequence = mempool.find_missing_sequence(session, known_sequence)
     size_bytes, max_bytes = submit[submit_row.OFFERED_BYTES], submit[submit_row.MAX_OFFERED_BYTES]
@@ -101,29 +140,38 @@ def _record_submit(
 
 
 def _issue_grants(
-    config: ClusterConfig, replica: ReplicaState, uploads: _Uploads, now_us: int
+    config: ClusterConfig, replica: ReplicaState, mempool: Mempool, uploads: _Uploads, now_us: int
 ) -> Iterator[UploadGrant]:
-    """The session that has waited longest goes first. One request may exceed the limit."""
+    """The session that has waited longest goes first. One request may exceed the limit.
+
+    The node holds uploads for one view's blocks, so they stop while its link delays the blocks.
+    """
     offers, grants, view = uploads.offers, uploads.grants, replica.entry.view
     window_bytes = min(replica.parameters.window_bytes, config.max_block_bytes)
     link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
     limit_bytes = max(min(GRANTED_WINDOW_COUNT * window_bytes, link_bytes), 1)
-    free_bytes = limit_bytes - sum([size_bytes for size_bytes, _ in grants.values()])
-    if free_bytes <= 0 or not offers:
+    factor, granted_bytes = uploads.overcommit_factor, sum([x.size_bytes for x in grants.values()])
+    if not offers or (len(grants) >= factor and granted_bytes >= factor * limit_bytes):
         return
 
     def get_rank(session: int) -> tuple[int, int]:
         demoted_view = uploads.demoted_views.get(session, -1)
         return (1, demoted_view) if demoted_view >= view else (0, offers[session].waiting_view)
 
+    sizes = mempool.list_sizes(replica.tree.tip.head_rows, uploads.last_sequences)
+    held_bytes, block_bytes = int(sizes.sum()), max(int(sizes.max(initial=0)), window_bytes)
     share_bytes = limit_bytes // (len(offers) + len(grants))
     for session in sorted(offers, key=get_rank):
-        if grants and offers[session].max_request_bytes > free_bytes:
+        request_bytes, free_bytes = (
+            offers[session].max_request_bytes,
+            factor * limit_bytes - granted_bytes,
+        )
+        max_held_bytes = VIEW_ROUND_COUNT * max(block_bytes, request_bytes)
+        is_link_full = len(grants) >= factor and request_bytes > free_bytes
+        if is_link_full or held_bytes + granted_bytes // factor >= max_held_bytes:
             break
         if (offer := offers.pop(session)).view >= view - 1:  # else its client has gone
-            size_bytes = max(
-                min(offer.size_bytes, share_bytes, free_bytes), offer.max_request_bytes
-            )
-            grants[session] = size_bytes, now_us + config.base_timeout_us
-            free_bytes -= size_bytes
+            size_bytes = max(min(offer.size_bytes, share_bytes, free_bytes), request_bytes)
+            grants[session] = _Grant(size_bytes, now_us, replica.tree.tip.height)
+            granted_bytes += size_bytes
             yield UploadGrant(session, offer.first_sequence, size_bytes)

@@ -116,13 +116,22 @@ class Connection(asyncio.BufferedProtocol):
         else:
             stream.writelines((header, packet.body))
 
+    def count_unacknowledged_bytes(self) -> int:
+        """Return the written bytes that the peer's kernel has yet to acknowledge."""
+        descriptor = self.stream.get_extra_info("socket").fileno()
+        pending = fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4))
+        return self.stream.get_write_buffer_size() + int.from_bytes(pending, sys.byteorder)
+
+    def measure_transfers(self) -> tuple[int, int]:
+        """Return the unacknowledged bytes, and the missing ones of a large incoming frame."""
+        if self.channel is None or not self.is_open:
+            return 0, 0
+        missing_bytes = 0 if self._large_body is None else self.count_missing_bytes()
+        return self.count_unacknowledged_bytes(), missing_bytes
+
     def _is_in_transit(self, digest: bytes) -> bool:
         """Return whether the peer's kernel has yet to acknowledge a response with that block."""
-        descriptor = self.stream.get_extra_info("socket").fileno()
-        pending_bytes = int.from_bytes(
-            fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder
-        )
-        offset = self._written_bytes - self.stream.get_write_buffer_size() - pending_bytes
+        offset = self._written_bytes - self.count_unacknowledged_bytes()
         self._response_ends = {key: end for key, end in self._response_ends.items() if end > offset}
         return digest in self._response_ends
 

@@ -116,6 +116,10 @@ class TcpTransport:
         is_shaping = self._shaper is not None and self._shaper.has_held_packets
         return bool(self._written or self._connect_tasks or is_shaping)
 
+    def measure_transfers(self, peer: int) -> tuple[int, int]:
+        """See `Connection.measure_transfers`."""
+        return self._routes[peer].measure_transfers() if peer in self._routes else (0, 0)
+
     async def accept_connections(self, listener: socket.socket) -> None:
         self._server = await self._loop.create_server(
             self._create_inbound_connection, sock=listener, backlog=socket.SOMAXCONN

@@ -10,11 +10,11 @@ from gact.arrays import IntArray
 from gact.consensus.blocks import Block
 from gact.consensus.messages import Refusal
 from gact.consensus.shared import SharedWork
-from gact.core.environment import Environment, Register, Slot
+from gact.core.environment import NEVER, Environment, Register, Slot
 from gact.core.local import read_exact
 from gact.native.loader import KernelModule
-from gact.state import request_row
-from gact.state.heads import HEAD_BYTES
+from gact.state import head_row, request_row
+from gact.state.heads import HEAD_BYTES, view_heads
 from gact.state.requests import NO_REQUESTS, RequestTable
 
 if TYPE_CHECKING:
@@ -80,6 +80,19 @@ class Mempool(Struct, frozen=True):
             True,
             key=lambda offset: get_key(later[offset]) != (session, first_sequence + offset),
         )
+
+    def list_sizes(self, tip_heads: bytes, last_sequences: IntArray) -> IntArray:
+        """Return the sizes of the requests that await a block, up to each session's sequence."""
+        rows = self.storage.rows
+        sessions, sequences = (
+            rows[self.order, item] for item in (request_row.SESSION, request_row.SEQUENCE)
+        )
+        is_selected = sequences > view_heads(tip_heads)[sessions, head_row.SEQUENCE]
+        is_selected &= (sequences <= last_sequences[sessions]) & (
+            self.advanced_us[sessions] < NEVER
+        )
+        sizes: IntArray = rows[self.order[is_selected], request_row.SIZE_BYTES]
+        return sizes
 
     def add_requests(
         self,
