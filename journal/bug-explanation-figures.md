@@ -18,6 +18,12 @@ ones. Only a height above all earlier ones now ends a gap.
 it also kept a harmless field whose removal avoided one of six stalls by chance. With the latency as a second measure it
 is 75%. Extending a trial to its fault's end was rejected, because a fault may last for the whole run.
 
+**What remains.** The benchmark names 20, 17 and 19 of 20 causes with the seeds 42, 41 and 43; 42 was used for tuning.
+In three misses a harmless field stayed; in the two that were traced, its removal changed the course of the run and
+avoided some stalls. In the fourth, the node with the small batch limit also led by rotation, so that field alone had 99%
+of the effect on p99.9 latency. Each set is sufficient, as the manual promises. Telling chance from cause would need
+trials with other seeds.
+
 **Tests.** tests/explain/test_figures.py.
 
 **Cost.** Each trial also reads the clients' record. A difference that is absent at first takes up to four more trials,
