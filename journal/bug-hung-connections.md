@@ -16,4 +16,6 @@ next send opens another. Any received byte resets the idle deadline. The same ca
 
 **Tests.** `tests/transport/test_connection_limits.py`.
 
+A half-close of a connection that the peer had just reset raised an error, which ended that sweep. It now closes the connection.
+
 **Cost.** Wire version 3, and at most 53 bytes per active connection every 5 s.

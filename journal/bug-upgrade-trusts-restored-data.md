@@ -16,6 +16,7 @@ release with more than four votes that its signing record lacks; a crash explain
 
 **Tests.** `test_old_settings_do_not_make_restored_data_intact`, `test_earlier_data_far_ahead_of_the_record_is_refused_and_unchanged`.
 
-**Failed attempt.** Refusing such data of any version also stopped a node whose signing record alone was restored, which is harmless.
+**Failed attempts.** `recover` at first looked for other hosts' data versions in its own directory, and so counted none of their disks
+(`test_copies_of_the_first_release_count_without_signing_records`). Refusing such data of any version also stopped a node whose signing record alone was restored, which is harmless.
 
 **Cost.** At an upgrade, that node does not start either.

@@ -202,6 +202,9 @@ def test_crashed_advisor_and_changed_copy_are_reported(directory, tmp_path):
     script.write_text("import gact\nclass Advisor(gact.Advisor):\n    def advise(self, _): 1 / 0")
     options = ["--advisor", "python", f'--set=advisor.target="{script}:Advisor"', *SHORT_ROUNDS]
     run_command(directory, "cluster", "create", "--nodes", "4", *options)
-    next(directory.rglob("advisor.py")).write_text(script.read_text() + "\n")
-    assert "have changed" in read_warnings("up", "--first-start")
+    read_warnings("up", "--first-start")
     wait_until(lambda: "ZeroDivisionError" in read_warnings("status"))
+    read_warnings("down")
+    next(directory.rglob("advisor.py")).write_text(script.read_text() + "\n")
+    assert "have changed" in read_warnings("up")
+    wait_until(lambda: "not those that were pinned" in read_warnings("status"))  # it did not run

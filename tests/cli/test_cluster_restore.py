@@ -248,3 +248,16 @@ def test_recovery_counts_no_directory_of_a_replaced_host(tmp_path):
         error = run_command(directory, "cluster", "recover", *sources, expected_status=2)
         assert "intact: 0,2; behind the node's own votes: 1" in error
         run_command(directory, "cluster", "recover", *sources, "--from", hosts.directories[1])
+
+
+def test_copies_of_the_first_release_count_without_signing_records(tmp_path):
+    shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
+    with ExitStack() as stack, stop_on_exit(tmp_path / "cluster") as directory:
+        assign_free_ports(directory, stack)
+        run_command(directory, "cluster", "down", "--fence")
+        (tmp_path / "data").mkdir()
+        for node in (2, 3):
+            (directory / f"nodes/{node}").rename(tmp_path / f"data/{node}")
+        keys = shutil.copytree(directory / "keys", tmp_path / "keys")
+        sources = ("--from", tmp_path / "data", "--from", keys)
+        assert "intact: 0-3" in run_command(directory, "cluster", "recover", *sources)

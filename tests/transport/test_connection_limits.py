@@ -1,6 +1,8 @@
 """Sessions cannot take the memory that nodes need, and no connection hangs or leaks."""
 
 import asyncio
+import errno
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -204,3 +206,16 @@ async def test_sync_response_is_not_repeated_while_it_is_in_transit(directory, l
     await sender.received.get()
     sender.send(0, first)
     assert await asyncio.wait_for(node.received.get(), 10) == (1, first)
+
+
+@run_in_event_loop
+async def test_sweep_closes_a_connection_that_cannot_be_half_closed(directory, listeners):
+    node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
+    sender.send(0, build_message(0))
+    await node.received.get()
+    connection = sender._routes[0]
+    connection.stream = Mock(wraps=connection.stream)
+    connection.stream.write_eof.side_effect = OSError(errno.ENOTCONN, "the peer has reset it")
+    for _ in range(tcp.IDLE_SWEEP_COUNT + 1):
+        sender._sweep_connections()
+    assert connection.is_closed

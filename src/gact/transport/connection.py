@@ -151,7 +151,10 @@ class Connection(asyncio.BufferedProtocol):
     def send_eof(self) -> None:
         self.has_sent_eof, self._expects_bytes = True, False
         self.idle_sweep_count = self.silent_sweep_count = 0
-        self.stream.write_eof()
+        try:
+            self.stream.write_eof()
+        except OSError:  # the peer has just reset the connection
+            self.abort()
 
     def count_missing_bytes(self) -> int:
         return self._expected_bytes - self._large_body_offset

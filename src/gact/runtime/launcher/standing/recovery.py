@@ -145,7 +145,8 @@ def _read_disks(
             for disk in found.disks
             if read_identity(disk.path) in (None, cluster.get_disk_identity(disk.node))
         ]
-        if not (disks or _read_signed_rounds(cluster, found.signing_paths)):
+        paths = found.signing_paths
+        if not (disks or _read_signed_rounds(cluster, paths) or find_fenced_names(cluster, paths)):
             raise InputError(
                 f"--from {root}: it holds no data directory or signing record of {cluster.path}, "
                 f"which is in epoch {cluster.membership.epoch}"
@@ -161,12 +162,15 @@ def _read_disks(
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
         state = _read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
+        copy_path = None if disk.path == cluster.get_data_directory(disk.node) else disk.path
         status: str = state.status if state else "unreadable"
         if state:
             blocks.add_disk(state)
         if status == "intact" and disk.is_stale:
             status = "copied from another host"
-        elif status == "intact" and not (signed or predates_signing_record(cluster, disk.node)):
+        elif status == "intact" and not (
+            signed or predates_signing_record(cluster, disk.node, copy_path)
+        ):
             status = "without a signing record"
         elif status == "intact" and is_fenced and str(disk.node) not in fenced_names:
             status = "copied before `down --fence`"

@@ -85,16 +85,19 @@ def create_first_epoch_records(cluster: ClusterDirectory, nodes: Sequence[int]) 
     sync_path(_get_first_record_path(cluster, 0).parent)
 
 
-def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
+def predates_signing_record(
+    cluster: ClusterDirectory, node: int, copy_path: Path | None = None
+) -> bool:
     """Return whether the version that last ran in the directory had given `node` no record yet.
 
     The data alone cannot show this, because a restored backup of that version looks the same. Nor
     can the settings, which a replacement host may have got from a copy that predates the upgrade.
+    `copy_path` is the node's data as copied from its own host.
     """
     version = read_settings_version(cluster.path)
     if version == 1 and cluster.membership.epoch == 0:
-        data_version = read_data_version(cluster.get_data_directory(node))
-        if data_version == 1 and has_run_in_directory(cluster.path, node):
+        data_version = read_data_version(copy_path or cluster.get_data_directory(node))
+        if data_version == 1 and (copy_path or has_run_in_directory(cluster.path, node)):
             return True
     return (
         version < _FIRST_RECORDED_VERSION
