@@ -15,13 +15,20 @@ Found by reading the journal's own lists of what the checkers cannot see. A defe
 
 **Cost.** The manifest has the constant `turn_history_block_count`. Stored runs lack it, and keep the earlier deadline.
 
+## Relays
+
+`trace` trusted consensus to report the relays that it took from advice. Both runtimes now record the recipients of each payload that a
+leader multicasts, with the signers of its parent's QC (`SentPayload`). The checker recomputes each group's baseline relay from the
+manifest's `relay_groups`, which depend on the nodes' hosts. Test: `test_relay_selection_that_bypasses_the_parameters_fails_trace`.
+Cost: one record per relayed block, of about 200 bytes at 1,000 nodes (by estimate), and other trace digests for such runs.
+
 ## Still open
 
-`tests/known_issues/test_checker_blind_spots.py` shows both. Neither fix was built.
+`tests/known_issues/test_checker_blind_spots.py` shows these.
 
-- **Peers.** `trace` sees a wrong parameter, but not a selector that bypasses its parameters and reports nothing. The runtimes would have to
-  record the recipients of each payload and query, and the trace each certificate's signers and each node's unresponsive peers, so that a
-  checker could repeat the baseline's choice.
+- **Sources.** `trace` sees a wrong parameter, but not a selector of fetch sources that bypasses its parameters and reports nothing. The
+  baseline asks any node, by a counter that all of a node's fetches share. To repeat that choice, the trace would need each query with its
+  recipient and the signers of the node's highest QC: up to 125 bytes for each of n nodes in a round, where a round now takes 3 per node.
 - **Waits.** `budget` counts at most three rounds of a command's wait, and none before a failed view. The guard has the same counts, so a
   stricter checker alone would fail every correct guard. Both need other counts in each block's summary. The comparison with the control
   sees these waits.

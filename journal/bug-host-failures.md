@@ -13,6 +13,17 @@ Found by a model's independent test of the campaigns.
 
 **Cost.** A sampling thread per host, and repeated runs.
 
+## Failures of `trace`, `budget` and plug-in checkers
+
+A model's review found that a void run still discarded these. A live node traces the one time that it read for each event, and records how
+late that was, so a stop cannot fail `trace` or `budget`. Only `progress` is now left out.
+
+A plug-in checker may judge latencies, which a stop does change. On a disturbed run it therefore ends at its first access to a measured
+time, and only its earlier violations keep the run. A kept run is checked again in full, as one on a saturated host. A checker that forbids
+an untimed effect of the stop, such as a view change, also keeps the run: that cannot be told from its code, and a lost violation is worse.
+
+**Tests.** `test_disturbed_run_is_kept_if_it_violates_trace_or_budget`; `tests/checks/test_untimed_evidence.py`
+
 ## Repeated stops, and cgroups
 
 A second independent test stopped a control 20 times for 0.42 s, and got `unharmed` for a real harm: only the longest suspension

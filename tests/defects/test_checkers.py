@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from gact.checks.run import check_run
+from gact.consensus.payloads.relay_tree import RelayTree
 from gact.evidence.manifest import read_manifest
 from gact.explore.findings import run_for_findings
 from gact.runtime.sim.experiment import run_sim
@@ -188,3 +189,23 @@ def test_untraced_batch_limit_fails_trace_although_one_request_was_large(assert_
         )
     )
     assert_detection(defect, table, "trace", "left out a request that fits")
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        {"advisor": {"kind": "none"}},
+        {"hardware": {"host_count": 3}, **script_advice({"peers": [9]})},
+        {"network": {"preset": "wan"}, **inject_fault("crash", "0-3")},
+    ],
+    ids=["baseline", "advised-peer", "absent-voters"],
+)
+def test_relay_selection_that_bypasses_the_parameters_fails_trace(assert_detection, table):
+    def inject_defect(monkeypatch):
+        select_relays = RelayTree.select_relays
+        monkeypatch.setattr(
+            RelayTree, "select_relays", lambda tree, header, _: select_relays(tree, header, (5,))
+        )
+
+    cluster = {"node_count": 16, "direct_broadcast_bytes": 0}
+    assert_detection(inject_defect, table | {"cluster": cluster}, "trace", "used the relays [5]")

@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import time
+from contextlib import nullcontext
 from itertools import count
 
 import psutil
@@ -34,14 +35,14 @@ def suspend_processes(processes):
         time.sleep(duration_s)
 
 
-def run_with_stopped_node(directory):
+def run_with_stopped_node(directory, **tables):
     call_indexes = count()
 
     def stop_node(_fraction):
         if next(call_indexes) == 1:
             suspend_processes([psutil.Process(find_process(directory / "cluster", "node 3"))])
 
-    execute_run(build_fast_spec(3), directory, "live", stop_node)
+    execute_run(build_fast_spec(3, **tables), directory, "live", stop_node)
 
 
 def test_node_that_is_stopped_from_outside_makes_the_run_void(tmp_path):
@@ -57,6 +58,33 @@ def test_disturbed_run_is_kept_if_it_violates_fallback(tmp_path, monkeypatch):
     monkeypatch.setattr("gact.checks.fallback.FallbackChecker.check_decisions", add_violation)
     run_with_stopped_node(tmp_path)
     assert any("node 3 was stopped" in text for text in read_manifest(tmp_path).saturation)
+
+
+@pytest.mark.parametrize("checker", ["trace.TraceChecker", "budget.BudgetChecker"])
+def test_disturbed_run_is_kept_if_it_violates_trace_or_budget(tmp_path, monkeypatch, checker):
+    def add_violation(checker, _decisions):
+        checker._findings.add_violation("planted")
+
+    monkeypatch.setattr(f"gact.checks.{checker}.check_decisions", add_violation)
+    run_with_stopped_node(tmp_path, advisor={"kind": "good"})
+    assert any("node 3 was stopped" in text for text in read_manifest(tmp_path).saturation)
+
+
+def test_stopped_node_fails_no_check_under_advice(tmp_path):
+    phases = [{"timeout_ms": 600, "peers": [3]}]
+    with pytest.raises(RunError, match="void, because node 3 was stopped"):
+        run_with_stopped_node(tmp_path, advisor={"kind": "scripted", "phases": phases})
+
+
+@pytest.mark.parametrize(("attribute", "is_kept"), [("command_count", True), ("latency_us", False)])
+def test_plugin_failure_keeps_a_disturbed_run_unless_it_reads_times(tmp_path, attribute, is_kept):
+    (path := tmp_path / "lab.py").write_text(
+        "class Checker:\n    def check_run(self, evidence):\n"
+        f"        yield str(evidence.get_requests().{attribute})\n"
+    )
+    with nullcontext() if is_kept else pytest.raises(RunError, match="void, because node 3"):
+        run_with_stopped_node(tmp_path / "run", plugins={"checkers": [f"{path}:Checker"]})
+    assert (tmp_path / "run/manifest.json").exists() == is_kept
 
 
 def test_disturbed_run_is_kept_if_it_violates_safety(tmp_path, monkeypatch):

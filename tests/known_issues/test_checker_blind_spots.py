@@ -3,7 +3,6 @@
 import pytest
 
 from gact.checks.run import check_run
-from gact.consensus.payloads.relay_tree import RelayTree
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.loading import build_experiment
 from tests.defects.experiments import LIGHT
@@ -14,15 +13,15 @@ def check_table(directory, table):
     return check_run(directory)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`trace` trusts the reported peers")
-def test_relay_selection_that_bypasses_the_parameters_fails_trace(tmp_path, monkeypatch):
-    select_relays = RelayTree.select_relays
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`trace` trusts reported sources")
+def test_source_selection_that_bypasses_the_parameters_fails_trace(tmp_path, monkeypatch):
     monkeypatch.setattr(
-        RelayTree, "select_relays", lambda tree, header, _: select_relays(tree, header, (5,))
+        "gact.consensus.sources._select_baseline_source",
+        lambda replica, _: 5 + (replica.environment.node_id == 5),
     )
-    cluster = {"node_count": 16, "direct_broadcast_bytes": 0}
-    run = check_table(tmp_path, {"duration_s": 5, "cluster": cluster, "advisor": {"kind": "none"}})
-    assert run.promises["trace"].status == "fail"
+    crash = {"kind": "crash", "nodes": "7", "window_s": [2, 6]}
+    table = {"duration_s": 10, "cluster": {"node_count": 16}, "advisor": {"kind": "none"}}
+    assert check_table(tmp_path, table | {"faults": [crash]}).promises["trace"].status == "fail"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only three rounds of a wait count")

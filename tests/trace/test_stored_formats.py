@@ -81,7 +81,7 @@ VERSION_4_RECORDS = [
 
 
 def test_version_4_archive_is_read():
-    assert {type(entry) for entry, _ in VERSION_4_RECORDS} == set(ENTRY_TYPES)
+    assert {type(entry) for entry, _ in VERSION_4_RECORDS} == set(ENTRY_TYPES[:15])
     assert read_records(FIXTURES / "archive-v4") == {0: VERSION_4_RECORDS}
 
 

@@ -18,6 +18,10 @@ from gact.spec.plugins.loading import PluginLoader
 from gact.spec.plugins.table import get_plugin_name
 
 
+class UnavailableEvidenceError(BaseException):
+    """Ends a checker without a violation. A plug-in's `except Exception` does not catch it."""
+
+
 @dataclass(frozen=True)
 class Requests:
     """One row per offered request. Each array is the plug-in's own copy."""
@@ -59,7 +63,7 @@ class RunEvidence:
 
 
 def run_plugins(
-    evidence: RunEvidence, is_damaged: bool
+    evidence: RunEvidence, is_damaged: bool, has_metrics: bool
 ) -> tuple[dict[str, PromiseResult], dict[str, float]]:
     """Return the promises and the metrics, by name. Without consent, no plug-in runs."""
     plugins = evidence.spec.plugins
@@ -68,10 +72,10 @@ def run_plugins(
     if note := "the trace is damaged" if is_damaged else describe_missing_consent(plugins):
         unchecked = PromiseResult("not_checked", 0, note=note)
         return dict.fromkeys(map(get_plugin_name, plugins.checkers), unchecked), {}
-    loader = PluginLoader(plugins)
+    loader, metrics = PluginLoader(plugins), plugins.metrics if has_metrics else ()
     return (
         {get_plugin_name(item): _run_checker(loader, item, evidence) for item in plugins.checkers},
-        {get_plugin_name(item): _run_metric(loader, item, evidence) for item in plugins.metrics},
+        {get_plugin_name(item): _run_metric(loader, item, evidence) for item in metrics},
     )
 
 
@@ -82,6 +86,8 @@ def _run_checker(loader: PluginLoader, target: str, evidence: RunEvidence) -> Pr
             findings.checked_count += 1
             if violation is not None:
                 findings.add_violation(str(violation))
+    except UnavailableEvidenceError as error:
+        findings.mark_undecided(str(error))
     except (Exception, SystemExit) as error:
         findings.add_violation(f"the plug-in {target!r} raised {error!r}")
     return findings.build_result()

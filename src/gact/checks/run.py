@@ -13,6 +13,7 @@ from gact.checks.plugins import RunEvidence, run_plugins
 from gact.checks.results import PROMISE_NAMES, PromiseResult
 from gact.checks.scanning.faults import list_client_outages
 from gact.checks.scanning.scan import TraceScan
+from gact.checks.untimed_evidence import UntimedEvidence
 from gact.checks.validity import check_validity
 from gact.evidence.clients import read_client_evidence
 from gact.evidence.entries import RecordedEvent
@@ -25,8 +26,13 @@ from gact.spec.node_sets import format_node_set
 from gact.spec.verdict import VerdictSpec
 
 
-def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> CheckedRun:
-    """`thresholds` replaces the `[verdict]` table that the run stored."""
+def check_run(
+    run_directory: Path, thresholds: VerdictSpec | None = None, *, is_disturbed: bool = False
+) -> CheckedRun:
+    """`thresholds` replaces the `[verdict]` table that the run stored.
+
+    With `is_disturbed`, plug-in checkers get no measured times, and plug-in metrics do not run.
+    """
     manifest = read_manifest(run_directory)
     if thresholds is not None:
         manifest = replace(manifest, spec=replace(manifest.spec, verdict=thresholds))
@@ -74,8 +80,9 @@ def check_run(run_directory: Path, thresholds: VerdictSpec | None = None) -> Che
         promises |= {name: unchecked for name, item in promises.items() if item.status == "pass"}
 
     latencies = Latencies(outcomes, manifest.end_us, 1000 * spec.load.timeout_ms)
-    evidence = RunEvidence(run_directory, manifest, latencies, log)
-    plugin_promises, plugin_metrics = run_plugins(evidence, damage is not None)
+    evidence_type = UntimedEvidence if is_disturbed else RunEvidence
+    evidence = evidence_type(run_directory, manifest, latencies, log)
+    plugin_promises, plugin_metrics = run_plugins(evidence, damage is not None, not is_disturbed)
     return CheckedRun(
         manifest=manifest,
         promises=promises | plugin_promises,

@@ -222,6 +222,14 @@ class Balance(Stored, frozen=True, tag=14):
     use: str
 
 
+class SentPayload(Stored, frozen=True, tag=15):
+    """A leader handed its proposal to the runtime for these relays only. Value: 0."""
+
+    round: Integer
+    relays: tuple[Integer, ...]
+    parent_voters: bytes  # the bitmap of the signers of the parent's QC
+
+
 Entry = (
     Delivery
     | Arrival
@@ -238,6 +246,7 @@ Entry = (
     | SentProposal
     | SentTimeout
     | Balance
+    | SentPayload
 )
 ENTRY_TYPES: tuple[type[Entry], ...] = get_args(Entry)
 TAGS: dict[type, int] = {entry_type: tag for tag, entry_type in enumerate(ENTRY_TYPES)}

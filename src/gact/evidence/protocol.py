@@ -54,6 +54,7 @@ class ProtocolConstants(Struct, frozen=True, kw_only=True):
     hint_grace_us: int | None = None  # None: a hint covers only one round interval
     # The full blocks over which a leader serves the least recently served session first.
     turn_history_block_count: int | None = None  # None: any full block may be another's turn
+    relay_groups: tuple[tuple[int, ...], ...] = ()  # empty if the trace has no `SentPayload`
     # A run without the feature "guard-inputs" lacks the rest.
     busy_command_count: int = 0
     voter_round_count: int = 0

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 from gact.advisors.status import reject_host_failure
-from gact.checks.results import SAFETY_PROMISES
 from gact.durable_files import sync_path
 from gact.errors import RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
@@ -15,8 +14,6 @@ from gact.heap import request_huge_pages
 from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 
-# Their checkers use the traced times, so that no disturbance of a host can make them fail.
-_UNTIMED_PROMISES = (*SAFETY_PROMISES, "envelope", "fallback")
 _MIN_HUGE_PAGE_DURATION_S = 300  # a shorter run does not repay the copying
 
 
@@ -98,8 +95,9 @@ def _check_hosts(run_directory: Path, host_failures: list[str]) -> None:
     except RunError:
         from gact.checks.run import check_run
 
-        run = check_run(run_directory)
-        statuses = {run.promises[name].status for name in _UNTIMED_PROMISES}
+        # The other built-in checkers judge each node by the times that it saw itself.
+        run = check_run(run_directory, is_disturbed=True)
+        statuses = {item.status for name, item in run.promises.items() if name != "progress"}
         if run.lost_evidence or "fail" not in statuses:
             raise
 

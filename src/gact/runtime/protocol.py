@@ -1,6 +1,7 @@
 """Describes this version of the protocol for a run's manifest."""
 
 from gact.consensus.mempool.requests import MAX_FULL_BLOCK_COUNT
+from gact.consensus.payloads.relay_tree import RelayTree
 from gact.consensus.schedule import NEAR_COLLECTOR_COUNT, LeaderSchedule
 from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
@@ -16,12 +17,16 @@ from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
 
 
-def describe_protocol(spec: ExperimentSpec) -> ProtocolConstants:
-    config = build_cluster_config(spec)
+def describe_protocol(
+    spec: ExperimentSpec, host_indexes: tuple[int, ...] = ()
+) -> ProtocolConstants:
+    """`host_indexes` is by node, as the nodes' configuration has it."""
+    config = build_cluster_config(spec, host_indexes=host_indexes)
     policy = build_policy(spec.guard, config)
     get_leader, period = LeaderSchedule(config).get_baseline_leader, RESERVED_VIEW_PERIOD
     views = range(1, period * config.node_count + 1)
     open_views = [view for view in views if view % period][: config.node_count]
+    groups = map(RelayTree(config).get_group, range(config.node_count))
     return ProtocolConstants(
         view_round_count=VIEW_ROUND_COUNT,
         reserved_view_period=period,
@@ -40,6 +45,7 @@ def describe_protocol(spec: ExperimentSpec) -> ProtocolConstants:
         round_time_epoch_round_count=ROUND_TIME_EPOCH_ROUND_COUNT,
         hint_grace_us=policy.hint_grace_us,
         turn_history_block_count=MAX_FULL_BLOCK_COUNT,
+        relay_groups=tuple(dict.fromkeys(nodes[start:stop] for nodes, start, stop in groups)),
         busy_command_count=BUSY_COMMAND_COUNT,
         voter_round_count=VOTER_ROUND_COUNT,
         nominee_backoff_us=BACKOFF_TIMEOUT_COUNT * config.base_timeout_us,

@@ -29,6 +29,7 @@ from gact.evidence.entries import (
     PendingSince,
     RecordedOutcome,
     RequestSpan,
+    SentPayload,
     SentProposal,
     SentTimeout,
     SentVote,
@@ -125,6 +126,11 @@ def convert_sent_message(
     if isinstance(header, Header):
         return SentProposal(header.round, header.digest), header.proposer
     return None, NO_NODE
+
+
+def convert_sent_payload(relays: tuple[int, ...], proposal: Proposal) -> SentPayload:
+    header = proposal.header
+    return SentPayload(header.round, tuple(map(int, relays)), header.parent_qc.voters)
 
 
 def get_granularity_us(trace_event: TraceEvent) -> int:

@@ -1,12 +1,14 @@
 """Compares the leaders that nodes endorse, and the peers that they use, with their parameters."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.findings import Findings
 from gact.checks.scanning.decisions import NO_NODE, Decisions
 from gact.checks.scanning.node_rows import NodeRows
-from gact.evidence.entries import SentVote
+from gact.evidence.entries import SentPayload, SentVote
 from gact.evidence.manifest import Manifest
 
 
@@ -14,7 +16,8 @@ class ChoiceChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
         self._node_count = node_count = manifest.spec.cluster.node_count
-        self._view_round_count = manifest.get_protocol().view_round_count
+        self._protocol = manifest.get_protocol()
+        self._view_round_count = self._protocol.view_round_count
         self._round_limit = 2**62 // node_count**2
         self._last_peers: list[tuple[int, ...]] = [()] * node_count
         self._last_vote_rounds = np.zeros(node_count, np.int64)
@@ -23,6 +26,10 @@ class ChoiceChecker:
     def check_decisions(self, decisions: Decisions) -> None:
         self._check_endorsements(decisions)
         self._check_peers(decisions)
+        self._check_relays(decisions)
+        last_indexes = decisions.indexes[decisions.last_rows].tolist()
+        for node, index in zip(decisions.present_nodes.tolist(), last_indexes, strict=True):
+            self._last_peers[node] = decisions.segment.entries[index].peers
 
     def _check_endorsements(self, decisions: Decisions) -> None:
         """Before a view's last round, a nominee only carries the current leader forward."""
@@ -58,19 +65,46 @@ class ChoiceChecker:
     def _check_peers(self, decisions: Decisions) -> None:
         segment = decisions.segment
         rows = segment.find_event_rows("advised_peer")
-        positions = (decisions.rows.searchsorted(rows) - 1).tolist()
-        for (node, trace_event, time_us), position in zip(
-            segment.iterate_records(rows), positions, strict=True
+        for (node, trace_event, time_us), peers in zip(
+            segment.iterate_records(rows), self._list_peers(decisions, rows), strict=True
         ):
-            peers = self._last_peers[node]
-            if position >= 0 and decisions.nodes.item(position) == node:
-                peers = decisions.get_outcome(position).peers
             if trace_event.value not in peers:
                 self._findings.add_violation(
                     f"node {node} used node {trace_event.value} as an advised peer, but its traced "
                     f"peers are {list(peers)}",
                     time_us,
                 )
-        last_indexes = decisions.indexes[decisions.last_rows].tolist()
-        for node, index in zip(decisions.present_nodes.tolist(), last_indexes, strict=True):
-            self._last_peers[node] = segment.entries[index].peers
+
+    def _check_relays(self, decisions: Decisions) -> None:
+        """The runtime records these, so they do not depend on what consensus reports."""
+        rows = decisions.segment.find_rows(SentPayload)
+        for (node, payload, _), peers in zip(
+            decisions.segment.iterate_records(rows), self._list_peers(decisions, rows), strict=True
+        ):
+            baseline_relays = self._iterate_baseline_relays(node, payload)
+            if relays := set(payload.relays).difference(baseline_relays, peers):
+                self._findings.add_violation(
+                    f"node {node} used the relays {sorted(relays)} in round {payload.round}, which "
+                    f"are neither the baseline's nor among its traced peers {list(peers)}"
+                )
+
+    def _iterate_baseline_relays(self, leader: int, payload: SentPayload) -> Iterator[int]:
+        """A group's relay rotates by view. It is a signer of the parent's QC, if there is one."""
+        view = self._protocol.get_view(payload.round)
+        voter_bits = int.from_bytes(payload.parent_voters, "little")
+        for group in self._protocol.relay_groups:
+            start = view % len(group)
+            nodes = [node for node in group[start:] + group[:start] if node != leader]
+            if nodes:
+                yield next((node for node in nodes if voter_bits >> node & 1), nodes[0])
+
+    def _list_peers(self, decisions: Decisions, rows: IntArray) -> list[tuple[int, ...]]:
+        """Return the peers in force at each of the segment's `rows`."""
+        positions = (decisions.rows.searchsorted(rows) - 1).tolist()
+        nodes = decisions.segment.nodes[rows].tolist()
+        return [
+            decisions.get_outcome(position).peers
+            if position >= 0 and decisions.nodes.item(position) == node
+            else self._last_peers[node]
+            for node, position in zip(nodes, positions, strict=True)
+        ]

@@ -23,6 +23,7 @@ from gact.runtime.launcher.provisioning import (
     CLUSTER_DIRECTORY,
     LOG_DIRECTORY,
     LOOPBACK_ADDRESS,
+    list_host_indexes,
     provision_cluster,
 )
 from gact.runtime.launcher.saturation import find_saturation, list_transition_times_us
@@ -59,9 +60,8 @@ def run_live(
     with ExitStack() as stack:
         hosts, local_address = _open_hosts(spec, run_directory, ray_address)
         stack.callback(hosts.close)
-        cluster = provision_cluster(
-            spec, run_directory / CLUSTER_DIRECTORY, hosts.reserve_endpoints()
-        )
+        endpoints = hosts.reserve_endpoints()
+        cluster = provision_cluster(spec, run_directory / CLUSTER_DIRECTORY, endpoints)
         load = start_process_group(cluster.path, run_directory / LOG_DIRECTORY)
         stack.callback(load.close)
         advisor = None
@@ -116,7 +116,7 @@ def run_live(
     manifest = Manifest(
         runtime="live",
         spec=spec,
-        protocol=describe_protocol(spec),
+        protocol=describe_protocol(spec, list_host_indexes(endpoints)),
         end_us=end_us,
         trace=trace,
         faults=faults,

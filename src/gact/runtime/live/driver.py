@@ -14,7 +14,7 @@ from msgspec.structs import asdict
 
 from gact.consensus.messages import Proposal, Vote
 from gact.consensus.records import RecoveredState
-from gact.core.effects import Effect, TraceEvent, Transmission
+from gact.core.effects import Effect, Multicast, TraceEvent, Transmission
 from gact.errors import RunError
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
@@ -165,6 +165,8 @@ class NodeDriver:
             if isinstance(effect, Transmission):
                 if packet is None or effect.message is not packet.message:
                     packet = encode_packet(effect.message)
+                if type(effect) is Multicast and type(effect.message) is Proposal:
+                    self._journal.record_payload(self._node_id, effect.destinations, effect.message)
                 destinations = get_destinations(effect)
                 if destinations is None:
                     destinations = self._other_nodes

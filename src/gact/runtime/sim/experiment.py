@@ -55,7 +55,7 @@ class SimRun(AbstractContextManager["SimRun"]):
         manifest = Manifest(
             runtime="sim",
             spec=self._spec,
-            protocol=describe_protocol(self._spec),
+            protocol=describe_protocol(self._spec, self._spec.list_simulated_hosts()),
             end_us=simulation.now_us,
             trace=self._recorder.close(),
             faults=simulation.fault_log.list_records(),

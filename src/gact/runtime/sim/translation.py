@@ -91,6 +91,9 @@ class Translator:
         self.words += (layout.SEND_TO, NO_OBJECT, effect.destination, 0)
 
     def _add_multicast(self, effect: effects.Multicast) -> None:
+        if isinstance(effect.message, Proposal):  # a correct relay forwards it with `Relay`
+            entry = conversion.convert_sent_payload(effect.destinations, effect.message)
+            self.words += (layout.TRACE, self._objects.intern_object(entry), 0, 0)
         self._select_message(effect)
         if len(effect.destinations) > _MAX_LISTED_DESTINATION_COUNT:
             self._add_range(tuple(map(int, effect.destinations)), 0, len(effect.destinations))
