@@ -35,10 +35,11 @@ c901cd1, and none does now. The live case acknowledges all 16 puts, with a longe
 |---|---|---|---|
 | 100 puts of 1 MB on real links of 10 Mbit/s halted the cluster | Uploads kept every link full, whether or not blocks took them | A node holds four blocks' worth of uploads | Longest commit gap 12 s |
 | 500 small puts on 0.5 Mbit/s halted it | Offers, small retries and redirects grow with the session count | Retries back off, and redirects have a budget | 18 to 31 s |
-| 300 slow clients starved a fast one | Each held the only grant until it expired | More grants while rounds stay fast | 7 to 16 s per put |
+| 300 slow clients starved a fast one | Each held the only grant until it expired | More grants while rounds stay fast; small offers overtake; an expired grant costs 64 views of rank | 1.5 s for 50 kB, and 18 s for 1 MB |
 | 20 puts of 1 MB behind one 5 Mbit/s link missed their deadline | A timeout cannot tell a slow link from a dead node | The library reads its sockets' progress | 53 s; the link needs 34 |
 
-Delaying each session's send to a new leader by a random part of its backoff left single clients sending to past
+With a rank penalty of 8 views, the slow clients returned to the front before all had had a turn, and starved the fast
+one in one of two runs. Delaying each session's send to a new leader by a random part of its backoff left single clients sending to past
 leaders. Only the sessions of one process now take turns.
 
 **Cost.** A request beyond the unasked share, 256 KiB by default, takes one more round trip. With a backlog and a round

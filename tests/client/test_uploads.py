@@ -141,14 +141,15 @@ def test_uploads_stop_while_no_block_takes_them():
     network.run_until(lambda: all(put.done() for put in puts), COMMIT_DEADLINE_S)
 
 
-def test_sessions_that_never_finish_their_uploads_do_not_starve_a_fast_one():
+@pytest.mark.parametrize(("value_bytes", "deadline_s"), [(50_000, 4), (10**6, SESSION_DEADLINE_S)])
+def test_sessions_that_never_upload_do_not_starve_a_fast_one(value_bytes, deadline_s):
     network = ClientNetwork(session_count=301, egress_bytes_per_s=2_500_000)
-    put = add_command(network.attach_queue(), b"k", bytes(1_000_000))
+    put = add_command(network.attach_queue(), b"k", bytes(value_bytes))
     while not put.done():
         for session, node in product(range(1, 301), range(4)):
             network.deliver(4 + session, node, build_offer(1_000_000, waiting_view=0))
-        network.run_for(2)
-        assert network.now_us < SESSION_DEADLINE_S * 1e6
+        network.run_for(1)
+        assert network.now_us <= deadline_s * 1e6
 
 
 def test_transfer_that_is_seen_to_advance_crosses_the_link_once():

@@ -26,7 +26,11 @@ from gact.state.heads import view_heads
 GRANTED_WINDOW_COUNT = 2
 """The congestion window follows what the links really carry, so it bounds the granted bytes."""
 
+OVERTAKING_DIVISOR = 4
+"""This part of the limit is added for small offers behind a large one that has to wait."""
+
 MAX_OVERCOMMIT_FACTOR = 16
+EXPIRY_VIEW_COUNT = 64  # the rank that a session loses with an expired grant, until it uploads
 
 
 class _Offer(Struct, frozen=True):
@@ -41,6 +45,7 @@ class _Grant(Struct, frozen=True):
     size_bytes: int
     start_us: int
     height: int  # of the tip at the start
+    is_overtaking: bool
 
 
 class _Uploads(Struct):
@@ -49,7 +54,7 @@ class _Uploads(Struct):
     last_sequences: IntArray  # the node had all requests up to this one after the last upload
     offers: dict[int, _Offer] = {}  # those without a grant, oldest first
     grants: dict[int, _Grant] = {}
-    # Through this view, the session ranks behind others: it was served, or let a grant expire.
+    # A grant was the session's turn, so it ranks as if it had waited only since this view.
     demoted_views: dict[int, int] = {}
     # Multiplies the limits on grants while slow sessions leave the link idle.
     overcommit_factor: int = 1
@@ -100,7 +105,7 @@ def _expire_grants(
         if (age_us := now_us - grant.start_us) < config.base_timeout_us:
             break
         del uploads.grants[session]
-        uploads.demoted_views[session] = replica.entry.view + 2 * config.node_count
+        uploads.demoted_views[session] = replica.entry.view + EXPIRY_VIEW_COUNT
         is_idle = replica.tree.tip.height - grant.height >= age_us // fast_round_us
         factor = min(uploads.overcommit_factor + 1, MAX_OVERCOMMIT_FACTOR)
         uploads.overcommit_factor = factor if is_idle else 1
@@ -121,7 +126,7 @@ def _record_submit(
         if is_timely and submit[submit_row.REQUEST_COUNT]:
             uploads.overcommit_factor = max(uploads.overcommit_factor // 2, 1)
         if is_timely or submit[submit_row.REQUEST_COUNT]:
-            uploads.demoted_views[session] = view
+            uploads.demoted_views[session] = view + 1
         yield UploadReceipt(session)
     if session in uploads.grants:  # its upload will be followed by a new offer
         return
@@ -150,28 +155,38 @@ def _issue_grants(
     window_bytes = min(replica.parameters.window_bytes, config.max_block_bytes)
     link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
     limit_bytes = max(min(GRANTED_WINDOW_COUNT * window_bytes, link_bytes), 1)
-    factor, granted_bytes = uploads.overcommit_factor, sum([x.size_bytes for x in grants.values()])
-    if not offers or (len(grants) >= factor and granted_bytes >= factor * limit_bytes):
+    regular = [grant.size_bytes for grant in grants.values() if not grant.is_overtaking]
+    factor, count, granted_bytes = uploads.overcommit_factor, len(regular), sum(regular)
+    overtaking_bytes = sum([grant.size_bytes for grant in grants.values()]) - granted_bytes
+    if not offers:
         return
 
     def get_rank(session: int) -> tuple[int, int]:
-        demoted_view = uploads.demoted_views.get(session, -1)
-        return (1, demoted_view) if demoted_view >= view else (0, offers[session].waiting_view)
+        waiting_view = offers[session].waiting_view
+        return max(waiting_view, uploads.demoted_views.get(session, 0)), waiting_view
 
     sizes = mempool.list_sizes(replica.tree.tip.head_rows, uploads.last_sequences)
     held_bytes, block_bytes = int(sizes.sum()), max(int(sizes.max(initial=0)), window_bytes)
-    share_bytes = limit_bytes // (len(offers) + len(grants))
+    share_bytes, is_overtaking = limit_bytes // (len(offers) + len(grants)), False
     for session in sorted(offers, key=get_rank):
-        request_bytes, free_bytes = (
-            offers[session].max_request_bytes,
-            factor * limit_bytes - granted_bytes,
-        )
-        max_held_bytes = VIEW_ROUND_COUNT * max(block_bytes, request_bytes)
-        is_link_full = len(grants) >= factor and request_bytes > free_bytes
-        if is_link_full or held_bytes + granted_bytes // factor >= max_held_bytes:
+        offer, free_bytes = offers[session], factor * limit_bytes - granted_bytes
+        max_held_bytes = VIEW_ROUND_COUNT * max(block_bytes, offer.max_request_bytes)
+        if held_bytes + overtaking_bytes >= max_held_bytes:
             break
-        if (offer := offers.pop(session)).view >= view - 1:  # else its client has gone
-            size_bytes = max(min(offer.size_bytes, share_bytes, free_bytes), request_bytes)
-            grants[session] = _Grant(size_bytes, now_us, replica.tree.tip.height)
-            granted_bytes += size_bytes
+        is_overtaking |= count >= factor and offer.max_request_bytes > free_bytes
+        is_overtaking |= held_bytes + granted_bytes // factor >= max_held_bytes
+        if is_overtaking:
+            free_bytes = limit_bytes // OVERTAKING_DIVISOR - overtaking_bytes
+            if offer.max_request_bytes > free_bytes:
+                continue
+        del offers[session]
+        if offer.view >= view - 1:  # else its client has gone
+            size_bytes = max(
+                min(offer.size_bytes, share_bytes, free_bytes), offer.max_request_bytes
+            )
+            grants[session] = _Grant(size_bytes, now_us, replica.tree.tip.height, is_overtaking)
+            if is_overtaking:
+                overtaking_bytes += size_bytes
+            else:
+                count, granted_bytes = count + 1, granted_bytes + size_bytes
             yield UploadGrant(session, offer.first_sequence, size_bytes)
