@@ -22,13 +22,35 @@ leader multicasts, with the signers of its parent's QC (`SentPayload`). The chec
 manifest's `relay_groups`, which depend on the nodes' hosts. Test: `test_relay_selection_that_bypasses_the_parameters_fails_trace`.
 Cost: one record per relayed block, of about 200 bytes at 1,000 nodes (by estimate), and other trace digests for such runs.
 
+## Waits
+
+`budget` counted at most three rounds of a command's wait, and none before a failed view. The guard had the same counts, so a stricter
+checker alone would have failed every correct guard. A block's summary now has 15 rounds, which span two reserved views' first blocks,
+and both keep the leaders of the rounds before a gap. Only the rounds without a known block are left out.
+
+A round's waits show after the commands that allow them. A session whose stamps are always 15 rounds old would therefore be charged
+in each reserved view, so a group carries at least half the square of its mean wait. That is above the former carry from 5.7 rounds on.
+
+Mean latency in ms before and after, at 31 nodes and 300 commands/s, where f nodes hold the commands of 8 sessions (600 s, seeds 1 and 2):
+
+| Hold | `faulty-leaders` | `good` |
+|---|---|---|
+| 700 ms | 769, 779: unchanged | 696, 778: unchanged |
+| 4,800 ms | 1,109, 1,019 to 1,039, 999 | 932, 964 to 791, 921 |
+
+With `good`, the night's ten scenarios have the same latency and advised views at that size (one seed).
+
+**Tests.** `test_budget_charge_grows_with_the_wait_that_advised_leaders_add`;
+`test_each_round_of_a_long_wait_is_charged_also_before_a_failed_view`; `test_session_whose_stamps_are_always_fifteen_rounds_old_is_not_charged`
+
+**False failures.** None in 800 schedules of `gact explore --seed 53`, and none in 300 with every payload relayed (seed 52).
+
+**Cost.** Stale stamps can spend the `leader` budget five times as fast. The manifest has `waits.max_round_count`; stored runs keep 3.
+
 ## Still open
 
-`tests/known_issues/test_checker_blind_spots.py` shows these.
+`tests/known_issues/test_checker_blind_spots.py` shows it.
 
 - **Sources.** `trace` sees a wrong parameter, but not a selector of fetch sources that bypasses its parameters and reports nothing. The
   baseline asks any node, by a counter that all of a node's fetches share. To repeat that choice, the trace would need each query with its
   recipient and the signers of the node's highest QC: up to 125 bytes for each of n nodes in a round, where a round now takes 3 per node.
-- **Waits.** `budget` counts at most three rounds of a command's wait, and none before a failed view. The guard has the same counts, so a
-  stricter checker alone would fail every correct guard. Both need other counts in each block's summary. The comparison with the control
-  sees these waits.

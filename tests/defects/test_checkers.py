@@ -209,3 +209,21 @@ def test_relay_selection_that_bypasses_the_parameters_fails_trace(assert_detecti
 
     cluster = {"node_count": 16, "direct_broadcast_bytes": 0}
     assert_detection(inject_defect, table | {"cluster": cluster}, "trace", "used the relays [5]")
+
+
+def test_budget_charge_grows_with_the_wait_that_advised_leaders_add(tmp_path):
+    def measure_costs(delay_ms):
+        censor = {"behavior": "censor", "nodes": "0-2", "sessions": [0, 1], "delay_ms": delay_ms}
+        table = {
+            "duration_s": 90,
+            "cluster": {"node_count": 16},
+            "guard": {"level": "off"},
+            "advisor": {"kind": "faulty-leaders"},
+            "byzantine": [censor],
+        }
+        run_sim(build_experiment(LIGHT | table), tmp_path / str(delay_ms))
+        run = check_run(tmp_path / str(delay_ms))
+        return run.metrics.latency_mean_ms, run.max_budget_deficit_us
+
+    (short_ms, short_us), (long_ms, long_us) = map(measure_costs, (1200, 4800))
+    assert long_us / short_us >= long_ms / short_ms

@@ -58,11 +58,15 @@ class ChainDriver(GuardDriver):
         (16 * 9, ((0, 5),)),
         (16 * 9 - 1, ((0, 5),) * 2),
         (16 * 7 - 1, ((0, 5),) * 4),
-        (1, ((0, 5),) * 4),
+        (1, ((0, 5),) * 10),
     ],
 )
-def test_wait_is_between_zero_and_three_rounds(stamp, expected):
+def test_wait_is_the_rounds_between_the_stamp_and_the_block(stamp, expected):
     assert count_waits(10, 2, [(1, stamp, 5)]) == expected
+
+
+def test_wait_is_at_most_fifteen_rounds():
+    assert count_waits(100, 2, [(1, 1, 5)]) == ((0, 5),) * 16
 
 
 def test_sessions_share_sixteen_groups():
@@ -119,6 +123,31 @@ def test_session_whose_stamps_are_always_stale_is_not_charged():
         driver.commit_views(stale, 3)
         driver.commit_views(stale, is_advised=False)
     assert driver.get_lost_us() == 0
+
+
+def test_session_whose_stamps_are_always_fifteen_rounds_old_is_not_charged():
+    stale = ((100, 100), *[(0, 100)] * 15)
+    driver = ChainDriver(stale)
+    driver.commit_views(stale, 100, is_advised=False)
+    for _ in range(50):
+        driver.commit_views(stale, 3)
+        driver.commit_views(stale, is_advised=False)
+    assert driver.get_lost_us() == 0
+
+
+@pytest.mark.parametrize("failed_round_count", [0, 4])
+def test_each_round_of_a_long_wait_is_charged_also_before_a_failed_view(failed_round_count):
+    """Advised leaders hold 100 commands per session for eight rounds."""
+    driver = ChainDriver()
+    driver.commit_views(PROMPT, 300, is_advised=False)
+    for _ in range(10):
+        driver.commit_views(PROMPT, 2)
+        driver.block_round += failed_round_count
+        driver.commit_block(((200, 200), *PROMPT * (8 + failed_round_count)), False)
+        for _ in range(3):
+            driver.commit_block(PROMPT, False)
+    expected_us = 10 * (800_000 - 2 * MARGIN_US) - CARRIED_US
+    assert driver.get_lost_us() == pytest.approx(expected_us, rel=0.05)
 
 
 def test_wait_in_a_burst_weighs_by_its_commands():

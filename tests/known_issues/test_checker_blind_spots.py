@@ -1,4 +1,4 @@
-"""Losses and defects that a checker does not see."""
+"""Defects that a checker does not see."""
 
 import pytest
 
@@ -22,21 +22,3 @@ def test_source_selection_that_bypasses_the_parameters_fails_trace(tmp_path, mon
     crash = {"kind": "crash", "nodes": "7", "window_s": [2, 6]}
     table = {"duration_s": 10, "cluster": {"node_count": 16}, "advisor": {"kind": "none"}}
     assert check_table(tmp_path, table | {"faults": [crash]}).promises["trace"].status == "fail"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only three rounds of a wait count")
-def test_budget_charge_grows_with_the_wait_that_advised_leaders_add(tmp_path):
-    def measure_costs(delay_ms):
-        censor = {"behavior": "censor", "nodes": "0-2", "sessions": [0, 1], "delay_ms": delay_ms}
-        table = {
-            "duration_s": 90,
-            "cluster": {"node_count": 16},
-            "guard": {"level": "off"},
-            "advisor": {"kind": "faulty-leaders"},
-            "byzantine": [censor],
-        }
-        run = check_table(tmp_path / str(delay_ms), table)
-        return run.metrics.latency_mean_ms, run.max_budget_deficit_us
-
-    (short_ms, short_us), (long_ms, long_us) = map(measure_costs, (1200, 4800))
-    assert long_us / short_us >= long_ms / short_ms

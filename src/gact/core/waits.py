@@ -1,7 +1,10 @@
 """How long the commands of a block waited, according to their clients' stamps."""
 
-MAX_WAIT_ROUND_COUNT = 3
-"""Longer waits count as this one, which bounds the effect of a false stamp."""
+MAX_WAIT_ROUND_COUNT = 15
+"""Longer waits count as this one, which bounds the effect of a false stamp.
+
+It spans the rounds from one reserved view's first block to the next one's.
+"""
 
 MAX_GROUP_COUNT = 16
 """Session s is in group s % MAX_GROUP_COUNT, which bounds the work of the guard."""

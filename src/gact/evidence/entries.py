@@ -59,7 +59,7 @@ class Observation(Stored, frozen=True, tag=2):
     block_round: Integer = 0
     is_block_advised: bool = False
     block_session_counts: bytes = b""
-    block_wait_counts: Annotated[tuple[_WaitRow, ...], Meta(max_length=4)] = ()
+    block_wait_counts: Annotated[tuple[_WaitRow, ...], Meta(max_length=16)] = ()
 
 
 class HintRecord(Stored, frozen=True):

@@ -32,6 +32,8 @@ class WaitConstants(Struct, frozen=True):
     min_carried_wait_count: int
     min_latency: int  # in fixed-point rounds
     min_timed_round_count: int
+    # With this default, no wait before a round without a block counts, and no lag is carried.
+    max_round_count: int = 3
 
 
 class ProtocolConstants(Struct, frozen=True, kw_only=True):

@@ -14,6 +14,7 @@ from msgspec import Struct
 from gact.core.environment import Environment, Register, RoutineResult
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
+from gact.core.views import VIEW_ROUND_COUNT
 from gact.core.waits import MAX_GROUP_COUNT, MAX_WAIT_ROUND_COUNT
 from gact.guard.intervals import METER
 
@@ -68,15 +69,16 @@ def add_block_waits(
     history: WaitHistory, observation: NodeObservation, source: Source
 ) -> WaitHistory:
     """Add the last committed block, whose round has `source`."""
-    is_adjacent = observation.block_round == history.block_round + 1
-    sources = (source, *(history.sources if is_adjacent else _NO_SOURCES))
+    gap_round_count = observation.block_round - history.block_round - 1
+    gap = _NO_SOURCES[:gap_round_count] if gap_round_count >= 0 else _NO_SOURCES
+    sources = (source, *gap, *history.sources)[: MAX_WAIT_ROUND_COUNT + 1]
     # The backlog of a failed view or a full block would raise the mean, and so hide later waits.
-    is_sample = "excluded" not in sources
+    is_sample = "excluded" not in sources[:VIEW_ROUND_COUNT]
     sums, rows = history.sums, observation.block_wait_counts
     advised = [sums.advised_commands, sums.advised_waits]
     baseline = [sums.baseline_commands, sums.baseline_waits]
     for index, (row, row_source) in enumerate(zip(rows, sources, strict=False)):
-        if row_source == "advised" or is_sample:
+        if row_source == "advised" or (is_sample and row_source == "baseline"):
             target = advised if row_source == "advised" else baseline
             target[index > 0] = tuple(map(add, target[index > 0], row))
     command_count = sums.command_count + (sum(rows[0]) if rows else 0)
@@ -153,11 +155,15 @@ def _add_excess(
             environment[_BASELINE_COMMANDS[group]],
             environment[_BASELINE_WAITS[group]],
         )
-        latency = waits * SCALE // get_maximum(commands, 1) + MIN_LATENCY
+        mean_wait = waits * SCALE // get_maximum(commands, 1)
+        # A round's waits show after the commands that allow them, by up to the mean wait.
+        lag = mean_wait * mean_wait // (2 * VIEW_ROUND_COUNT * SCALE)
+        carried = get_maximum(max_excess, environment[_LOAD] * lag // (group_count * SCALE))
+        latency = mean_wait + MIN_LATENCY
         # Faster rounds leave a command out more often within the same latency.
         allowed = latency * speedup // SCALE + (MARGIN - MIN_LATENCY)
         excess = environment[_EXCESSES[group]] + wait_count * SCALE - command_count * allowed
         excess = get_maximum(excess, 0)
-        environment[_EXCESSES[group]] = get_minimum(excess, max_excess)
+        environment[_EXCESSES[group]] = get_minimum(excess, carried)
         charged += excess - environment[_EXCESSES[group]]
     return state, None, (charged * SCALE // environment[_LOAD],), ()

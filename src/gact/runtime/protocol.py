@@ -5,6 +5,7 @@ from gact.consensus.payloads.relay_tree import RelayTree
 from gact.consensus.schedule import NEAR_COLLECTOR_COUNT, LeaderSchedule
 from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.core.waits import MAX_WAIT_ROUND_COUNT
 from gact.evidence.protocol import ProtocolConstants, WaitConstants
 from gact.guard import waits
 from gact.guard.hints import TRACED_PREFIX_BYTES
@@ -60,6 +61,7 @@ def describe_protocol(
             min_carried_wait_count=waits.MIN_CARRIED_WAIT_COUNT,
             min_latency=waits.MIN_LATENCY,
             min_timed_round_count=waits.MIN_TIMED_ROUND_COUNT,
+            max_round_count=MAX_WAIT_ROUND_COUNT,
         ),
         features=(
             "cost-budgets",

@@ -8,9 +8,10 @@ from gact.arrays import ByteArray, IntArray
 
 EXCLUDED, BASELINE, ADVISED = range(3)  # the leader of a round
 GROUP_COUNT = 16
-WAIT_ROW_COUNT = 4
+WAIT_ROW_COUNT = 16
+_SHORT_ROW_COUNT = 4  # of a run whose `max_round_count` is 3
 # A node's part of the state of `measure_waits`. The sums, totals and excesses are by group.
-_ROUND, _SOURCES, _VIEW_COUNT, _MEAN_LOAD, _VIEW_LOAD, _VIEW_SUMS = 0, 1, 5, 6, 7, 8
+_ROUND, _SOURCES, _VIEW_COUNT, _MEAN_LOAD, _VIEW_LOAD, _VIEW_SUMS = 0, 1, 17, 18, 19, 20
 _TOTALS = _VIEW_SUMS + 4 * GROUP_COUNT
 _EXCESSES = _TOTALS + 2 * GROUP_COUNT
 _ROUND_TIMES = _EXCESSES + GROUP_COUNT  # the time and the count of baseline, then of advised rounds
@@ -143,8 +144,8 @@ def measure_waits(
                 _clear_cells(state, offset, WAIT_STATE_WIDTH)
             if block_indexes[row] >= 0:
                 previous_round = state[offset + _ROUND]
-                _add_source(state, offset, block_rounds[row], sources[row])
-                _add_block(state, offset, wait_counts, block_indexes[row])
+                _add_source(state, offset, block_rounds[row], sources[row], constants[11])
+                _add_block(state, offset, wait_counts, block_indexes[row], constants[0])
                 if block_rounds[row] // constants[0] > previous_round // constants[0]:
                     excesses[row] = _close_view(state, offset, constants)
             if round_sources[row] != EXCLUDED:
@@ -159,27 +160,37 @@ def _clear_cells(state: IntArray, start: int, count: int) -> None:
         state[cell] = 0
 
 
-def _add_source(state: IntArray, offset: int, block_round: int, source: int) -> None:
-    is_adjacent = block_round == state[offset + _ROUND] + 1
-    for cell in range(offset + _SOURCES + WAIT_ROW_COUNT - 1, offset + _SOURCES, -1):
-        state[cell] = state[cell - 1] if is_adjacent else EXCLUDED
-    state[offset + _ROUND], state[offset + _SOURCES] = block_round, source
+def _add_source(
+    state: IntArray, offset: int, block_round: int, source: int, max_round_count: int
+) -> None:
+    shift, first = block_round - state[offset + _ROUND], offset + _SOURCES
+    if shift < 1 or (shift > 1 and max_round_count < _SHORT_ROW_COUNT):
+        shift = WAIT_ROW_COUNT
+    for age in range(WAIT_ROW_COUNT - 1, 0, -1):
+        state[first + age] = state[first + age - shift] if age >= shift else EXCLUDED
+    state[offset + _ROUND], state[first] = block_round, source
 
 
-def _add_block(state: IntArray, offset: int, wait_counts: IntArray, block_index: int) -> None:
+def _add_block(
+    state: IntArray, offset: int, wait_counts: IntArray, block_index: int, view_round_count: int
+) -> None:
     is_sample = True
-    for age in range(WAIT_ROW_COUNT):
+    for age in range(view_round_count):
         is_sample = is_sample and state[offset + _SOURCES + age] != EXCLUDED
     start = block_index * WAIT_ROW_COUNT * GROUP_COUNT
     for group in range(GROUP_COUNT):
         state[offset + _VIEW_LOAD] += wait_counts[start + group]
     for age in range(WAIT_ROW_COUNT):
         source = state[offset + _SOURCES + age]
-        if source == ADVISED or is_sample:
+        if source == ADVISED or (is_sample and source == BASELINE):
             # The sums are baseline commands, baseline waits, advised commands and advised waits.
             sums = offset + _VIEW_SUMS + (2 * (source - BASELINE) + min(age, 1)) * GROUP_COUNT
+            total = 0
             for group in range(GROUP_COUNT):
                 state[sums + group] += wait_counts[start + age * GROUP_COUNT + group]
+                total += wait_counts[start + age * GROUP_COUNT + group]
+            if total == 0:  # no later row has more
+                break
 
 
 def _close_view(state: IntArray, offset: int, constants: IntArray) -> int:
@@ -207,11 +218,15 @@ def _close_view(state: IntArray, offset: int, constants: IntArray) -> int:
                 state[totals + index] += state[sums + index] * scale - decay
         command_count, wait_count = state[sums + 2 * GROUP_COUNT], state[sums + 3 * GROUP_COUNT]
         if command_count or wait_count:
-            latency = state[totals + GROUP_COUNT] * scale // max(state[totals], 1) + min_latency
-            allowed = latency * speedup // scale - min_latency + margin
+            mean_wait = state[totals + GROUP_COUNT] * scale // max(state[totals], 1)
+            carried = max_excess
+            if constants[11] >= _SHORT_ROW_COUNT:
+                lag = mean_wait * mean_wait // (2 * constants[0] * scale)
+                carried = max(carried, load * lag // (group_count * scale))
+            allowed = (mean_wait + min_latency) * speedup // scale - min_latency + margin
             cell = offset + _EXCESSES + group
             excess = max(state[cell] + wait_count * scale - command_count * allowed, 0)
-            state[cell] = min(excess, max_excess)
+            state[cell] = min(excess, carried)
             charged += excess - state[cell]
     _clear_cells(state, offset + _VIEW_LOAD, _TOTALS - _VIEW_LOAD)
     result: int = charged * scale // load

@@ -142,8 +142,10 @@ class WaitMeter:
         is_counted = (heights > 0) & (stamps != NO_STAMP)
         indexes = heights[is_counted] - 1
         rounds = np.array([block.header.round for block in log], np.int64)[indexes]
-        waits = (rounds - 1 - stamps[is_counted] // STAMP_STEP_COUNT).clip(0, WAIT_ROW_COUNT - 1)
-        counts = np.zeros((len(log), WAIT_ROW_COUNT, self._constants[1]), np.int64)
+        waits = rounds - 1 - stamps[is_counted] // STAMP_STEP_COUNT
+        waits = waits.clip(0, self._wait_constants.max_round_count)
+        counts = np.zeros((len(log), waits.max(initial=0) + 1, self._constants[1]), np.int64)
         groups = outcomes.session[is_counted] % GROUP_COUNT
         np.add.at(counts, (indexes, waits, groups), outcomes.command_count[is_counted])
-        return counts[:, ::-1].cumsum(axis=1)[:, ::-1]
+        counts[:, ::-1].cumsum(axis=1, out=counts[:, ::-1])
+        return counts
