@@ -3,6 +3,7 @@
 from itertools import accumulate, cycle
 from unittest.mock import Mock
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -24,13 +25,15 @@ segment_sizes = st.lists(st.integers(1, 100) | st.integers(1, 100_000), max_size
 
 
 class InboundStream:
-    def __init__(self):
+    def __init__(self, is_reserved=True):
         self.messages, self.is_rejected = [], False
         owner = Mock(
             max_body_bytes=1 << 20,
             read_buffer=memoryview(bytearray(4 * SMALL_BODY_BYTES)),
             get_pair_key=lambda peer: PAIR_KEY,
-            reserve_body=lambda _, body_bytes, offset: min(body_bytes, 2 * offset + 1),
+            reserve_body=lambda _, body_bytes, offset: (
+                body_bytes if is_reserved else min(body_bytes, 2 * offset + 1)
+            ),
             on_packet=lambda sender, packet: self.messages.append(packet.message),
             reject_connection=lambda connection: setattr(self, "is_rejected", True),
             # Other connections overwrite the shared buffer between two reads.
@@ -55,9 +58,10 @@ class InboundStream:
 
 
 @SEEDED
+@pytest.mark.parametrize("is_reserved", [True, False])
 @given(message_sizes, segment_sizes)
-def test_any_segmentation_delivers_the_same_messages(sizes, segments):
-    stream = InboundStream()
+def test_any_segmentation_delivers_the_same_messages(is_reserved, sizes, segments):
+    stream = InboundStream(is_reserved)
     messages = [build_message(index, size) for index, size in enumerate(sizes)]
     stream.feed_bytes(b"".join(stream.build_units(map(encode_packet, messages))), segments)
     assert (stream.messages, stream.is_rejected) == (messages, False)

@@ -65,3 +65,22 @@ def test_read_results_may_be_in_transit_for_many_blocks(tmp_path):
     )
     SimRun(spec, tmp_path).run_to_end()
     assert check_run(tmp_path).promises["validity"].status == "pass"
+
+
+def test_gets_from_spilled_snapshots_leave_the_run_unchanged(tmp_path, monkeypatch):
+    load = {"rate_per_s": 200, "command_size_bytes": 30_000, "key_count": 50, "read_fraction": 0.85}
+    spec = build_spec(
+        duration_s=50,
+        cluster={"node_count": 31, "snapshot_interval_bytes": 1 << 20},
+        load=LIGHT_LOAD | load,
+        faults=[
+            {"kind": "power_loss", "nodes": str(node), "window_s": [4 + 4 * node, 46]}
+            for node in range(10)
+        ],
+    )
+    expected_digest = compute_digest(spec, tmp_path / "resident")
+    monkeypatch.setattr(spilling, "MAX_RESIDENT_BYTES", 0)
+    run = SimRun(spec, tmp_path / "spilled")
+    run.simulation.run_until(44_000_001)
+    for item in (run.fork(tmp_path / "fork"), run):
+        assert item.run_to_end().trace.digest == expected_digest

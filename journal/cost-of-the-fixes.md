@@ -1,0 +1,17 @@
+# What the fixes since 0.2.0 cost together
+
+The night was shortened to the first case of each scenario: 40 experiments of 30 minutes on 150 nodes. Each commit ran
+`gact campaign --explain 0` three times, alternately, on an idle host with 32 cores.
+
+| Commit | Wall time, median (range) | CPU time | Results | Replicate pairs |
+|---|---|---|---|---|
+| c901cd1 | 114 s (99 to 132) | 2,163 s | 203 MB | 0 |
+| 22f838c | 206 s (203 to 237) | 5,544 s | 471 MB | 34 |
+
+Both found all 40 experiments unharmed. The pairs, which risky advice now always gets (bug-intermittent-harms.md), raise the number
+of runs from 50 to at most 118, which accounts for most of the increase. Nothing was tuned back.
+
+Two tests show smaller costs. After a restart of all simulated nodes under gets, a height is executed up to four times instead of
+three, so `test_nodes_that_restart_together` has a weaker bound in that case. The last case of
+`test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout` had a ratio of 1.49995 against its limit of 1.5 at c901cd1.
+Changes to the clients moved it between 1.47 and 1.51, so it has no margin.
