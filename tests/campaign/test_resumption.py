@@ -341,3 +341,89 @@ def test_edited_experiment_file_is_kept_under_another_name(finished_campaign, ou
 def test_invalid_worker_count_is_refused(finished_campaign, tmp_path, worker_count):
     with pytest.raises(InputError, match="worker_count"):
         gact.run_campaign(finished_campaign[0], tmp_path, worker_count)
+
+
+def list_advised_runs(output):
+    return [*output.glob("experiments/*/advised"), *output.glob("replicates/000?-*")]
+
+
+@pytest.mark.parametrize("damage", ["manifests", "traces", "traces and links"])
+def test_damaged_verdict_repeats_no_advised_run(finished_campaign, output, damage):
+    plan, _, summary = finished_campaign
+    stored = read_verdict(output / FIRST)
+    inodes = {run: run.stat().st_ino for run in list_advised_runs(output)}
+    os.truncate(output / FIRST / "verdict.json", 0)
+    for run in inodes:
+        if damage == "manifests":
+            os.truncate(run / "manifest.json", 0)
+        else:
+            shutil.rmtree(run / "trace")
+    if "links" in damage:
+        shutil.rmtree(output / FIRST / "replicates")
+    assert gact.run_campaign(plan, output, 2) == summary
+    assert {run: run.stat().st_ino for run in list_advised_runs(output)} == inodes
+    assert read_verdict(output / FIRST) == stored
+
+
+@pytest.mark.parametrize("name", ["advised", "replicates/1-advised"])
+def test_damaged_verdict_without_an_advised_run_is_an_error_row(finished_campaign, output, name):
+    os.truncate(output / FIRST / "verdict.json", 0)
+    shutil.rmtree(run := (output / FIRST / name).resolve())
+    for _ in range(2):
+        assert gact.run_campaign(finished_campaign[0], output, 2).failed_count == 1
+        assert not run.exists()
+
+
+@pytest.mark.parametrize("name", ["advised", "replicates/1-advised"])
+def test_damaged_evidence_of_a_damaged_verdict_is_reported(finished_campaign, output, name):
+    stored = read_verdict(output / FIRST)
+    os.truncate(output / FIRST / "verdict.json", 0)
+    os.truncate(output / FIRST / name / "trace/nodes.trace", 40)
+    with pytest.raises(EvidenceError, match=r"nodes\.trace: its digest differs"):
+        gact.run_campaign(finished_campaign[0], output, 2)
+    assert read_verdict(output / FIRST) == stored
+
+
+@pytest.mark.live
+def test_damaged_verdict_repeats_no_live_control_whose_trace_was_deleted(tmp_path):
+    (tmp_path / "night.toml").write_text(
+        'runtime = "live"\n[[experiments]]\nname = "a"\n'
+        "set = { duration_s = 3, load.rate_per_s = 100, verdict.max_replicate_count = 0 }\n"
+    )
+    plan, output = gact.load_campaign(tmp_path / "night.toml"), tmp_path / "output"
+    gact.run_campaign(plan, output)
+    stored = read_verdict(directory := output / "experiments/0000-a")
+    os.truncate(directory / "verdict.json", 0)
+    shutil.rmtree(directory / "control/trace")
+    gact.run_campaign(plan, output)
+    assert read_verdict(directory) == stored
+
+
+def test_manifest_of_a_rebuilt_control_can_be_restored(finished_campaign, output):
+    plan, _, summary = finished_campaign
+    for name in ("trace/nodes.trace", "manifest.json"):
+        os.truncate(output / FIRST / "control" / name, 40)
+        assert gact.run_campaign(plan, output, 2) == summary
+    assert recheck_experiment(output / FIRST).verdict == read_verdict(output / FIRST)
+
+
+def test_replicates_of_another_campaign_are_not_replaced(tmp_path):
+    table = tomllib.loads(find_borderline_experiment())
+    settings = f"TIMEOUT_MS = {table['advisor']['phases'][0]['timeout_ms']}\n"
+    table["advisor"] = {"kind": "python", "target": "model.py:Model"}
+    path = write_campaign(tmp_path, 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"')
+    (tmp_path / "base.toml").write_text(tomli_w.dumps(table))
+    write_model(tmp_path)
+    (tmp_path / "settings.py").write_text(settings)
+    first, second = tmp_path / "first", tmp_path / "second"
+    gact.run_campaign(gact.load_campaign(path), first, 2)
+    (first / "replicates").symlink_to((first / "replicates").rename(tmp_path / "disk"))
+    shutil.copytree(first, second, symlinks=True)
+    shutil.rmtree(second / "experiments/0000-base")
+    (tmp_path / "settings.py").write_text(f"{settings}VERSION = 2")
+    summary = gact.run_campaign(gact.load_campaign(path), second, 2)
+    assert (summary.errors, summary.replicate_count > 0) == ({}, True)
+    shutil.rmtree(second / "experiments/0000-base/replicates")  # a resumption restores the links
+    assert gact.run_campaign(gact.load_campaign(path), second, 2) == summary
+    for directory in (first / "experiments/0000-base", second / "experiments/0000-base"):
+        assert recheck_experiment(directory).verdict == read_verdict(directory)

@@ -13,6 +13,7 @@ from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, compute_default_timeout_s
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.run_links import store_spec_file
+from gact.campaign.run_summaries import has_damaged_verdict, list_linked_runs
 from gact.errors import GactError
 from gact.evidence.documents import write_document
 from gact.evidence.layout import ADVISED_DIRECTORY, ARM_SUMMARY_FILE, MANIFEST_FILE
@@ -28,9 +29,17 @@ class CampaignRepair:
         self._directory = Path(os.path.normpath(directory))
         self._outcomes = [outcome for outcome in outcomes if outcome.verdict is not None]
         self._damaged_runs: list[Path] = []
+        self._damaged_verdict_directories = [
+            outcome.directory
+            for outcome in outcomes
+            if outcome.status == "failed" and has_damaged_verdict(outcome.directory)
+        ]
 
     def restore_files(self, copier: AdvisorCopier) -> None:
         """Restore what takes no run: manifests, `experiment.toml` and the advisors' copies."""
+        for directory in self._damaged_verdict_directories:
+            for name in list_linked_runs(directory):
+                _restore_manifest(directory / name, None)
         for outcome in self._outcomes:
             for name, digest in outcome.verdict.evidence_digests.items() if outcome.verdict else ():
                 _restore_manifest(outcome.directory / name, digest)
@@ -55,7 +64,14 @@ class CampaignRepair:
         return jobs
 
     def list_remaining_damage(self) -> list[str]:
-        return [text for run in self._damaged_runs for text in _describe_damage(run)]
+        advised_runs = [
+            _follow_link(directory / name)
+            for directory in self._damaged_verdict_directories
+            for name in list_linked_runs(directory)
+            if name.endswith(ADVISED_DIRECTORY)
+        ]
+        runs = *self._damaged_runs, *advised_runs
+        return [text for run in runs for text in _describe_damage(run)]
 
     def _build_job(self, outcome: ExperimentOutcome, run: Path, is_replicate: bool) -> Job:
         experiment, directory = outcome.experiment, str(run.relative_to(self._directory))
@@ -80,14 +96,14 @@ def _follow_link(path: Path) -> Path:
     return Path(os.path.normpath(path.parent / path.readlink() if path.is_symlink() else path))
 
 
-def _restore_manifest(run: Path, evidence_digest: str) -> None:
-    """A run's summary has a copy of its manifest."""
+def _restore_manifest(run: Path, evidence_digest: str | None) -> None:
+    """A run's summary has a copy of its manifest. A damaged verdict has no `evidence_digest`."""
     try:
         read_manifest(run)
     except GactError:
         with suppress(FileNotFoundError, ZstdError, DecodeError):
             summary = read_summary(run / ARM_SUMMARY_FILE)
-            if summary.evidence_digest == evidence_digest:
+            if evidence_digest in (None, summary.evidence_digest):
                 write_document(run / MANIFEST_FILE, summary.manifest)
 
 

@@ -9,10 +9,10 @@ from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.jobs import Job, build_jobs
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan, refresh_digests
-from gact.campaign.run_summaries import has_decided_summary
+from gact.campaign.run_summaries import find_stored_summary, has_damaged_verdict
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, VERDICT_FILE
 from gact.evidence.manifest import read_manifest, read_replay_result
 from gact.experiment.integrity import list_mismatches
 from gact.verdict.experiment import find_differing_key, read_verdict
@@ -58,10 +58,16 @@ def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
     # Only unfinished verdicts need runs, so the traces of finished experiments may be deleted.
     required_ids: set[str] = set()
     remaining_jobs = []
-    for job in reversed(build_jobs(plan, controlled_ids)):
+    jobs = {job.id: job for job in build_jobs(plan, controlled_ids)}
+    for job in reversed(jobs.values()):
         is_required = job.kind == "verdict" or job.id in required_ids
         if is_required and not is_job_finished(job, directory):
-            required_ids.update(job.dependency_ids)
+            required_ids.update(
+                job_id
+                for job_id in job.dependency_ids
+                if jobs[job_id].directory != job.control_directory
+                or not is_run_retained(jobs[job_id], job, CONTROL_DIRECTORY, directory)
+            )
             # A copy of the campaign may have runs in place of links, which only this host can read.
             control = directory / job.directory / CONTROL_DIRECTORY
             is_copied = control.is_dir() and not control.is_symlink()
@@ -92,8 +98,8 @@ def is_job_finished(job: Job, campaign_directory: Path) -> bool:
     directory = campaign_directory / job.directory
     if job.kind != "verdict":
         if list_run_mismatches(directory):
-            return directory.name == ADVISED_DIRECTORY and (
-                bool(_find_verdict(directory.parent)) or has_decided_summary(directory.parent, None)
+            return (
+                directory.name == ADVISED_DIRECTORY and (directory.parent / VERDICT_FILE).exists()
             )
         return job.kind == "run" or read_replay_result(directory) is not None
     verdict = _find_verdict(directory)
@@ -111,6 +117,25 @@ def is_replicate_finished(job: Job, campaign_directory: Path) -> bool:
     return is_job_finished(job, campaign_directory) and not find_differing_key(
         read_manifest(campaign_directory / job.directory), job.spec, job.runtime
     )
+
+
+def is_run_retained(run: Job, verdict_job: Job, link: str, campaign_directory: Path) -> bool:
+    """Whether a damaged verdict must be rebuilt from the existing `run`, even without evidence.
+
+    `link` is the run's path in the experiment. A repetition could remove a harm or a failure.
+    """
+    directory = campaign_directory / verdict_job.directory
+    if not has_damaged_verdict(directory):
+        return False
+    path = campaign_directory / run.directory
+    if not link.endswith(ADVISED_DIRECTORY):
+        return not run.is_deterministic_run and find_stored_summary(path) is not None
+    if os.path.lexists(directory / link):
+        return True
+    try:  # a copy of the campaign may lack its links
+        return not find_differing_key(read_manifest(path), run.spec, run.runtime)
+    except GactError:
+        return path.exists()
 
 
 def _find_verdict(directory: Path) -> Verdict | None:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from gact.advisors.hosting.copies import COPIES_DIRECTORY, get_copy_root, rebase_copy
 from gact.campaign.layout import CONTROLS_DIRECTORY, DAMAGED_INFIX
 from gact.campaign.outcomes import ExperimentOutcome
+from gact.campaign.run_summaries import find_stored_summary
 from gact.durable_files import sync_path, write_durably
 from gact.evidence.layout import (
     CONTROL_DIRECTORY,
@@ -24,7 +25,8 @@ from gact.evidence.layout import (
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
-_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(?P<suffix>-\d+s|)")  # of `build_pair_jobs`
+# The names of `build_pair_jobs`, and the numeric suffix that `PairPlanner` may add.
+_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(?P<suffix>-\d+s|)(\.\d+)?")
 
 
 def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str]) -> None:
@@ -63,7 +65,16 @@ class SharedRuns:
 
     def restore_links(self) -> None:
         for outcome in self._outcomes:
-            link_runs(outcome.directory, self._directory, dict(self._list_used_runs(outcome)))
+            digests = outcome.verdict.evidence_digests if outcome.verdict else {}
+            targets: dict[str, str] = {}
+            for link, path in self._list_used_runs(outcome):
+                # Several campaigns may have a run for one link behind a linked `replicates/`.
+                if link not in targets or (
+                    (summary := find_stored_summary(self._directory / path))
+                    and summary.evidence_digest == digests[link]
+                ):
+                    targets[link] = path
+            link_runs(outcome.directory, self._directory, targets)
 
     def delete_unused_pairs(self) -> None:
         """Idle cores ran them in case a verdict needed them."""

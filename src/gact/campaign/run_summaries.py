@@ -8,20 +8,53 @@ from zstandard import ZstdError
 
 from gact.checks.run import check_replay
 from gact.errors import EvidenceError, GactError
-from gact.evidence.layout import ADVISED_DIRECTORY, ARM_SUMMARY_FILE, VERDICT_FILE
+from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
+    ARM_SUMMARY_FILE,
+    CONTROL_DIRECTORY,
+    REPLICATES_DIRECTORY,
+    VERDICT_FILE,
+)
 from gact.evidence.manifest import get_versions, read_manifest
+from gact.verdict.experiment import read_verdict
 from gact.verdict.results import Verdict
 from gact.verdict.summary import ArmSummary, read_summary
 
 
-def has_decided_summary(directory: Path, stored: Verdict | None) -> bool:
-    """Whether the advised run has the summary behind a verdict. `stored` is None if damaged."""
-    with suppress(GactError, OSError, ZstdError, DecodeError):
-        digest = read_stored_summary(directory / ADVISED_DIRECTORY).evidence_digest
-        if stored is None:
-            return (directory / VERDICT_FILE).exists()
-        return digest == stored.evidence_digests[ADVISED_DIRECTORY]
+def has_damaged_verdict(directory: Path) -> bool:
+    try:
+        read_verdict(directory)
+    except GactError:
+        return (directory / VERDICT_FILE).exists()
     return False
+
+
+def find_stored_summary(run_directory: Path) -> ArmSummary | None:
+    with suppress(GactError, OSError, ZstdError, DecodeError):
+        return read_stored_summary(run_directory)
+    return None
+
+
+def list_linked_runs(directory: Path) -> list[str]:
+    """Return the relative paths of an experiment's runs, without reading its verdict."""
+    pairs = sorted(directory.glob(f"{REPLICATES_DIRECTORY}/*"))
+    paths = directory / ADVISED_DIRECTORY, directory / CONTROL_DIRECTORY, *pairs
+    return [str(path.relative_to(directory)) for path in paths if path.is_dir()]
+
+
+def read_decided_summaries(directory: Path, stored: Verdict | None) -> dict[str, ArmSummary]:
+    """Return the summaries behind an existing verdict, by the relative paths of their runs.
+
+    `stored` is None if the verdict is absent or damaged.
+    """
+    if not (directory / VERDICT_FILE).exists():
+        return {}
+    return {
+        name: summary
+        for name in (stored.evidence_digests if stored else list_linked_runs(directory))
+        if (summary := find_stored_summary(directory / name))
+        and (stored is None or summary.evidence_digest == stored.evidence_digests[name])
+    }
 
 
 def read_stored_summary(run_directory: Path) -> ArmSummary:

@@ -8,6 +8,7 @@ from tempfile import mkdtemp
 from uuid import uuid4
 
 from msgspec import DecodeError
+from msgspec.structs import replace
 from zstandard import ZstdError
 
 from gact.advisors.hosting.copies import COPIES_DIRECTORY
@@ -17,6 +18,7 @@ from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
 from gact.durable_files import sync_path, write_durably
 from gact.errors import GactError
 from gact.evidence.documents import write_document
+from gact.evidence.integrity import compute_run_digest
 from gact.evidence.layout import (
     ARM_SUMMARY_FILE,
     MANIFEST_FILE,
@@ -24,8 +26,8 @@ from gact.evidence.layout import (
     REPLICATES_DIRECTORY,
     VERDICT_FILE,
 )
-from gact.evidence.manifest import read_manifest
-from gact.verdict.summary import read_summary
+from gact.evidence.manifest import Manifest, read_manifest
+from gact.verdict.summary import read_summary, write_summary
 
 
 def create_staging_path(campaign_directory: Path) -> Path:
@@ -61,8 +63,21 @@ def _restore_manifest(damaged: Path, repeated: Path) -> bool:
         current = read_manifest(repeated)
         if (original.spec, original.file_digests) == (current.spec, current.file_digests):
             write_document(repeated / MANIFEST_FILE, original)
+            _update_summary(repeated, original)
             return True
     return False
+
+
+def _update_summary(run: Path, manifest: Manifest) -> None:
+    """Make the stored summary describe the restored `manifest`, of which it is the backup."""
+    with suppress(FileNotFoundError):
+        summary = read_summary(run / ARM_SUMMARY_FILE)
+        metrics = replace(
+            summary.metrics, cpu_s=round(manifest.cpu_s, 3), wall_s=round(manifest.wall_s, 3)
+        )
+        digest = compute_run_digest(run)
+        summary = replace(summary, manifest=manifest, evidence_digest=digest, metrics=metrics)
+        write_summary(run / ARM_SUMMARY_FILE, summary)
 
 
 def publish_entries(job: Job, entries: Sequence[Entry], campaign_directory: Path) -> None:

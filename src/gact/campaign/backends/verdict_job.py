@@ -8,7 +8,11 @@ from zstandard import ZstdError
 
 from gact.campaign.jobs import Job, JobContext, JobResult
 from gact.campaign.run_links import link_runs, store_spec_file
-from gact.campaign.run_summaries import has_decided_summary, read_stored_summary
+from gact.campaign.run_summaries import (
+    has_damaged_verdict,
+    read_decided_summaries,
+    read_stored_summary,
+)
 from gact.errors import GactError
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
@@ -41,19 +45,22 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
             return JobResult(is_unfinished=True)
         recheck_experiment(directory)  # rebuilds the time series, and keeps every finding
         return JobResult()
-    _unlink_pairs(directory, ())  # those of an earlier invocation are not verified
+    # The pairs of an earlier invocation are not verified. If its verdict is damaged, the links
+    # to advised runs are the only record of those that must not be repeated.
+    links = directory.glob(f"{REPLICATES_DIRECTORY}/*") if has_damaged_verdict(directory) else ()
+    names = (str(link.relative_to(directory)) for link in links)
+    _unlink_pairs(directory, {name for name in names if name.endswith(ADVISED_DIRECTORY)})
     link_runs(directory, root, job.pair_directories)
     # The traces may be deleted after a verdict, which may now be damaged or lack its control.
-    advised = directory / ADVISED_DIRECTORY
-    is_summarized = has_decided_summary(directory, stored)
+    summaries = read_decided_summaries(directory, stored)
 
     def summarize_run(run_directory: Path) -> ArmSummary:
-        if context.has_evidence and not (is_summarized and run_directory == advised):
-            return load_summary(run_directory)
-        return read_stored_summary(run_directory)
+        if summary := summaries.get(str(run_directory.relative_to(directory))):
+            return summary
+        return (load_summary if context.has_evidence else read_stored_summary)(run_directory)
 
     if context.has_evidence:
-        require_intact_evidence(directory, None, [ADVISED_DIRECTORY] if is_summarized else [])
+        require_intact_evidence(directory, None, summaries)
     assessment = assess_directory(directory, summarize_run)
     if stored is not None and stored.promises["replay"].status == "fail":
         assessment.promises["replay"] = stored.promises["replay"]  # its own file may be lost

@@ -1,12 +1,14 @@
 """Turns a verdict's request for replicate pairs into jobs, and gives it those that finished."""
 
+from itertools import count
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, build_pair_jobs
-from gact.campaign.resumption import is_replicate_finished
+from gact.campaign.resumption import is_replicate_finished, is_run_retained
 from gact.campaign.scheduling.graph import JobGraph
+from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 
 
 class PairPlanner:
@@ -23,7 +25,10 @@ class PairPlanner:
             if verdict_job.id not in self._pairs:
                 indexes = range(1, request.max_count + 1)
                 pairs = [build_pair_jobs(verdict_job, request, index) for index in indexes]
-                self._pairs[verdict_job.id] = pairs
+                self._pairs[verdict_job.id] = [
+                    {link: self._locate_run(run, verdict_job, link) for link, run in pair.items()}
+                    for pair in pairs
+                ]
             for index, pair in enumerate(self._pairs[verdict_job.id], 1):
                 for run in pair.values():
                     is_required = index <= request.needed_count
@@ -42,6 +47,22 @@ class PairPlanner:
             directories |= {link: run.directory for link, run in pair.items()}
         replay_id = job.replay_id if job.replay_id in self._graph.unfinished else None
         return replace(job, pair_directories=directories, replay_id=replay_id)
+
+    def _locate_run(self, run: Job, verdict_job: Job, link: str) -> Job:
+        """Return `run` with its directory, and record it as finished if it must not be repeated.
+
+        Behind a linked `replicates/`, an advised run that cannot be reused may belong to another
+        campaign with equal ids, so the new run gets a numeric suffix instead of replacing it.
+        """
+        root, base_name, suffixes = self._directory, run.directory, count(1)
+        is_shared = link.endswith(ADVISED_DIRECTORY) and (root / REPLICATES_DIRECTORY).is_symlink()
+        while not is_run_retained(run, verdict_job, link, root):
+            is_occupied = is_shared and (root / run.directory).exists()
+            if not is_occupied or is_replicate_finished(run, root):
+                return run
+            run = replace(run, directory=f"{base_name}.{next(suffixes)}")
+        self._graph.finished_ids.add(run.id)
+        return run
 
     def _is_finished(self, run: Job) -> bool:
         """The run of an earlier invocation is verified once."""
