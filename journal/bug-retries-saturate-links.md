@@ -47,4 +47,9 @@ trip of 1 s, the mean latency rose by 30% to 60%, and threefold in one case with
 so clients and nodes are upgraded together. With over 500 sessions, or fewer on thin links, a session notices the end of
 an outage only at its next retry, up to 40 s later.
 
-**Tests.** `tests/client/test_uploads.py`.
+Of 120 random simulations with an ingress limit, 22 failed `progress` before and none does now. Four got slower, by up to 2.5 times the latency.
+
+**Still open.** On real links of 0.5 Mbit/s, the first puts of 500 new clients take up to 102 s, against a deadline of 85.5 s. Each needs
+two requests. With a client timeout of 3 s instead of 15 s, the audit's `overloaded-links` still starves one session.
+
+**Tests.** `tests/client/test_uploads.py`. `tests/known_issues/test_first_puts_on_thin_links.py` is expected to fail.

@@ -12,4 +12,7 @@
 **Rejected.** Keeping the stored time zero whenever a peer listens needs no message, but after a restart of all hosts the last ones
 would never see their windows.
 
+**No bug.** Moving the directory of a running cluster makes its nodes exit at their next new file, as any failed write does. After
+`up` in the new location, the acknowledged put was there.
+
 **Cost.** An `up` on one of several hosts takes a quarter of a base timeout longer, or one if a listening node does not answer.
