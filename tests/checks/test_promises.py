@@ -206,6 +206,17 @@ def test_vote_without_a_safety_record_fails_durability(evidence):
     evidence.assert_failures(durability="before it synced the safety record")
 
 
+def test_only_the_first_copy_of_a_proposal_needs_a_sync(evidence):
+    records = evidence.records[RESTARTED_NODE]
+    proposal = evidence.find_record(RESTARTED_NODE, SentProposal, after_s=0)[0]
+    evidence.change_entry(RESTARTED_NODE, Start, proposed_round=0)
+    index = evidence.find_index(RESTARTED_NODE, Start) + 1
+    records.insert(index, [proposal, 0])
+    evidence.assert_failures()
+    records[index][0] = replace(proposal, round=proposal.round + 1000)
+    evidence.assert_failures(durability="before it synced the safety record")
+
+
 def test_commit_with_too_few_copies_fails_durability(evidence):
     vote = evidence.find_record(0, SentVote, after_s=16)[0]
     evidence.records[0].remove([vote, 0])

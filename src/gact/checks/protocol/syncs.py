@@ -19,6 +19,7 @@ class SyncChecker:
         self._sent_type = sent_type
         self._findings = findings
         self._synced_rounds = np.zeros(node_count, np.int64)
+        self._sent_proposals: set[tuple[int, SentProposal]] = set()  # with the node
 
     def check_segment(self, segment: Segment) -> None:
         name, field = _FIELDS[self._sent_type]
@@ -26,14 +27,30 @@ class SyncChecker:
         stored_rounds += segment.map_entries(Start, attrgetter(field))
         sent_rounds = segment.map_entries(self._sent_type, attrgetter("round"))
         is_start = segment.entry_tags == TAGS[Start]
-        is_event = is_start | (stored_rounds > 0) | (sent_rounds > 0)
+        is_sent = segment.entry_tags == TAGS[self._sent_type]
+        is_event = is_start | (stored_rounds > 0) | is_sent
         events = NodeRows(segment, segment.select_rows(is_event))
         synced_rounds = events.accumulate_above(
             stored_rounds.take(events.indexes), is_start.take(events.indexes), self._synced_rounds
         )
         sent_rounds = sent_rounds.take(events.indexes)
-        for index in (sent_rounds > synced_rounds).nonzero()[0]:
+        is_unsynced = sent_rounds > synced_rounds
+        if self._sent_type is SentProposal:
+            is_unsynced[events.rows.searchsorted(self._find_repeated_proposals(segment))] = False
+        for index in is_unsynced.nonzero()[0]:
             self._findings.add_violation(
                 f"node {events.nodes[index]} sent its {name} of round {sent_rounds[index]} before "
                 "it synced the safety record"
             )
+
+    def _find_repeated_proposals(self, segment: Segment) -> list[int]:
+        """Return the rows of proposals that their node has sent before.
+
+        A node that has lost its disk may relay a replayed copy, for which it signs nothing.
+        """
+        rows, repeated_rows = segment.find_rows(SentProposal), []
+        for row, (node, entry, _) in zip(rows.tolist(), segment.iterate_records(rows), strict=True):
+            if (node, entry) in self._sent_proposals:
+                repeated_rows.append(row)
+            self._sent_proposals.add((node, entry))
+        return repeated_rows
