@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.evidence.packed_lines import pack_lines
+from gact.evidence.packed_lines import MAX_UNPACKED_BYTES, pack_lines
 from gact.guard.hints import encode_omission
 
 MAX_PACKED_BYTES = 8192
@@ -15,34 +15,35 @@ MAX_PACKED_BYTES = 8192
 
 class ExcessLines:
     def __init__(self, node_count: int) -> None:
+        self._node_count = node_count
         self._remaining_bytes = np.full(node_count, MAX_PACKED_BYTES)
-        # Consecutive lines with the same nodes and the same copy count per node.
-        self._runs: list[tuple[IntArray, IntArray, list[bytes]]] = []
+        self._pending_bytes = np.zeros(node_count, np.int64)
+        self._lines: list[bytes] = []
+        self._row_indexes: list[int] = []  # per entry of `_lines`
+        self._rows: dict[bytes, int] = {}  # the index of each distinct row of copy counts by node
 
     def add_line(self, line: bytes, nodes: IntArray, copy_counts: IntArray) -> None:
-        for run_nodes, run_counts, lines in self._runs[-1:]:
-            if run_nodes is nodes and run_counts.tobytes() == copy_counts.tobytes():
-                lines.append(line)
-                return
-        if copy_counts.any():
-            self._runs.append((nodes, copy_counts, [line]))
+        """Ignore the line at the nodes whose pending lines already exceed one record."""
+        row = np.zeros(self._node_count, np.int32)
+        row[nodes] = copy_counts
+        row *= self._pending_bytes < MAX_UNPACKED_BYTES
+        if row.any():
+            self._pending_bytes += row * np.int64(len(line))
+            self._lines.append(line)
+            self._row_indexes.append(self._rows.setdefault(row.tobytes(), len(self._rows)))
 
     def take_records(self) -> Iterator[tuple[bytes, int, IntArray]]:
         """Yield each omission record, its line count and its nodes. Other lines are forgotten."""
-        runs, self._runs = self._runs, []
-        node_runs: dict[int, list[tuple[int, int]]] = defaultdict(list)
-        for index, (nodes, copy_counts, _) in enumerate(runs):
-            for node, copy_count in zip(nodes.tolist(), copy_counts.tolist(), strict=True):
-                if copy_count:
-                    node_runs[node].append((index, copy_count))
-        groups: dict[tuple[int, tuple[tuple[int, int], ...]], list[int]] = defaultdict(list)
-        for node, copies in node_runs.items():
-            groups[self._remaining_bytes.item(node), tuple(copies)].append(node)
-        for (max_bytes, run_copies), group in groups.items():
-            lines: list[bytes] = []
-            for index, copy_count in run_copies:
-                lines += [line for line in runs[index][2] for _ in range(copy_count)]
-            line_count, packed = pack_lines(lines, max_bytes)
+        lines, row_indexes = np.array(self._lines, object), np.array(self._row_indexes, np.int64)
+        columns = np.frombuffer(b"".join(self._rows), np.int32).reshape(-1, self._node_count).T
+        self._lines, self._row_indexes, self._rows = [], [], {}
+        self._pending_bytes[:] = 0
+        groups: dict[tuple[int, bytes], list[int]] = defaultdict(list)
+        for node in np.flatnonzero(columns.any(axis=1)).tolist():
+            groups[self._remaining_bytes.item(node), columns[node].tobytes()].append(node)
+        for (max_bytes, _), group in groups.items():
+            copies = lines.repeat(columns[group[0]].take(row_indexes))
+            line_count, packed = pack_lines(copies.tolist(), max_bytes)
             if line_count:
                 self._remaining_bytes[group] -= len(packed)
                 yield encode_omission(line_count, packed), line_count, np.array(group, np.int64)
