@@ -67,3 +67,31 @@ def test_mild_advice_needs_pairs_only_in_a_fault_under_a_weakened_guard(
 ):
     verdict = run_experiment(build_spec(2010, level, faults=faults), tmp_path, "sim")
     assert (verdict.liveness, verdict.replicate_count) == ("unharmed", pair_count)
+
+
+BACKOFF_ADVISOR = """
+import gact
+
+class Backoff(gact.Advisor):
+    has_seen_failure = False
+
+    def advise(self, observation):
+        self.has_seen_failure |= observation.trigger in ("timeout", "tc")
+        return {"timeout_ms": 30_000 if self.has_seen_failure else observation.baseline_timeout_ms}
+"""
+
+
+@pytest.mark.parametrize("kind", ["python", "scripted"])
+def test_reactive_advice_needs_pairs_although_the_first_run_never_triggers_it(tmp_path, kind):
+    (tmp_path / "model.py").write_text(BACKOFF_ADVISOR)
+    advisor = {
+        "python": {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": False},
+        "scripted": {"phases": [{"when": "failed-view", "timeout_ms": 30_000}]},
+    }[kind]
+    tables = {"advisor": advisor | {"kind": kind}, "verdict": {"max_replicate_count": 0}}
+    output_directory = tmp_path / "output"
+    verdict = run_experiment(build_spec(0, seed=1, **tables), output_directory, "sim")
+    advised = load_summary(output_directory / "advised")
+    assert not any(advised.series["effective_evaluation_count"])
+    thresholds = replace(verdict.thresholds, max_replicate_count=8)
+    assert compute_verdict(output_directory, thresholds=thresholds).liveness == "inconclusive"

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from gact.spec.advisor import AdvisorSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.metrics import build_metrics
 from gact.verdict.summary import ArmSummary
@@ -39,7 +40,15 @@ def describe_risky_advice(advised: ArmSummary, thresholds: VerdictSpec) -> str:
             return f"advice extended a timeout by {extension_ms:,} ms {period}"
         if is_weakened:
             return f"advice was in force under a weakened guard {period}"
+    has_disturbance = not all(phase.is_quiet for phase in advised.phases)
+    if is_weakened and has_disturbance and _is_reactive(advised.manifest.spec.advisor):
+        return "the advisor can react to a disturbance under a weakened guard"
     return ""
+
+
+def _is_reactive(advisor: AdvisorSpec) -> bool:
+    """Whether `advisor` may change parameters only in the runs that meet a fault."""
+    return advisor.is_external or any(phase.when or phase.when_mode for phase in advisor.phases)
 
 
 def find_overrun_indexes(advised_runs: Sequence[ArmSummary], thresholds: VerdictSpec) -> set[int]:
