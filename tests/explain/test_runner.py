@@ -157,3 +157,31 @@ def test_campaign_explains_each_worst_case_once_and_reports_it(tmp_path):
     assert stored.stat().st_mtime_ns == modified_ns
     run_gact("report", stored.parent)
     assert summary in (stored.parent / "report.html").read_text()
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [{"kind": "partition", "nodes": "0-2", "window_s": [20, 33]}],
+        # The longest gap with a quorum is another one than the longest gap.
+        [
+            {"kind": "partition", "nodes": "0-2", "window_s": [5, 25]},
+            {"kind": "crash", "nodes": "leader", "window_s": [50, 62]},
+        ],
+    ],
+)
+def test_commit_gap_of_the_whole_run_includes_the_time_without_a_quorum(tmp_path, faults):
+    table = STALL | {
+        "duration_s": 70,
+        "cluster": {"node_count": 7},
+        "verdict": {"max_replicate_count": 0},
+        "advisor": {"kind": "scripted", "phases": [{"timeout_ms": 9000}]},
+        "faults": faults,
+    }
+    gact.run_experiment(build_experiment(table), tmp_path, "sim")
+    output = run_gact("explain", tmp_path, "--metric", "max_commit_gap_ms", "--json").stdout
+    result = json.loads(output)
+    gap_ms, (start_s, end_s) = result["harm"]["advised"], result["harm"]["window_s"]
+    assert gap_ms > 13_000
+    assert result["effect"]["all_hints"] == pytest.approx(gap_ms, abs=1)
+    assert 1000 * (end_s - start_s) == pytest.approx(gap_ms, abs=1)

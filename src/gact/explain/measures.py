@@ -37,7 +37,8 @@ def measure_harm(
     window_s: tuple[int, int],
     recovery: Recovery | None = None,
 ) -> float:
-    return measure_window(run_directory, manifest, harm.metric, window_s, recovery).value
+    is_phase = harm.phase_s is not None
+    return measure_window(run_directory, manifest, harm.metric, window_s, recovery, is_phase).value
 
 
 def measure_window(
@@ -46,15 +47,20 @@ def measure_window(
     metric: str,
     window_s: tuple[int, int],
     recovery: Recovery | None = None,
+    is_phase: bool = False,
 ) -> Measurement:
-    """`recovery` identifies the one to measure, if `metric` is among RECOVERY_METRICS."""
+    """`recovery` identifies the one to measure, if `metric` is among RECOVERY_METRICS.
+
+    With `is_phase`, a commit gap omits the time without a quorum, as in a verdict's phases.
+    """
     if needs_checkers(manifest.spec, metric):
         value, is_open = _measure_checked_run(run_directory, metric, window_s, recovery)
     elif metric == "failover_ms":
         value, is_open = _measure_failover(run_directory, manifest, window_s, recovery)
     elif metric == "max_commit_gap_ms":
         edges_us = _read_gap_edges_us(run_directory, manifest, window_s)
-        gaps_ms = np.diff(QuorumClock(list_outages(manifest)).convert_times(edges_us)) / 1000
+        clock = QuorumClock(list_outages(manifest) if is_phase else [])
+        gaps_ms = np.diff(clock.convert_times(edges_us)) / 1000
         value, is_open = gaps_ms.max(), gaps_ms.argmax() == len(gaps_ms) - 1
     elif metric == "stall_time_ms":
         gaps_ms = np.diff(_read_gap_edges_us(run_directory, manifest, window_s)) / 1000

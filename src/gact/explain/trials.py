@@ -117,8 +117,9 @@ class TrialRunner:
                 self._checkpoints[time_s] = self._fork_checkpoint(fork, None)
         self._advance_run(fork.run, plan.end_s)
         directory, manifest = fork.run.run_directory, fork.run.finish_run()
+        is_phase = self._harm.phase_s is not None
         measurement, latency = (
-            measure_window(directory, manifest, metric, plan.window_s, plan.recovery)
+            measure_window(directory, manifest, metric, plan.window_s, plan.recovery, is_phase)
             for metric in (self._harm.metric, "latency_mean_ms")
         )
         shutil.rmtree(directory)

@@ -130,6 +130,9 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
         return Measurement(getattr(metrics, metric), window_s, peak_s=peak.window_s[0])
 
     tail, gap = find_worst("latency_p999_ms"), find_worst("max_commit_gap_ms")
+    # Unlike a phase's gap, that of the whole run includes the time without a quorum.
+    gap_start_s = arm.longest_gap_start_s
+    gap_window_s = gap_start_s, gap_start_s + metrics.max_commit_gap_ms / 1000
     totals = (*_DISTURBED_PHASE_METRICS, "throughput_per_s", "latency_p50_ms", "latency_p99_ms")
     session_mean = build_total("max_session_mean_latency_ms", tail)
     return {
@@ -139,8 +142,8 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
         "latency_p999_ms": tail._replace(value=metrics.latency_p999_ms),
         "max_window_latency_ms": find_worst("max_window_latency_ms"),
         "max_session_lag_ms": find_worst("max_session_lag_ms"),
-        "max_commit_gap_ms": gap._replace(
-            value=metrics.max_commit_gap_ms, is_open=metrics.is_commit_gap_open
+        "max_commit_gap_ms": Measurement(
+            metrics.max_commit_gap_ms, gap_window_s, metrics.is_commit_gap_open
         ),
         "stall_time_ms": build_total("stall_time_ms", gap),
         "max_node_lag_ms": find_worst("max_node_lag_ms")._replace(is_open=metrics.is_node_lag_open),

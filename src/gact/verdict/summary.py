@@ -42,6 +42,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     lost_tail_nodes: set[int]
     overload: str  # the evidence that the cluster could not carry the load, or ""
     metrics: RunMetrics
+    longest_gap_start_s: int  # the second in which `metrics.max_commit_gap_ms` starts
     plugin_metrics: dict[str, float] = {}
     missing_consent: str = ""  # why the plug-ins did not run; such a summary is never stored
     recoveries: tuple[Recovery, ...]
@@ -107,6 +108,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         np.searchsorted(starts_us, latencies.scheduled_us, "right"), len(phases), [0.999]
     )
     offsets = np.append(0, latencies.outcomes.command_count.cumsum())
+    gap_edges_us = np.concatenate(([0], run.commit_times_us, [run.manifest.end_us]))
     return ArmSummary(
         code_digest=get_versions().code_digest,
         evidence_digest=compute_run_digest(run_directory),
@@ -121,6 +123,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         lost_tail_nodes=run.lost_tail_nodes,
         overload=describe_overload(run.manifest, latencies, run.client_outages),
         metrics=run.metrics,
+        longest_gap_start_s=int(gap_edges_us[np.diff(gap_edges_us).argmax()] // 1_000_000),
         plugin_metrics=run.plugin_metrics,
         missing_consent=describe_missing_consent(spec.plugins) if has_plugins else "",
         recoveries=run.recoveries,
