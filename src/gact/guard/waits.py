@@ -155,7 +155,9 @@ def _add_excess(
             environment[_BASELINE_COMMANDS[group]],
             environment[_BASELINE_WAITS[group]],
         )
+        # Baseline rounds can have waits although advised leaders committed all of those commands.
         mean_wait = waits * SCALE // get_maximum(commands, 1)
+        mean_wait = get_minimum(mean_wait, MAX_WAIT_ROUND_COUNT * SCALE)
         # A round's waits show after the commands that allow them, by up to the mean wait.
         lag = mean_wait * mean_wait // (2 * VIEW_ROUND_COUNT * SCALE)
         carried = get_maximum(max_excess, environment[_LOAD] * lag // (group_count * SCALE))

@@ -221,6 +221,7 @@ def _close_view(state: IntArray, offset: int, constants: IntArray) -> int:
             mean_wait = state[totals + GROUP_COUNT] * scale // max(state[totals], 1)
             carried = max_excess
             if constants[11] >= _SHORT_ROW_COUNT:
+                mean_wait = min(mean_wait, constants[11] * scale)
                 lag = mean_wait * mean_wait // (2 * constants[0] * scale)
                 carried = max(carried, load * lag // (group_count * scale))
             allowed = (mean_wait + min_latency) * speedup // scale - min_latency + margin
