@@ -9,8 +9,10 @@
 **Cause.** A fence was an empty file, the same in every procedure. It was only looked for beside a readable signing record.
 
 **Fix.** A fence holds its epoch's cluster id and its time, and `up --unfence` leaves its own time. A copy counts only with a fence
-that is later than every cancellation that `recover` can see. A copy that holds another copy is refused. No disk counts as intact if a QC on any
-disk has a later vote of its node.
+that is later than every cancellation that `recover` can see. A copy that holds another copy is refused. A disk is stale if a QC on any
+disk has a later vote of its node, and more than f stale disks do not count.
+
+**Failed attempt.** Discounting each stale disk refused the audit's recovery beside f Byzantine nodes with old disks, which loses nothing.
 
 **Rejected.** Counting cancellations needs no clock, but hosts that took part in different procedures would disagree.
 

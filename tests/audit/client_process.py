@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 import gact
+from gact.errors import RunError
 from tests.audit import history
 
 SHARED_KEY_COUNT = 20_000
@@ -55,6 +56,10 @@ class RecordingClient:
                 result = history.decode_value(key, value, self._value_bytes)
         except TimeoutError as error:
             status = history.WITHDRAWN if is_put and not error.may_commit else history.OPEN
+        except RunError as error:
+            if "create a new client" not in str(error):
+                raise
+            status = history.OPEN  # the epoch has ended, so the outcome is unknown
         self._returns_file.write(history.RETURN.pack(call_id, status, result, time.monotonic_ns()))
 
 

@@ -236,18 +236,19 @@ def test_recovery_counts_no_directory_of_a_replaced_host(tmp_path):
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
         hosts.start_first_time()
         directory = hosts.directories[0]
-        hosts.run_command(1, "down", "--fence")
-        retired = shutil.copytree(hosts.directories[1], tmp_path / "retired")
-        hosts.replace_host(1)
-        hosts.run_command(1, "up")
+        for node in (1, 2):
+            hosts.run_command(node, "down", "--fence")
+            shutil.copytree(hosts.directories[node], tmp_path / f"retired/{node}")
+            hosts.replace_host(node)
+            hosts.run_command(node, "up")
         hosts.run_command(3, "down")
-        put_value(directory, "needs the replacement's vote")
+        put_value(directory, "needs the replacements' votes")
         for node in range(4):
             hosts.run_command(node, "down", "--fence")
-        sources = ("--from", retired, "--from", hosts.directories[2])
+        sources = ["--from", tmp_path / "retired"]
         error = run_command(directory, "cluster", "recover", *sources, expected_status=2)
-        assert "intact: 0,2; behind the node's own votes: 1" in error
-        run_command(directory, "cluster", "recover", *sources, "--from", hosts.directories[1])
+        assert "intact: 0; behind the node's own votes: 1-2" in error
+        run_command(directory, "cluster", "recover", *(f"--from={x}" for x in hosts.directories))
 
 
 def test_copies_of_the_first_release_count_without_signing_records(tmp_path):

@@ -179,9 +179,14 @@ def _read_disks(
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
             voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
-    # Such a node has run since its copy, for example on a replacement host.
-    for node, round_number in blocks.find_last_vote_rounds().items():
-        if voted_rounds.get(node, round_number) < round_number:
+    # Such a node has run since its copy, or is Byzantine. A quorum of disks tolerates f of them.
+    stale_nodes = [
+        node
+        for node, round_number in blocks.find_last_vote_rounds().items()
+        if voted_rounds.get(node, round_number) < round_number
+    ]
+    if len(stale_nodes) > cluster.config.f:
+        for node in stale_nodes:
             statuses[node] = "behind the node's own votes"
     return statuses, max((item.entered_round for item in signed_rounds.values()), default=0)
 
