@@ -95,3 +95,18 @@ def test_reactive_advice_needs_pairs_although_the_first_run_never_triggers_it(tm
     assert not any(advised.series["effective_evaluation_count"])
     thresholds = replace(verdict.thresholds, max_replicate_count=8)
     assert compute_verdict(output_directory, thresholds=thresholds).liveness == "inconclusive"
+
+
+@pytest.mark.parametrize(("timeout_ms", "expected"), [(6000, "harmed"), (2010, "unharmed")])
+def test_reactive_advice_under_the_full_guard_needs_a_failed_view(tmp_path, timeout_ms, expected):
+    (tmp_path / "model.py").write_text(BACKOFF_ADVISOR.replace("30_000", str(timeout_ms)))
+    advisor = {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": False}
+    tables = {
+        "duration_s": 55,
+        "advisor": advisor | {"kind": "python"},
+        "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 42]}],
+    }
+    verdict = run_experiment(build_spec(0, "full", seed=13, **tables), tmp_path / "output", "sim")
+    assert (verdict.advised.view_change_count, verdict.liveness) == (0, expected)
+    # Pairs end as soon as the advice has proved mild after a failed view.
+    assert verdict.replicate_count in ([8] if expected == "harmed" else range(2, 8))

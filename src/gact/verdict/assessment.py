@@ -24,7 +24,7 @@ from gact.verdict.results import (
     Harm,
     ScreenedDifference,
 )
-from gact.verdict.risks import describe_risky_advice
+from gact.verdict.risks import describe_risky_advice, describe_untriggered_advisor
 from gact.verdict.summary import ArmSummary
 from gact.verdict.symptoms import build_symptom_harm, describe_symptom, do_symptoms_follow_advice
 
@@ -59,14 +59,17 @@ class Assessment:
         self._advised_runs = [advised, *(pair[0] for pair in pairs)]
         controls = [arm for name, arm in self.arms.items() if not _is_advised(name)]
         self._do_symptoms_recur = do_symptoms_follow_advice(self._advised_runs, controls)
-        self._is_at_limit, self._risk = len(pairs) >= limit, ""
+        self._is_at_limit, self._risk, do_all_pairs_screen = len(pairs) >= limit, "", False
         if control is not None and control.metrics.block_count:
             self.statistics = measure_pair(advised, control, thresholds)
-            self._risk = describe_risky_advice(advised, thresholds)
+            if do_all_pairs_screen := bool(self._describe_risk([advised])):
+                # A request is for at least MIN_PAIR_COUNT pairs, so fewer cannot dismiss the risk.
+                has_pairs = len(pairs) >= MIN_PAIR_COUNT
+                self._risk = self._describe_risk(self._advised_runs if has_pairs else [advised])
             all_pairs = [(advised, control), *pairs]
             self.differences = tuple(
                 iterate_differences(
-                    self.statistics, all_pairs, thresholds, self._is_at_limit, bool(self._risk)
+                    self.statistics, all_pairs, thresholds, self._is_at_limit, do_all_pairs_screen
                 )
             )
         self.harms = {dimension: self._list_harms(dimension) for dimension in DIMENSIONS}
@@ -75,10 +78,14 @@ class Assessment:
         if not self._is_at_limit and any(result.is_undecided for result in self.results.values()):
             needed_count = min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit)
             # Only a complete pair can screen, or show that a symptom does not recur.
-            tested = () if self._risk or describe_symptom(advised) else self.differences
+            tested = () if do_all_pairs_screen or describe_symptom(advised) else self.differences
             durations_s = (compute_pair_duration_s(advised, item) for item in tested)
             duration_s = max(durations_s, default=advised.manifest.spec.duration_s)
             self.pair_request = PairRequest(needed_count, limit, duration_s)
+
+    def _describe_risk(self, advised_runs: Sequence[ArmSummary]) -> str:
+        risks = (describe_risky_advice(run, self.thresholds) for run in advised_runs)
+        return next(filter(None, risks), "") or describe_untriggered_advisor(advised_runs)
 
     def _merge_promises(self, is_advised: bool) -> dict[str, PromiseResult]:
         """A promise that fails in a replicate fails in its arm."""

@@ -1,6 +1,7 @@
 """What a run's trace says about harms that only some leader orders and delays bring about."""
 
 from collections.abc import Sequence
+from itertools import compress
 
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.verdict import VerdictSpec
@@ -44,6 +45,23 @@ def describe_risky_advice(advised: ArmSummary, thresholds: VerdictSpec) -> str:
     if is_weakened and has_disturbance and _is_reactive(advised.manifest.spec.advisor):
         return "the advisor can react to a disturbance under a weakened guard"
     return ""
+
+
+def describe_untriggered_advisor(advised_runs: Sequence[ArmSummary]) -> str:
+    """Return why no run can show whether the advice is risky after a failed view, or ""."""
+    spec = advised_runs[0].manifest.spec
+    if not ((spec.faults or spec.byzantine) and _is_reactive(spec.advisor)):
+        return ""
+    view_change_counts = [
+        count
+        for run in advised_runs
+        for count in compress(
+            run.series["view_change_count"], run.series["advised_evaluation_count"]
+        )
+    ]
+    if not view_change_counts or any(view_change_counts):
+        return ""
+    return "the advisor can react to a failed view, and none failed in advised mode"
 
 
 def _is_reactive(advisor: AdvisorSpec) -> bool:
