@@ -1,3 +1,4 @@
+import time
 from itertools import permutations
 
 import pytest
@@ -55,7 +56,9 @@ def test_incremental_conditions_equal_an_evaluation_of_each_active_fault(items):
 def test_the_largest_number_of_overlapping_faults_adds_up(tmp_path):
     fault = {"kind": "latency", "nodes": "all"}
     faults = [fault | {"delay_ms": 0.01, "window_s": [index / 1e6, 5]} for index in range(10_000)]
+    start_cpu_s = time.process_time()
     many = run_and_check(tmp_path / "many", duration_s=8, faults=faults).metrics
+    assert time.process_time() - start_cpu_s < 120  # a Python loop over all pairs takes 400 s
     faults = [fault | {"delay_ms": 100, "window_s": [0.005, 5]}]
     one = run_and_check(tmp_path / "one", duration_s=8, faults=faults).metrics
     assert many.latency_p50_ms == pytest.approx(one.latency_p50_ms, rel=0.05)

@@ -15,7 +15,7 @@ from gact.checks.findings import Findings
 from gact.checks.scanning.faults import (
     Interval,
     NodeIntervals,
-    build_impairment,
+    list_impairments,
     list_untrusted_intervals,
     split_intervals,
 )
@@ -76,7 +76,7 @@ class ProgressChecker:
         deadlines = Deadlines(
             manifest.spec, self._protocol, self._protocol.get_view(self._highest_round)
         )
-        intervals = [build_impairment(manifest, x, is_for_clients=False) for x in manifest.faults]
+        intervals = list_impairments(manifest, is_for_clients=False)
         self._node_gaps += [
             (node, time_us, manifest.end_us)
             for node, time_us in enumerate(self._last_commit_us.tolist())
@@ -90,7 +90,7 @@ class ProgressChecker:
             self._check_cluster(period, deadline_us, commit_times_us)
         self._check_nodes(periods, deadlines_us, NodeIntervals(intervals))
         if outcomes is not None:
-            cutoffs = [build_impairment(manifest, x, is_for_clients=True) for x in manifest.faults]
+            cutoffs = list_impairments(manifest, is_for_clients=True)
             self._check_sessions(
                 self._list_healthy_periods(cutoffs + untrusted), deadlines, outcomes
             )

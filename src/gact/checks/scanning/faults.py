@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
+from gact.checks.scanning.delays import get_end_us, list_completion_times_us
 from gact.evidence.entries import Start
 from gact.evidence.manifest import FaultRecord, Manifest
 from gact.spec.experiment import ExperimentSpec
@@ -92,7 +93,7 @@ def get_affected_nodes(spec: ExperimentSpec, fault: FaultRecord) -> frozenset[in
 
 
 def build_interval(manifest: Manifest, fault: FaultRecord) -> Interval:
-    end_us = manifest.end_us if fault.end_us is None else fault.end_us
+    end_us = get_end_us(manifest, fault)
     return Interval(fault.start_us, end_us, get_affected_nodes(manifest.spec, fault))
 
 
@@ -101,45 +102,24 @@ def has_effect(spec: ExperimentSpec, fault: FaultRecord) -> bool:
     return bool(get_affected_nodes(spec, fault) if spec.faults[fault.index].groups else fault.nodes)
 
 
-def build_impairment(manifest: Manifest, fault: FaultRecord, is_for_clients: bool) -> Interval:
-    """Return the interval in which `fault` excuses a lack of commits, or of acknowledgements.
+def list_impairments(manifest: Manifest, is_for_clients: bool) -> list[Interval]:
+    """Return the interval in which each fault excuses a lack of commits, or of acknowledgements.
 
-    A message or an fsync that starts in the window is delayed in full. A partition without groups
-    cuts its nodes off from the clients, even if they are the larger side.
+    A message or an fsync that starts in the window is delayed in full.
     """
-    start_us, end_us, nodes = build_interval(manifest, fault)
-    if fault.kind in ("latency", "slow_disk"):
-        end_us = _compute_delay_end_us(manifest, fault, end_us)
-    elif (
-        is_for_clients
-        and fault.kind == "partition"
-        and not manifest.spec.faults[fault.index].groups
-    ):
-        nodes = frozenset(fault.nodes)
-    return Interval(start_us, end_us, nodes)
+    build = _build_client_interval if is_for_clients else build_interval
+    return [
+        build(manifest, fault)._replace(end_us=end_us)
+        for fault, end_us in zip(manifest.faults, list_completion_times_us(manifest), strict=True)
+    ]
 
 
-def _compute_delay_end_us(manifest: Manifest, fault: FaultRecord, end_us: int) -> int:
-    """Return when all that `fault` delayed has completed. The delays of overlapping faults add up.
-
-    A disk has only its own node's faults, but a message has its sender's and its receiver's.
-    """
-    nodes = frozenset(fault.nodes)
-    overlap_ends_us: dict[tuple[int, bool], int] = {}  # the other batches of an entry count once
-    for other in manifest.faults:
-        other_end_us = min(end_us, end_us if other.end_us is None else other.end_us)
-        overlaps = other.kind == fault.kind and max(fault.start_us, other.start_us) < other_end_us
-        if other is fault or (
-            overlaps and (fault.kind == "latency" or not nodes.isdisjoint(other.nodes))
-        ):
-            key = other.index, other is fault
-            overlap_ends_us[key] = max(other_end_us, overlap_ends_us.get(key, 0))
-    delay_us = 0
-    for (index, _), time_us in sorted(overlap_ends_us.items(), key=lambda item: -item[1]):
-        entry = manifest.spec.faults[index]
-        delay_us += round(1000 * (entry.delay_ms + entry.jitter_ms))
-        end_us = max(end_us, time_us + delay_us)
-    return end_us
+def _build_client_interval(manifest: Manifest, fault: FaultRecord) -> Interval:
+    """A partition without groups cuts its nodes off from the clients, even the larger side."""
+    interval = build_interval(manifest, fault)
+    if fault.kind == "partition" and not manifest.spec.faults[fault.index].groups:
+        return interval._replace(nodes=frozenset(fault.nodes))
+    return interval
 
 
 def split_intervals(intervals: list[Interval], end_us: int) -> list[Interval]:
@@ -200,7 +180,7 @@ def list_client_outages(
 ) -> list[Interval]:
     """Return the intervals in which the clients reach no quorum of nodes that may vote."""
     faults = [fault for fault in manifest.faults if fault.kind in STOPPING_KINDS]
-    intervals = [build_impairment(manifest, fault, is_for_clients=True) for fault in faults]
+    intervals = [_build_client_interval(manifest, fault) for fault in faults]
     detected = [x for x in list_rollbacks(manifest.faults) if not is_undetectable(manifest, x)]
     intervals += _list_rollback_intervals(detected, rejoin_times_us, manifest.end_us)
     return _select_outages(manifest, intervals)
