@@ -13,8 +13,7 @@ Two certified blocks of one round, or a later one at a committed height, are a c
 counts as intact only beside its signing record. With copies, the summary states what they show: the commands up to the copy.
 
 **Limit.** A copy of a stopped host equals, byte for byte, a backup that was made before the host ran again. The procedure
-therefore begins with `down --fence`, and on a fenced host `recover` counts only copies that have the fence too. After a plain
-`down` it notices old copies only if a surviving signing record is more than a view ahead of them.
+therefore begins with `down --fence`, and `recover` counts only copies that have the fence (bug-unfenced-backups.md).
 
 **Tests.** `test_recovery_of_a_fenced_cluster_counts_no_earlier_copy`,
 `test_recovery_counts_no_copies_that_are_older_than_a_signing_record`,

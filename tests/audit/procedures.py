@@ -124,6 +124,8 @@ class Operator(FaultInjector):
 
     def _run_recover(self, *arguments, allowed_statuses=(0,)):
         first, *others = self._deployment.host_directories.values()
+        if others:
+            self._deployment.run_on_all_hosts("down", "--fence")
         copies = [option for directory in others for option in ("--from", directory)]
         arguments = "cluster", "recover", "--directory", first, *copies, *arguments
         run_gact(*arguments, allowed_statuses=allowed_statuses)

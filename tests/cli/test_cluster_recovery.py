@@ -98,7 +98,8 @@ def test_recovery_reads_the_disks_of_other_hosts(tmp_path):
         source = f"--from={hosts.directories[3]}"
         error = run_command(directory, "cluster", "recover", source, expected_status=2)
         assert "node 3 must be stopped" in error
-        hosts.run_command(3, "down")
+        for node in (0, 3):
+            hosts.run_command(node, "down", "--fence")
         error = run_command(directory, "cluster", "recover", expected_status=2)
         assert "intact: 0; not found: 1-3" in error and "the only copies" in error
         output = run_command(directory, "cluster", "recover", source, "--accept-data-loss")

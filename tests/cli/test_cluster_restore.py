@@ -118,8 +118,59 @@ def test_recovery_counts_no_disk_that_was_copied_with_a_directory(tmp_path):
         error = run_command(directory, "cluster", "recover", expected_status=2)
         assert "intact: 0; copied from another host: 1-3" in error
         (others[0] / "nodes").rename(others[0] / "nodes.old")
+        for node in range(4):
+            hosts.run_command(node, "down", "--fence")
         output = run_command(directory, "cluster", "recover", *(f"--from={x}" for x in others))
         assert "intact: 0,2-3" in output and "only if no host has run since its copy" in output
+
+
+def test_recovery_counts_no_backup_of_a_host_that_was_not_fenced(tmp_path):
+    with ExitStack() as stack:
+        hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
+        hosts.start_first_time()
+        directory = hosts.directories[0]
+        for node in range(4):
+            hosts.run_command(node, "down")
+        for node in (1, 2, 3):
+            shutil.copytree(hosts.directories[node], tmp_path / f"backups/{node}")
+            hosts.run_command(node, "up", "--no-wait")
+        put_value(directory, "after the backups")
+        for node in (1, 2, 3):
+            hosts.replace_host(node)
+        sources = [f"--from={tmp_path / 'backups'}"]
+        error = run_command(directory, "cluster", "recover", *sources, expected_status=2)
+        assert "intact: 0; copied before `down --fence`: 1-3" in error and "copy the hosts" in error
+        for node in range(4):  # a replacement's fence says nothing about its predecessor's backup
+            hosts.run_command(node, "down", "--fence")
+        sources += [f"--from={path}" for path in hosts.directories]
+        error = run_command(directory, "cluster", "recover", *sources, expected_status=2)
+        assert "intact: 0; copied before `down --fence`: 1-3" in error
+        assert not (directory / "epochs").exists()
+
+
+def test_own_signing_records_show_without_a_fence_that_a_copy_is_current(tmp_path):
+    with stop_on_exit(tmp_path / "cluster") as directory:
+        run_command(directory, "cluster", "up", "--advisor=none", *SHORT_ROUNDS)
+        run_command(directory, "cluster", "down")
+        source = f"--from={shutil.copytree(directory, tmp_path / 'backup')}"
+        shutil.rmtree(directory / "nodes")
+        unrecorded = tmp_path / "unrecorded"
+        shutil.copytree(directory, unrecorded, ignore=shutil.ignore_patterns("*.signed"))
+        error = run_command(unrecorded, "cluster", "recover", source, expected_status=2)
+        assert "copied before `down --fence`: 0-3" in error
+        assert "intact: 0-3" in run_command(directory, "cluster", "recover", source)
+
+
+def test_fence_of_the_first_release_exposes_older_data(tmp_path):
+    shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
+    with ExitStack() as stack, stop_on_exit(tmp_path / "cluster") as directory:
+        assign_free_ports(directory, stack)
+        run_command(directory, "cluster", "down", "--fence")
+        for node in range(4):
+            segment = max((directory / f"nodes/{node}").glob("*[0-9]*"))
+            os.truncate(segment, len(segment.read_bytes().rstrip(b"\0")) // 2)
+        error = run_command(directory, "cluster", "recover", expected_status=2)
+        assert "old: 0-3" in error
 
 
 def test_recovery_of_a_fenced_cluster_counts_no_earlier_copy(tmp_path):
@@ -144,16 +195,15 @@ def test_recovery_counts_no_copies_that_are_older_than_a_signing_record(tmp_path
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
         hosts.start_first_time()
         directory = hosts.directories[0]
-        for node in range(4):
-            hosts.run_command(node, "down")
         for node in (1, 2, 3):
+            hosts.run_command(node, "down", "--fence")
             shutil.copytree(hosts.directories[node], tmp_path / f"backups/host-{node}")
-        for node in range(4):
-            hosts.run_command(node, "up", "--no-wait")
+        for node in (1, 2, 3):  # host 0 does not learn of the cancellation
+            hosts.run_command(node, "up", "--unfence", "--no-wait")
         for index in range(4):
             put_value(directory, f"after the backups {index}")
         for node in range(4):
-            hosts.run_command(node, "down")
+            hosts.run_command(node, "down", "--fence")
         shutil.rmtree(directory / "nodes")
         source = f"--from={tmp_path / 'backups'}"
         error = run_command(directory, "cluster", "recover", source, expected_status=2)

@@ -55,7 +55,7 @@ def start_standing_cluster(
     from gact.runtime.launcher import inspection
     from gact.runtime.launcher.standing import cluster as standing
     from gact.runtime.launcher.standing import directory as standing_directory
-    from gact.runtime.launcher.standing.fences import set_fences
+    from gact.runtime.launcher.standing.fences import cancel_fences
     from gact.transport.membership import is_cluster_directory
 
     with ExitStack() as locks:
@@ -70,7 +70,7 @@ def start_standing_cluster(
             spec = standing_directory.prepare_advisor(cluster, spec)
         nodes = inspection.list_local_nodes(cluster, host)
         if should_unfence:
-            set_fences(cluster, nodes, is_fenced=False)
+            cancel_fences(cluster, nodes)
         standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start)
     typer.echo(f"{len(nodes)} of {cluster.config.node_count} nodes are up on this host.", err=True)
     _print_warnings(standing_directory.list_advisor_warnings(cluster, should_verify_copy=True))
@@ -166,7 +166,7 @@ def recover_standing_cluster(
             "--from",
             exists=True,
             file_okay=False,
-            help="A copy of another host's cluster or data directory. Repeatable.",
+            help="A copy of a fenced host's cluster or data directory. Repeatable.",
         ),
     ] = None,
     backup_paths: Annotated[

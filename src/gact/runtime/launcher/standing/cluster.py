@@ -34,7 +34,7 @@ from gact.runtime.launcher.standing.directory import (
     update_network_constants,
     write_settings,
 )
-from gact.runtime.launcher.standing.fences import set_fences
+from gact.runtime.launcher.standing.fences import write_fences
 from gact.runtime.launcher.standing.first_start import check_unused_disks, initialize_nodes
 from gact.runtime.launcher.standing.health import (
     describe_halt,
@@ -43,7 +43,7 @@ from gact.runtime.launcher.standing.health import (
     warn_of_lost_disks,
 )
 from gact.runtime.launcher.standing.peer_queries import query_time_zero_ns
-from gact.runtime.launcher.standing.start_checks import prepare_start
+from gact.runtime.launcher.standing.start_checks import prepare_start, read_unrecorded_rounds
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent
@@ -140,7 +140,7 @@ def fence_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
     process_count = stop_cluster(cluster, nodes)  # this ends an `up` that waits
     with hold_process_lock(cluster.path, OPERATOR_PROCESS, should_wait=True):
         cluster = ClusterDirectory(cluster.path)
-        set_fences(cluster, nodes, is_fenced=True)
+        write_fences(cluster, {node: read_unrecorded_rounds(cluster, node) for node in nodes})
         return process_count + stop_cluster(cluster, nodes)
 
 

@@ -37,13 +37,19 @@ class NodeFiles(Struct, frozen=True):
     signing_paths: list[Path] = field(default_factory=list)
 
 
-def list_cluster_files(cluster: ClusterDirectory) -> NodeFiles:
-    """Return the files that the nodes of `cluster` would open."""
+def find_own_nodes(cluster: ClusterDirectory) -> set[int]:
+    """Return the nodes of the hosts that have run in this directory, or all if none has."""
     hosts = [endpoint.host for endpoint in cluster.membership.endpoints]
     nodes = range(len(hosts))
     own_hosts = {hosts[node] for node in nodes if has_run_in_directory(cluster.path, node)}
+    return {node for node in nodes if hosts[node] in (own_hosts or hosts)}
+
+
+def list_cluster_files(cluster: ClusterDirectory) -> NodeFiles:
+    """Return the files that the nodes of `cluster` would open."""
+    nodes, own_nodes = range(cluster.config.node_count), find_own_nodes(cluster)
     disks = [
-        DiskCopy(node, path, is_stale=hosts[node] not in (own_hosts or hosts))
+        DiskCopy(node, path, is_stale=node not in own_nodes)
         for node in nodes
         if os.path.lexists(path := cluster.get_data_directory(node))
     ]

@@ -1,17 +1,18 @@
 """The marks of `gact cluster down --fence`, which lie beside a node's signing record.
 
-keys/N.fenced     node N must not start in this epoch; holds the cluster id and the time
+keys/N.fenced     node N must not start in this epoch; holds a `_Mark`
 keys/N.unfenced   the same values for the latest `gact cluster up --unfence`
 """
 
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from gact.durable_files import sync_path, write_durably
+from gact.storage.signing import SignedRounds
 from gact.transport.membership import ClusterDirectory
 
 FENCE_SUFFIX = ".fenced"
@@ -21,38 +22,51 @@ _CANCELLATION_SUFFIX = ".unfenced"
 class _Mark(msgspec.Struct, frozen=True):
     cluster_id: bytes
     time_ns: int
+    rounds: SignedRounds | None = None  # of a node whose release wrote no signing record
 
 
 def has_fence(signing_path: Path) -> bool:
     return signing_path.with_suffix(FENCE_SUFFIX).exists()
 
 
-def set_fences(cluster: ClusterDirectory, nodes: Sequence[int], is_fenced: bool) -> None:
-    content = msgspec.json.encode(_Mark(cluster.config.cluster_id, time.time_ns()))
-    suffix = FENCE_SUFFIX if is_fenced else _CANCELLATION_SUFFIX
+def write_fences(
+    cluster: ClusterDirectory, rounds_by_node: Mapping[int, SignedRounds | None]
+) -> None:
+    for node, rounds in rounds_by_node.items():
+        _write_mark(cluster, cluster.get_signing_path(node).with_suffix(FENCE_SUFFIX), rounds)
+
+
+def cancel_fences(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
     for path in map(cluster.get_signing_path, nodes):
-        write_durably(path.with_suffix(suffix), content)
-        if not is_fenced:
-            path.with_suffix(FENCE_SUFFIX).unlink(missing_ok=True)
+        _write_mark(cluster, path.with_suffix(_CANCELLATION_SUFFIX), None)
+        path.with_suffix(FENCE_SUFFIX).unlink(missing_ok=True)
     sync_path(cluster.get_signing_path(0).parent)
 
 
-def find_fenced_names(cluster: ClusterDirectory, signing_paths: Sequence[Path]) -> set[str]:
-    """Return the nodes, as in file names, that were fenced after every known cancellation."""
-    cancelled_ns = max(
-        (_read_time_ns(cluster, path.with_suffix(_CANCELLATION_SUFFIX)) for path in signing_paths),
-        default=0,
-    )
-    return {
-        path.stem
+def list_fenced_paths(cluster: ClusterDirectory, signing_paths: Sequence[Path]) -> list[Path]:
+    """Return those of `signing_paths` that were fenced after every known cancellation."""
+    marks = (_read_mark(cluster, path.with_suffix(_CANCELLATION_SUFFIX)) for path in signing_paths)
+    cancelled_ns = max((mark.time_ns for mark in marks), default=0)
+    return [
+        path
         for path in signing_paths
-        if _read_time_ns(cluster, path.with_suffix(FENCE_SUFFIX)) > cancelled_ns
-    }
+        if _read_mark(cluster, path.with_suffix(FENCE_SUFFIX)).time_ns > cancelled_ns
+    ]
 
 
-def _read_time_ns(cluster: ClusterDirectory, path: Path) -> int:
-    """Return 0 unless `path` is a mark of the current epoch."""
+def read_fenced_rounds(cluster: ClusterDirectory, signing_path: Path) -> SignedRounds | None:
+    return _read_mark(cluster, signing_path.with_suffix(FENCE_SUFFIX)).rounds
+
+
+def _write_mark(cluster: ClusterDirectory, path: Path, rounds: SignedRounds | None) -> None:
+    mark = _Mark(cluster.config.cluster_id, time.time_ns(), rounds)
+    write_durably(path, msgspec.json.encode(mark))
+
+
+def _read_mark(cluster: ClusterDirectory, path: Path) -> _Mark:
+    """The time is 0 unless `path` is a mark of the current epoch."""
     with suppress(OSError, msgspec.DecodeError):
         mark = msgspec.json.decode(path.read_bytes(), type=_Mark)
-        return mark.time_ns if mark.cluster_id == cluster.config.cluster_id else 0
-    return 0
+        if mark.cluster_id == cluster.config.cluster_id:
+            return mark
+    return _Mark(cluster.config.cluster_id, 0)

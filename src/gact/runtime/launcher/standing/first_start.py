@@ -47,10 +47,10 @@ def read_initial_state(cluster: ClusterDirectory) -> RecoveredState:
 
 def is_unused(state: RecoveredState, signed: SignedRounds, initial: RecoveredState) -> bool:
     """Return whether a node has at most waited for a quorum in the first round of its epoch."""
-    first_rounds = _compute_rounds(initial)
+    first_rounds = compute_rounds(initial)
     return (
         state.status in ("empty", "intact")
-        and first_rounds.merge(signed).merge(_compute_rounds(state)) == first_rounds
+        and first_rounds.merge(signed).merge(compute_rounds(state)) == first_rounds
         and (state.checkpoint is None or state.checkpoint == initial.checkpoint)
         and all(
             isinstance(record, SafetyRecord) or record in initial.records
@@ -59,7 +59,7 @@ def is_unused(state: RecoveredState, signed: SignedRounds, initial: RecoveredSta
     )
 
 
-def _compute_rounds(state: RecoveredState) -> SignedRounds:
+def compute_rounds(state: RecoveredState) -> SignedRounds:
     records = (record for record in state.records if isinstance(record, SafetyRecord))
     return reduce(SignedRounds.add_record, records, SignedRounds(entered_round=1))
 

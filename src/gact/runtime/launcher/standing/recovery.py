@@ -28,6 +28,7 @@ from gact.durable_files import sync_path
 from gact.errors import InputError
 from gact.runtime.launcher.limits import raise_descriptor_limit
 from gact.runtime.launcher.node_disks import initialize_disk
+from gact.runtime.launcher.ports import is_local_address
 from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
 from gact.runtime.launcher.provisioning import name_data_root
 from gact.runtime.launcher.standing.directory import check_public_keys, lock_cluster, read_settings
@@ -35,10 +36,11 @@ from gact.runtime.launcher.standing.disk_copies import (
     DiskCopy,
     find_epoch,
     find_node_files,
+    find_own_nodes,
     list_cluster_files,
     read_cluster_id,
 )
-from gact.runtime.launcher.standing.fences import find_fenced_names, has_fence
+from gact.runtime.launcher.standing.fences import has_fence, list_fenced_paths, read_fenced_rounds
 from gact.runtime.launcher.standing.first_start import read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
 from gact.runtime.launcher.standing.start_checks import (
@@ -61,6 +63,8 @@ from gact.transport.membership import (
     write_membership,
     write_membership_file,
 )
+
+_UNFENCED_STATUS = "copied before `down --fence`"
 
 
 class RecoveryResult(Struct, frozen=True):
@@ -91,6 +95,11 @@ def recover_cluster(
         else:
             summary.append("No acknowledged command is lost.")
         if risk and not accepts_loss:
+            if _UNFENCED_STATUS in statuses:
+                summary.append(
+                    "A copy without a fence may be an old backup. Run "
+                    "`gact cluster down --fence` on every host, and then copy the hosts again."
+                )
             summary.append(
                 "Nothing was changed. Add --from for each other host whose disks survive, "
                 "or confirm with --accept-data-loss."
@@ -146,7 +155,7 @@ def _read_disks(
             if read_identity(disk.path) in (None, cluster.get_disk_identity(disk.node))
         ]
         paths = found.signing_paths
-        if not (disks or _read_signed_rounds(cluster, paths) or find_fenced_names(cluster, paths)):
+        if not (disks or _read_signed_rounds(cluster, paths) or list_fenced_paths(cluster, paths)):
             raise InputError(
                 f"--from {root}: it holds no data directory or signing record of {cluster.path}, "
                 f"which is in epoch {cluster.membership.epoch}"
@@ -154,26 +163,23 @@ def _read_disks(
         files.disks.extend(disks)
         files.signing_paths.extend(found.signing_paths)
     signed_rounds = _read_signed_rounds(cluster, files.signing_paths)
-    # Once the operator has fenced a host, a copy without a fence is from before the procedure.
-    fenced_names = find_fenced_names(cluster, files.signing_paths)
-    is_fenced = fenced_names or any(map(has_fence, list_cluster_files(cluster).signing_paths))
+    current_paths = _list_current_paths(cluster, files.signing_paths)
+    current_rounds = _read_signed_rounds(cluster, current_paths)
     statuses = ["not found"] * cluster.config.node_count
     voted_rounds: dict[int, int] = {}  # of the intact disks
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
         state = _read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
-        copy_path = None if disk.path == cluster.get_data_directory(disk.node) else disk.path
         status: str = state.status if state else "unreadable"
         if state:
             blocks.add_disk(state)
         if status == "intact" and disk.is_stale:
             status = "copied from another host"
         elif status == "intact" and not (
-            signed or predates_signing_record(cluster, disk.node, copy_path)
+            disk.node in current_rounds or _needs_no_record(cluster, disk, current_paths)
         ):
-            status = "without a signing record"
-        elif status == "intact" and is_fenced and str(disk.node) not in fenced_names:
-            status = "copied before `down --fence`"
+            is_fenced = any(path.stem == str(disk.node) for path in current_paths)
+            status = "without a signing record" if is_fenced and not signed else _UNFENCED_STATUS
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
         if state and status == "intact":
@@ -191,17 +197,41 @@ def _read_disks(
     return statuses, max((item.entered_round for item in signed_rounds.values()), default=0)
 
 
+def _list_current_paths(cluster: ClusterDirectory, signing_paths: Sequence[Path]) -> list[Path]:
+    """Return the signing records after which their nodes have signed nothing.
+
+    A copy without a fence equals a backup of a host that has run again. Only this host's own
+    records need none, until the operator has fenced any host.
+    """
+    fenced_paths = list_fenced_paths(cluster, signing_paths)
+    if fenced_paths or any(map(has_fence, list_cluster_files(cluster).signing_paths)):
+        return fenced_paths
+    hosts = [endpoint.host for endpoint in cluster.membership.endpoints]
+    local_hosts = set(hosts if _is_one_host(cluster) else filter(is_local_address, set(hosts)))
+    nodes = (node for node in find_own_nodes(cluster) if hosts[node] in local_hosts)
+    return list(map(cluster.get_signing_path, nodes))
+
+
+def _needs_no_record(cluster: ClusterDirectory, disk: DiskCopy, current_paths: list[Path]) -> bool:
+    return (
+        disk.path == cluster.get_data_directory(disk.node)
+        and cluster.get_signing_path(disk.node) in current_paths
+        and predates_signing_record(cluster, disk.node)
+    )
+
+
 def _read_signed_rounds(
     cluster: ClusterDirectory, paths: Sequence[Path]
 ) -> dict[int, SignedRounds]:
-    """Merge each node's readable signing records of the current epoch."""
+    """Merge each node's readable signing records and fences of the current epoch."""
     nodes_by_name = {str(node): node for node in range(cluster.config.node_count)}
     rounds: dict[int, SignedRounds] = {}
     for path in paths:
         if (node := nodes_by_name.get(path.stem)) is not None:
             with suppress(InputError, StorageError):
-                if record := read_signing_record(path, cluster.get_disk_identity(node)):
-                    rounds[node] = record.rounds.merge(rounds.get(node, record.rounds))
+                record = read_signing_record(path, cluster.get_disk_identity(node))
+                if signed := record.rounds if record else read_fenced_rounds(cluster, path):
+                    rounds[node] = signed.merge(rounds.get(node, signed))
     return rounds
 
 

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gact.durable_files import sync_path
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.ports import is_local_address, register_ports
@@ -19,7 +21,7 @@ from gact.runtime.launcher.standing.directory import (
     write_settings,
 )
 from gact.runtime.launcher.standing.fences import has_fence
-from gact.runtime.launcher.standing.first_start import is_unused, read_initial_state
+from gact.runtime.launcher.standing.first_start import compute_rounds, is_unused, read_initial_state
 from gact.runtime.launcher.standing.health import RESTORE_ADVICE, list_unrecorded_nodes, name_nodes
 from gact.storage.inspection import has_store, read_data_version, read_disk
 from gact.storage.signing import SignedRounds, SigningRecord
@@ -85,19 +87,27 @@ def create_first_epoch_records(cluster: ClusterDirectory, nodes: Sequence[int]) 
     sync_path(_get_first_record_path(cluster, 0).parent)
 
 
-def predates_signing_record(
-    cluster: ClusterDirectory, node: int, copy_path: Path | None = None
-) -> bool:
+def read_unrecorded_rounds(cluster: ClusterDirectory, node: int) -> SignedRounds | None:
+    """Return the rounds of intact data that predates the signing record, and otherwise None."""
+    with suppress(GactError):
+        if predates_signing_record(cluster, node):
+            path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
+            if (state := read_disk(path, identity, SignedRounds())).status == "intact":
+                # Unused data has no record of having entered its first round.
+                return replace(compute_rounds(state), entered_round=0)
+    return None
+
+
+def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
     """Return whether the version that last ran in the directory had given `node` no record yet.
 
     The data alone cannot show this, because a restored backup of that version looks the same. Nor
     can the settings, which a replacement host may have got from a copy that predates the upgrade.
-    `copy_path` is the node's data as copied from its own host.
     """
     version = read_settings_version(cluster.path)
     if version == 1 and cluster.membership.epoch == 0:
-        data_version = read_data_version(copy_path or cluster.get_data_directory(node))
-        if data_version == 1 and (copy_path or has_run_in_directory(cluster.path, node)):
+        data_version = read_data_version(cluster.get_data_directory(node))
+        if data_version == 1 and has_run_in_directory(cluster.path, node):
             return True
     return (
         version < _FIRST_RECORDED_VERSION
