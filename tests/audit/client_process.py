@@ -21,10 +21,27 @@ MAX_OPEN_CALL_COUNT = 40_000
 TICK_S = 0.02
 
 
+class EpochWatcher:
+    """Create it before the client, whose report of a new epoch it verifies."""
+
+    def __init__(self, directory):
+        self._path = Path(directory) / "cluster.json"
+        self._cluster_id = self._read_cluster_id()
+        self.has_ended = False
+
+    def confirm_end(self):
+        self.has_ended = self.has_ended or self._read_cluster_id() != self._cluster_id
+        return self.has_ended
+
+    def _read_cluster_id(self):
+        return json.loads(self._path.read_bytes())["config"]["cluster_id"]
+
+
 class RecordingClient:
-    def __init__(self, client, index, key_prefix, value_bytes, calls_file, returns_file):
+    def __init__(self, client, epoch, index, key_prefix, value_bytes, calls_file, returns_file):
         self.tasks = set()
         self._client = client
+        self._epoch = epoch
         self._key_prefix = key_prefix
         self._value_bytes = value_bytes
         self._ids = count(history.get_first_id(index))
@@ -46,7 +63,7 @@ class RecordingClient:
 
     async def _make_call(self, call_id, key, is_put):
         key_bytes = history.encode_key(self._key_prefix, key)
-        status, result = history.OK, 0
+        status, result, is_after_epoch = history.OK, 0, self._epoch.has_ended
         try:
             if is_put:
                 value = history.encode_value(key, call_id, self._value_bytes)
@@ -57,9 +74,10 @@ class RecordingClient:
         except TimeoutError as error:
             status = history.WITHDRAWN if is_put and not error.may_commit else history.OPEN
         except RunError as error:
-            if "create a new client" not in str(error):
+            if "create a new client" not in str(error) or not self._epoch.confirm_end():
                 raise
-            status = history.OPEN  # the epoch has ended, so the outcome is unknown
+            # Only a call from before the first such error has an unknown outcome.
+            status = history.WITHDRAWN if is_after_epoch else history.OPEN
         self._returns_file.write(history.RETURN.pack(call_id, status, result, time.monotonic_ns()))
 
 
@@ -93,7 +111,7 @@ async def read_all_keys(recorder, task_group, record_directory):
 
 async def run_client(directory, record_directory, index, key_prefix, value_bytes, timeout_s, load):
     """With `load` = None, read every key that the record has a put for."""
-    record_directory = Path(record_directory)
+    record_directory, epoch = Path(record_directory), EpochWatcher(directory)
     with (
         (record_directory / f"{index}.calls").open("xb") as calls_file,
         (record_directory / f"{index}.returns").open("xb") as returns_file,
@@ -103,7 +121,9 @@ async def run_client(directory, record_directory, index, key_prefix, value_bytes
             asyncio.TaskGroup() as task_group,
         ):
             prefix = bytes.fromhex(key_prefix)
-            recorder = RecordingClient(client, index, prefix, value_bytes, calls_file, returns_file)
+            recorder = RecordingClient(
+                client, epoch, index, prefix, value_bytes, calls_file, returns_file
+            )
             if load is None:
                 await read_all_keys(recorder, task_group, record_directory)
             else:

@@ -10,7 +10,7 @@ from hashlib import shake_128
 import numpy as np
 import polars as pl
 
-OK, OPEN, WITHDRAWN = range(3)  # WITHDRAWN: a timeout whose `may_commit` is false
+OK, OPEN, WITHDRAWN = range(3)  # WITHDRAWN: the client says that the call has no effect
 ABSENT, CORRUPT = -1, -2  # results of a get that are not the id of a put
 FIRST_UNIQUE_KEY = 1 << 32  # a key from here on is the id of its only put
 UNIQUE_MARKER = b"\xa7unique\xa7"
