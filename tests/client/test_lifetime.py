@@ -59,6 +59,25 @@ def test_close_releases_the_session_while_a_forked_child_runs(cluster):
         child.join()
 
 
+def test_killed_process_releases_the_session_while_a_forked_child_runs(cluster):
+    program = """
+import os, sys, gact
+client = gact.Client(sys.argv[1])
+if os.fork() == 0:
+    print("forked", flush=True)
+sys.stdin.read()
+os._exit(0)
+"""
+    command = [sys.executable, "-c", program, cluster.path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as parent:
+        assert parent.stdout.readline() == b"forked\n"
+        with pytest.raises(RunError, match="in use"):
+            gact.Client(cluster.path)
+        parent.kill()
+        parent.wait()
+        gact.Client(cluster.path).close()
+
+
 @pytest.mark.parametrize("early_import", ["", "gact.Client"])
 def test_client_works_after_the_main_thread_has_returned(cluster, early_import):
     program = f"""

@@ -160,7 +160,7 @@ class AsyncClient:
         self._failure = failure
         if self._driver is not None:
             self._driver.close()
-        fcntl.flock(self._lock_file, fcntl.LOCK_UN)  # a forked child keeps the file open
+        fcntl.flock(self._lock_file, fcntl.LOCK_UN)  # a new child may still have the file open
         self._lock_file.close()
         for command in self._open_commands:
             if not command.future.done():

@@ -23,6 +23,7 @@ from gact.core.config import ClusterConfig
 from gact.crypto.keys import SECRET_BYTES, PrivateKeys, PublicKeys, PublicKeyScheme
 from gact.durable_files import write_durably
 from gact.errors import InputError, RunError, VersionError
+from gact.transport.lock_files import open_lock_file
 
 FORMAT_VERSION = 3  # version 1 has no epoch, and version 2 has fewer constants
 MEMBERSHIP_FILE_NAME = "cluster.json"
@@ -103,7 +104,7 @@ class ClusterDirectory:
     def acquire_lock(self, name: str) -> BinaryIO | None:
         """Return a file that holds the lock until it is closed, or None if the lock is held."""
         (self.path / "locks").mkdir(exist_ok=True)
-        lock_file = (self.path / "locks" / f"{name}.lock").open("ab")
+        lock_file = open_lock_file(self.path / "locks" / f"{name}.lock")
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
