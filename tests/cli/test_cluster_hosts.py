@@ -63,6 +63,8 @@ def test_status_names_a_halt_without_a_cause_on_this_host(hosts):
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     assert "committed no block" in wait_until(lambda: hosts.read_status(0)["halt"])
+    output = hosts.run_command(0, "status").stdout  # a partition would look the same
+    assert "stalled" in output and "This host is cut off, or the cluster is halted" in output
     for pid in pids:
         os.kill(pid, signal.SIGCONT)
     wait_until(lambda: hosts.read_status(0)["halt"] is None)

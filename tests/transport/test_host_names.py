@@ -3,12 +3,14 @@
 import asyncio
 import socket
 import time
+from contextlib import closing, suppress
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from gact.transport import tcp
+from gact.transport.authentication import HELLO_BYTES, build_challenge
 from gact.transport.membership import Endpoint
 from tests.transport.support import Member, build_message, run_in_event_loop, start_node, wait_until
 
@@ -82,6 +84,31 @@ async def test_changed_address_is_used_although_the_old_one_accepts(directory, l
         server.addresses = ["127.0.0.1"]
         await wait_until(lambda: sender.connect_peer(0).channel is not None)
         await assert_delivery(sender, node)
+
+
+@pytest.mark.parametrize("kind", ["closing", "silent", "other protocol", "other cluster"])
+@run_in_event_loop
+async def test_next_address_is_used_if_the_first_is_not_the_node(
+    directory, listeners, server, monkeypatch, kind
+):
+    async def serve_connection(reader, writer):
+        writer.write(
+            {"other protocol": bytes(64), "other cluster": build_challenge()}.get(kind, b"")
+        )
+        with closing(writer), suppress(ConnectionError):
+            if kind != "closing":
+                await reader.read(HELLO_BYTES)
+
+    def has_delivered():
+        sender.send(0, build_message(1))
+        return not node.received.empty()
+
+    monkeypatch.setattr(tcp, "_CONNECT_TIMEOUT_S", 0.5)
+    node, server.addresses = await start_node(directory, listeners, 0), ["127.0.0.2", "127.0.0.1"]
+    port = directory.membership.endpoints[0].port
+    async with await asyncio.start_server(serve_connection, "127.0.0.2", port):
+        sender = server.create_sender(directory)
+        await wait_until(has_delivered)
 
 
 def test_name_with_only_an_ipv6_address_gets_an_ipv6_listener(monkeypatch):

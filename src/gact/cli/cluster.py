@@ -102,7 +102,7 @@ def show_cluster_status(
 
     from gact.runtime.launcher.inspection import inspect_nodes, list_local_nodes
     from gact.runtime.launcher.standing.directory import list_advisor_warnings
-    from gact.runtime.launcher.standing.health import describe_halt, list_node_warnings
+    from gact.runtime.launcher.standing.health import HALT_PREFIX, describe_halt, list_node_warnings
     from gact.transport.membership import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
@@ -119,7 +119,7 @@ def show_cluster_status(
         role = "leader" if report.leader == report.node else "follower"
         state = role if report.is_caught_up else "catching up" if report.pid else "stopped"
         if report.pid and halt:
-            state = "halted"
+            state = "halted" if halt.startswith(HALT_PREFIX) else "stalled"
         if report.disk != "intact":
             state += f", {report.disk} disk"
         numbers = (report.node, report.pid or "-", report.round, report.committed_height)

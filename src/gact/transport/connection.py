@@ -68,6 +68,7 @@ class Connection(asyncio.BufferedProtocol):
         self.idle_sweep_count = 0
         self.silent_sweep_count = 0  # since the first message that no received byte has followed
         self.has_sent_eof = False
+        self.has_verified_frame = False  # only this authenticates the peer that has accepted
         self._expects_bytes = self._needs_heartbeat = False
         self.channel: Channel | None = None  # None during the handshake
         self._owner = owner
@@ -251,6 +252,7 @@ class Connection(asyncio.BufferedProtocol):
         elif self.channel is not None:
             max_body_bytes = self._owner.max_body_bytes
             header = self.channel.incoming.parse_frame_header(unit, max_body_bytes)
+            self.has_verified_frame = True
             if header.body_bytes:  # otherwise it is a heartbeat
                 self._header, self._expected_bytes = header, header.body_bytes
         else:

@@ -5,6 +5,7 @@ import ipaddress
 import os
 import socket
 import threading
+import time
 from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache
@@ -19,15 +20,27 @@ class HostAddresses:
         with suppress(ValueError):
             self._addresses = [str(ipaddress.ip_address(host))]
         self._is_numeric = bool(self._addresses)
+        self._failure_times_s: dict[tuple[str, int], float] = {}  # by address and port
         self._lookup: Future[None] = Future()
         self._lookup.set_result(None)
 
-    async def resolve_addresses(self) -> list[str]:
-        """Return an empty list if no lookup has succeeded yet. Each call refreshes later ones."""
+    async def resolve_addresses(self, port: int) -> list[str]:
+        """Return the addresses, ending with the one that has failed at `port` most recently.
+
+        The list is empty if no lookup has succeeded yet. Each call refreshes later ones.
+        """
         self._start_lookup()
         if not self._addresses:
             await asyncio.wrap_future(self._lookup)
-        return self._addresses
+        return sorted(self._addresses, key=lambda item: self._failure_times_s.get((item, port), 0))
+
+    def record_failure(self, address: str, port: int) -> None:
+        self._failure_times_s[address, port] = time.monotonic()
+
+    def has_alternative(self, address: str, port: int) -> bool:
+        """Return whether another address has never failed at `port`."""
+        others = (item for item in self._addresses if item != address)
+        return any((item, port) not in self._failure_times_s for item in others)
 
     def prefer_address(self, address: str) -> None:
         self._addresses = sorted(self._addresses, key=lambda item: item != address)

@@ -64,6 +64,11 @@ def _limit_retransmission(tcp_socket: socket.socket) -> None:
         )
 
 
+def _abort_open_handshake(connection: Connection) -> None:
+    if connection.channel is None:
+        connection.abort()
+
+
 class TcpTransport:
     """Best-effort, authenticated messages for the member at `address`. No method blocks.
 
@@ -99,6 +104,7 @@ class TcpTransport:
         self._routes: dict[int, Connection] = {}  # the newest connection with each peer
         self._draining: dict[int, Connection] = {}  # half-closed by either side
         self._written: set[Connection] = set()  # these may have unsent bytes
+        self._host_addresses: dict[Connection, str] = {}  # of outbound connections
         self._retry_times: dict[int, float] = {}
         self._connect_tasks: set[asyncio.Task[None]] = set()
         self._paused: list[Connection] | None = None
@@ -178,9 +184,10 @@ class TcpTransport:
         if delay_s > 0:
             await asyncio.sleep(delay_s)
         host = get_host_addresses(endpoint.host)
-        for address in await host.resolve_addresses():
+        for address in await host.resolve_addresses(endpoint.port):
             if connection.is_closed or hasattr(connection, "stream"):
                 break
+            self._host_addresses[connection] = address
             with suppress(OSError):
                 async with asyncio.timeout(_CONNECT_TIMEOUT_S):
                     stream, _ = await self._loop.create_connection(
@@ -188,8 +195,11 @@ class TcpTransport:
                     )
                 if connection.is_open:
                     _limit_retransmission(stream.get_extra_info("socket"))
+                if host.has_alternative(address, endpoint.port):
+                    self._loop.call_later(_CONNECT_TIMEOUT_S, _abort_open_handshake, connection)
                 host.prefer_address(address)
                 return
+            host.record_failure(address, endpoint.port)
         self._retry_times[connection.peer] = self._loop.time() + RECONNECT_DELAY_S
         connection.abort()
 
@@ -264,6 +274,10 @@ class TcpTransport:
         self._draining[connection.peer] = connection
 
     def remove_connection(self, connection: Connection) -> None:
+        address = self._host_addresses.pop(connection, None)
+        if address is not None and not connection.has_verified_frame:
+            endpoint = self._membership.endpoints[connection.peer]
+            get_host_addresses(endpoint.host).record_failure(address, endpoint.port)
         self._connections.discard(connection)
         self._written.discard(connection)
         self._unauthenticated.pop(connection, None)

@@ -24,7 +24,7 @@ class NodeReport(Struct, frozen=True):
     leader: int | None
     is_caught_up: bool
     disk: str  # a `DiskStatus` or "unreadable". It becomes "intact" once a rejoin is durable.
-    halt: str | None = None  # why the cluster commits nothing; `cluster status` sets it
+    halt: str | None = None  # why this host commits nothing; `cluster status` sets it
 
 
 def list_local_nodes(cluster: ClusterDirectory, host: str | None = None) -> list[int]:

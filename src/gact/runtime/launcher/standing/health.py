@@ -13,12 +13,14 @@ from gact.runtime.live.status import read_status
 from gact.spec.node_sets import format_node_set
 from gact.storage.inspection import read_disk_status
 from gact.storage.signing_file import read_signing_record
+from gact.transport.authentication import CHALLENGE_BYTES, PROTOCOL_NAME
 from gact.transport.membership import ClusterDirectory
 
 RESTORE_ADVICE = (
     "To return the whole cluster to a backup, stop every node and run "
     "`gact cluster recover --restore BACKUP`"
 )
+HALT_PREFIX = "The cluster is halted"
 _STALL_TIMEOUT_COUNT = 5  # base timeouts without a commit
 _CONNECT_TIMEOUT_S = 2.0
 _PROBE_THREAD_COUNT = 128
@@ -93,7 +95,7 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
         if all(report.disk == "empty" for report in reports):
             remedy += ". If these nodes have never run, use `gact cluster up --first-start`"
         return (
-            f"The cluster is halted: nodes {format_node_set(lost_nodes)} have lost their disks, "
+            f"{HALT_PREFIX}: nodes {format_node_set(lost_nodes)} have lost their disks, "
             f"and can rejoin only through a quorum of {config.quorum} nodes with intact disks. "
             f"To resume, {remedy}."
         )
@@ -111,8 +113,10 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
         "unreachable": sorted(remote_nodes - find_listening_nodes(cluster, remote_nodes)),
     }
     listing = "; ".join(f"{name}: {format_node_set(ids)}" for name, ids in causes.items() if ids)
+    may_be_cut_off = len(remote_nodes) >= config.quorum  # they can commit without this host
+    prefix = "This host is cut off, or the cluster is halted" if may_be_cut_off else HALT_PREFIX
     text = (
-        f"The cluster is halted: this host has committed no block for {stall_us / 1e6:.0f} s, and "
+        f"{prefix}: this host has committed no block for {stall_us / 1e6:.0f} s, and "
         f"a quorum is {config.quorum} connected nodes with intact disks"
         + (f" ({listing})." if listing else ".")
     )
@@ -122,16 +126,26 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
 
 
 def find_listening_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> set[int]:
-    """Return those of `nodes` whose addresses accept a connection."""
+    """Return those of `nodes` at whose addresses a node listens, which may be paused."""
 
     def is_listening(node: int) -> bool:
         endpoint = cluster.membership.endpoints[node]
         try:
-            with socket.create_connection((endpoint.host, endpoint.port), _CONNECT_TIMEOUT_S):
-                return True
+            results = socket.getaddrinfo(endpoint.host, None, type=socket.SOCK_STREAM)
         except OSError:
             return False
+        return any(_may_be_node(str(result[4][0]), endpoint.port) for result in results)
 
     with ThreadPoolExecutor(_PROBE_THREAD_COUNT) as threads:
         results = {node: threads.submit(is_listening, node) for node in nodes}
     return {node for node, result in results.items() if result.result()}
+
+
+def _may_be_node(address: str, port: int) -> bool:
+    with suppress(OSError), socket.create_connection((address, port), _CONNECT_TIMEOUT_S) as probe:
+        try:
+            greeting = probe.recv(CHALLENGE_BYTES)[: len(PROTOCOL_NAME)]
+        except TimeoutError:
+            return True
+        return bool(greeting) and PROTOCOL_NAME.startswith(greeting)
+    return False
