@@ -427,3 +427,94 @@ def test_replicates_of_another_campaign_are_not_replaced(tmp_path):
     assert gact.run_campaign(gact.load_campaign(path), second, 2) == summary
     for directory in (first / "experiments/0000-base", second / "experiments/0000-base"):
         assert recheck_experiment(directory).verdict == read_verdict(directory)
+
+
+@pytest.mark.parametrize(
+    ("name", "source"), [("control", "replicates/1"), ("replicates/1-advised", "advised")]
+)
+def test_exchanged_run_is_reported(finished_campaign, output, name, source):
+    stored = read_verdict(output / FIRST)
+    shutil.rmtree(run := (output / FIRST / name).resolve())
+    shutil.copytree(output / FIRST / source, run)
+    with pytest.raises(EvidenceError, match=f"{FIRST}/{name}: verdict.json was computed from"):
+        gact.run_campaign(finished_campaign[0], output, 2)
+    assert read_verdict(output / FIRST) == stored
+
+
+def test_deleted_control_that_runs_again_is_no_exchanged_run(finished_campaign, output):
+    plan, _, summary = finished_campaign
+    (output / "experiments/0001-second/verdict.json").unlink()
+    for name in ("control", "replicates/1"):
+        shutil.rmtree((output / FIRST / name).resolve())
+    for _ in range(2):
+        assert gact.run_campaign(plan, output, 2) == summary
+    assert recheck_experiment(output / FIRST).verdict.harms == read_verdict(output / FIRST).harms
+
+
+@pytest.fixture(scope="module")
+def finished_live_campaign(tmp_path_factory):
+    """Its two experiments share their control."""
+    path = tmp_path_factory.mktemp("live") / "night.toml"
+    path.write_text(
+        'runtime = "live"\nreplay_fraction = 0\nretry_count = 0\n[[experiments]]\nname = "a"\n'
+        "set = { duration_s = 3, load.rate_per_s = 100, verdict.max_replicate_count = 0 }\n"
+        'sweep = { advisor.kind = ["neutral", "silent"] }\n'
+    )
+    gact.run_campaign(plan := gact.load_campaign(path), path.with_name("output"))
+    return plan, path.with_name("output")
+
+
+@pytest.fixture
+def live_output(finished_live_campaign, tmp_path):
+    return shutil.copytree(finished_live_campaign[1], tmp_path / "output", symlinks=True)
+
+
+@pytest.mark.live
+def test_damaged_verdict_is_rebuilt_before_its_shared_live_control_is_repeated(
+    finished_live_campaign, live_output
+):
+    stored = read_verdict(directory := min(live_output.glob("experiments/*")))
+    os.truncate(directory / "verdict.json", 0)
+    os.truncate(directory / "control/trace/nodes.trace", 40)
+    gact.run_campaign(finished_live_campaign[0], live_output)
+    assert read_verdict(directory) == stored
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("is_control_deleted", [False, True])
+def test_damaged_verdict_is_not_rebuilt_from_another_live_control(
+    finished_live_campaign, live_output, is_control_deleted
+):
+    plan, (directory, other) = finished_live_campaign[0], live_output.glob("experiments/*")
+    if is_control_deleted:
+        shutil.rmtree((directory / "control").resolve())
+        (other / "verdict.json").unlink()
+    else:
+        os.truncate(directory / "control/trace/nodes.trace", 40)
+        gact.run_campaign(plan, live_output)
+    os.truncate(directory / "verdict.json", 40)
+    for _ in range(2):
+        assert list(gact.run_campaign(plan, live_output).errors) == [directory.name]
+    assert "delete verdict.json" in run_gact("check", directory, exit_status=1).stderr
+    assert (directory / "verdict.json").stat().st_size == 40
+    (directory / "verdict.json").unlink()
+    assert gact.run_campaign(plan, live_output).finished_count == 2
+
+
+def test_damaged_verdict_repeats_no_lost_pair_of_an_external_advisor(tmp_path):
+    output, table = tmp_path / "output", tomllib.loads(find_borderline_experiment())
+    settings = f"TIMEOUT_MS = {table['advisor']['phases'][0]['timeout_ms']}\n"
+    table["advisor"] = {"kind": "python", "target": "model.py:Model"}
+    path = write_campaign(tmp_path, 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"')
+    (tmp_path / "base.toml").write_text(tomli_w.dumps(table))
+    write_model(tmp_path)
+    (tmp_path / "settings.py").write_text(settings)
+    plan, directory = gact.load_campaign(path), output / "experiments/0000-base"
+    gact.run_campaign(replace(plan, has_controls=False), output, 2)
+    os.truncate(directory / "verdict.json", 0)  # it had no pairs that could be repeated
+    assert gact.run_campaign(plan, output, 2).replicate_count > 0
+    os.truncate(directory / "verdict.json", 0)
+    for parent in (output, directory):
+        shutil.rmtree(parent / "replicates")
+    assert gact.run_campaign(plan, output, 2).failed_count == 1
+    assert list_advised_runs(output) == [directory / "advised"]

@@ -43,6 +43,7 @@ class Job(Struct, frozen=True, kw_only=True):
     estimate: Estimate
     timeout_s: float
     dependency_ids: tuple[str, ...] = ()
+    is_repetition: bool = False  # of a deleted run that a verdict used
     advisors: tuple[AdvisorSpec, ...] = ()  # of a "forks" job
     # It is pickled, and receives the directory: in an "explain" job, or after a written verdict.
     function: Callable[[Path], object] | None = None

@@ -68,12 +68,17 @@ def _read_outcome(
     directory = campaign_directory / EXPERIMENTS_DIRECTORY / experiment.id
     if experiment.spec is None:
         return ExperimentOutcome(experiment, directory, "invalid", error=experiment.error)
-    verdict = None
+    verdict, failure = None, failures.get(get_verdict_job_id(experiment))
     if (directory / VERDICT_FILE).exists():
         try:
             verdict = read_verdict(directory)
         except GactError as error:
             message = f"{error}; `gact check` or a resumption recomputes it"
+            if failure:
+                message = (
+                    f"{error}; a resumption could not recompute it, and repeats lost runs only if "
+                    f"it is deleted: {failure.message}"
+                )
             return ExperimentOutcome(experiment, directory, "failed", error=message)
         if _is_from_another_run(verdict, directory):
             message = (
@@ -82,7 +87,7 @@ def _read_outcome(
             return ExperimentOutcome(experiment, directory, "failed", error=message)
         if verdict.is_complete(expects_control):
             return ExperimentOutcome(experiment, directory, "finished", verdict)
-    if failure := failures.get(get_verdict_job_id(experiment)):
+    if failure:
         status: OutcomeStatus = "invalid" if failure.is_bad_input else "failed"
         return ExperimentOutcome(experiment, directory, status, verdict, failure.message)
     return ExperimentOutcome(experiment, directory, "pending", verdict)

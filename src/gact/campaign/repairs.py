@@ -6,19 +6,30 @@ from contextlib import suppress
 from pathlib import Path
 
 from msgspec import DecodeError
+from msgspec.structs import replace
 from zstandard import ZstdError
 
 from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
 from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, compute_default_timeout_s
+from gact.campaign.layout import CONTROLS_DIRECTORY
 from gact.campaign.outcomes import ExperimentOutcome
-from gact.campaign.run_links import store_spec_file
-from gact.campaign.run_summaries import has_damaged_verdict, list_linked_runs
+from gact.campaign.plan import read_plan
+from gact.campaign.run_links import follow_link, store_spec_file
+from gact.campaign.run_summaries import has_damaged_verdict, list_linked_runs, read_stored_summary
 from gact.errors import GactError
 from gact.evidence.documents import write_document
-from gact.evidence.layout import ADVISED_DIRECTORY, ARM_SUMMARY_FILE, MANIFEST_FILE
+from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
+    ARM_SUMMARY_FILE,
+    CONTROL_DIRECTORY,
+    MANIFEST_FILE,
+)
 from gact.evidence.manifest import hash_evidence_files, read_manifest
+from gact.experiment.integrity import describe_exchanged_run
+from gact.experiment.recheck import read_stored_verdict
 from gact.spec.experiment import build_control_spec
+from gact.verdict.experiment import assess_directory, store_assessment
 from gact.verdict.summary import read_summary
 
 
@@ -29,17 +40,19 @@ class CampaignRepair:
         self._directory = Path(os.path.normpath(directory))
         self._outcomes = [outcome for outcome in outcomes if outcome.verdict is not None]
         self._damaged_runs: list[Path] = []
-        self._damaged_verdict_directories = [
-            outcome.directory
+        self._damaged_outcomes = [
+            outcome
             for outcome in outcomes
             if outcome.status == "failed" and has_damaged_verdict(outcome.directory)
         ]
 
     def restore_files(self, copier: AdvisorCopier) -> None:
-        """Restore what takes no run: manifests, `experiment.toml` and the advisors' copies."""
-        for directory in self._damaged_verdict_directories:
-            for name in list_linked_runs(directory):
-                _restore_manifest(directory / name, None)
+        """Restore what takes no run: manifests, verdicts, `experiment.toml` and advisors."""
+        for outcome in self._damaged_outcomes:
+            for name in list_linked_runs(outcome.directory):
+                _restore_manifest(outcome.directory / name, None)
+            with suppress(GactError, OSError, ZstdError, DecodeError):  # its job reports the error
+                self._restore_verdict(outcome)
         for outcome in self._outcomes:
             for name, digest in outcome.verdict.evidence_digests.items() if outcome.verdict else ():
                 _restore_manifest(outcome.directory / name, digest)
@@ -54,7 +67,7 @@ class CampaignRepair:
         jobs, visited_runs = [], set()
         for outcome in self._outcomes:
             for name in outcome.verdict.evidence_digests if outcome.verdict else ():
-                run = _follow_link(outcome.directory / name)
+                run = follow_link(outcome.directory / name)
                 if run not in visited_runs and _describe_damage(run):
                     self._damaged_runs.append(run)
                     if not name.endswith(ADVISED_DIRECTORY) and run.is_relative_to(self._directory):
@@ -65,13 +78,29 @@ class CampaignRepair:
 
     def list_remaining_damage(self) -> list[str]:
         advised_runs = [
-            _follow_link(directory / name)
-            for directory in self._damaged_verdict_directories
-            for name in list_linked_runs(directory)
+            follow_link(outcome.directory / name)
+            for outcome in self._damaged_outcomes
+            for name in list_linked_runs(outcome.directory)
             if name.endswith(ADVISED_DIRECTORY)
         ]
-        runs = *self._damaged_runs, *advised_runs
-        return [text for run in runs for text in _describe_damage(run)]
+        runs = dict.fromkeys((*self._damaged_runs, *advised_runs))
+        damage = [text for run in runs for text in _describe_damage(run)]
+        for outcome in self._outcomes:
+            for name, digest in outcome.verdict.evidence_digests.items() if outcome.verdict else ():
+                damage += describe_exchanged_run(outcome.directory / name, name, digest)
+        return damage
+
+    def _restore_verdict(self, outcome: ExperimentOutcome) -> None:
+        """Read the summaries before a job can repeat a shared control for another experiment."""
+        directory = outcome.directory
+        control = self._directory / CONTROLS_DIRECTORY / outcome.experiment.control_id
+        may_have_control = control.exists() or read_plan(self._directory).has_controls
+        if may_have_control and not os.path.lexists(directory / CONTROL_DIRECTORY):
+            return  # its job restores the links
+        read_stored_verdict(directory)  # raises EvidenceError if a control is lost
+        assessment = assess_directory(directory, read_stored_summary)
+        if assessment.pair_request is None:
+            self._outcomes.append(replace(outcome, verdict=store_assessment(directory, assessment)))
 
     def _build_job(self, outcome: ExperimentOutcome, run: Path, is_replicate: bool) -> Job:
         experiment, directory = outcome.experiment, str(run.relative_to(self._directory))
@@ -89,11 +118,6 @@ class CampaignRepair:
             estimate=estimate,
             timeout_s=experiment.timeout_s or compute_default_timeout_s(estimate),
         )
-
-
-def _follow_link(path: Path) -> Path:
-    """Unlike `resolve`, keep a campaign's own directories, which may link to another disk."""
-    return Path(os.path.normpath(path.parent / path.readlink() if path.is_symlink() else path))
 
 
 def _restore_manifest(run: Path, evidence_digest: str | None) -> None:

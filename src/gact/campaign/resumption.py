@@ -9,7 +9,7 @@ from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.jobs import Job, build_jobs
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
 from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan, refresh_digests
-from gact.campaign.run_summaries import find_stored_summary, has_damaged_verdict
+from gact.campaign.run_summaries import has_damaged_verdict
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, VERDICT_FILE
@@ -71,7 +71,8 @@ def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
             # A copy of the campaign may have runs in place of links, which only this host can read.
             control = directory / job.directory / CONTROL_DIRECTORY
             is_copied = control.is_dir() and not control.is_symlink()
-            remaining_jobs.append(replace(job, needs_evidence=is_copied))
+            needs_evidence = is_copied or has_damaged_verdict(directory / job.directory)
+            remaining_jobs.append(replace(job, needs_evidence=needs_evidence))
     return remaining_jobs[::-1]
 
 
@@ -129,7 +130,7 @@ def is_run_retained(run: Job, verdict_job: Job, link: str, campaign_directory: P
         return False
     path = campaign_directory / run.directory
     if not link.endswith(ADVISED_DIRECTORY):
-        return not run.is_deterministic_run and find_stored_summary(path) is not None
+        return not run.is_deterministic_run
     if os.path.lexists(directory / link):
         return True
     try:  # a copy of the campaign may lack its links

@@ -11,7 +11,7 @@ from uuid import uuid4
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import COPIES_DIRECTORY, get_copy_root, rebase_copy
-from gact.campaign.layout import CONTROLS_DIRECTORY, DAMAGED_INFIX
+from gact.campaign.layout import CONTROLS_DIRECTORY, DAMAGED_INFIX, EXPERIMENTS_DIRECTORY
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.run_summaries import find_stored_summary
 from gact.durable_files import sync_path, write_durably
@@ -20,8 +20,10 @@ from gact.evidence.layout import (
     MANIFEST_FILE,
     REPLICATES_DIRECTORY,
     SPEC_FILE,
+    VERDICT_FILE,
     get_pair_paths,
 )
+from gact.experiment.integrity import describe_exchanged_run
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
@@ -35,6 +37,24 @@ def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str])
             link.parent.mkdir(exist_ok=True)
             link.symlink_to(os.path.relpath(root_directory / target, link.parent))
             sync_path(link.parent)
+
+
+def follow_link(path: Path) -> Path:
+    """Unlike `resolve`, keep a campaign's own directories, which may link to another disk."""
+    return Path(os.path.normpath(path.parent / path.readlink() if path.is_symlink() else path))
+
+
+def list_deleted_runs(root_directory: Path) -> set[str]:
+    """Return the relative paths of the missing runs that an experiment with a verdict links."""
+    return {
+        os.path.relpath(follow_link(link), root_directory)
+        for path in root_directory.glob(f"{EXPERIMENTS_DIRECTORY}/*/{VERDICT_FILE}")
+        for link in (
+            path.with_name(CONTROL_DIRECTORY),
+            *path.parent.glob(f"{REPLICATES_DIRECTORY}/*"),
+        )
+        if link.is_symlink() and not link.exists()
+    }
 
 
 def store_spec_file(directory: Path, root_directory: Path, spec: ExperimentSpec) -> None:
@@ -68,6 +88,8 @@ class SharedRuns:
             digests = outcome.verdict.evidence_digests if outcome.verdict else {}
             targets: dict[str, str] = {}
             for link, path in self._list_used_runs(outcome):
+                if describe_exchanged_run(self._directory / path, link, digests[link]):
+                    continue
                 # Several campaigns may have a run for one link behind a linked `replicates/`.
                 if link not in targets or (
                     (summary := find_stored_summary(self._directory / path))

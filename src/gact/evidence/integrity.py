@@ -11,11 +11,15 @@ from gact.evidence.layout import MANIFEST_FILE, TRACE_DIRECTORY, UNVERIFIED_FILE
 from gact.evidence.manifest import hash_evidence_files, read_manifest
 
 
-def compute_run_digest(run_directory: Path) -> str:
-    """Return one digest of the manifest and the evidence as stored, whichever version reads it."""
-    read_manifest(run_directory)  # raises the error that explains a missing or damaged one
+def compute_run_digest(run_directory: Path, reads_evidence: bool = True) -> str:
+    """Return one digest of the manifest and the evidence as stored, whichever version reads it.
+
+    Without `reads_evidence`, return the digest that the run has while its evidence is intact.
+    """
+    manifest = read_manifest(run_directory)  # its error explains a missing or damaged one
     table = msgspec.json.decode((run_directory / MANIFEST_FILE).read_bytes())
-    return hash_table([table, hash_evidence_files(run_directory)])
+    file_digests = hash_evidence_files(run_directory) if reads_evidence else manifest.file_digests
+    return hash_table([table, file_digests])
 
 
 def list_run_mismatches(run_directory: Path) -> list[str]:

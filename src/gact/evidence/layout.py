@@ -20,7 +20,7 @@ MANIFEST_FILE = "manifest.json"
 REPLAY_RESULT_FILE = "replay.json"
 ARM_SUMMARY_FILE = "summary.json.zst"
 UNVERIFIED_FILE = "unverified"  # an empty file, until the run is known not to be void
-REPETITION_FILE = "repeated"  # an empty file: a campaign ran this in place of a damaged run
+REPETITION_FILE = "repeated"  # an empty file: a campaign ran this for a damaged or deleted run
 TRACE_DIRECTORY = "trace"
 EVIDENCE_PATTERNS = (
     "trace/nodes.trace",

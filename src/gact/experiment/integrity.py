@@ -1,8 +1,10 @@
 """Verifies that an experiment directory still holds what its verdict was computed from."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
 
+from gact.errors import EvidenceError, GactError
 from gact.evidence.integrity import compute_run_digest, list_run_mismatches
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
@@ -14,6 +16,8 @@ from gact.evidence.layout import (
 )
 from gact.evidence.manifest import read_manifest
 from gact.verdict.results import Verdict
+
+_EXCHANGE_MESSAGE = f"{VERDICT_FILE} was computed from another run"
 
 
 def list_mismatches(directory: Path, stored: Verdict | None) -> dict[str, list[str]]:
@@ -36,6 +40,25 @@ def list_repeated_controls(directory: Path, stored: Verdict | None) -> list[str]
     ]
 
 
+def describe_exchanged_run(run_directory: Path, name: str, expected_digest: str) -> list[str]:
+    """Read only the manifest, so that deleted evidence is no mismatch."""
+    with suppress(GactError):
+        digest = compute_run_digest(run_directory, reads_evidence=False)
+        if digest != expected_digest and not _is_repeated_control(run_directory, name):
+            return [f"{run_directory}: {_EXCHANGE_MESSAGE}"]
+    return []
+
+
+def require_original_controls(directory: Path) -> None:
+    """A damaged verdict does not say whether it used a repeated live control, or the original."""
+    for run in (directory / CONTROL_DIRECTORY, *directory.glob(f"{REPLICATES_DIRECTORY}/*")):
+        if _is_repeated_control(run, run.name) and read_manifest(run).runtime == "live":
+            raise EvidenceError(
+                f"{run} was repeated, so the damaged {VERDICT_FILE} may have had other results; "
+                f"restore it, or delete {VERDICT_FILE} to compare with the new run"
+            )
+
+
 def _is_repeated_control(run_directory: Path, name: str) -> bool:
     return not name.endswith(ADVISED_DIRECTORY) and (run_directory / REPETITION_FILE).exists()
 
@@ -54,4 +77,4 @@ def _list_arm_mismatches(run_directory: Path, name: str, stored: Verdict | None)
         is_same_run = compute_run_digest(run_directory) == stored.evidence_digests[name]
     else:
         is_same_run = name != ADVISED_DIRECTORY or manifest.trace.digest == stored.trace_digest
-    return [] if is_same_run else [f"{run_directory}: {VERDICT_FILE} was computed from another run"]
+    return [] if is_same_run else [f"{run_directory}: {_EXCHANGE_MESSAGE}"]

@@ -19,7 +19,11 @@ from gact.evidence.layout import (
     VERDICT_FILE,
 )
 from gact.evidence.manifest import ReplayResult, get_versions, read_manifest
-from gact.experiment.integrity import list_mismatches, list_repeated_controls
+from gact.experiment.integrity import (
+    list_mismatches,
+    list_repeated_controls,
+    require_original_controls,
+)
 from gact.spec.verdict import VerdictSpec
 from gact.system import suppress_read_only
 from gact.verdict.assessment import Assessment
@@ -48,7 +52,7 @@ class Recheck(Struct, frozen=True):
 def read_stored_verdict(directory: Path) -> tuple[Verdict | None, list[str]]:
     """Return the verdict, or None if it is absent or damaged, and a note about any damage.
 
-    Raise EvidenceError if a damaged one cannot be recomputed, because its control is missing.
+    Raise EvidenceError if a damaged one cannot be recomputed, because a control is lost.
     """
     if not (directory / VERDICT_FILE).exists():
         if not (directory / ADVISED_DIRECTORY / MANIFEST_FILE).exists():
@@ -59,6 +63,7 @@ def read_stored_verdict(directory: Path) -> tuple[Verdict | None, list[str]]:
     except (EvidenceError, InputError) as error:
         if _names_control(directory) and not (directory / CONTROL_DIRECTORY).exists():
             _reject_mismatches([str(error), f"{directory / CONTROL_DIRECTORY}: it is missing"])
+        require_original_controls(directory)
         return None, [f"{error}; the verdict is recomputed from the evidence"]
 
 

@@ -44,6 +44,8 @@ def publish_directory(job: Job, source: Path, campaign_directory: Path) -> None:
             write_durably(source / REPETITION_FILE, b"")
         prefix = destination.name + DAMAGED_INFIX
         destination.replace(mkdtemp(prefix=prefix, dir=destination.parent))
+    elif job.is_repetition:
+        write_durably(source / REPETITION_FILE, b"")
     source.replace(destination)
     # Another thread may have created an ancestor, and not synced it yet.
     for name in Path(job.directory).parents:

@@ -19,6 +19,7 @@ from gact.evidence.layout import (
     CONTROL_DIRECTORY,
     REPLICATES_DIRECTORY,
 )
+from gact.experiment.integrity import require_original_controls
 from gact.experiment.recheck import read_stored_verdict, recheck_experiment, require_intact_evidence
 from gact.verdict.experiment import assess_directory, store_assessment
 from gact.verdict.summary import ArmSummary, load_summary
@@ -62,6 +63,8 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
     if context.has_evidence:
         require_intact_evidence(directory, None, summaries)
     assessment = assess_directory(directory, summarize_run)
+    if has_damaged_verdict(directory):  # another job may have repeated a control meanwhile
+        require_original_controls(directory)
     if stored is not None and stored.promises["replay"].status == "fail":
         assessment.promises["replay"] = stored.promises["replay"]  # its own file may be lost
     if assessment.pair_request or job.replay_id:

@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, build_pair_jobs
 from gact.campaign.resumption import is_replicate_finished, is_run_retained
+from gact.campaign.run_links import list_deleted_runs
+from gact.campaign.run_summaries import has_damaged_verdict
 from gact.campaign.scheduling.graph import JobGraph
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 
@@ -15,6 +17,7 @@ class PairPlanner:
     def __init__(self, graph: JobGraph, directory: Path) -> None:
         self._graph = graph
         self._directory = directory
+        self._deleted_runs = list_deleted_runs(directory)
         self._pairs: dict[str, list[dict[str, Job]]] = {}  # by the id of the verdict job
 
     def list_missing_runs(self, verdict_job: Job) -> tuple[list[Job], list[Job]]:
@@ -37,9 +40,9 @@ class PairPlanner:
         return required, speculative
 
     def link_job(self, job: Job) -> Job:
-        """Return a verdict job with the results that it may use now, and any other unchanged."""
+        """Return a verdict job with the results that it may use now, and mark a repeated run."""
         if job.kind != "verdict":
-            return job
+            return replace(job, is_repetition=True) if job.directory in self._deleted_runs else job
         directories: dict[str, str] = {}
         for pair in self._pairs.get(job.id, ()):
             if not all(run.id in self._graph.finished_ids for run in pair.values()):
@@ -59,7 +62,11 @@ class PairPlanner:
         while not is_run_retained(run, verdict_job, link, root):
             is_occupied = is_shared and (root / run.directory).exists()
             if not is_occupied or is_replicate_finished(run, root):
-                return run
+                if run.is_deterministic_run or not has_damaged_verdict(
+                    root / verdict_job.directory
+                ):
+                    return run
+                break
             run = replace(run, directory=f"{base_name}.{next(suffixes)}")
         self._graph.finished_ids.add(run.id)
         return run
