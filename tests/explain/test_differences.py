@@ -43,3 +43,17 @@ def test_verdict_without_stored_statistics_is_measured_again(tmp_path):
     shutil.unpack_archive(ARCHIVE, tmp_path)
     harm = explain_metric(tmp_path / "sim", "latency_mean_ms")["harm"]
     assert (harm["metric"], harm["is_confirmed"]) == ("latency_mean_ms", False)
+
+
+def test_negligible_effect_has_no_share(tmp_path):
+    table = {
+        "duration_s": 40,
+        "load": LIGHT_LOAD,
+        "advisor": {"kind": "scripted", "phases": [{"timeout_ms": 2005}]},
+        "faults": [{"kind": "crash", "nodes": "leader", "window_s": [20, 24]}],
+    }
+    verdict = gact.run_experiment(build_experiment(table), tmp_path, "sim")
+    assert 0 < abs(verdict.effects["latency_mean_ms"].ratio - 1) < 0.005
+    result = explain_metric(tmp_path, "latency_mean_ms")
+    assert (result["status"], result["effect"]["only_set"]) == ("not_reproduced", None), result
+    assert "negligible effect" in result["summary"]

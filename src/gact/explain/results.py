@@ -1,5 +1,6 @@
 """The content of explanation.json. docs/reference/outputs.md describes each key."""
 
+from math import isclose
 from pathlib import Path
 from typing import Literal
 
@@ -10,6 +11,8 @@ from gact.evidence.documents import SealedDocument, read_document
 from gact.evidence.layout import EXPLANATION_FILE
 from gact.spec.advisor import HintField
 from gact.verdict.results import Harm, Verdict
+
+_NEGLIGIBLE_FRACTION, _NEGLIGIBLE_DURATION_MS = 0.01, 1
 
 
 class CounterfactualValues(Struct, frozen=True, kw_only=True):
@@ -38,6 +41,16 @@ class CounterfactualValues(Struct, frozen=True, kw_only=True):
             for label, key in keys.items()
             if (value := getattr(self, key)) is not None
         }
+
+    @property
+    def is_negligible(self) -> bool:
+        """Any hint that takes effect shifts a run by this much, so a share of it would be noise."""
+        return isclose(
+            self.all_hints,
+            self.no_hints,
+            rel_tol=_NEGLIGIBLE_FRACTION,
+            abs_tol=_NEGLIGIBLE_DURATION_MS if self.metric.endswith("_ms") else 0,
+        )
 
     def compute_share(self, value: float) -> float:
         """Return 0 for the value with no hints, and 1 for that with all."""

@@ -216,7 +216,8 @@ class _Investigation:
             return effect.all_hints > effect.no_hints
         if not self._harm.is_confirmed:
             recorded = metric.compute_log_ratio(self._harm.advised, self._harm.control)
-            return metric.compute_log_ratio(effect.all_hints, effect.no_hints) / recorded > 0.5
+            share = metric.compute_log_ratio(effect.all_hints, effect.no_hints) / recorded
+            return share > 0.5 and not effect.is_negligible
         bound = (effect.no_hints + metric.compute_threshold(effect.no_hints)) / 2
         return metric.is_worse(effect.all_hints, bound) and metric.is_worse(
             effect.all_hints, effect.no_hints

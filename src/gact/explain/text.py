@@ -13,7 +13,11 @@ _MAX_NODE_SET_LENGTH = 60
 
 def summarize_result(explanation: Explanation, effect: CounterfactualValues) -> str:
     if explanation.window_s is None or effect.only_set is None or explanation.nodes is None:
-        result = "do no material harm" if _is_harm(explanation) else "do not cause this difference"
+        result = "do not cause this difference"
+        if _is_harm(explanation):
+            result = "do no material harm"
+        elif effect.is_negligible:
+            result = "have a negligible effect"
         all_hints, no_hints = (
             "at least " * (key in effect.open_keys) + format_value(getattr(effect, key))
             for key in ("all_hints", "no_hints")
