@@ -11,3 +11,6 @@ Found by a model's independent test of the clients.
 **Test.** `tests/runtime/workers/test_polars_calls.py`
 
 **Cost.** About 1 s per verdict, only in such a process.
+
+**No bug: `load_results`.** A model's reading suspected the same hang there. It returns in such a process with 2, 400 and 10,000 rows,
+and the test now calls it. The caller's own Polars queries, such as `filter`, hang there with or without gact.

@@ -1,4 +1,5 @@
 import json
+import re
 import shutil
 
 import polars as pl
@@ -156,6 +157,23 @@ def test_finished_search_survives_fewer_trials_and_an_interruption(finished, tmp
         run_search(search, output, TRIAL_COUNT, report_progress=interrupt_second_generation)
     for name in ("search.json", "trials.parquet"):
         assert (output / name).read_bytes() == (finished[0] / name).read_bytes()
+
+
+def test_report_separates_the_trials_of_an_interrupted_extension(finished, tmp_path):
+    def interrupt_finalists(fraction, step):
+        if step == "retrials":
+            raise KeyboardInterrupt
+
+    def read_charted_trials():
+        run_gact("report", output)
+        return re.findall(r'"short trial","x":\[([\d,]+)', (output / "report.html").read_text())
+
+    search, output = load_scenario(tmp_path), shutil.copytree(finished[0], tmp_path / "out")
+    [expected] = read_charted_trials()
+    with pytest.raises(KeyboardInterrupt):
+        run_search(search, output, TRIAL_COUNT + 6, report_progress=interrupt_finalists)
+    assert read_charted_trials() == [expected]
+    assert "unfinished extension has 6 further trials" in (output / "report.html").read_text()
 
 
 def test_report_names_a_damaged_table_of_trials(finished, tmp_path):

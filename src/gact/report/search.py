@@ -31,7 +31,9 @@ def write_search_report(directory: Path) -> Path:
             f"{directory / TRIALS_FILE} is missing or damaged; "
             "repeat the `gact search` command to rebuild it"
         )
-    trials = pl.read_parquet((directory / TRIALS_FILE).read_bytes()).drop_nulls("harm_ratio")
+    table = pl.read_parquet((directory / TRIALS_FILE).read_bytes())
+    trials = table.head(summary.trial_count).drop_nulls("harm_ratio")
+    extension = table.slice(summary.trial_count)  # the summary is replaced only at its end
     ranked = trials.unique("harm_ratio", keep="first").sort("harm_ratio", descending=True)
     template = create_environment({}).get_template("search.html")
     page = template.render(
@@ -39,6 +41,8 @@ def write_search_report(directory: Path) -> Path:
         conclusion=format_conclusion(summary),
         chart=_render_chart(trials, summary),
         top_trials=ranked.head(10).to_dicts(),
+        extension_trial_count=len(extension),
+        extension_failure_count=(extension["failed_promises"] != "").sum(),
         worst_path=directory / WORST_FILE,
     )
     return store_page(directory / REPORT_FILE, page)

@@ -12,7 +12,9 @@ import multiprocessing, polars, gact
 
 def run_both(name):
     gact.run_experiment(gact.load_experiment("base.toml"), f"{name}-experiment", "sim")
-    return gact.run_campaign(gact.load_campaign("campaign.toml"), name, 2).finished_count
+    summary = gact.run_campaign(gact.load_campaign("campaign.toml"), name, 2)
+    assert gact.load_results(name)["status"].to_list() == ["finished"] * 2
+    return summary.finished_count
 
 %s
 with multiprocessing.get_context("fork").Pool(1) as pool:
