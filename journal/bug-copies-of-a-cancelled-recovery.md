@@ -10,13 +10,16 @@
 
 **Fix.** A fence holds its epoch's cluster id and its time, and `up --unfence` leaves its own time. A copy counts only with a fence
 that is later than every cancellation that `recover` can see. A copy that holds another copy is refused. A disk is stale if a QC on any
-disk has a later vote of its node, and more than f stale disks do not count.
+disk has a later vote of its node. A stale copy never counts, and the directory's own stale disks count only if at most f disks are stale.
 
 **Failed attempt.** Discounting each stale disk refused the audit's recovery beside f Byzantine nodes with old disks, which loses nothing.
+Tolerating any f stale disks then lost a put in a model's independent test of upgrades: one copy was provably stale, and another unprovably.
 
-**Rejected.** Counting cancellations needs no clock, but hosts that took part in different procedures would disagree.
+**Rejected.** Counting cancellations needs no clock, but hosts that took part in different procedures would disagree. A repeated
+`down --fence` cannot void earlier fences: hosts are fenced in any order, so each would void the others'.
 
-**Limit.** If the node ran again only after every surviving disk had stopped, no copy shows it.
+**Limit.** If the node ran again only after every surviving disk had stopped, no copy shows it: `recover` reads the same bytes as
+if nobody had cancelled. `tests/known_issues/test_unseen_cancellation.py` is expected to fail.
 
 **Tests.** `test_recovery_counts_no_copy_of_a_cancelled_procedure`, `test_recovery_counts_no_directory_of_a_replaced_host`.
 

@@ -9,6 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from gact.runtime.launcher.standing import start_checks
+from gact.storage.inspection import read_data_version
+from gact.transport.membership import ClusterDirectory
 from tests.campaign.support import read_files
 from tests.support.standing import (
     GACT,
@@ -57,9 +60,8 @@ def test_guide_restores_a_backup_of_any_epoch(tmp_path, has_data_directory):
             put_value(directory, value)
             run_guide_commands(tmp_path, "mkdir backup")
             put_value(directory, "abandoned")
-            if not has_data_directory:
-                run_command(directory, "cluster", "down")
-                assert_restore_in_place_is_refused(directory)
+            run_command(directory, "cluster", "down")
+            assert_restore_in_place_is_refused(directory)
             run_guide_commands(tmp_path, "--restore")
             assert get_value(directory) == value.encode()
             (tmp_path / "backup").rename(tmp_path / value)
@@ -286,19 +288,49 @@ def test_recovery_counts_no_directory_of_a_replaced_host(tmp_path):
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
         hosts.start_first_time()
         directory = hosts.directories[0]
-        for node in (1, 2):
-            hosts.run_command(node, "down", "--fence")
-            shutil.copytree(hosts.directories[node], tmp_path / f"retired/{node}")
-            hosts.replace_host(node)
-            hosts.run_command(node, "up")
+        hosts.run_command(1, "down", "--fence")
+        retired = shutil.copytree(hosts.directories[1], tmp_path / "retired")
+        hosts.replace_host(1)
+        hosts.run_command(1, "up")
         hosts.run_command(3, "down")
-        put_value(directory, "needs the replacements' votes")
+        put_value(directory, "needs the replacement's vote")
         for node in range(4):
             hosts.run_command(node, "down", "--fence")
-        sources = ["--from", tmp_path / "retired"]
+        sources = ["--from", retired, "--from", hosts.directories[2]]
         error = run_command(directory, "cluster", "recover", *sources, expected_status=2)
-        assert "intact: 0; behind the node's own votes: 1-2" in error
+        assert "intact: 0,2; behind the node's own votes: 1" in error
         run_command(directory, "cluster", "recover", *(f"--from={x}" for x in hosts.directories))
+
+
+def test_recovery_names_unrecorded_data_that_is_ahead_of_the_other_disks(tmp_path):
+    with stop_on_exit(tmp_path / "cluster") as directory:
+        run_command(directory, "cluster", "up", "--advisor=none", *SHORT_ROUNDS)
+        run_command(directory, "cluster", "down")
+        earlier = shutil.copytree(directory, tmp_path / "earlier")
+        run_command(directory, "cluster", "up")
+        put_value(directory, "abandoned")
+    shutil.rmtree(earlier / "nodes/3")
+    shutil.copytree(directory / "nodes/3", earlier / "nodes/3")
+    (earlier / "keys/3.signed").unlink()
+    error = run_command(earlier, "cluster", "recover", expected_status=2)
+    assert "leave out the data of node 3" in error
+    shutil.rmtree(earlier / "nodes/3")
+    assert "intact: 0-2" in run_command(earlier, "cluster", "recover")
+
+
+def test_first_release_needs_no_records_after_a_recovery_by_an_earlier_one(tmp_path, monkeypatch):
+    shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
+    with ExitStack() as stack, stop_on_exit(tmp_path / "cluster") as directory:
+        assign_free_ports(directory, stack)
+        run_command(directory, "cluster", "recover")
+        run_command(directory, "cluster", "up")
+    for path in directory.glob("keys/*.signed"):  # which 0.2.0, with data version 3, did not create
+        path.unlink()
+    monkeypatch.setattr(
+        start_checks, "read_data_version", lambda path: min(3, read_data_version(path))
+    )
+    start_checks.prepare_start(ClusterDirectory(directory), range(4))
+    assert len(list(directory.glob("keys/*.signed"))) == 4
 
 
 def test_copies_of_the_first_release_count_without_signing_records(tmp_path):

@@ -34,15 +34,24 @@ def hold_process_lock(cluster_path: Path, name: str, should_wait: bool = False) 
 
 
 def find_process(cluster_path: Path, name: str) -> int | None:
-    """Return the holder's pid. The holder must not call this: closing the file would unlock it."""
+    """Return the holder's pid. The holder must not call this: closing the file would unlock it.
+
+    Raise RunError if the holder has no pid here, unless it is a service, which has no data.
+    """
     try:
         with _get_lock_path(cluster_path, name).open("rb") as lock_file:
             query = _LINUX_FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
             lock_type, *_, pid = _LINUX_FLOCK.unpack(fcntl.fcntl(lock_file, fcntl.F_GETLK, query))
     except FileNotFoundError:
         return None
-    # A holder on another host or in another pid namespace has no positive pid.
-    return int(pid) if lock_type != fcntl.F_UNLCK and pid > 0 else None
+    if lock_type == fcntl.F_UNLCK or (pid <= 0 and name in (ADVISOR_PROCESS, METRICS_PROCESS)):
+        return None
+    if pid <= 0:
+        raise RunError(
+            f"{name} of {cluster_path} is running in another pid namespace or on another host; "
+            "run the command there"
+        )
+    return int(pid)
 
 
 def _get_lock_path(cluster_path: Path, name: str) -> Path:

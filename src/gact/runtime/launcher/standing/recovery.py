@@ -64,6 +64,8 @@ from gact.transport.membership import (
     write_membership_file,
 )
 
+_STALE_STATUS = "behind the node's own votes"
+_UNRECORDED_STATUS = "without a signing record"
 _UNFENCED_STATUS = "copied before `down --fence`"
 
 
@@ -94,6 +96,12 @@ def recover_cluster(
             )
         else:
             summary.append("No acknowledged command is lost.")
+        if _STALE_STATUS in statuses and _UNRECORDED_STATUS in statuses:
+            nodes = [node for node, status in enumerate(statuses) if status == _UNRECORDED_STATUS]
+            summary.append(
+                "If a restore by an earlier release deleted the missing signing records, this "
+                f"chain is the abandoned one: leave out the data of {name_nodes(nodes)}."
+            )
         if risk and not accepts_loss:
             if _UNFENCED_STATUS in statuses:
                 summary.append(
@@ -167,6 +175,7 @@ def _read_disks(
     current_rounds = _read_signed_rounds(cluster, current_paths)
     statuses = ["not found"] * cluster.config.node_count
     voted_rounds: dict[int, int] = {}  # of the intact disks
+    original_nodes: set[int] = set()  # whose intact disks are not copies
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
         state = _read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
@@ -179,21 +188,25 @@ def _read_disks(
             disk.node in current_rounds or _needs_no_record(cluster, disk, current_paths)
         ):
             is_fenced = any(path.stem == str(disk.node) for path in current_paths)
-            status = "without a signing record" if is_fenced and not signed else _UNFENCED_STATUS
+            status = _UNRECORDED_STATUS if is_fenced and not signed else _UNFENCED_STATUS
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
             voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
-    # Such a node has run since its copy, or is Byzantine. A quorum of disks tolerates f of them.
+            if disk.path == cluster.get_data_directory(disk.node):
+                original_nodes.add(disk.node)
     stale_nodes = [
         node
         for node, round_number in blocks.find_last_vote_rounds().items()
         if voted_rounds.get(node, round_number) < round_number
     ]
-    if len(stale_nodes) > cluster.config.f:
-        for node in stale_nodes:
-            statuses[node] = "behind the node's own votes"
+    # A stale disk that its node would start from is one of the f faults that a quorum tolerates.
+    # A stale copy is not: its node may be correct, and have run since.
+    is_tolerable = len(stale_nodes) <= cluster.config.f
+    for node in stale_nodes:
+        if not (is_tolerable and node in original_nodes):
+            statuses[node] = _STALE_STATUS
     return statuses, max((item.entered_round for item in signed_rounds.values()), default=0)
 
 

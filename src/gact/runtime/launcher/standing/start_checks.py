@@ -36,6 +36,7 @@ from gact.transport.membership import (
 EPOCH_MEMBERSHIP_FILE = "membership.json"
 PREVIOUS_MEMBERSHIP_FILE = "previous.json"
 _FIRST_RECORDED_VERSION = 3  # of the settings
+_FIRST_MARKED_VERSION = 4  # of data whose start has called `create_first_epoch_records`
 
 
 def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
@@ -160,7 +161,8 @@ def _check_signing_records(cluster: ClusterDirectory, nodes: Sequence[int]) -> N
         prefix = (
             f"{record_path} was deleted, but the cluster is in epoch {cluster.membership.epoch}"
         )
-        if has_store(data_path := cluster.path / "nodes" / str(node)):
+        data_path = cluster.path / "nodes" / str(node)
+        if has_store(data_path) and read_data_version(data_path) != 1:  # version 1 had no record
             raise InputError(
                 f"{prefix}, which does not read {data_path}. Nothing was changed. "
                 f"{RESTORE_ADVICE}; otherwise, remove {data_path.parent}."
@@ -170,6 +172,11 @@ def _check_signing_records(cluster: ClusterDirectory, nodes: Sequence[int]) -> N
                 f"{prefix}, whose data was copied from another host. On a replacement host, "
                 f"remove {cluster.get_data_directory(node).parent} and "
                 f"{signing_path.with_name('*.signed')} too."
+            )
+        if read_data_version(cluster.get_data_directory(node)) >= _FIRST_MARKED_VERSION:
+            raise InputError(
+                f"{prefix}, which reads no earlier epoch's data. Nothing was changed. "
+                f"{RESTORE_ADVICE}; otherwise, create each deleted record as an empty file."
             )
 
 
