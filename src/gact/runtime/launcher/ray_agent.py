@@ -38,6 +38,11 @@ class RayAgent(HostAgent):
         super().__init__(spec, directory, address, nodes)
         lock_data_directory(directory, self._reservations)
 
+    def time_call(self, method: str, *arguments: object) -> tuple[object, float]:
+        """Return the result of `method` and its duration in seconds."""
+        start_s = time.monotonic()
+        return getattr(self, method)(*arguments), time.monotonic() - start_s
+
     def get_code_digest(self) -> str:
         return get_versions().code_digest
 

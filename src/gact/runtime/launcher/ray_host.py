@@ -30,6 +30,7 @@ _LIVENESS_INTERVAL_S = 1.0
 _REPORT_INTERVAL_US = 5_000_000
 _CLOCK_SAMPLE_COUNT = 8
 _MAX_SILENCE_S = 3  # a host cannot notice that it was cut off, or paused together with its clock
+_SLOW_METHODS = ("release_nodes", "resume_nodes", "apply_transition")  # they act on every node
 _logger = logging.getLogger(__name__)
 
 
@@ -68,6 +69,7 @@ class RayHost:
         self._wakeup = threading.Event()
         self._return_deadline_s = math.inf  # finite once a stop is requested
         self._contact_us = 0
+        self._is_driving = False  # only a silence while the nodes run makes the run void
         self._failures: list[str] = []
         self._reports = [self._create_report()]  # one per agent
 
@@ -76,17 +78,21 @@ class RayHost:
         return reference
 
     def call_agent(self, method: str, *arguments: object) -> Any:
-        call = self.submit_call(method, *arguments)
+        start_s, call = time.monotonic(), self.submit_call("time_call", method, *arguments)
         # A host that vanishes closes no connection, so its calls never fail by themselves.
         while not wait_for_calls([call], _LIVENESS_INTERVAL_S):
             if not self._ray_ids <= self._list_ray_ids():
                 raise RayActorError(error_msg=f"host {self.address} is no longer alive")
         try:
-            return call_head(lambda: ray.get(call))
+            result, busy_s = call_head(lambda: ray.get(call))
         except RayTaskError as error:
             if isinstance(error.cause, GactError | OSError):
                 raise RunError(f"host {self.address}: {error.cause}") from None
             raise
+        silence_s = time.monotonic() - start_s - (busy_s if method in _SLOW_METHODS else 0)
+        if self._is_driving and silence_s > _MAX_SILENCE_S:
+            self._failures.append(f"its host did not answer for {silence_s:.1f} s")
+        return result
 
     def queue_transition(self, transition: FaultTransition) -> None:
         self._pending.append(transition)
@@ -101,7 +107,9 @@ class RayHost:
         clock = Clock(time_zero_ns)
         while True:
             try:
+                self._is_driving = True
                 self._drive_agent(time_zero_ns, clock)
+                self._is_driving = False
                 self.call_agent("stop_nodes")
                 self._reports[-1] = self.call_agent("get_report")
                 self._reports[-1].failures += self._failures
@@ -129,10 +137,7 @@ class RayHost:
                 self.are_nodes_caught_up = False
                 self.call_agent("apply_transition", self._pending[0])
                 self._conditions = self._pending.popleft().conditions
-            start_s = time.monotonic()
             self.call_agent("poll_nodes")
-            if (silence_s := time.monotonic() - start_s) > _MAX_SILENCE_S:
-                self._failures.append(f"its host did not answer for {silence_s:.1f} s")
             self._contact_us = max(0, clock.get_time_us())
             if (height := self.acknowledged_height) is not None:
                 self.are_nodes_caught_up = self.call_agent("are_nodes_caught_up", height)

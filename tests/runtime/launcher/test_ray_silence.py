@@ -1,0 +1,51 @@
+"""A Ray host's silence voids a run. The host is a mock, and the time is virtual."""
+
+import time
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+import pytest
+
+from gact.runtime.launcher.hosts import HostReport
+from gact.spec.loading import build_experiment
+
+METHODS = ("release_nodes", "apply_transition", "poll_nodes", "are_nodes_caught_up", "get_report")
+
+
+@pytest.mark.parametrize("is_agent_busy", [False, True])
+@pytest.mark.parametrize("slow_method", ["get_time_ns", *METHODS])
+def test_delay_of_any_call_is_silence_unless_the_agent_acted_on_its_nodes(
+    monkeypatch, tmp_path, slow_method, is_agent_busy
+):
+    pytest.importorskip("ray")
+    from gact.runtime.launcher import ray_agent, ray_host
+
+    delays_s = {}
+    clock = SimpleNamespace(monotonic=lambda: sum(delays_s.values()), time_ns=time.time_ns)
+    for module in (ray_agent, ray_host):
+        monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(ray_host, "ray", MagicMock(get=lambda call: call))
+    host = ray_host.RayHost(build_experiment({}), tmp_path, "127.0.0.1", range(4), None)
+
+    def execute_method(method, *arguments):
+        if method == slow_method and is_agent_busy:
+            delays_s[method] = 12
+        if method == "get_report":
+            host.request_stop(0)
+            return HostReport(address=host.address, nodes="0-3")
+        return 0 if method == "get_time_ns" else {}
+
+    def submit_call(method, *arguments):
+        if slow_method in (method, *arguments) and not is_agent_busy:
+            delays_s[slow_method] = 12
+        if method != "time_call":
+            return execute_method(method)
+        agent = SimpleNamespace(**{arguments[0]: lambda *_: execute_method(arguments[0])})
+        return ray_agent.RayAgent.time_call(agent, *arguments)
+
+    monkeypatch.setattr(host, "submit_call", submit_call)
+    host.acknowledged_height = 1
+    host.queue_transition(MagicMock())
+    [report] = host.supervise_nodes(time.time_ns() - 10**9)
+    is_excused = is_agent_busy and slow_method in ("release_nodes", "apply_transition")
+    assert report.failures == ([] if is_excused else ["its host did not answer for 12.0 s"])
