@@ -54,6 +54,7 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
     directory, start_s = context.root_directory / job.directory, time.monotonic()
     result = JobResult()
     if job.kind == "run":
+        os.environ.update(context.advisor_variables)  # this process executes no other job
         execute_checked_run(
             job.spec, directory, job.runtime, context.ray_address, context.advisor_copy_root
         )

@@ -1,5 +1,6 @@
 """Executes jobs on one Ray actor per host. A live run spreads its nodes over the hosts instead."""
 
+import os
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cache, partial
@@ -8,6 +9,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import ray
+from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import get_copy_root
 from gact.campaign.backends.archives import Entry, pack_entries
@@ -21,6 +23,8 @@ from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
 from gact.runtime.ray_head import is_head_lost
 
 _SUBMISSION_THREAD_COUNT = 4
+# They locate a host's own files. An advisor's search paths travel with its copy.
+_HOST_VARIABLES = {"HOME", "TMPDIR", "PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "XDG_CACHE_HOME"}
 
 
 class _Submission(NamedTuple):
@@ -67,11 +71,12 @@ class RayBackend:
             with self._copy_lock:
                 copies.append(self._store_copy(copy_root))
         agent, inputs = host.get_agent(), pack_inputs(job, self._directory)
+        names = os.environ.keys() & set(job.spec.advisor.environment) - _HOST_VARIABLES
+        variables = {name: os.environ[name] for name in names if job.kind == "run"}
+        context = replace(self._context, advisor_variables=variables)
         return _Submission(
             agent,
-            *agent.execute_job.options(num_returns=2).remote(
-                key, job, self._context, inputs, copies
-            ),
+            *agent.execute_job.options(num_returns=2).remote(key, job, context, inputs, copies),
         )
 
 

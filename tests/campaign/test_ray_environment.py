@@ -1,0 +1,71 @@
+"""Ray's hosts were started without the variables of the runner's command."""
+
+import os
+import subprocess
+import sys
+from importlib.util import find_spec
+from pathlib import Path
+
+import pytest
+
+import gact
+from gact.verdict.summary import load_summary
+from tests.support.ray_environment import build_ray_environment
+
+MODEL = """
+import os, gact
+
+class Model(gact.Advisor):
+    def advise(self, observation):
+        names = "ONLY_RUNNER", "BOTH", "ONLY_HOST", "UNLISTED"
+        return {"batch_limit": 1000 + sum(int(os.environ.get(name, 0)) for name in names)}
+"""
+CAMPAIGN = """
+runtime = "sim"
+[[experiments]]
+name = "a"
+[experiments.set]
+duration_s = 3
+load.rate_per_s = 100
+guard.level = "off"
+[experiments.set.advisor]
+kind = "python"
+target = "model.py:Model"
+sandbox = false
+environment = ["ONLY_RUNNER", "BOTH", "ONLY_HOST"]
+"""
+
+
+def run_on_ray(directory):
+    import ray
+    from ray.cluster_utils import Cluster
+
+    options = {"num_cpus": 1, "object_store_memory": 80 << 20, "include_dashboard": False}
+    os.environ.update(BOTH="900", ONLY_HOST="4")
+    cluster = Cluster()
+    try:
+        cluster.add_node(node_ip_address="127.0.0.1", **options)
+        os.environ.update(ONLY_RUNNER="1", BOTH="2", UNLISTED="80")
+        del os.environ["ONLY_HOST"]
+        plan = gact.load_campaign(directory / "lab/campaign.toml")
+        gact.run_campaign(plan, directory / "output", None, cluster.address)
+    finally:
+        ray.shutdown()
+        cluster.shutdown()
+
+
+@pytest.mark.live
+@pytest.mark.skipif(find_spec("ray") is None, reason="Ray is not installed")
+def test_advisor_gets_the_listed_variables_of_the_runner(tmp_path):
+    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/model.py").write_text(MODEL)
+    (tmp_path / "lab/campaign.toml").write_text(CAMPAIGN)
+    command = [sys.executable, "-m", "tests.campaign.test_ray_environment", tmp_path]
+    environment = build_ray_environment(tmp_path)
+    subprocess.run(command, env=environment, cwd=Path(__file__).parents[2], check=True)
+    summary = load_summary(tmp_path / "output/experiments/0000-a/advised")
+    assert summary.advice_in_force[-1].batch_limit == 1007
+
+
+if __name__ == "__main__":
+    run_on_ray(Path(sys.argv[1]))
