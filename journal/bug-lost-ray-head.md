@@ -16,5 +16,9 @@ raised to 600 s, and one attempt is made to connect.
 **Cost.** A head that is frozen for 45 to 60 s now ends the command too.
 
 **Failed attempt.** If the runner's own Ray processes are frozen too, a Python program gets its error, but Ray's exit
-handler then waits for them. Unregistering that handler made the interpreter end with SIGSEGV, so it stays. The `gact`
+handler then waits for them. Unregistering that handler made the interpreter end with SIGSEGV. The `gact`
 command skips the exit handlers.
+
+**Second fix.** That SIGSEGV comes after the interpreter has finished, in the C library's exit handlers. After a loss, Ray's handler is
+unregistered, and `on_exit(_exit)` skips those handlers while it keeps the program's status. The test is
+`test_program_exits_with_its_own_status_although_ray_is_frozen`.

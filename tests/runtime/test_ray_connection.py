@@ -1,3 +1,4 @@
+import signal
 import socket
 import subprocess
 import sys
@@ -37,14 +38,15 @@ except gact.GactError as error:
 """
 
 
-def run_with_head_loss(directory, script, pattern):
-    """Kill the head once `pattern` has a match. `script` gets the arguments of a campaign."""
+def run_with_head_loss(directory, script, pattern, fault="kill"):
+    """Lose the head once `pattern` has a match. `script` gets the arguments of a campaign."""
     from ray.cluster_utils import Cluster
 
     cluster, output = Cluster(), directory / "output"
     try:
         options = {"num_cpus": 1, "object_store_memory": 80 << 20, "include_dashboard": False}
         head = cluster.add_node(node_ip_address="127.0.0.1", **options)
+        servers = [head.all_processes[name][0].process for name in ("gcs_server", "raylet")]
         arguments = [
             "campaign",
             directory / "campaign.toml",
@@ -56,17 +58,22 @@ def run_with_head_loss(directory, script, pattern):
         runner = subprocess.Popen([sys.executable, "-c", script, *arguments])
         try:
             wait_until(lambda: any(output.glob(pattern)), 240)
-            head.all_processes["gcs_server"][0].process.kill()
+            if fault == "kill":
+                servers[0].kill()
+            for server in servers if fault == "freeze" else ():
+                server.send_signal(signal.SIGSTOP)
             return runner.wait(120)
         finally:
             runner.kill()
+            for server in servers:
+                server.send_signal(signal.SIGCONT)
     finally:
         cluster.shutdown()
 
 
-def run_scenario(directory, script, pattern):
+def run_scenario(directory, *arguments):
     return subprocess.run(
-        [sys.executable, "-m", "tests.runtime.test_ray_connection", directory, script, pattern],
+        [sys.executable, "-m", "tests.runtime.test_ray_connection", directory, *arguments],
         env=build_ray_environment(directory),
         cwd=Path(__file__).parents[2],
         capture_output=True,
@@ -77,6 +84,12 @@ def run_scenario(directory, script, pattern):
 def test_live_run_that_loses_its_head_raises_an_error(tmp_path):
     result = run_scenario(tmp_path, LIVE_RUN, "advised/logs/load.log")
     assert result.returncode == 0, result.stderr
+    assert "has not answered" in result.stdout
+
+
+def test_program_exits_with_its_own_status_although_ray_is_frozen(tmp_path):
+    result = run_scenario(tmp_path, f"{LIVE_RUN}sys.exit(7)", "advised/logs/load.log", "freeze")
+    assert result.returncode == 7, result.stderr
     assert "has not answered" in result.stdout
 
 

@@ -52,6 +52,21 @@ def call_head(function: Callable[[], _ResultT]) -> _ResultT:
     return future.result()
 
 
+def _disconnect_at_exit() -> None:
+    """Replace Ray's exit handler, which would wait for frozen processes."""
+    import ctypes
+
+    import ray
+
+    if is_head_lost():
+        # Without a shutdown, Ray's C++ destructors crash. The C library calls `_exit` before them,
+        # with the program's exit status, and after the interpreter has finished.
+        libc = ctypes.CDLL(None)
+        libc.on_exit(libc._exit, None)
+    else:  # the program has connected again
+        ray.shutdown()
+
+
 class HeadMonitor:
     """It ends with Ray's connection. Its clock stops while this process is suspended."""
 
@@ -91,6 +106,8 @@ class HeadMonitor:
                 self._is_stopped.set()
                 return
         self._is_stopped.set()
+        atexit.unregister(ray.shutdown)
+        atexit.register(_disconnect_at_exit)
         _error = RunError(
             f"the Ray head at {self._address} has not answered for {_HEAD_TIMEOUT_S} s; "
             "start the cluster again, and run the same command to resume"
