@@ -10,7 +10,7 @@ call had ended with an empty line, or because a thread in a timed wait looked id
 
 **Fix.** For an advisor that writes empty lines, only a line inside a timeout's answer belongs to that call. Any other
 is dated from the round's first call. Without empty lines, an unanswered call stays open while a thread has a timed
-wait. One case stays ambiguous without a call id in the hint: an advisor that omits the required empty lines, answers an
+wait. One case stayed open until bug-late-hint-without-empty-line.md: an advisor that omits the required empty lines, answers an
 entry at once, and sends a second hint for it just after the round's timeout.
 
 **Test.** `test_hint_from_a_thread_is_dated_from_its_own_call` in tests/advisors/hosting/test_host.py.

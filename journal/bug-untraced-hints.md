@@ -17,5 +17,4 @@ per round to each node's journal, twice.
 **Test.** tests/advisors/test_hint_counts.py.
 
 **Cost.** At worst 24 KB more per call and node, in up to three records of a journal. `gact trace` prints a row for
-each of a flood's hints. Lines beyond the limits in docs/reference/advice.md are still only counted, because an
-advisor's output is unbounded and a disk is not.
+each of a flood's hints. Lines beyond the limits were still only counted, until bug-counted-hints.md.

@@ -69,7 +69,7 @@ class GuardGroup:
 
     def evaluate_node(self, node, time_us, **fields):
         if self.wakeups_us and self.wakeups_us[0] <= time_us:
-            self.advisor.start_waiting_call(self.wakeups_us.pop())
+            self.deliver_hints(self.advisor.start_waiting_call(self.wakeups_us.pop()))
             self.deliver_hints(self.advisor.answer_call())
         observation = replace(
             OBSERVATION,

@@ -8,13 +8,14 @@ from unittest.mock import Mock
 
 import pytest
 
-from gact.advisors.answers import read_answers
+from gact.advisors.answers import merge_parts, read_answers
 from gact.advisors.hosting import blocking
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.advisors.hosting.trial import try_advisor
 from gact.advisors.status import AdvisorStartError
 from gact.errors import InputError
 from gact.evidence.advisor_status import AdvisorStatus
+from gact.evidence.packed_lines import unpack_lines
 from tests.advisors.builders import (
     GuardGroup,
     create_command,
@@ -286,17 +287,38 @@ def test_option_of_nan_is_refused(tmp_path):
 
 
 @pytest.mark.parametrize("line_count", [40, 5000])
-def test_every_line_is_counted_and_stays_in_its_own_answer(tmp_path, line_count):
+def test_every_line_is_traced_and_stays_in_its_own_answer(tmp_path, line_count):
     source = f"""
-import json, sys
-for line in sys.stdin:
-    print((json.dumps(dict(observed_round=json.loads(line)["round"])) + "\\n") * {line_count})
+import json
+for _ in range(3):
+    print((json.dumps(dict(observed_round=json.loads(input())["round"])) + "\\n") * {line_count})
+while input(): print()
 """
-    rounds = GuardGroup(tmp_path, **create_command(source)).run_and_close(3)
-    for outcome in (*rounds[1], *rounds[2]):
-        assert len(outcome.hint_decisions) + outcome.excess_count == line_count
-    for answer in read_answers(tmp_path):
-        assert set(answer.lines) == {b'{"observed_round": %d}' % answer.round}
-        assert len(answer.lines) + answer.discarded_count == line_count
+    rounds = GuardGroup(tmp_path, **create_command(source)).run_and_close(20)
+    for outcomes in zip(*rounds, strict=True):
+        packs = [unpack_lines(packed) for item in outcomes for packed in item.excess_packs]
+        excess_count = sum(item.excess_count for item in outcomes)
+        assert sum(map(len, packs)) == excess_count
+        assert sum(len(item.hint_decisions) for item in outcomes) + excess_count == 3 * line_count
+    for answer in merge_parts(read_answers(tmp_path))[:3]:
+        assert answer.lines == [b'{"observed_round": %d}' % answer.round] * line_count
     status = read_status(tmp_path)
     assert status["hint_count"] == 3 * line_count == status["undelivered_count"] + 3 * 16
+
+
+def test_hint_that_precedes_the_observation_of_a_timeout_is_late(tmp_path):
+    source = """
+import json, sys
+for line in sys.stdin:
+    observation = json.loads(line)
+    is_entry = observation["trigger"] != "timeout"
+    sys.stdout.write("\\n" + is_entry * ('{"observed_round": %d}\\n' % observation["round"]))
+"""
+    group = GuardGroup(tmp_path, **create_command(source))
+    try:
+        group.run_round()
+        for time_us in (2_400_000, 2_800_000):
+            outcomes = [group.evaluate_node(node, time_us, trigger="timeout") for node in range(7)]
+    finally:
+        group.advisor.close()
+    assert [item.rules for item in outcomes[0].hint_decisions] == [("late",)]

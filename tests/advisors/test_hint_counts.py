@@ -2,12 +2,14 @@ import json
 from collections import Counter
 
 import pytest
+import zstandard
 from msgspec.structs import replace
 
 import gact
 from gact.advisors.answers import read_answers
 from gact.crypto.hashing import hash_bytes
 from gact.evidence.manifest import read_manifest
+from gact.experiment.calls import tabulate_calls
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.loading import build_experiment
 from gact.trace.queries import iterate_decision_rows
@@ -27,11 +29,11 @@ class Model(gact.Advisor):
 RUNTIMES = ["sim", pytest.param("live", marks=pytest.mark.live)]
 
 
-def run_model(directory, runtime, expression):
+def run_model(directory, runtime, expression, duration_s=12):
     """Return the rows that have a hint, and the sum of the evaluations' `excess_count`."""
     (directory / "model.py").write_text(MODEL % expression)
     table = {
-        "duration_s": 12,
+        "duration_s": duration_s,
         "cluster": {"node_count": 4},
         "load": {"rate_per_s": 50},
         "advisor": {"kind": "python", "target": "model.py:Model"},
@@ -47,12 +49,12 @@ def run_model(directory, runtime, expression):
 
 @pytest.mark.parametrize("hint_count", [100, 1500])
 @pytest.mark.parametrize("runtime", RUNTIMES)
-def test_every_decoded_hint_has_a_row_and_the_others_a_count(tmp_path, runtime, hint_count):
+def test_every_hint_has_a_row(tmp_path, runtime, hint_count):
     expression = f'[{{"timeout_ms": 2000 + index}} for index in range({hint_count})]'
     rows, excess_count = run_model(tmp_path, runtime, expression)
-    assert len(rows) + excess_count == 4 * 10 * hint_count
+    assert (len(rows), excess_count) == (4 * 10 * hint_count, 0)
     counts = Counter((row.node, row.hint["timeout_ms"] - 2000) for row in rows)
-    assert counts == {(node, index): 10 for node in range(4) for index in range(hint_count)[:1024]}
+    assert counts == {(node, index): 10 for node in range(4) for index in range(hint_count)}
 
 
 def test_excess_hint_has_a_row_only_at_its_own_nodes(tmp_path):
@@ -82,11 +84,11 @@ def test_long_hint_is_whole_within_the_budget_and_described_beyond_it(tmp_path, 
 @pytest.mark.parametrize("runtime", RUNTIMES)
 def test_long_malformed_lines_take_little_disk_space(tmp_path, runtime):
     expression = '[__import__("os").urandom(8000).hex() for _ in range(100)]'
-    rows, excess_count = run_model(tmp_path, runtime, expression)
-    assert len(rows) + excess_count == 4 * 10 * 100
+    rows, excess_count = run_model(tmp_path, runtime, expression, duration_s=20)
+    assert (len(rows), excess_count) == (4 * 10 * 100, 0)
     assert {(len(row.hint), row.original_bytes) for row in rows} == {(256, 16_002)}
     lines = [line for answer in read_answers(tmp_path / "output/advised") for line in answer.lines]
-    assert len(lines) == 10 * 66 and max(map(len, lines)) < 320
+    assert len(lines) == 10 * 100 and max(map(len, lines)) < 320
 
 
 def test_recorded_advisor_repeats_the_trace_of_a_flood(tmp_path):
@@ -96,4 +98,19 @@ def test_recorded_advisor_repeats_the_trace_of_a_flood(tmp_path):
     gact.run_experiment(
         replace(manifest.spec, advisor=advisor), tmp_path / "copy", "sim", control=False
     )
+    assert read_manifest(tmp_path / "copy/advised").trace.digest == manifest.trace.digest
+
+
+def test_export_has_one_row_for_the_parts_of_an_answer(tmp_path):
+    run_model(tmp_path, "sim", '[{"timeout_ms": 2000}] * 1500')
+    calls = tabulate_calls(tmp_path / "output/advised", read_manifest(tmp_path / "output/advised"))
+    assert list(filter(None, calls["hint_count"])) == [1500] * 10
+
+
+def test_trace_digest_does_not_depend_on_the_output_of_zstandard(tmp_path, monkeypatch):
+    run_model(tmp_path, "sim", '[{"timeout_ms": 2000 + index} for index in range(100)]')
+    manifest = read_manifest(tmp_path / "output/advised")
+    compressor = zstandard.ZstdCompressor(level=19, write_checksum=True)
+    monkeypatch.setattr(zstandard, "compress", lambda data, level=3: compressor.compress(data))
+    gact.run_experiment(manifest.spec, tmp_path / "copy", "sim", control=False)
     assert read_manifest(tmp_path / "copy/advised").trace.digest == manifest.trace.digest

@@ -2,6 +2,7 @@
 
 import io
 import json
+import shutil
 
 import polars as pl
 import pytest
@@ -10,6 +11,7 @@ from typer.testing import CliRunner
 from gact.cli.main import app
 from gact.errors import InputError
 from gact.verdict.experiment import read_verdict
+from tests.compatibility.test_hints import ARCHIVE
 from tests.trace.builders import read_records, simulate_experiment, update_manifest, write_records
 
 
@@ -88,10 +90,8 @@ def test_bad_option_is_named_with_its_value(directory, arguments):
 
 
 def test_table_shows_the_count_of_excess_hints(tmp_path):
-    advisor = {"kind": "scripted", "phases": [{"hint_count": 20_000}]}  # more than a record holds
-    directory = simulate_experiment(
-        tmp_path, duration_s=1, advisor=advisor, cluster={"node_count": 4}
-    )
+    shutil.unpack_archive(ARCHIVE, tmp_path)  # only an earlier version counts hints without a row
+    directory = tmp_path / "sim"
     header, *lines = invoke_command("trace", directory).decode().splitlines()
     index = header.split().index("excess_count")
     counts = [int(line.split()[index]) for line in lines]

@@ -4,6 +4,7 @@ It is Zstandard frames of JSON lines. Since version 2 a skippable frame follows,
 digest of the compressed bytes. Version 1 has no digest, so it must end with its one frame.
 Version 3 may have several frames, and stores consecutive equal lines of an answer with their count.
 Version 4 stores a long line in the compact form that the nodes got; see `gact.guard.hints`.
+It also stores an answer beyond the limits of `LineBudget` as consecutive parts.
 """
 
 import io
@@ -34,7 +35,8 @@ class Answer(msgspec.Struct, array_like=True):
     round: int
     latency_us: int
     lines: list[bytes]
-    discarded_count: int = 0  # further lines, beyond the limit per call
+    discarded_count: int = 0  # before version 4: further lines, beyond the limit per call
+    is_partial: bool = False  # the next `Answer` continues it
 
 
 class _StoredAnswer(msgspec.Struct, array_like=True):
@@ -43,6 +45,7 @@ class _StoredAnswer(msgspec.Struct, array_like=True):
     latency_us: int
     lines: list[bytes | tuple[bytes, int]]
     discarded_count: int = 0
+    is_partial: bool = False
 
 
 def count_repeats(lines: Iterable[bytes]) -> list[tuple[bytes, int]]:
@@ -54,7 +57,12 @@ def _encode_answer(answer: Answer) -> bytes:
     lines = [run if run[1] > 1 else run[0] for run in count_repeats(answer.lines)]
     return msgspec.json.encode(
         _StoredAnswer(
-            answer.time_us, answer.round, answer.latency_us, lines, answer.discarded_count
+            answer.time_us,
+            answer.round,
+            answer.latency_us,
+            lines,
+            answer.discarded_count,
+            answer.is_partial,
         )
     )
 
@@ -64,7 +72,14 @@ def _decode_answer(data: bytes) -> Answer:
     lines: list[bytes] = []
     for run in stored.lines:
         lines += [run] if isinstance(run, bytes) else [run[0]] * run[1]
-    return Answer(stored.time_us, stored.round, stored.latency_us, lines, stored.discarded_count)
+    return Answer(
+        stored.time_us,
+        stored.round,
+        stored.latency_us,
+        lines,
+        stored.discarded_count,
+        stored.is_partial,
+    )
 
 
 class AnswerWriter:
@@ -125,6 +140,18 @@ def read_answers(run_directory: Path) -> Iterator[Answer]:
                 yield _decode_answer(line)
     except (OSError, ValueError, zstandard.ZstdError) as error:
         raise InputError(f"{path}: cannot read the recorded hints: {error}") from error
+
+
+def merge_parts(parts: Iterable[Answer]) -> list[Answer]:
+    """Return one answer per call."""
+    answers: list[Answer] = []
+    for part in parts:
+        if answers and answers[-1].is_partial:
+            answers[-1].lines += part.lines
+            answers[-1].is_partial = part.is_partial
+        else:
+            answers.append(part)
+    return answers
 
 
 def _is_one_frame(content: bytes) -> bool:

@@ -11,7 +11,7 @@ import numpy as np
 import polars as pl
 from msgspec.structs import asdict, replace
 
-from gact.advisors.answers import Answer, count_repeats, read_answers
+from gact.advisors.answers import Answer, count_repeats, merge_parts, read_answers
 from gact.advisors.observation_log import get_log_path, read_observations
 from gact.arrays import FloatArray, IntArray
 from gact.checks.guard.evaluation_groups import EvaluationGroup, iterate_evaluation_groups
@@ -70,7 +70,7 @@ _GUARD_SCHEMA: dict[str, Any] = {
 
 
 def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
-    answers = list(read_answers(run_directory))
+    answers = merge_parts(read_answers(run_directory))
     if get_log_path(run_directory).exists():
         observations = list(read_observations(run_directory))
         # A live advisor that hung or died has no answer to its last observation.

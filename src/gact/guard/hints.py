@@ -3,7 +3,7 @@
 An advisor's line contains no newline, so only its host can send these forms:
 
     \\nCOUNT                        lines that a node rejects without decoding them
-    \\nCOUNT\\nPACKED                the same, with their compressed text for the trace
+    \\nCOUNT\\nPACKED                the same, with their packed text for the trace
     LINE\\nERROR,LENGTH,DIGEST      a shortened line, and what describes the original
 """
 
@@ -18,6 +18,8 @@ from gact.core.hint import ExcessHints, Hint
 
 MAX_HINT_BYTES = 16_384
 """Fits a list of 2,000 node ids in `nodes`, with both orderings at their default length."""
+MAX_RECORD_BYTES = MAX_HINT_BYTES + 64
+"""Fits an omission record with one line of the maximum size."""
 TRACED_PREFIX_BYTES = 256
 
 
@@ -65,13 +67,13 @@ def split_original(raw: bytes) -> tuple[bytes, OriginalLine | None]:
 
 
 def decode_hint(raw: bytes) -> ReceivedHint:
-    """Never raise. A caller may truncate `raw` to MAX_HINT_BYTES + 1 with the same result."""
+    """Never raise. A caller may truncate a line to MAX_HINT_BYTES + 1 with the same result."""
+    if len(raw) <= MAX_RECORD_BYTES and (omission := _OMISSION.fullmatch(raw)):
+        return ReceivedHint(raw, None, "", omitted_count=int(omission[1]))
     if len(raw) > MAX_HINT_BYTES:
         return ReceivedHint(
             raw[: MAX_HINT_BYTES + 1], None, "size", f"Expected at most {MAX_HINT_BYTES} bytes"
         )
-    if omission := _OMISSION.fullmatch(raw):
-        return ReceivedHint(raw, None, "", omitted_count=int(omission[1]))
     line, original = split_original(raw)
     if original is not None and original.error:
         return ReceivedHint(raw, None, original.error, original.error)

@@ -34,7 +34,7 @@ class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
     limits: tuple[str, ...]  # why an accepted value is not in force
     min_batch_limit: int
     silent_nodes: tuple[int, ...] = ()  # the nominees that the limit "silent-nominee" withheld
-    excess_packs: tuple[bytes, ...] = ()  # the compressed text of excess lines
+    excess_packs: tuple[bytes, ...] = ()  # the packed text of excess lines
 
 
 class Decision(Effect, frozen=True, array_like=True):

@@ -1,6 +1,7 @@
 """The advisor host process and the nodes' links, over loopback."""
 
 import asyncio
+import json
 import os
 import resource
 import signal
@@ -20,6 +21,7 @@ from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.status import AdvisorStartError
+from gact.evidence.packed_lines import unpack_lines
 from gact.guard.hints import split_original
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 from tests.advisors.builders import (
@@ -79,13 +81,31 @@ def test_every_node_gets_one_hint_per_round(tmp_path, start_host, advisor):
 
 
 @pytest.mark.parametrize("line_count", [40, 200, 3000])
-def test_lines_beyond_the_limit_reach_each_node_as_a_count(tmp_path, start_host, line_count):
-    source = f"""while input(): print('{{"observed_round":0}}\\n' * {line_count})"""
+def test_lines_beyond_the_limit_reach_each_node_in_paced_records(tmp_path, start_host, line_count):
+    source = f"""
+while input():
+    print(*('{{"observed_round":%d}}' % -index for index in range({line_count})), "", sep="\\n")
+"""
     start_host(**create_command(source))
-    # The count of the undecoded lines follows the record of the decoded ones.
-    counts = [line_count - 16] if line_count <= 1024 else [1024 - 16, line_count - 1024]
-    frames = asyncio.run(exchange_rounds(tmp_path, 3, 16 + len(counts), kept_count=len(counts)))
-    assert [item.omitted_count for item in frames] == [count for count in counts for _ in NODES]
+
+    async def receive_lines():
+        queues = [asyncio.Queue() for _ in NODES]
+        links = [AdvisorLink(tmp_path, node, queues[node].put_nowait) for node in NODES]
+        start_s = time.monotonic()
+        for node, link in enumerate(links):
+            link.send_decision(GuardDriver(node).decision)
+        for queue in queues:
+            received, packed_bytes = [(await queue.get()).raw for _ in range(16)], 0
+            while len(received) < line_count:
+                packed = (await queue.get()).raw.split(b"\n", 2)[2]
+                received += unpack_lines(packed)
+                packed_bytes += len(packed)
+            assert [json.loads(line)["observed_round"] for line in received] == [
+                -index for index in range(line_count)
+            ]
+            assert packed_bytes <= 8200 * (1 + (time.monotonic() - start_s) // 0.399)
+
+    asyncio.run(asyncio.wait_for(receive_lines(), 60))
 
 
 def test_node_gets_a_padded_hint_only_in_compact_form(tmp_path, start_host, monkeypatch):
@@ -130,20 +150,49 @@ def test_hint_from_a_thread_is_dated_from_its_own_call(
     tmp_path, start_host, on_timeout, ending, expected
 ):
     start_host(**create_command(THREADED_COMMAND % (on_timeout, ending)))
+    hints = asyncio.run(receive_hints_around_timeout(tmp_path, len(expected)))
+    assert sorted(hint.call_age_ms >= 2200 for hint in hints) == expected
 
-    async def receive_hints():
-        drivers, queues = [GuardDriver(node) for node in NODES], [asyncio.Queue() for _ in NODES]
-        links = [AdvisorLink(tmp_path, node, queues[node].put_nowait) for node in NODES]
-        while any(link._stream is None for link in links):
-            await asyncio.sleep(0.01)
-        for delay_s in (1.5, 0):
-            for driver, link in zip(drivers, links, strict=True):
-                link.send_decision(driver.decision)
-                driver.evaluate("timeout")
-            await asyncio.sleep(delay_s)
-        return [(await asyncio.wait_for(queues[0].get(), 60)).hint for _ in expected]
 
-    assert sorted(hint.call_age_ms >= 2200 for hint in asyncio.run(receive_hints())) == expected
+@pytest.mark.parametrize(
+    "start_timer",
+    [
+        "threading.Timer(2.2, print, [hint]).start()",
+        "signal.signal(signal.SIGALRM, lambda *_: print(hint)); signal.setitimer(0, 2.2)",
+    ],
+)
+def test_second_hint_without_empty_lines_does_not_answer_the_timeout(
+    tmp_path, start_host, start_timer
+):
+    source = f"""
+import json, signal, threading
+hint = json.dumps(dict(observed_round=json.loads(input())["round"]))
+print(hint)
+{start_timer}
+while input(): pass
+"""
+    start_host(**create_command(source))
+    assert asyncio.run(receive_hints_around_timeout(tmp_path, 2))[1].call_age_ms >= 2200
+
+
+def test_punctual_hint_without_an_empty_line_answers_the_timeout(tmp_path, start_host):
+    start_host(**create_command(ECHO_COMMAND), latency={"p50_ms": 50, "p99_ms": 50, "p999_ms": 50})
+    hint = asyncio.run(receive_hints_around_timeout(tmp_path, 2))[1]
+    assert hint.call_age_ms <= 800 < hint.call_delay_ms
+
+
+async def receive_hints_around_timeout(directory, hint_count):
+    """Report a round's entry, and its timeout 1.5 s later. Return node 0's first hints."""
+    drivers, queues = [GuardDriver(node) for node in NODES], [asyncio.Queue() for _ in NODES]
+    links = [AdvisorLink(directory, node, queues[node].put_nowait) for node in NODES]
+    while any(link._stream is None for link in links):
+        await asyncio.sleep(0.01)
+    for delay_s in (1.5, 0):
+        for driver, link in zip(drivers, links, strict=True):
+            link.send_decision(driver.decision)
+            driver.evaluate("timeout")
+        await asyncio.sleep(delay_s)
+    return [(await asyncio.wait_for(queues[0].get(), 60)).hint for _ in range(hint_count)]
 
 
 def test_response_time_excludes_the_modelled_latency(tmp_path, start_host):

@@ -77,7 +77,6 @@ class Call:
         self._observation_times_us: list[int] = []  # per entry of `_hints`
         self._oldest_observation_us = NEVER
         self._round_interval_us = round_interval_us
-        self._may_have_omitted = False
         self._excess = ExcessLines(node_count)
         self.remaining_whole_bytes = MAX_WHOLE_BYTES  # for hints that compaction would change
 
@@ -120,7 +119,6 @@ class Call:
         The hint's age counts from `observed_us`.
         """
         may_overflow = self._max_length + copy_count > limit
-        previous_counts = self._get_omitted_counts()[targets] if may_overflow else None
         self._max_length = max(self._max_length, min(self._max_length + copy_count, limit))
         if self._max_length > len(self._queues):
             extension = np.empty((self._max_length, self._node_count), np.int32)
@@ -135,38 +133,40 @@ class Call:
             len(self._hints),
             copy_count,
         )
-        if previous_counts is not None:
-            self._may_have_omitted = True
-            copy_counts = self._get_omitted_counts()[targets] - previous_counts
-            self._excess.add_line(hint.raw, targets, copy_counts)
+        if may_overflow:
+            counts = self._table[OMITTED_COUNT * self._node_count :][: self._node_count]
+            self._excess.add_line(hint.raw, targets, counts[targets])
+            counts[targets] = 0
         if added_count:
             self._hints.append(hint)
             self._observation_times_us.append(observed_us)
             self._oldest_observation_us = min(self._oldest_observation_us, observed_us)
         return added_count
 
-    def count_undecoded_lines(self, line_count: int) -> None:
-        """Their targets are unknown, so they count at every node, as malformed lines do."""
-        if line_count:
-            self._get_omitted_counts()[:] += line_count
-            self._may_have_omitted = True
+    @property
+    def has_excess(self) -> bool:
+        """Whether a line that was not queued has no record yet."""
+        return self._excess.has_lines
 
-    def add_omissions(self) -> None:
-        """Tell each node which of its lines were not queued, or at least how many."""
-        if not self._may_have_omitted:
-            return
-        counts = self._get_omitted_counts()
-        for record, line_count, nodes in self._excess.take_records():
+    def add_omissions(self, undecoded_count: int = 0) -> None:
+        """Queue the records of each node's excess lines, within the first interval's budget.
+
+        An earlier version's log of answers has only the `undecoded_count` of some lines.
+        """
+        records = list(self._excess.take_records()) if self.has_excess else []
+        if undecoded_count:
+            records.append((encode_omission(undecoded_count), np.arange(self._node_count)))
+        for record, nodes in records:
             self.add_hint(decode_hint(record), 1, nodes, self._max_length + 1)
-            counts[nodes] -= line_count
-        while count := int(counts.max()):
-            (nodes,) = (counts == count).nonzero()
-            self.add_hint(decode_hint(encode_omission(count)), 1, nodes, self._max_length + 1)
-            counts[nodes] = 0
-        self._may_have_omitted = False
 
-    def _get_omitted_counts(self) -> IntArray:
-        return self._table[OMITTED_COUNT * self._node_count :][: self._node_count]
+    def take_excess(self, arrival_us: int) -> Deliveries | None:
+        """Return the records of a later interval, which wait for no node's report."""
+        hints: list[ReceivedHint] = []
+        rows = []
+        for record, nodes in self._excess.take_records(is_new_interval=True):
+            rows += [(node, arrival_us, len(hints)) for node in nodes.tolist()]
+            hints.append(decode_hint(record))
+        return Deliveries(np.array(rows, np.int64), hints) if rows else None
 
     def take_deliveries(self) -> Deliveries | None:
         """Return the hints that the nodes have not been sent since their reports."""

@@ -33,6 +33,7 @@ from gact.spec.experiment import ExperimentSpec
 
 _RETAINED_CALL_COUNT = 64
 _RETAINED_NODE_SET_COUNT = 128
+_MAX_CLAIMED_AGE_MS = 2**31 - 1
 _LIVE_ROUND_COUNT = 3  # a live node has reported one of the cluster's last so many rounds
 
 
@@ -153,6 +154,8 @@ class CallScheduler:
             compact_lines += [line if compact is received else compact.raw] * count
             observed_us = self._find_observation_time_us(call, received)
             age_ms = compute_age_ms(ready_us - observed_us, self._deadline_us)
+            if received.hint is not None:  # a claimed age can only make a hint late
+                age_ms = max(age_ms, min(received.hint.call_age_ms, _MAX_CLAIMED_AGE_MS))
             delayed = set_call_delay(compact, self._compute_delay_ms(call, received), age_ms)
             added_count = call.add_hint(delayed, count, targets, self._max_hint_count, observed_us)
             if self._tracker is not None:

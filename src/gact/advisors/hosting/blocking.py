@@ -14,12 +14,12 @@ from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.line_budget import LineBudget
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker, reject_host_failure
+from gact.guard.hints import decode_hint, set_call_delay
 from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
 _RESPONSE_TIMEOUT_S = 30.0
 _POLL_INTERVAL_S = 0.002
-_FLOOD_LINE_COUNT = 100_000  # an answer that discards so many lines is taken to have no end
 
 
 class BlockingCaller:
@@ -36,49 +36,63 @@ class BlockingCaller:
         self._context = context
         self._tracker = tracker
         self._latency = LatencyModel(spec, context.seed)
-        self._max_line_count = context.max_line_count
-        self._unassigned_lines: list[bytes] = []  # read after the end of the previous answer
-        self._is_flooding = False  # each call then takes `_max_line_count` lines of the stream
+        self._pending: deque[bytes] = deque()  # read, and not yet part of an answer
+        self._is_partial = False  # the latest answer has a further part
+        self._first_call = (-1, 0)  # of the latest observed round: its number and time
 
     def compute_answer(self, observation: Observation) -> Answer:
-        if not self._is_flooding and len(self._unassigned_lines) < self._max_line_count:
-            # An empty line that precedes the observation does not end its answer.
-            earlier_lines = self._unassigned_lines + self._advisor.read_lines(0)
-            self._unassigned_lines = list(filter(None, earlier_lines))
-        start_s = time.monotonic()
-        self._advisor.send_observation(observation)
-        lines, discarded_count = self._collect_lines()
-        duration_s = time.monotonic() - start_s
-        self._tracker.count_response(duration_s)
+        """After a partial answer, the owner passes the same observation to get the next part."""
+        start_s, is_continued = time.monotonic(), self._is_partial
+        if not is_continued:
+            self._date_earlier_lines(observation)
+            self._advisor.send_observation(observation)
+        lines, latency_us = self._collect_lines(), 0
+        if not is_continued:
+            duration_s = time.monotonic() - start_s
+            self._tracker.count_response(duration_s)
+            latency_us = (
+                int(duration_s * 1e6) if self._is_measured else self._latency.draw_latency_us()
+            )
         if not self._advisor.is_running:
             self._advisor.close()
             reject_host_failure(self._tracker.status)
-        latency_us = int(duration_s * 1e6) if self._is_measured else self._latency.draw_latency_us()
-        return Answer(observation.time_us, observation.round, latency_us, lines, discarded_count)
+        return Answer(
+            observation.time_us, observation.round, latency_us, lines, is_partial=self._is_partial
+        )
 
-    def _collect_lines(self) -> tuple[list[bytes], int]:
-        """Return the lines within the budget, and the number of the others.
+    def _date_earlier_lines(self, observation: Observation) -> None:
+        """A line that precedes the observation neither answers it nor ends its answer."""
+        if self._first_call[0] != observation.round:
+            self._first_call = observation.round, observation.time_us
+        age_ms = (observation.time_us - self._first_call[1]) // 1000
 
-        An answer ends at an empty line, at the line limit, or when the advisor is idle.
-        """
+        def date_line(line: bytes) -> bytes:
+            received = decode_hint(line)
+            if received.hint is None or received.hint.observed_round != observation.round:
+                return line
+            return set_call_delay(received, 0, age_ms).raw
+
+        lines = filter(None, (*self._pending, *self._advisor.read_lines(0)))
+        self._pending = deque(map(date_line, lines) if age_ms else lines)
+
+    def _collect_lines(self) -> list[bytes]:
+        """An answer ends at an empty line or when the advisor is idle; a part, at the budget."""
         advisor, stopwatch, budget = self._advisor, Stopwatch(), LineBudget(self._context)
-        limit = self._max_line_count + (0 if self._is_flooding else _FLOOD_LINE_COUNT)
-        pending = deque(self._unassigned_lines)
+        pending, is_idle = self._pending, False
         lines: list[bytes] = []
-        line_count, is_idle = 0, False
         while True:
-            while pending and pending[0] and line_count < limit:
-                line_count += 1
-                if budget.charge_line(line := pending.popleft()):
-                    lines.append(line)
+            while pending and pending[0] and not budget.is_exhausted:
+                lines.append(pending.popleft())
+                budget.charge_line(lines[-1])
             if pending or not advisor.is_running:
                 break
             pending += advisor.read_lines(0 if is_idle else _POLL_INTERVAL_S)
             if is_idle and not pending:
                 break
-            is_idle = not pending and advisor.is_idle(has_answered=line_count > 0)
+            is_idle = not pending and advisor.is_idle(has_answered=bool(lines))
             if b"" not in pending and not is_idle and stopwatch.read_elapsed_s() > self._timeout_s:
                 advisor.report_hang(self._timeout_s)
-        self._is_flooding = bool(pending and pending[0])
-        self._unassigned_lines = list(pending)[0 if self._is_flooding else 1 :]
-        return lines, line_count - len(lines)
+        self._is_partial = bool(pending and pending[0])
+        if pending and not self._is_partial:
+            pending.popleft()
+        return lines

@@ -107,7 +107,12 @@ class ExternalAdvisor:
 
     def may_answer_later(self) -> bool:
         """Whether an advisor that writes no empty lines is still working or has a timer."""
-        return not self.is_idle(has_answered=False) or self._process.query_activity().has_timed_wait
+        if not self.is_idle(has_answered=False) or self._process.query_activity().has_timed_wait:
+            return True
+        return self._has_unread_output()
+
+    def _has_unread_output(self) -> bool:
+        return any(fcntl.ioctl(self.output_descriptor, termios.FIONREAD, bytes(4)))
 
     @property
     def output_descriptor(self) -> int:
@@ -165,7 +170,7 @@ class ExternalAdvisor:
         """Whether the advisor itself delays an answer, and not the reader of its output."""
         if not self.is_running or self._unanswered_since_s is None or not self.is_busy():
             return False
-        return not any(fcntl.ioctl(self.output_descriptor, termios.FIONREAD, bytes(4)))
+        return not self._has_unread_output()
 
     def check_responsiveness(self, timeout_s: float) -> None:
         """At the end of a live run, report a hang if one answer has taken `timeout_s`."""

@@ -1,13 +1,19 @@
-"""Bounds the time, memory and disk that one answer of an external advisor can take."""
+"""Bounds the time, memory and disk that an external advisor can take per call or interval."""
 
 from gact.advisors.context import AdvisorContext
 from gact.guard.hints import MAX_HINT_BYTES
 
 _MIN_BYTE_LIMIT = 1 << 20
+_MIN_THROTTLE_INTERVAL_US = 100_000
+
+
+def get_throttle_interval_us(round_interval_us: int) -> int:
+    """Return the pause between two parts of an answer, and between two records of its excess."""
+    return max(round_interval_us, _MIN_THROTTLE_INTERVAL_US)
 
 
 class LineBudget:
-    """It admits a prefix of the lines, which can hold a hint of the maximum size for each node."""
+    """One part of an answer, which can hold a hint of the maximum size for each node."""
 
     def __init__(self, context: AdvisorContext) -> None:
         self._line_count = context.max_line_count
@@ -17,9 +23,6 @@ class LineBudget:
     def is_exhausted(self) -> bool:
         return self._line_count <= 0 or self._byte_count <= 0
 
-    def charge_line(self, line: bytes) -> bool:
-        """Return whether `line` is within the budget."""
-        is_admitted = not self.is_exhausted
+    def charge_line(self, line: bytes) -> None:
         self._line_count -= 1
         self._byte_count -= len(line)
-        return is_admitted

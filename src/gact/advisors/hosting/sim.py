@@ -15,6 +15,7 @@ from gact.advisors.context import build_context
 from gact.advisors.hosting.blocking import BlockingCaller
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
 from gact.advisors.hosting.external import ExternalAdvisor
+from gact.advisors.hosting.line_budget import get_throttle_interval_us
 from gact.advisors.observation import Observation
 from gact.advisors.observation_log import ObservationWriter
 from gact.advisors.scripted.advisor import ScriptedFailure
@@ -53,7 +54,11 @@ class _Evidence:
 
 
 class SimAdvisor:
-    """A call opens when it is due and the advisor is idle. The owner then calls `answer_call`."""
+    """A call opens when it is due and the advisor is idle. The owner then calls `answer_call`.
+
+    A call that exceeds a budget is throttled: each further interval delivers one record of excess
+    lines per node, or else opens the call again for the next part of its answer.
+    """
 
     def __init__(
         self,
@@ -72,6 +77,9 @@ class SimAdvisor:
         self._scheduler = CallScheduler(spec, config, tracker)
         self._queue = CallQueue(tracker)
         self._busy_until_us = 0
+        self._throttle_interval_us = get_throttle_interval_us(config.round_interval_us)
+        self._throttled_call: OpenCall | None = None
+        self._is_partial = False  # of the latest answer
 
     def observe_reports(
         self, reports: IntArray, decisions: Sequence[Decision]
@@ -81,14 +89,21 @@ class SimAdvisor:
             if observation is not None:
                 clients = self.measure_clients(observation.time_us)
                 self._queue.add_call(call, replace(observation, clients=clients))
-                self.start_waiting_call(observation.time_us)
+                self._start_call(observation.time_us)
             yield call.take_deliveries()
 
-    def start_waiting_call(self, now_us: int) -> None:
-        if self.open_call is None:
-            if waiting := self._queue.take_call(is_busy=now_us < self._busy_until_us):
-                self.open_call = OpenCall(*waiting, now_us)
-            self._schedule_waiting_call()
+    def start_waiting_call(self, now_us: int) -> Deliveries | None:
+        """Continue the throttled call instead, if there is one, and return its deliveries."""
+        throttled = self._throttled_call
+        if throttled is None or self.open_call is not None or now_us < self._busy_until_us:
+            self._start_call(now_us)
+            return None
+        if not throttled.call.has_excess:
+            self.open_call = throttled._replace(start_us=now_us)
+            return None
+        deliveries = throttled.call.take_excess(now_us + MIN_DELAY_US)
+        self._finish_interval(throttled, now_us + MIN_DELAY_US)
+        return deliveries
 
     def answer_call(self, answer: Answer | None = None) -> Deliveries | None:
         """Close the open call, by default with the source's answer, and return its deliveries."""
@@ -99,15 +114,15 @@ class SimAdvisor:
             answer = answer or self.source.compute_answer(observation)
         else:
             answer = self._track_answer(evidence.tracker, observation, answer)
-        self.open_call = None
-        self._busy_until_us = start_us + max(MIN_DELAY_US, answer.latency_us)
-        self._schedule_waiting_call()
-        lines = self._scheduler.add_lines(call, answer.lines, self._busy_until_us)
+        ready_us = start_us + max(MIN_DELAY_US, answer.latency_us)
+        lines = self._scheduler.add_lines(call, answer.lines, ready_us)
         if evidence is not None:
             evidence.writer.append_answer(replace(answer, lines=lines))
-            evidence.observations.append_observation(observation)
-        call.count_undecoded_lines(answer.discarded_count)
-        call.add_omissions()
+            if self._throttled_call is None:
+                evidence.observations.append_observation(observation)
+        call.add_omissions(answer.discarded_count)
+        self._is_partial = answer.is_partial
+        self._finish_interval(self.open_call, ready_us)
         return call.take_deliveries()
 
     def get_timeout_rule(self) -> tuple[int, int, int]:
@@ -119,8 +134,23 @@ class SimAdvisor:
                 if resource is not None:
                     resources.callback(resource.close)
 
+    def _start_call(self, now_us: int) -> None:
+        if self.open_call is None:
+            is_busy = self._throttled_call is not None or now_us < self._busy_until_us
+            if waiting := self._queue.take_call(is_busy):
+                self.open_call = OpenCall(*waiting, now_us)
+            self._schedule_waiting_call()
+
+    def _finish_interval(self, current: OpenCall, ready_us: int) -> None:
+        is_throttled = self._is_partial or current.call.has_excess
+        self.open_call, self._throttled_call = None, current if is_throttled else None
+        self._busy_until_us = ready_us + is_throttled * self._throttle_interval_us
+        self._schedule_waiting_call()
+
     def _schedule_waiting_call(self) -> None:
-        if waiting := self._queue.waiting:
+        if self._throttled_call is not None:
+            self.schedule_wakeup(self._busy_until_us)
+        elif waiting := self._queue.waiting:
             self.schedule_wakeup(max(self._busy_until_us, waiting[1].time_us))
 
     def _track_answer(
@@ -129,14 +159,16 @@ class SimAdvisor:
         source = self.source
         if answer is None and source.has_failed:
             return _build_empty_answer(observation)
-        tracker.count_call(observation.time_us)
+        if self._throttled_call is None:
+            tracker.count_call(observation.time_us)
         try:
             answer = answer or source.compute_answer(observation)
         except ScriptedFailure as failure:
             tracker.report_failure(failure.state, str(failure))
             answer, source.has_failed = _build_empty_answer(observation), True
         source.has_failed |= source.process is not None and tracker.status.state != "ok"
-        tracker.count_latency(answer.latency_us)
+        if self._throttled_call is None:
+            tracker.count_latency(answer.latency_us)
         tracker.count_discarded(answer.discarded_count)
         return answer
 

@@ -29,15 +29,15 @@ class RecordedAdvisor:
         self._answers = read_answers(source / ADVISED_DIRECTORY)
         self._current = next(self._answers, None)
         self._next = next(self._answers, None)
+        self._partial_call_us: int | None = None  # the call whose answer has a further part
 
     def compute_answer(self, observation: Observation) -> Answer:
         now_us = observation.time_us
-        while (
-            self._current
-            and self._next
-            and self._next.time_us - now_us <= now_us - self._current.time_us
-        ):
+        if now_us == self._partial_call_us:
             self._current, self._next = self._next, next(self._answers, None)
+        else:
+            while self._should_skip_answer(now_us):
+                self._current, self._next = self._next, next(self._answers, None)
         answer = self._current
         start_s, end_s = self._spec.advisor.window_s
         if (
@@ -47,7 +47,16 @@ class RecordedAdvisor:
         ):
             return Answer(now_us, observation.round, 0, [])
         lines = [self._mask_hint(line, observation.round - answer.round) for line in answer.lines]
-        return Answer(now_us, observation.round, answer.latency_us, lines, answer.discarded_count)
+        self._partial_call_us = now_us if answer.is_partial else None
+        return replace(answer, time_us=now_us, round=observation.round, lines=lines)
+
+    def _should_skip_answer(self, now_us: int) -> bool:
+        if self._current is None or self._next is None:
+            return False
+        age_us = now_us - self._current.time_us
+        if self._current.is_partial:  # `_next` is its next part, with the same time
+            return age_us > self._spec.cluster.min_round_interval_ms * 1000 // 2
+        return self._next.time_us - now_us <= age_us
 
     def _mask_hint(self, line: bytes, round_offset: int) -> bytes:
         hint = decode_hint(line).hint

@@ -48,8 +48,8 @@ class AdviceDriver:
     def start_waiting_call(self, now_us: int) -> None:
         self.wakeup_us = NEVER
         self.process_reports()
-        if self._advisor is not None:
-            self._advisor.start_waiting_call(now_us)
+        if self._advisor is not None and (deliveries := self._advisor.start_waiting_call(now_us)):
+            self._deliver_hints(deliveries)
 
     def answer_call(self, answer: Answer | None = None) -> None:
         if self._advisor is not None and (deliveries := self._advisor.answer_call(answer)):

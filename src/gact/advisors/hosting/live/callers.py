@@ -3,7 +3,10 @@
 import asyncio
 import time
 from abc import ABC, abstractmethod
+from collections import deque
 from collections.abc import Callable
+
+from msgspec.structs import replace
 
 from gact.advisors.answers import Answer
 from gact.advisors.calls.call import Call
@@ -12,7 +15,7 @@ from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.external import ExternalAdvisor, describe_hang
 from gact.advisors.hosting.latency import LatencyModel
-from gact.advisors.hosting.line_budget import LineBudget
+from gact.advisors.hosting.line_budget import LineBudget, get_throttle_interval_us
 from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.observation import Observation
 from gact.advisors.scripted.advisor import ScriptedFailure
@@ -22,26 +25,62 @@ from gact.system import Stopwatch
 
 _ANSWERABLE_CALL_COUNT = 8
 _WRITE_RETRY_S = 0.005
+_IDLE_POLL_S = 0.005
 _WATCHDOG_INTERVAL_S = 0.05
 
 
 class LiveCaller(ABC):
-    def __init__(self, router: HintRouter) -> None:
+    """While excess lines wait for their records, the advisor is throttled: it gets no call."""
+
+    def __init__(self, router: HintRouter, context: AdvisorContext) -> None:
         self._router = router
         self._loop = asyncio.get_running_loop()
         self._queue = CallQueue(router.tracker)
+        self._throttle_interval_s = get_throttle_interval_us(context.round_interval_ms * 1000) / 1e6
+        self._excess_calls: list[Call] = []
+        self._is_throttled = False
 
     def handle_decision(self, decision: Decision) -> None:
         call, observation = self._router.add_decision(decision)
         if observation is not None:
             self._queue.add_call(call, observation)
+            self._flush_excess()
             self._start_waiting_call()
 
     def _start_waiting_call(self) -> None:
-        if self._queue.waiting and (waiting := self._queue.take_call(self._is_busy())):
+        if self._is_throttled or not self._queue.waiting:
+            return
+        if waiting := self._queue.take_call(self._is_busy()):
             call, observation = waiting
             self._router.record_call(observation)
             self._start_call(call, observation)
+
+    def _route_lines(self, call: Call, lines: list[bytes]) -> list[bytes]:
+        compact_lines = self._router.route_lines(call, lines)
+        if call.has_excess and call not in self._excess_calls:
+            self._excess_calls.append(call)
+        return compact_lines
+
+    def _flush_excess(self) -> None:
+        if not self._is_throttled:
+            for call in self._excess_calls:
+                self._router.route_omissions(call)
+            self._update_throttling()
+
+    def _update_throttling(self) -> None:
+        self._excess_calls = [call for call in self._excess_calls if call.has_excess]
+        self._is_throttled = bool(self._excess_calls)
+        if self._is_throttled:
+            self._loop.call_later(self._throttle_interval_s, self._send_next_records)
+
+    def _send_next_records(self) -> None:
+        self._router.route_excess(self._excess_calls[0])
+        self._update_throttling()
+        if not self._is_throttled:
+            self._end_throttling()
+
+    def _end_throttling(self) -> None:
+        self._start_waiting_call()
 
     @abstractmethod
     def _is_busy(self) -> bool: ...
@@ -54,10 +93,11 @@ class BuiltinCaller(LiveCaller):
     def __init__(
         self,
         router: HintRouter,
+        context: AdvisorContext,
         compute_answer: AnswerFunction,
         on_failure: Callable[[ScriptedFailure], None],
     ) -> None:
-        super().__init__(router)
+        super().__init__(router, context)
         self._compute_answer = compute_answer
         self._on_failure = on_failure
         self._is_answering = False
@@ -75,14 +115,22 @@ class BuiltinCaller(LiveCaller):
             return
         self._router.record_answer(answer)
         delay_us = start_us + answer.latency_us - self._router.get_time_us()
-        self._loop.call_later(max(0, delay_us) / 1e6, self._finish_call, call, answer)
+        self._loop.call_later(max(0, delay_us) / 1e6, self._finish_call, call, observation, answer)
 
-    def _finish_call(self, call: Call, answer: Answer) -> None:
-        self._router.route_lines(call, answer.lines)
-        call.count_undecoded_lines(answer.discarded_count)
-        self._router.route_omissions(call)
-        self._is_answering = False
-        self._start_waiting_call()
+    def _finish_call(self, call: Call, observation: Observation, answer: Answer) -> None:
+        if self._is_throttled:  # by the previous part
+            self._loop.call_later(
+                self._throttle_interval_s, self._finish_call, call, observation, answer
+            )
+            return
+        self._route_lines(call, answer.lines)
+        self._router.route_omissions(call, answer.discarded_count)
+        self._flush_excess()
+        if answer.is_partial:
+            self._loop.call_later(self._throttle_interval_s, self._start_call, call, observation)
+        else:
+            self._is_answering = False
+            self._start_waiting_call()
 
 
 class ExternalCaller(LiveCaller):
@@ -95,11 +143,10 @@ class ExternalCaller(LiveCaller):
         latency: LatencyModel,
         context: AdvisorContext,
     ) -> None:
-        super().__init__(router)
+        super().__init__(router, context)
         self._advisor = advisor
         self._latency = latency
         self._context = context
-        self._flood_pause_s = max(context.round_interval_ms, 100) / 1000
         # By round, the call from which a hint is dated unless it is inside a later call's answer.
         self._calls: dict[int, tuple[Call, Observation]] = {}
         self._latest: tuple[Call, Observation]
@@ -107,7 +154,8 @@ class ExternalCaller(LiveCaller):
         self._answer_budget = LineBudget(context)
         self._read_budget = LineBudget(context)  # since reading last resumed
         self._is_paused = False
-        self._held_lines: list[bytes] = []  # read during the modelled latency
+        self._held_lines: deque[bytes] = deque()  # read, and not yet routed
+        self._is_in_answer = False  # the next routed line is known to answer the latest call
         self._response_s: float | None = None  # of the latest call, once its answer has ended
         self._call_start_us = 0
         self._sent_s: float | None = None  # of the latest observation, until its answer ends
@@ -133,13 +181,14 @@ class ExternalCaller(LiveCaller):
         return self._is_paused or self._advisor.is_busy()
 
     def _start_call(self, call: Call, observation: Observation) -> None:
-        if self._calls:
-            for earlier_call, _ in (*self._calls.values(), self._latest):
-                self._router.route_omissions(earlier_call)
         self._open_answer(observation)
         self._latest = call, observation
-        if observation.round not in self._calls or self._has_finished_round():
+        self._is_in_answer = self._advisor.ends_answers
+        if observation.round not in self._calls:
             self._calls[observation.round] = self._latest
+        elif not (self._is_in_answer or self._advisor.may_answer_later()):
+            self._is_in_answer = True
+            self._loop.call_later(_IDLE_POLL_S, self._end_answer_when_idle, call)
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
         self._sent_s, self._stopwatch = time.monotonic(), Stopwatch()
@@ -151,14 +200,25 @@ class ExternalCaller(LiveCaller):
             self._advisor.output_descriptor, self._hold_output, LineBudget(self._context)
         )
 
-    def _has_finished_round(self) -> bool:
-        """Whether the next lines answer a new call of the same round, and not the previous one.
+    def _end_answer_when_idle(self, call: Call) -> None:
+        """Supply the empty line that the advisor omits, where the simulator would.
 
-        A hint names only its round. With empty lines, its position in the output tells the call.
+        A hint names only its round, so its position in the output tells which call it answers.
         """
-        if self._advisor.ends_answers:
-            return False
-        return self._sent_s is None or not self._advisor.may_answer_later()
+        advisor = self._advisor
+        if self._latest[0] is not call or advisor.ends_answers or not advisor.is_running:
+            return
+        if not advisor.is_idle(has_answered=self._response_s is not None):
+            self._loop.call_later(_IDLE_POLL_S, self._end_answer_when_idle, call)
+            return
+        self._held_lines += [*self._read_lines(), b""]
+        if not self._is_paused:
+            self._read_output()
+
+    def _end_throttling(self) -> None:
+        self._stopwatch = Stopwatch()
+        if not self._is_paused:
+            self._resume_reading()
 
     def _write_input(self) -> None:
         if not self._advisor.write_input():
@@ -194,34 +254,45 @@ class ExternalCaller(LiveCaller):
             self._loop.remove_reader(self._advisor.output_descriptor)
 
     def _read_output(self) -> None:
-        lines, self._held_lines = self._held_lines + self._read_lines(), []
-        for line in lines or [b""]:  # a line without an end is throttled too
-            self._read_budget.charge_line(line)
-        is_in_answer = self._advisor.ends_answers and self._sent_s is not None
-        for line in lines:
-            if line:
-                self._route_line(line, is_in_answer)
-            else:
-                is_in_answer = False
-        if self._sent_s is not None and self._response_s is not None:
-            self._router.tracker.count_response(self._response_s)
-            self._router.route_omissions(self._latest[0])
-            self._sent_s = None
-        if not self._advisor.is_running:
+        if self._is_throttled:
             self._loop.remove_reader(self._advisor.output_descriptor)
             return
-        self._start_waiting_call()
-        if self._read_budget.is_exhausted and not self._is_paused:
-            self._pause_reading(self._flood_pause_s)
+        self._route_held_lines()
+        if not self._read_budget.is_exhausted:
+            self._held_lines += self._read_lines()
+            if not self._held_lines:  # a line without an end is throttled too
+                self._read_budget.charge_line(b"")
+            self._route_held_lines()
+        if self._sent_s is not None and self._response_s is not None:
+            self._router.tracker.count_response(self._response_s)
+            self._flush_excess()
+            self._sent_s = None
+        if self._read_budget.is_exhausted:
+            self._flush_excess()
+            self._pause_reading(self._throttle_interval_s)
+        elif self._advisor.is_running:
+            self._start_waiting_call()
+        else:
+            self._flush_excess()
+            self._loop.remove_reader(self._advisor.output_descriptor)
 
-    def _route_line(self, line: bytes, is_in_answer: bool) -> None:
+    def _route_held_lines(self) -> None:
+        while self._held_lines and not self._read_budget.is_exhausted:
+            self._read_budget.charge_line(line := self._held_lines.popleft())
+            if line:
+                self._route_line(line)
+            else:
+                self._is_in_answer = False
+                self._flush_excess()
+
+    def _route_line(self, line: bytes) -> None:
         """A line that answers no recent call belongs to the latest one.
 
         If the advisor does not read its input, that is the latest due call.
         """
         hint = decode_hint(line).hint
         answered = None if hint is None else self._calls.get(hint.observed_round)
-        if is_in_answer and hint is not None and hint.observed_round == self._latest[1].round:
+        if self._is_in_answer and hint is not None and hint.observed_round == self._latest[1].round:
             answered = self._latest
         waiting = self._queue.waiting if self._advisor.has_unread_input() else None
         call, observation = answered or waiting or self._latest
@@ -229,11 +300,12 @@ class ExternalCaller(LiveCaller):
         if not answer.lines:  # as in the simulator, without the wait for the previous answer
             start_us = max(answer.time_us, self._call_start_us)
             answer.latency_us = self._router.get_time_us() - start_us
-        if self._answer_budget.charge_line(line):
-            answer.lines += self._router.route_lines(call, [line])
-        else:
-            answer.discarded_count += 1
-            call.count_undecoded_lines(1)
+        if self._answer_budget.is_exhausted:
+            self._router.record_answer(replace(answer, is_partial=True))
+            self._answer = answer = replace(answer, lines=[])
+            self._answer_budget = LineBudget(self._context)
+        self._answer_budget.charge_line(line)
+        answer.lines += self._route_lines(call, [line])
 
     def _open_answer(self, observation: Observation) -> Answer:
         """Return the log's open answer, which is that of the newest observation so far."""

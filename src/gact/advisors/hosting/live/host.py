@@ -129,7 +129,7 @@ def _create_caller(
         resources.close()
         os.kill(os.getpid(), signal.SIGKILL if failure.state == "crashed" else signal.SIGSTOP)
 
-    return BuiltinCaller(router, create_builtin_advisor(spec, context), inject_failure)
+    return BuiltinCaller(router, context, create_builtin_advisor(spec, context), inject_failure)
 
 
 async def _retry_status_writes(tracker: StatusTracker) -> None:

@@ -15,7 +15,7 @@ from gact.advisors.hosting.live.wire import (
     FrameStream,
     LinkSettings,
 )
-from gact.guard.hints import MAX_HINT_BYTES, ReceivedHint, decode_hint
+from gact.guard.hints import MAX_RECORD_BYTES, ReceivedHint, decode_hint
 from gact.guard.records import Decision
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 
@@ -74,7 +74,7 @@ class AdvisorLink:
             if self._unsent is not None:
                 self.send_decision(self._unsent)
             while True:
-                self._on_hint(decode_hint(await stream.receive_frame(MAX_HINT_BYTES + 1)))
+                self._on_hint(decode_hint(await stream.receive_frame(MAX_RECORD_BYTES)))
                 self._frame_count += 1
                 if self._frame_count >= settings.max_frame_count:
                     self._has_evaluated.clear()

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.advisors.answers import Answer, AnswerWriter
-from gact.advisors.calls.call import Call
+from gact.advisors.calls.call import Call, Deliveries
 from gact.advisors.calls.reports import encode_report
 from gact.advisors.calls.scheduler import CallScheduler
 from gact.advisors.hosting.live.server import LinkServer
@@ -66,7 +66,7 @@ class HintRouter:
     def add_decision(self, decision: Decision) -> tuple[Call, Observation | None]:
         reports = encode_report(self.get_time_us(), decision)
         ((call, observation),) = self._scheduler.add_reports(reports, [decision])
-        self._send_hints(call)
+        self._send_hints(call.take_deliveries())
         if observation is not None and self._observation_writer is not None:
             self._clients = read_published_status(self._cluster_path) or self._clients
             observation = replace(observation, clients=self._clients)
@@ -81,15 +81,18 @@ class HintRouter:
     def route_lines(self, call: Call, lines: list[bytes]) -> list[bytes]:
         """Return the compact forms of `lines`."""
         compact_lines = self._scheduler.add_lines(call, lines, self.get_time_us())
-        self._send_hints(call)
+        self._send_hints(call.take_deliveries())
         return compact_lines
 
-    def route_omissions(self, call: Call) -> None:
-        call.add_omissions()
-        self._send_hints(call)
+    def route_omissions(self, call: Call, undecoded_count: int = 0) -> None:
+        call.add_omissions(undecoded_count)
+        self._send_hints(call.take_deliveries())
 
-    def _send_hints(self, call: Call) -> None:
-        if deliveries := call.take_deliveries():
+    def route_excess(self, call: Call) -> None:
+        self._send_hints(call.take_excess(self.get_time_us()))
+
+    def _send_hints(self, deliveries: Deliveries | None) -> None:
+        if deliveries is not None:
             for node, _, index in deliveries.rows.tolist():
                 self._server.send_hint(node, deliveries.hints[index].raw)
 
@@ -98,6 +101,7 @@ class HintRouter:
             with _exit_on_write_error():
                 self._writer.append_answer(answer)
         self.tracker.count_discarded(answer.discarded_count)
-        self.tracker.count_latency(answer.latency_us)
+        if not answer.is_partial:
+            self.tracker.count_latency(answer.latency_us)
         if self.tracker.status.call_count % _STATUS_CALL_COUNT == 0:
             self.tracker.publish_status()
