@@ -13,3 +13,7 @@ because a lost agent's data must survive for its replacement.
 **Test.** `tests/runtime/launcher/test_data_locks.py`
 
 **Cost.** None.
+
+**With Ray.** The data thus stayed until the next run on that cluster, if there was one. A small process on the runner's host now waits for
+the runner's death, and deletes it through Ray (`test_hosts_delete_the_data_of_a_killed_runner`). If that host or the head is lost too, the
+data still waits for the next run with the same head address.

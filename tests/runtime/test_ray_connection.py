@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.campaign.support import run_gact, write_campaign
-from tests.runtime.launcher.processes import wait_until
+from tests.runtime.launcher.processes import list_processes, wait_until
 from tests.support.ray_environment import build_ray_environment
 
 pytestmark = [
@@ -39,7 +39,7 @@ except gact.GactError as error:
 
 
 def run_with_head_loss(directory, script, pattern, fault="kill"):
-    """Lose the head once `pattern` has a match. `script` gets the arguments of a campaign."""
+    """Inject `fault` once `pattern` has a match. `script` gets the arguments of a campaign."""
     from ray.cluster_utils import Cluster
 
     cluster, output = Cluster(), directory / "output"
@@ -58,6 +58,12 @@ def run_with_head_loss(directory, script, pattern, fault="kill"):
         runner = subprocess.Popen([sys.executable, "-c", script, *arguments])
         try:
             wait_until(lambda: any(output.glob(pattern)), 240)
+            if fault == "kill-runner":
+                assert any((directory / "output-data").iterdir())
+                runner.kill()
+                wait_until(lambda: not any((directory / "output-data").iterdir()))
+                wait_until(lambda: not list_processes(output))
+                return 0
             if fault == "kill":
                 servers[0].kill()
             for server in servers if fault == "freeze" else ():
@@ -91,6 +97,11 @@ def test_program_exits_with_its_own_status_although_ray_is_frozen(tmp_path):
     result = run_scenario(tmp_path, f"{LIVE_RUN}sys.exit(7)", "advised/logs/load.log", "freeze")
     assert result.returncode == 7, result.stderr
     assert "has not answered" in result.stdout
+
+
+def test_hosts_delete_the_data_of_a_killed_runner(tmp_path):
+    result = run_scenario(tmp_path, LIVE_RUN, "advised/logs/load.log", "kill-runner")
+    assert result.returncode == 0, result.stderr
 
 
 def test_campaign_that_loses_its_head_is_incomplete_and_writes_its_tables(tmp_path):

@@ -23,6 +23,8 @@ from gact.transport.membership import ClusterDirectory
 
 TRANSFER_BYTES = 16 << 20
 _DEFAULT_PARENT = "/var/tmp"  # survives a reboot
+_AGENT_EXIT_TIMEOUT_S = 90
+_NODE_EXIT_DELAY_S = 1
 
 
 class RayAgent(HostAgent):
@@ -32,7 +34,7 @@ class RayAgent(HostAgent):
         self, spec: ExperimentSpec, directory_name: str, address: str, nodes: range
     ) -> None:
         self._start_cpu_s = time.process_time()
-        directory = Path(spec.live.data_directory or _DEFAULT_PARENT, directory_name).absolute()
+        directory = get_host_directory(spec, directory_name).absolute()
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         raise_descriptor_limit(spec)
         super().__init__(spec, directory, address, nodes)
@@ -91,11 +93,29 @@ class RayAgent(HostAgent):
     def _delete_abandoned_data(self) -> None:
         """This run has all CPUs of the host, so no earlier run on its cluster will return."""
         pattern = self._run_directory.name.rpartition("-")[0] + "-*"
-        for directory in iterate_abandoned_directories(self._run_directory.parent, pattern):
-            with suppress(GactError):
-                cluster = ClusterDirectory(directory / CLUSTER_DIRECTORY)
-                delete_disks(cluster, range(cluster.config.node_count))
-            shutil.rmtree(directory, ignore_errors=True)
+        _delete_abandoned_directories(self._run_directory.parent, pattern)
+
+
+def delete_when_abandoned(path: str) -> None:
+    """Wait until Ray has ended the agent that locks `path`, and the server its nodes."""
+    directory, deadline_s = Path(path), time.monotonic() + _AGENT_EXIT_TIMEOUT_S
+    while directory.exists() and time.monotonic() < deadline_s:
+        is_abandoned = any(iterate_abandoned_directories(directory.parent, directory.name))
+        time.sleep(_NODE_EXIT_DELAY_S)
+        if is_abandoned:
+            _delete_abandoned_directories(directory.parent, directory.name)
+
+
+def _delete_abandoned_directories(parent: Path, pattern: str) -> None:
+    for directory in iterate_abandoned_directories(parent, pattern):
+        with suppress(GactError):
+            cluster = ClusterDirectory(directory / CLUSTER_DIRECTORY)
+            delete_disks(cluster, range(cluster.config.node_count))
+        shutil.rmtree(directory, ignore_errors=True)
+
+
+def get_host_directory(spec: ExperimentSpec, directory_name: str) -> Path:
+    return Path(spec.live.data_directory or _DEFAULT_PARENT, directory_name)
 
 
 def generate_directory_name(head_address: str, host_address: str) -> str:

@@ -19,7 +19,12 @@ from gact.evidence.manifest import FaultRecord
 from gact.faults.conditions import FaultConditions
 from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
-from gact.runtime.launcher.ray_agent import TRANSFER_BYTES, RayAgent, generate_directory_name
+from gact.runtime.launcher.ray_agent import (
+    TRANSFER_BYTES,
+    RayAgent,
+    generate_directory_name,
+    get_host_directory,
+)
 from gact.runtime.ray_head import call_head
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
@@ -61,6 +66,7 @@ class RayHost:
             num_cpus=0, scheduling_strategy=placement, max_task_retries=-1
         )
         directory_name = generate_directory_name(ray.get_runtime_context().gcs_address, address)
+        self.directory = get_host_directory(spec, directory_name)
         self._agent_arguments = (spec, directory_name, address, nodes)
         self._agent = self._agent_class.remote(*self._agent_arguments)
         self._ray_ids = self._list_ray_ids()

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -18,6 +18,7 @@ from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
+from gact.runtime.launcher.ray_cleanup import arrange_cleanup
 from gact.runtime.launcher.ray_host import RayHost, wait_for_calls
 from gact.runtime.ray_head import call_head, is_head_lost, require_head
 from gact.spec.experiment import ExperimentSpec
@@ -55,6 +56,11 @@ class RayHosts:
         ]
         self._threads = ThreadPoolExecutor(len(self._hosts))
         self._supervisors: list[Future[list[HostReport]]] = []
+        directories = {host.address: str(host.directory) for host in self._hosts}
+        cleanup = arrange_cleanup(ray.get_runtime_context().gcs_address, directories)
+        self._resources = ExitStack()
+        self._resources.enter_context(cleanup)
+        self._resources.callback(self._close_agents)
 
     def reserve_endpoints(self) -> list[Endpoint]:
         if not call_head(partial(self._group.wait, self._spec.live.start_timeout_s)):
@@ -101,6 +107,9 @@ class RayHosts:
         return [report for supervisor in self._supervisors for report in supervisor.result()]
 
     def close(self) -> None:
+        self._resources.close()
+
+    def _close_agents(self) -> None:
         for host in self._hosts:
             host.request_stop(0)
         if is_head_lost():  # each call to Ray would block
