@@ -60,11 +60,15 @@ class SuspensionMonitor:
 
     def _add_suspensions(self, suspensions_s: dict[str, float], elapsed_s: float) -> None:
         for subject in {*self._totals_s, *suspensions_s}:
-            suspended_s = suspensions_s.get(subject, 0)
-            total_s = self._totals_s.pop(subject, 0) + suspended_s
-            if (total_s := total_s - _FORGIVEN_FRACTION * (elapsed_s - suspended_s)) > 0:
+            previous_s = self._totals_s.pop(subject, 0)
+            if total_s := add_suspension(previous_s, suspensions_s.get(subject, 0), elapsed_s):
                 self._totals_s[subject] = total_s
                 self._longest = max(self._longest, (total_s, subject))
+
+
+def add_suspension(total_s: float, suspended_s: float, elapsed_s: float) -> float:
+    """Return the time that is not forgiven after `elapsed_s`, which includes `suspended_s`."""
+    return max(0, total_s + suspended_s - _FORGIVEN_FRACTION * (elapsed_s - suspended_s))
 
 
 def _read_idle_clock_s() -> float:

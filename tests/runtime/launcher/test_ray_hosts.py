@@ -1,3 +1,4 @@
+import signal
 import subprocess
 import sys
 from importlib.util import find_spec
@@ -8,6 +9,7 @@ import pytest
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
 from gact.runtime.launcher.experiment import HOSTS_FILE, HostReports, run_live
+from gact.runtime.launcher.ray_agent import RayAgent
 from tests.runtime.launcher.processes import list_processes, wait_until
 from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec, list_event_nodes
 from tests.support.ray_environment import build_ray_environment
@@ -52,6 +54,26 @@ def test_run_survives_the_loss_of_a_host_that_every_quorum_needs(tmp_path):
     assert list_event_nodes(tmp_path / "run", "rejoined") == [2, 3]
     assert list((tmp_path / "hosts").iterdir()) == []
     wait_until(lambda: not list_processes(tmp_path))
+
+
+SURVIVING_NODE = """
+import pathlib, sys
+from gact.runtime.launcher.process_locks import hold_process_lock
+with hold_process_lock(pathlib.Path(sys.argv[1]), "node 1"):
+    print(flush=True)
+    sys.stdin.read()
+"""
+
+
+def test_agent_ends_the_nodes_of_the_agent_that_it_replaces(tmp_path):
+    (cluster_path := tmp_path / "host/cluster").mkdir(parents=True)
+    spec = build_fast_spec(1, live={"data_directory": str(tmp_path)})
+    command = [sys.executable, "-c", SURVIVING_NODE, cluster_path]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, start_new_session=True, **pipes) as node:
+        node.stdout.readline()
+        RayAgent(spec, "host", "127.0.0.1", range(2)).close()
+        assert node.wait(5) == -signal.SIGKILL
 
 
 if __name__ == "__main__":

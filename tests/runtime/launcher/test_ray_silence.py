@@ -49,3 +49,29 @@ def test_delay_of_any_call_is_silence_unless_the_agent_acted_on_its_nodes(
     [report] = host.supervise_nodes(time.time_ns() - 10**9)
     is_excused = is_agent_busy and slow_method in ("release_nodes", "apply_transition")
     assert report.failures == ([] if is_excused else ["its host did not answer for 12.0 s"])
+
+
+@pytest.mark.parametrize(
+    ("silence_s", "period_s", "is_void"), [(1.3, 2.8, True), (1.3, 20, False), (0.3, 0.5, False)]
+)
+def test_repeated_silences_add_up(monkeypatch, tmp_path, silence_s, period_s, is_void):
+    pytest.importorskip("ray")
+    from gact.runtime.launcher import ray_host
+
+    delays_s = []
+    clock = SimpleNamespace(monotonic=lambda: sum(delays_s), time_ns=time.time_ns)
+    monkeypatch.setattr(ray_host, "time", clock)
+    monkeypatch.setattr(ray_host, "ray", MagicMock(get=lambda call: call))
+    host = ray_host.RayHost(build_experiment({}), tmp_path, "127.0.0.1", range(4), None)
+    results = {"get_time_ns": 0, "get_report": HostReport(address=host.address, nodes="0-3")}
+
+    def submit_call(_, method, *arguments):
+        delays_s.append(silence_s * (method == "poll_nodes"))
+        if sum(delays_s) > 8 * period_s:
+            host.request_stop(0)
+        return results.get(method, {}), 0
+
+    monkeypatch.setattr(host, "submit_call", submit_call)
+    monkeypatch.setattr(host._wakeup, "wait", lambda _: delays_s.append(period_s - silence_s))
+    [report] = host.supervise_nodes(time.time_ns())
+    assert len(report.failures) == is_void

@@ -1,7 +1,9 @@
 """The Ray actor on each host: a host agent with a private run directory and file transfer."""
 
+import os
 import secrets
 import shutil
+import signal
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +19,8 @@ from gact.runtime.launcher.host_agent import HostAgent
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.limits import raise_descriptor_limit
 from gact.runtime.launcher.node_disks import delete_disks
+from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
+from gact.runtime.launcher.process_locks import find_process, get_node_name
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.membership import ClusterDirectory
@@ -25,6 +29,7 @@ TRANSFER_BYTES = 16 << 20
 _DEFAULT_PARENT = "/var/tmp"  # survives a reboot
 _AGENT_EXIT_TIMEOUT_S = 90
 _NODE_EXIT_DELAY_S = 1
+_POLL_INTERVAL_S = 0.01
 
 
 class RayAgent(HostAgent):
@@ -36,6 +41,7 @@ class RayAgent(HostAgent):
         self._start_cpu_s = time.process_time()
         directory = get_host_directory(spec, directory_name).absolute()
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _kill_surviving_nodes(directory / CLUSTER_DIRECTORY, nodes)
         raise_descriptor_limit(spec)
         super().__init__(spec, directory, address, nodes)
         lock_data_directory(directory, self._reservations)
@@ -94,6 +100,17 @@ class RayAgent(HostAgent):
         """This run has all CPUs of the host, so no earlier run on its cluster will return."""
         pattern = self._run_directory.name.rpartition("-")[0] + "-*"
         _delete_abandoned_directories(self._run_directory.parent, pattern)
+
+
+def _kill_surviving_nodes(cluster_path: Path, nodes: range) -> None:
+    """Ray may declare a host dead whose processes still run. They share their server's group."""
+    deadline_s = time.monotonic() + STOP_TIMEOUT_S
+    for name in map(get_node_name, nodes):
+        with suppress(GactError):  # in another pid namespace; the new node then reports it
+            while (pid := find_process(cluster_path, name)) and time.monotonic() < deadline_s:
+                with suppress(ProcessLookupError):
+                    os.killpg(os.getpgid(pid), signal.SIGKILL)
+                time.sleep(_POLL_INTERVAL_S)
 
 
 def delete_when_abandoned(path: str) -> None:

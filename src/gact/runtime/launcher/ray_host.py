@@ -26,6 +26,7 @@ from gact.runtime.launcher.ray_agent import (
     get_host_directory,
 )
 from gact.runtime.ray_head import call_head
+from gact.runtime.suspensions import add_suspension
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 from gact.transport.clock import Clock
@@ -34,6 +35,7 @@ _POLL_INTERVAL_S = 0.2
 _LIVENESS_INTERVAL_S = 1.0
 _REPORT_INTERVAL_US = 5_000_000
 _CLOCK_SAMPLE_COUNT = 8
+_MIN_SILENCE_S = 0.5  # a shorter delay may be a wait for a core
 _MAX_SILENCE_S = 3  # a host cannot notice that it was cut off, or paused together with its clock
 _SLOW_METHODS = ("release_nodes", "resume_nodes", "apply_transition")  # they act on every node
 _logger = logging.getLogger(__name__)
@@ -76,7 +78,7 @@ class RayHost:
         self._return_deadline_s = math.inf  # finite once a stop is requested
         self._contact_us = 0
         self._is_driving = False  # only a silence while the nodes run makes the run void
-        self._failures: list[str] = []
+        self._answer_s = self._total_silence_s = self._longest_silence_s = 0.0
         self._reports = [self._create_report()]  # one per agent
 
     def submit_call(self, method: str, *arguments: object) -> "ray.ObjectRef[Any]":
@@ -95,9 +97,8 @@ class RayHost:
             if isinstance(error.cause, GactError | OSError):
                 raise RunError(f"host {self.address}: {error.cause}") from None
             raise
-        silence_s = time.monotonic() - start_s - (busy_s if method in _SLOW_METHODS else 0)
-        if self._is_driving and silence_s > _MAX_SILENCE_S:
-            self._failures.append(f"its host did not answer for {silence_s:.1f} s")
+        if self._is_driving:
+            self._record_silence(method, start_s, busy_s)
         return result
 
     def queue_transition(self, transition: FaultTransition) -> None:
@@ -118,7 +119,8 @@ class RayHost:
                 self._is_driving = False
                 self.call_agent("stop_nodes")
                 self._reports[-1] = self.call_agent("get_report")
-                self._reports[-1].failures += self._failures
+                if (silence_s := self._longest_silence_s) > _MAX_SILENCE_S:
+                    self._reports[-1].failures += [f"its host did not answer for {silence_s:.1f} s"]
                 self._download_evidence()
                 return self._reports
             except (RayActorError, ray.exceptions.ObjectLostError):
@@ -151,6 +153,16 @@ class RayHost:
                 next_report_us = self._contact_us + _REPORT_INTERVAL_US
                 self._reports[-1] = self.call_agent("get_report")
             self._wakeup.wait(_POLL_INTERVAL_S)
+
+    def _record_silence(self, method: str, start_s: float, busy_s: float) -> None:
+        """Silences add up as the stops of a process do."""
+        self._total_silence_s = add_suspension(self._total_silence_s, 0, start_s - self._answer_s)
+        self._answer_s = time.monotonic()
+        duration_s = self._answer_s - start_s
+        silence_s = duration_s - busy_s if duration_s - busy_s >= _MIN_SILENCE_S else 0
+        self._total_silence_s = add_suspension(self._total_silence_s, silence_s, duration_s)
+        blocked_s = 0 if method in _SLOW_METHODS else duration_s
+        self._longest_silence_s = max(self._longest_silence_s, self._total_silence_s, blocked_s)
 
     def _replace_agent(self, clock: Clock) -> bool:
         """Wait for the host to rejoin Ray, record the outage, and return whether it rejoined."""
