@@ -23,4 +23,4 @@ read again. Consent is checked before an advisor starts. A file that was taken o
 **Rejected.** A check at the advisor's start would stop workers, and clusters that were copied to other hosts or upgraded.
 
 **Test.** `tests/advisors/hosting/test_consent.py`, `test_search_result_without_its_lock_grants_no_consent`.
-**Cost.** One's own such result from 0.2.0, or from another host, needs its digest once. A standing cluster's directory is not checked.
+**Cost.** One's own such result from 0.2.0, or from another host, needs its digest once. For standing clusters, see bug-cluster-advisor-consent.md.

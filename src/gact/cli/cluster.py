@@ -56,6 +56,7 @@ def start_standing_cluster(
     from gact.runtime.launcher.standing import cluster as standing
     from gact.runtime.launcher.standing import directory as standing_directory
     from gact.runtime.launcher.standing.fences import cancel_fences
+    from gact.spec.advisor_consent import require_cluster_consent
     from gact.transport.membership import is_cluster_directory
 
     with ExitStack() as locks:
@@ -67,6 +68,8 @@ def start_standing_cluster(
             cluster = standing_directory.lock_cluster(directory, locks)
             stored_spec = standing_directory.read_settings(cluster).spec
             spec = _build_spec(stored_spec, node_count, advisor, spec_path, assignments)
+            if spec_path is None and spec.advisor != stored_spec.advisor:  # it is tried at once
+                require_cluster_consent(spec.advisor, stored_spec.advisor, cluster.path)
             spec = standing_directory.prepare_advisor(cluster, spec)
         nodes = inspection.list_local_nodes(cluster, host)
         if should_unfence:

@@ -23,17 +23,15 @@ from msgspec.structs import replace
 from gact.durable_files import rename_durably
 from gact.errors import InputError, RunError
 from gact.evidence.documents import Document, read_document, write_document
-from gact.pinning.commands import find_commands, hash_command
+from gact.pinning.commands import hash_command
 from gact.pinning.fingerprints import MetadataSnapshot, fingerprint_files, hash_file
-from gact.pinning.modules import LOADED_MODULE
 from gact.pinning.packages import (
-    find_distributions,
     find_environment,
     hash_local_packages,
     list_package_versions,
 )
 from gact.pinning.program import Program
-from gact.pinning.sources import FILES_DIRECTORY, Sources, translate_path
+from gact.pinning.sources import FILES_DIRECTORY, Sources, add_dependencies
 from gact.spec.advisor import COPY_NAME_LENGTH
 
 _INDEX_FILE = "copy.json"
@@ -124,24 +122,18 @@ class Copier:
         stored = read_index(root)
         directories = find_environment(program).site_directories
         require_installations(program.table, stored, directories)
-        paths_by_name, commands = _list_files(root), list(stored.command_digests)
-        distributions = set(stored.package_versions)
-        if stored.has_complete_fingerprints:  # `argv` may have been overridden since
-            found = find_commands(program, (), set(paths_by_name.values()))
-            commands += (name for name in found if not translate_path(name, stored.aliases))
-            copied_names = {Path(part).stem for name in paths_by_name for part in Path(name).parts}
-            modules = set(LOADED_MODULE.findall("\n".join(program.argv))) - copied_names
-            distributions |= find_distributions(directories, modules)
         sources = Sources(
-            paths_by_name=paths_by_name,
+            paths_by_name=_list_files(root),
             working_directory=stored.working_directory,
             aliases=stored.aliases,
             directories=tuple(str(path.relative_to(root)) for path in root.glob("*/**/")),
             search_paths=stored.search_paths,
             in_place_paths=stored.in_place_paths,
-            distributions=distributions,
-            commands=tuple(commands),
+            distributions=set(stored.package_versions),
+            commands=tuple(stored.command_digests),
         )
+        if stored.has_complete_fingerprints and program.argv:  # an earlier format keeps its digest
+            sources = add_dependencies(program, root, sources)
         index = self.build_pin(program, sources, stored.has_complete_fingerprints).index
         if not stored.has_complete_fingerprints:
             index = replace(index, package_digests={})  # format 2 has none

@@ -54,7 +54,12 @@ class PythonEnvironment(Struct):
 def find_environment(program: Program) -> PythonEnvironment:
     environment = PythonEnvironment(_find_site_directories(program))
     directories = environment.site_directories
-    module_names = {path.name.partition(".")[0] for item in directories for path in item.iterdir()}
+    module_names = {
+        path.name.partition(".")[0]
+        for item in directories
+        for path in item.iterdir()
+        if path.suffix not in (".pth", ".egg-link")  # these may have an editable module's name
+    }
     shadowed_names = frozenset(module_names | sys.stdlib_module_names)
     for directory in list(directories):
         for path in sorted(directory.glob("*.pth")):

@@ -7,6 +7,7 @@ from functools import cache
 from pathlib import Path
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from gact.errors import InputError
 from gact.pinning.commands import INTERPRETER, find_commands
@@ -21,6 +22,7 @@ from gact.pinning.installations import (
 )
 from gact.pinning.modules import ModuleSelector, TreeLister
 from gact.pinning.packages import (
+    OWN_PACKAGE,
     PYTHON_PATH,
     ImportRoot,
     find_distributions,
@@ -57,13 +59,7 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
     lister = TreeLister(Path(program.directory), output_directory)
     selector = ModuleSelector(lister)
     listed_names = _add_listed_files(program, lister, selector)
-    for _, text in program.parameters:
-        selector.add_text(text)
-        if match := re.fullmatch(r"(\w+)[\w.:]*", text):  # it may be loaded by this name
-            selector.imported_names.add(match[1])
-    commands = find_commands(program, selector.shell_scripts, selector.sources)
-    for path in commands.values():
-        selector.add_text(read_script(path))
+    commands = _add_parameters_and_commands(program, selector)
     environment = find_environment(program)
     entries = {name: _parse_search_path(program, name) for name in program.variables}
     python_paths = list(map(program.locate_path, entries.pop(PYTHON_PATH, ())))
@@ -89,10 +85,7 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
     )
     in_place_paths = [name for names in search_paths.values() for name in names if name[0] == "/"]
     in_place_paths += map(str, environment.hook_paths if selector.can_import_python() else ())
-    started_paths = list_programs(program.argv, Path(program.directory))
-    for path in commands.values():
-        if path in started_paths or not program.is_confined:  # a sandbox exposes no others
-            in_place_paths += map(str, list_private_libraries(path))
+    in_place_paths += _list_libraries(program, commands.values())
     if not program.is_confined:  # a sandbox shows the copy at the original path
         in_place_paths += _list_hard_coded_files(program, selector.sources)
     installed_names = selector.imported_names - {path.stem for path in root_entries}
@@ -115,6 +108,77 @@ def find_sources(program: Program, output_directory: Path | None) -> Sources:
         ),
         omitted_paths=tuple(set(selector.omitted_paths).difference(selector.sources.values())),
     )
+
+
+def add_dependencies(program: Program, root: Path, copy: Sources) -> Sources:
+    """Add what `program` uses in place, if it runs the copy at `root`.
+
+    Its entry point, arguments and parameters may have been overridden since the copy was made.
+    Raise InputError if it imports a module of an editable install that the copy lacks.
+    """
+    directory = root / copy.working_directory
+    selector = ModuleSelector(TreeLister(directory, None))
+    copied_paths = set(copy.paths_by_name.values())
+
+    def locate_copy(text: str) -> Path:
+        name = translate_path(text, copy.aliases)
+        return Path(os.path.normpath(root / name if name else directory / text))
+
+    names = [name for _, name in program.scripts] or _list_arguments(program)
+    paths = {name: path for name in names if (path := locate_copy(name)) in copied_paths}
+    _add_entry_points(program, selector, directory, names, paths)
+    commands = {
+        name: path
+        for name, path in _add_parameters_and_commands(program, selector).items()
+        if locate_copy(os.path.relpath(path, program.directory)) not in copied_paths
+        and not translate_path(name, copy.aliases)
+    }
+    for name in (copy.search_paths or {}).get(PYTHON_PATH, ()):
+        if not os.path.isabs(name) and (root / name).is_dir():
+            selector.add_root(ImportRoot(root / name))
+    selector.select_modules()
+    imported_names = selector.imported_names - {path.stem for path in selector.list_root_entries()}
+    environment = find_environment(program)
+    copied_names = {Path(part).stem for name in copy.paths_by_name for part in Path(name).parts}
+    for name in sorted(imported_names - copied_names - {OWN_PACKAGE}):
+        for item in environment.editable_roots if selector.can_import_python() else ():
+            for entry, module in ((name, f"{name}/__init__.py"), (f"{name}.py",) * 2):
+                is_module = item.is_visible(entry) and os.path.isfile(item.path / module)
+                if is_module and not is_private(item.path / entry):
+                    raise InputError(
+                        f"the {program.table} imports {item.path / entry}, which is not in its "
+                        f"copy at {root}; set {program.table}.directory to use other files"
+                    )
+    libraries = _list_libraries(program, commands.values())
+    distributions = find_distributions(environment.site_directories, imported_names)
+    return replace(
+        copy,
+        in_place_paths=(*copy.in_place_paths, *sorted({*libraries} - {*copy.in_place_paths})),
+        distributions=distributions.union(copy.distributions),
+        commands=(*copy.commands, *commands),
+    )
+
+
+def _add_parameters_and_commands(program: Program, selector: ModuleSelector) -> dict[str, Path]:
+    """Return the installed executables that the program starts."""
+    for _, text in program.parameters:
+        selector.add_text(text)
+        if match := re.fullmatch(r"(\w+)[\w.:]*", text):  # it may be loaded by this name
+            selector.imported_names.add(match[1])
+    commands = find_commands(program, selector.shell_scripts, selector.sources)
+    for path in commands.values():
+        selector.add_text(read_script(path))
+    return commands
+
+
+def _list_libraries(program: Program, command_paths: Collection[Path]) -> list[str]:
+    started_paths = list_programs(program.argv, Path(program.directory))
+    return [
+        str(library)
+        for path in command_paths
+        if path in started_paths or not program.is_confined  # a sandbox exposes no others
+        for library in list_private_libraries(path)
+    ]
 
 
 def list_path_parameters(program: Program) -> list[tuple[str, str]]:
@@ -237,31 +301,47 @@ def _add_listed_files(program: Program, lister: TreeLister, selector: ModuleSele
 
 
 def _add_arguments(program: Program, lister: TreeLister, selector: ModuleSelector) -> list[str]:
-    argv, directory = program.argv, program.locate_path(".")
-    arguments = [
-        _remove_flag(item)
-        for item in (argv if "/" in argv[0] else argv[1:])
-        if not is_installed_program(item, directory)
-    ]
-    names, has_script = [], False
+    arguments, directory = _list_arguments(program), program.locate_path(".")
+    paths = {}
     for name in arguments:
         path = program.locate_path(name)
         if os.path.isfile(path) and not lister.is_inside_output(path):
             is_listed = _is_entry_point(program, name) or path in selector.sources
-            if not is_listed and _has_private_part(path, directory):
-                continue  # `require_pinned_parameters` refuses it, unless it is in `read_paths`
-            names.append(name)
-            if path.suffix in SOURCE_SUFFIXES or name == argv[0]:
-                selector.add_script(path)
-                has_script = True
-            else:
-                selector.add_file(path, path)
+            # `require_pinned_parameters` refuses any other, unless it is in `read_paths`.
+            if is_listed or not _has_private_part(path, directory):
+                paths[name] = path
+    _add_entry_points(program, selector, directory, arguments, paths)
+    return list(paths)
+
+
+def _list_arguments(program: Program) -> list[str]:
+    return [
+        _remove_flag(item)
+        for item in (program.argv if "/" in program.argv[0] else program.argv[1:])
+        if not is_installed_program(item, program.locate_path("."))
+    ]
+
+
+def _add_entry_points(
+    program: Program,
+    selector: ModuleSelector,
+    directory: Path,
+    arguments: list[str],
+    paths: dict[str, Path],
+) -> None:
+    """`paths` has the files that `arguments` name."""
+    has_script = False
+    for name, path in paths.items():
+        if program.scripts or path.suffix in SOURCE_SUFFIXES or name == program.argv[0]:
+            selector.add_script(path)
+            has_script = True
+        else:
+            selector.add_file(path, path)
     text = os.fsencode("\n".join(arguments)).decode(errors="replace")
-    if has_script:
-        selector.add_text(text)
-    else:
+    if not has_script:
         selector.add_command(directory, text)
-    return names
+    elif not program.scripts:
+        selector.add_text(text)
 
 
 def _has_private_part(path: Path, directory: Path) -> bool:

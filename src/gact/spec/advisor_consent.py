@@ -1,6 +1,7 @@
 """An advisor that a result names runs outside the sandbox, or with the network, only with consent.
 
-Consent is checked when the file is loaded, so workers and standing clusters need none.
+Consent is checked when the file is loaded, so workers need none. A standing cluster's is checked
+when its advisor starts, so its nodes need none.
 """
 
 import json
@@ -38,11 +39,16 @@ def require_advisor_consent(spec: AdvisorSpec, stored: Mapping[str, Any], path: 
     if not has_consent(digest := _compute_digest(table, path.parent)):
         key = "allow_network = true" if spec.sandbox else "sandbox = false"
         raise InputError(
-            f"{path}: this result has advisor.{key}, and its advisor was not loaded from your own "
-            f"files. Read [advisor] and the files in {spec.directory}, and set "
+            f"{path} has advisor.{key}, and its advisor was not loaded from your own "
+            f"files. Read its settings and the files in {spec.directory}, and set "
             f"{CONSENT_VARIABLE}={digest} to run it; or confine it with "
             "--set advisor.sandbox=true --set advisor.allow_network=false"
         )
+
+
+def require_cluster_consent(spec: AdvisorSpec, stored: AdvisorSpec, cluster_path: Path) -> None:
+    """`spec` is the advisor that is `stored` in a standing cluster, with the user's overrides."""
+    require_advisor_consent(spec, asdict(stored), cluster_path / "standing.json")
 
 
 def _is_unconfined(table: Mapping[str, Any]) -> bool:

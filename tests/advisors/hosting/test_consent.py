@@ -2,18 +2,23 @@
 
 import re
 import shutil
+import sys
 import tomllib
 
 import pytest
 import tomli_w
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 import gact
 from gact.advisors.hosting.copies import AdvisorCopier
+from gact.cli.main import app
 from gact.errors import InputError
 from gact.experiment.output import write_spec_file
 from gact.spec.plugins.consent import CONSENT_VARIABLE
 from tests.advisors.builders import create_spec, write_files
+from tests.campaign.support import run_gact
+from tests.runtime.launcher.processes import wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -79,3 +84,47 @@ def test_only_the_user_may_disable_the_sandbox(tmp_path):
     path.write_text(text)
     edit_advisor(path, sandbox=False)
     assert CONSENT_VARIABLE in gact.load_campaign(tmp_path / "own.toml").experiments[0].error
+
+
+@pytest.fixture
+def foreign_cluster(tmp_path, monkeypatch):
+    """Yield the option that names it. Its advisor creates the file `started`."""
+    source = f"import sys; open({str(tmp_path / 'started')!r}, 'w'); sys.stdin.read()"
+    advisor = {"kind": "command", "argv": [sys.executable, "-c", source], "sandbox": False}
+    advisor["options"] = {"limit": float("inf")}
+    write_files(tmp_path, {"advisor/spec.toml": tomli_w.dumps({"advisor": advisor})})
+    option = f"--directory={tmp_path / 'cluster'}"
+    run_gact("cluster", "create", option, "--nodes=4", "--spec", tmp_path / "advisor/spec.toml")
+    (tmp_path / "started").unlink()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another-user"))
+    yield option
+    run_gact("cluster", "down", option)
+
+
+@pytest.mark.live
+def test_foreign_cluster_runs_without_its_advisor_until_consent(
+    tmp_path, monkeypatch, foreign_cluster
+):
+    warnings = run_gact("cluster", "up", foreign_cluster, "--first-start").stderr
+    assert not (tmp_path / "started").exists()
+    for digest in (re.findall(rf"{CONSENT_VARIABLE}=(\w+)", warnings)[0], ""):
+        monkeypatch.setenv(CONSENT_VARIABLE, digest)
+        run_gact("cluster", "up", foreign_cluster, "--no-wait")
+        wait_until((tmp_path / "started").exists)
+        run_gact("cluster", "down", foreign_cluster)
+        (tmp_path / "started").unlink()
+
+
+@pytest.mark.live
+def test_creator_of_a_cluster_needs_no_consent(tmp_path, monkeypatch, foreign_cluster):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    run_gact("cluster", "up", foreign_cluster, "--first-start")
+    assert (tmp_path / "started").exists()
+
+
+@pytest.mark.live
+def test_override_is_no_consent_to_the_advisor_of_a_cluster(tmp_path, foreign_cluster):
+    result = CliRunner().invoke(
+        app, ["cluster", "up", foreign_cluster, "--first-start", "--set=advisor.seed=2"]
+    )
+    assert CONSENT_VARIABLE in str(result.exception) and not (tmp_path / "started").exists()

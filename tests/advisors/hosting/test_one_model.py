@@ -494,3 +494,69 @@ def test_package_in_an_override_is_pinned(tmp_path):
     advisor = AdvisorCopier().copy_files(advisor, tmp_path)
     assert read_index(get_copy_root(advisor)).package_versions == {"library": "1.0"}
     assert AdvisorCopier().compute_digest(advisor) == advisor.digest
+
+
+@pytest.mark.parametrize(
+    "override",
+    [
+        ["other.py"],
+        ["-m", "other"],
+        ["-c", "import library"],
+        {"kind": "python", "target": "other.py:Model"},
+        {"options": {"module": "library"}},
+    ],
+)
+def test_imports_of_an_overridden_entry_point_are_pinned(tmp_path, override):
+    keys, site_directory = create_environment(
+        tmp_path, {"library-1.0.dist-info/RECORD": "library.py,,"}
+    )
+    write_files(tmp_path, {"advisor/other.py": "import library"})
+    advisor = pin_advisor(tmp_path, 1000, kind="command", argv=[keys["python"], "model.py"]).advisor
+    assert not read_index(get_copy_root(advisor)).package_versions
+    if isinstance(override, list):
+        override = {"argv": (keys["python"], *override)}
+    advisor = AdvisorCopier().copy_files(
+        replace(advisor, python=keys["python"], **override), tmp_path
+    )
+    assert AdvisorCopier().compute_digest(advisor) == advisor.digest
+    (site_directory / "library-1.0.dist-info").rename(site_directory / "library-2.0.dist-info")
+    with pytest.raises(InputError, match="library has version"):
+        AdvisorCopier().compute_digest(advisor)
+
+
+def test_libraries_of_a_program_in_an_override_are_pinned(tmp_path, monkeypatch):
+    write_files(tmp_path, {"build/bin/lab-advisor": "1", "build/lib/model.so": "1"})
+    (tmp_path / "build/bin/lab-advisor").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path / "build/bin"), prepend=os.pathsep)
+    advisor = replace(pin_advisor(tmp_path, 1000).advisor, kind="command", argv=("lab-advisor",))
+    advisor = AdvisorCopier().copy_files(advisor, tmp_path / "second")
+    assert AdvisorCopier().compute_digest(advisor) == advisor.digest
+    write_files(tmp_path, {"build/lib/model.so": "2"})
+    with pytest.raises(InputError, match=r"model\.so have changed"):
+        AdvisorCopier().compute_digest(advisor)
+
+
+def test_override_that_imports_an_uncopied_editable_module_is_refused(tmp_path):
+    write_files(tmp_path, {"project/lab.py": ""})
+    advisor = pin_advisor(tmp_path, 1000).advisor
+    keys, _ = create_environment(tmp_path, {"lab.pth": str(tmp_path / "project")})
+    advisor = replace(advisor, kind="command", argv=(keys["python"], "-m", "lab"))
+    with pytest.raises(InputError, match=r"lab\.py, .* set advisor\.directory"):
+        AdvisorCopier().compute_digest(advisor)
+
+
+def test_copy_that_was_replaced_with_its_index_does_not_start(tmp_path):
+    spec = pin_advisor(tmp_path, 1000)
+    other_root = get_copy_root(pin_advisor(tmp_path, 2000).advisor)
+    shutil.copytree(other_root, get_copy_root(spec.advisor), dirs_exist_ok=True)
+    with pytest.raises(InputError, match="holds another advisor"):
+        start_group(tmp_path, spec)
+
+
+@pytest.mark.parametrize("name", ["lab.pth", "lab.egg-link"])
+def test_editable_module_is_copied_if_its_path_file_has_its_name(tmp_path, name):
+    write_files(tmp_path, {"project/lab.py": "TIMEOUT_MS = 1000"})
+    keys, _ = create_environment(tmp_path, dict.fromkeys((name, "a.pth"), f"{tmp_path}/project"))
+    spec = pin_advisor(tmp_path, "__import__('lab').TIMEOUT_MS", sandbox=False, **keys)
+    write_files(tmp_path, {"project/lab.py": "TIMEOUT_MS = 2000"})
+    assert read_timeout_ms(tmp_path, spec) == 1000

@@ -70,6 +70,11 @@ class ExternalAdvisor:
             while (copy_root := get_copy_root(spec)) is None:
                 spec = AdvisorCopier().copy_files(spec, create_directory())
             index = read_index(copy_root)
+            if index.compute_digest() != spec.digest:  # consent covers only the digest
+                raise InputError(
+                    f"advisor.digest = {spec.digest!r}: {copy_root} holds another advisor; restore "
+                    "it, or start again from the original experiment file"
+                )
             run_directory = tracker.directory.parent
             require_separate_output(spec, run_directory)
             self.in_place_check = InPlaceCheck(describe_program(spec), copy_root, index)

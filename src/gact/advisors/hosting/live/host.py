@@ -32,6 +32,7 @@ from gact.advisors.status import STDERR_FILE, StatusTracker
 from gact.crypto.hashing import DIGEST_BYTES
 from gact.durable_files import write_durably
 from gact.errors import GactError, InputError
+from gact.spec.advisor_consent import grant_advisor_consent, require_cluster_consent
 
 _RESPONSE_TIMEOUT_S = 3.0
 _CHECK_INTERVAL_S = 2.0
@@ -113,6 +114,9 @@ def _create_caller(
 ) -> LiveCaller:
     spec, context = launch.spec, build_context(launch.spec, launch.config)
     if spec.advisor.is_external:
+        if not launch.is_recorded:
+            require_cluster_consent(spec.advisor, spec.advisor, Path(launch.cluster_directory))
+            grant_advisor_consent(spec.advisor)  # a restart needs no variable
         advisor = resources.enter_context(closing(ExternalAdvisor(spec.advisor, context, tracker)))
         caller = ExternalCaller(router, advisor, LatencyModel(spec.advisor, context.seed), context)
         resources.callback(caller.record_last_answer)
