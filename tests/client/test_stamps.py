@@ -56,9 +56,11 @@ def test_future_stamp_is_no_negative_wait_and_changes_no_other_session():
     for session, stamp in enumerate((MAX_STAMP, 1, NO_STAMP)):
         request = replace(network.build_request(session), stamp=stamp)
         network.submit_requests(network.sign_request(request))
+    network.run_until(lambda: network.get_replica(0).tree.committed.header.command_count, 3)
+    block = network.get_replica(0).tree.committed
     network.run_for(3)
-    history = network.get_replica(0).tree.history
-    (block,) = [item.block for item in history if item.block.header.command_count]
+    headers = network.list_committed_headers(0)
+    assert [header for header in headers if header.command_count] == [block.header]
     assert block.round > 1 and block.wait_counts[:2] == ((2, 2, 0), (0, 2, 0))
 
 

@@ -96,7 +96,7 @@ def test_checkpoint_is_built_once_and_keeps_the_last_pruned_blocks():
     network = ScriptedNetwork(snapshot_interval_block_count=8)
     network.run_until_commits(10)
     tree = network.get_replica(0).tree
-    assert [block.height for block in tree.pruned_blocks] == list(range(3, 9))
+    assert [block.header.height for block in tree.pruned_blocks] == list(range(3, 9))
     assert block_tree.build_checkpoint(tree) is None
 
 

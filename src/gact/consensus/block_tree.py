@@ -1,12 +1,15 @@
 """The blocks that a node holds, and the two-chain commit rule."""
 
+from bisect import bisect_left
 from collections.abc import Sequence
+from operator import attrgetter
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
-from gact.consensus.messages import Header, QuorumCertificate, SnapshotOffer
+from gact.consensus.effects import Commit
+from gact.consensus.messages import Header, Proposal, QuorumCertificate, SnapshotOffer
 from gact.consensus.records import Checkpoint
 from gact.core.effects import Effect, TraceEvent
 from gact.core.views import VIEW_ROUND_COUNT, get_view
@@ -18,12 +21,14 @@ PRUNED_PROPOSAL_COUNT = 6
 _ABANDONED_ROUND_COUNT = 3 * VIEW_ROUND_COUNT
 """A leader that has not seen the tip's QC extends a branch that ends a view or two before it."""
 
+_get_height = attrgetter("block.height")
+
 
 class Generation(Struct, frozen=True, cache_hash=True):
     """A checkpoint (None for genesis) and the certified chain that follows it."""
 
     checkpoint: Checkpoint | None
-    blocks: tuple[Block, ...]
+    blocks: tuple[Proposal, ...]
     last_qc: QuorumCertificate
 
 
@@ -34,10 +39,11 @@ class BlockTree(Struct, frozen=True):
     committed: Block
     tip: Block  # the highest certified block
     tip_qc: QuorumCertificate  # certifies `tip`, unless that is a snapshot's anchor
-    history: tuple[ExecutedBlock, ...]  # the committed blocks from the checkpoint on
+    executed: tuple[ExecutedBlock, ...]  # by height, up to `committed`; see `get_committed_block`
+    history: tuple[Commit, ...]  # the committed blocks from the checkpoint on
     checkpoint: Checkpoint | None = None
     commit_proof: tuple[Header, QuorumCertificate] | None = None  # a certified child
-    pruned_blocks: tuple[Block, ...] = ()  # up to the checkpoint
+    pruned_blocks: tuple[Proposal, ...] = ()  # up to the checkpoint
     retained_generations: tuple[Generation, ...] = ()  # that peers are fetching, oldest first
     pruned_tip_round: int = 0  # at the last pruning of abandoned blocks since a commit
 
@@ -47,7 +53,7 @@ class BlockTree(Struct, frozen=True):
 
     @property
     def checkpoint_height(self) -> int:
-        return self.history[0].block.height
+        return self.history[0].proposal.header.height
 
     def find_block(self, digest: bytes) -> Block | None:
         for block in reversed(self.blocks):
@@ -56,6 +62,13 @@ class BlockTree(Struct, frozen=True):
         return None
 
     def get_committed_block(self, height: int) -> ExecutedBlock | None:
+        """Return None unless `_is_required` holds for the committed block at `height`."""
+        index = bisect_left(self.executed, height, key=_get_height)
+        if index == len(self.executed) or (item := self.executed[index]).block.height != height:
+            return None
+        return item if _is_required(item, self.committed) else None
+
+    def get_commit(self, height: int) -> Commit | None:
         index = height - self.checkpoint_height
         return self.history[index] if 0 <= index < len(self.history) else None
 
@@ -66,10 +79,10 @@ class BlockTree(Struct, frozen=True):
         """Return the execution digests that a child of the certified block `parent` must carry."""
         if not parent.commits_parent:
             return parent.header.execution
-        executed = self.get_committed_block(parent.height - 1)
-        if executed is None or executed.block.digest != parent.parent_digest:
+        commit = self.get_commit(parent.height - 1)
+        if commit is None or commit.proposal.header.digest != parent.parent_digest:
             return None
-        return executed.state.digests
+        return commit.execution
 
     def list_uncommitted(self, last: Block) -> list[Block]:
         """Return the held, uncommitted ancestors of `last`, and `last` itself, oldest first."""
@@ -82,15 +95,27 @@ class BlockTree(Struct, frozen=True):
 
     def build_generation(self) -> Generation:
         """Return the checkpoint and the retained chain that ends in the tip."""
-        committed = [executed.block for executed in self.history[1:]]
-        chain = (*self.pruned_blocks, *committed, *self.list_uncommitted(self.tip))
+        committed = [commit.proposal for commit in self.history[1:]]
+        uncommitted = [block.proposal for block in self.list_uncommitted(self.tip)]
+        chain = (*self.pruned_blocks, *committed, *uncommitted)
         return Generation(self.checkpoint, chain, self.tip_qc)
+
+
+def _is_required(executed: ExecutedBlock, committed: Block) -> bool:
+    """Return whether `executed` anchors a snapshot, or a tip can still certify its execution.
+
+    The others are not kept, because the tables of a block and its state have a row per session.
+    """
+    height, snapshot = executed.block.height, executed.state.snapshot
+    is_anchor = snapshot is not None and snapshot.height == height
+    return is_anchor or height >= min(committed.header.execution.height, committed.height)
 
 
 def create_tree(
     anchor: ExecutedBlock, tip_qc: QuorumCertificate, checkpoint: Checkpoint | None = None
 ) -> BlockTree:
-    return BlockTree((anchor.block,), anchor.block, anchor.block, tip_qc, (anchor,), checkpoint)
+    block = anchor.block
+    return BlockTree((block,), block, block, tip_qc, (anchor,), (anchor.commit,), checkpoint)
 
 
 def certify_block(
@@ -114,17 +139,21 @@ def _commit_block(
     chain = tree.list_uncommitted(target)
     if chain[0].parent_digest != tree.committed.digest:
         return tree, (TraceEvent("commit_conflict", target.height),)
-    executed = tree.history[-1]
+    executed = tree.executed[-1]
     results = [executed := validator.execute_block(block, executed) for block in chain]
+    commits, retained = [result.commit for result in results], (*tree.executed, *results)
+    if not validator.has_many_nodes:
+        retained = tuple([item for item in retained if _is_required(item, target)])
     tree = replace(
         tree,
         blocks=(target, *[block for block in tree.blocks if block.round > target.round]),
         committed=target,
-        history=(*tree.history, *results),
+        executed=retained,
+        history=(*tree.history, *commits),
         commit_proof=proof,
         pruned_tip_round=0,
     )
-    return tree, [result.commit for result in results]
+    return tree, commits
 
 
 def has_conflict(tree: BlockTree, certified: Sequence[Header]) -> bool:
@@ -135,8 +164,8 @@ def has_conflict(tree: BlockTree, certified: Sequence[Header]) -> bool:
     committed, first = tree.committed, certified[0]
     if any(item.round > committed.round and item.height <= committed.height for item in certified):
         return True
-    parent = tree.get_committed_block(first.height - 1)
-    if parent is None or parent.block.digest == first.parent_qc.block_digest:
+    parent = tree.get_commit(first.height - 1)
+    if parent is None or parent.proposal.header.digest == first.parent_qc.block_digest:
         return False
     return any(
         item.round > committed.round or item.round == item.parent_qc.round + 1 for item in certified
@@ -179,9 +208,11 @@ def prune_to_checkpoint(
     tree: BlockTree, checkpoint: Checkpoint, retained_generations: tuple[Generation, ...]
 ) -> BlockTree:
     index = checkpoint.snapshot.height - tree.checkpoint_height
-    pruned = (*tree.pruned_blocks, *[executed.block for executed in tree.history[1 : index + 1]])
+    pruned = (*tree.pruned_blocks, *[commit.proposal for commit in tree.history[1 : index + 1]])
+    anchor_index = bisect_left(tree.executed, checkpoint.snapshot.height, key=_get_height)
     return replace(
         tree,
+        executed=tree.executed[anchor_index:],
         history=tree.history[index:],
         checkpoint=checkpoint,
         pruned_blocks=pruned[-PRUNED_PROPOSAL_COUNT:],

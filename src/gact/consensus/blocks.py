@@ -79,6 +79,9 @@ class PayloadFields(TypedDict):
 
 
 class BlockValidator:
+    has_many_nodes = False
+    """Trees then keep every execution since their checkpoint, so that lagging nodes reuse them."""
+
     def __init__(self, config: ClusterConfig, scheme: SignatureScheme) -> None:
         self._config = config
         self._scheme = scheme

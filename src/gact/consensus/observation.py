@@ -88,11 +88,11 @@ def join_observation(
 
 def _merge_voters(tree: BlockTree, high_qc: QuorumCertificate) -> int:
     """Read the QCs from the chain, so that a leader and its voters agree on the result."""
-    blocks = [executed.block for executed in tree.history[-VOTER_ROUND_COUNT:]]
+    blocks = [commit.proposal for commit in tree.history[-VOTER_ROUND_COUNT:]]
     if len(blocks) < VOTER_ROUND_COUNT:
         blocks += tree.pruned_blocks
     voters = int.from_bytes(high_qc.voters, "little")
-    for block in (*blocks, tree.tip):
+    for block in (*blocks, tree.tip.proposal):
         if (qc := block.header.parent_qc).round > high_qc.round - VOTER_ROUND_COUNT:
             voters |= int.from_bytes(qc.voters, "little")
     return voters

@@ -110,6 +110,7 @@ class SharedWork:
         self.schedule = LeaderSchedule(config)
         self.relay_tree = RelayTree(config)
         self.validator = CachingValidator(config, scheme)
+        self.validator.has_many_nodes = has_many_nodes
         genesis_digest = self.validator.genesis.block.digest
         self.genesis_qc = QuorumCertificate(0, genesis_digest, NO_NODE, b"", b"", b"")
         self.verifier = CachingVerifier(config, scheme, self.schedule, self.genesis_qc)

@@ -77,9 +77,10 @@ class SurvivingBlocks:
         digests = {certificates.high_qc.block_digest for certificates in valid}
         proposals = [self._proposals[digest] for digest in digests & self._proposals.keys()]
         chain, tip = self._select_chain(anchor.block, proposals), anchor
-        for block in chain:
+        for proposal in chain:
+            block, _ = validator.create_block(proposal, tip.block.head_rows)
             tip = validator.execute_block(block, tip)
-        kept_digests = {block.digest for block in chain}
+        kept_digests = {proposal.header.digest for proposal in chain}
         has_dropped_commit = any(
             header.round == header.parent_qc.round + 1
             and header.height - 1 > anchor.block.height
@@ -116,17 +117,27 @@ class SurvivingBlocks:
                 committed_height = header.height - 1
         return False
 
-    def _select_chain(self, anchor: Block, certified: list[Proposal]) -> list[Block]:
-        """Return the blocks after `anchor`, oldest first."""
-        blocks = {anchor.digest: anchor}
-        for proposal in sorted(certified, key=attrgetter("header.round")):
-            parent = blocks.get(proposal.header.parent_qc.block_digest)
-            if parent and (block := self._shared.validator.validate_block(proposal, parent)):
+    def _select_chain(self, anchor: Block, certified: list[Proposal]) -> list[Proposal]:
+        """Return the valid proposals after `anchor`, oldest first.
+
+        A `Block` has a row per session, so each is kept only until its last child is validated.
+        """
+        ordered = sorted(certified, key=attrgetter("header.round"))
+        last_children = {item.header.parent_qc.block_digest: item for item in ordered}
+        blocks, header = {anchor.digest: anchor}, anchor.header
+        for proposal in ordered:
+            if (parent := blocks.get(proposal.header.parent_qc.block_digest)) is None:
+                continue
+            if last_children[parent.digest] is proposal:
+                del blocks[parent.digest]
+            if block := self._shared.validator.validate_block(proposal, parent):
                 blocks[block.digest] = block
-        chain = [max(blocks.values(), key=attrgetter("round"))]
-        while chain[-1] is not anchor:
-            chain.append(blocks[chain[-1].parent_digest])
-        return chain[-2::-1]
+                header = max(header, block.header, key=attrgetter("round"))
+        chain = []
+        while header.digest != anchor.digest:
+            chain.append(self._proposals[header.digest])
+            header = self._proposals.get(header.parent_qc.block_digest, anchor.proposal).header
+        return chain[::-1]
 
     def _is_valid_checkpoint(self, checkpoint: Checkpoint) -> bool:
         snapshot, offer = checkpoint.snapshot, checkpoint.offer

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 from typing import cast
 
 from gact.consensus.block_tree import PRUNED_PROPOSAL_COUNT
-from gact.consensus.blocks import Block
 from gact.consensus.messages import (
     ChunkQuery,
     ChunkResponse,
+    Proposal,
     SnapshotOffer,
     SyncQuery,
     SyncResponse,
@@ -29,13 +29,13 @@ def answer_sync_query(replica: Replica, query: SyncQuery) -> SyncResponse | Snap
     last_qc, height = tree.tip_qc, _find_first_height(chain, query) or query.committed_height + 1
     if not chain or not 0 < height <= tree.tip.height:
         return None
-    if height < chain[0].height:
+    if height < chain[0].header.height:
         for index, generation in reversed(list(enumerate(tree.retained_generations))):
             chain, last_qc = generation.blocks, generation.last_qc
             # Blocks that do not extend the sender's tip may all be known to it, and would be sent
             # again at each query, which also renews their lease.
             height = _find_first_height(chain, query)
-            if chain[0].height <= height <= chain[-1].height:
+            if chain[0].header.height <= height <= chain[-1].header.height:
                 renew_lease(replica, index)
                 break
         else:
@@ -53,8 +53,7 @@ def answer_sync_query(replica: Replica, query: SyncQuery) -> SyncResponse | Snap
         end += 1
     if end < len(chain):
         last_qc = chain[end].header.parent_qc
-    proposals = tuple([block.proposal for block in chain[start:end]])
-    return SyncResponse(proposals, last_qc, tree.tip.height, query.query_id)
+    return SyncResponse(chain[start:end], last_qc, tree.tip.height, query.query_id)
 
 
 def answer_chunk_query(replica: Replica, query: ChunkQuery) -> ChunkResponse | SnapshotOffer | None:
@@ -86,13 +85,13 @@ def _lease_snapshot(replica: Replica, height: int) -> Snapshot | None:
     return None
 
 
-def _find_first_height(chain: Sequence[Block], query: SyncQuery) -> int:
+def _find_first_height(chain: Sequence[Proposal], query: SyncQuery) -> int:
     """Return 0 if the query names no height, and no block of `chain` extends the sender's tip."""
     if query.first_height:
         return query.first_height
-    for block in reversed(chain):
-        if block.parent_digest == query.tip_digest:
-            return block.height
+    for proposal in reversed(chain):
+        if proposal.header.parent_qc.block_digest == query.tip_digest:
+            return proposal.header.height
     return 0
 
 
