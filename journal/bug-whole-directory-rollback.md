@@ -17,9 +17,22 @@ first start is the case in which S is the initial state. Only storage that canno
 query. That closed the case in which a peer with such a QC answers, but not the second execution, where none does. It also halted
 a cluster for good that recovers today: one such node beside one lost disk, in `test_restored_node_signs_nothing_until_the_partition_heals`.
 
-**Fixed part.** Directories of different times gave two histories, and no message. A node now compares each fetched chain and each
+**Fixed: a peer has a forgotten vote.** A model's review of that attempt forked the log with no Byzantine node: two of four nodes were
+restored, and met a lagging node whose QC had their later votes. The attempt had three faults:
+
+- The node still signed timeouts, which report its old lock. It now signs and answers nothing, and repeats its query with a new nonce.
+  While such nodes still answered, restored nodes outside that QC voted too early, at n = 34.
+- It waited for a lost disk's answer, while that node waited for its votes. It now sends a `LostDiskQuery` too, and continues once each other
+  node has answered or sent a `LostDiskNotice`. A false notice hides only its sender's state.
+- The test's equivocator ran the same check, and so became silent. It now ignores the proof, as an attacker would.
+
+The cost falls only on such a node: beside f silent nodes it waits, as a lost disk does. A timeout in a TC is not used as a proof, because
+`SignedRounds` allows for timeouts above the stored `voted_round`. A peer has a forgotten proposal in its answer only through the block's QC.
+
+**Fixed: conflicts.** Directories of different times gave two histories, and no message. A node now compares each fetched chain and each
 offered snapshot with its committed log. With a proof of a conflict it traces `commit_conflict`, and in a standing cluster it
 exits with a message. A snapshot above its log in both round and height carries no such proof, and replaces that log.
 
-**Tests.** `test_nodes_with_two_histories_report_the_conflict`. `test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement` is
-expected to fail.
+**Tests.** `test_rollback_that_a_lagging_node_can_prove_keeps_agreement`, `test_node_that_is_shown_a_forgotten_vote_waits_for_the_last_peer`,
+`test_nodes_with_two_histories_report_the_conflict`. `test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement` is
+expected to fail. It and `test_rollback_of_both_beyond_f_forks_the_log` now isolate B before S, as above. They did so 0.5 s after S, which left it a proof.

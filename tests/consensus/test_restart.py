@@ -3,10 +3,19 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import Proposal, Refusal, RestartAnswer, RestartQuery, Timeout, Vote
+from gact.consensus.messages import (
+    LostDiskNotice,
+    Proposal,
+    Refusal,
+    RestartAnswer,
+    RestartQuery,
+    Timeout,
+    Vote,
+)
 from gact.consensus.records import SafetyRecord
 from gact.core.effects import MarkRejoined, Persist
 from gact.core.views import get_view
+from gact.crypto.bitmaps import list_nodes
 from tests.support.scripted_network import Disk, ScriptedNetwork
 
 
@@ -129,3 +138,27 @@ def test_only_a_node_with_its_disk_is_caught_up_before_it_has_rejoined(status):
     assert network.list_trace_events("caught_up", 0) == [height]
     network.start_node(0)
     assert network.get_height(0) > height
+
+
+@pytest.mark.parametrize("disk_state", ["intact", "empty"])
+def test_node_that_is_shown_a_forgotten_vote_waits_for_the_last_peer(disk_state):
+    network = ScriptedNetwork()
+    network.run_to_round(2)
+    old_disks = copy.deepcopy(network.disks)
+    network.run_to_round(10)
+    node, absent_node, _ = map(int, list_nodes(network.get_replica(0).entry.high_qc.voters))
+    network.stop_node(absent_node)
+    network.disks[node] = old_disks[node]
+    network.start_node(node)
+    network.transcript.clear()
+    network.run_for(5)
+    network.deliver(absent_node, node, LostDiskNotice(b"an earlier nonce"))
+    network.run_for(15)
+    assert len(network.list_sent(RestartAnswer)) == 4  # two peers answer both nonces
+    assert not network.list_sent(Vote | Timeout | Proposal, node)
+    if disk_state == "empty":
+        network.disks[absent_node] = Disk("empty")
+    network.start_node(absent_node)
+    network.run_until_commits(2, timeout_s=40)
+    assert bool(network.list_sent(LostDiskNotice)) == (disk_state == "empty")
+    assert not network.has_fork()

@@ -67,8 +67,10 @@ def test_restart_of_all_nodes_takes_a_linear_number_of_messages(network):
     assert min(vote.round for vote in network.list_sent(Vote)) == 9
 
 
-def test_rolled_back_node_learns_the_view_from_the_result(network):
-    node = next(node for node in network.others if node != network.get_leader(2))
+@pytest.mark.parametrize(("is_in_qc", "hold_round"), [(False, 12), (True, 16)])
+def test_rolled_back_node_learns_the_view_from_the_result(network, is_in_qc, hold_round):
+    nodes = [node for node in network.others if node != network.get_leader(2)]
+    node = nodes[0 if is_in_qc else -1]
     network.run_to_round(6)
     network.disks[node] = Disk()
     network.drop_messages(
@@ -76,7 +78,10 @@ def test_rolled_back_node_learns_the_view_from_the_result(network):
     )
     network.start_node(node)
     network.run_for(0.2)
-    assert network.get_replica(node).restart.hold_round == 12
+    assert network.get_replica(node).restart.is_rolled_back == is_in_qc  # it then polls again
+    network.run_until(lambda: not has_open_query(network, node))
+    assert not network.list_sent(RestartQuery)
+    assert network.get_replica(node).restart.hold_round == hold_round
 
 
 def test_late_result_counts_from_the_view_of_its_answers(network):

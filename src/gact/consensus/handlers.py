@@ -123,7 +123,7 @@ def _handle_vote(replica: Replica, vote: messages.Vote) -> None:
 
 def _handle_timeout(replica: Replica, timeout: messages.Timeout) -> None:
     rounds.adopt_certificates(replica, timeout.certificates)
-    if replica.restart.has_lost_disk:
+    if not replica.restart.may_sign:
         return
     result = view_change.collect_timeout(replica, timeout) or timeout.cause
     if isinstance(result, Certificates):
@@ -134,9 +134,7 @@ def _handle_timeout(replica: Replica, timeout: messages.Timeout) -> None:
 
 def _handle_signal(replica: Replica, signal: messages.TimeoutSignal) -> None:
     rounds.adopt_certificates(replica, signal.certificates)
-    if not replica.restart.has_lost_disk and (
-        result := view_change.collect_signal(replica, signal)
-    ):
+    if replica.restart.may_sign and (result := view_change.collect_signal(replica, signal)):
         _handle_signal_certificate(replica, result, is_collected=True)
 
 
@@ -145,7 +143,7 @@ def _handle_signal_certificate(
 ) -> None:
     """Give up the view once a quorum is ready to, in either mode of the guard."""
     if (
-        not replica.restart.has_lost_disk
+        replica.restart.may_sign
         and view_change.adopt_signals(replica, certificate, is_collected)
         and not replica.pacemaker.is_stalled
     ):
@@ -153,7 +151,7 @@ def _handle_signal_certificate(
 
 
 def _handle_restart_query(replica: Replica, query: messages.RestartQuery) -> None:
-    is_answerable = len(query.nonce) <= _MAX_NONCE_BYTES and not replica.restart.has_lost_disk
+    is_answerable = len(query.nonce) <= _MAX_NONCE_BYTES and replica.restart.may_sign
     if is_answerable and admit_query(replica):
         answer = messages.RestartAnswer(query.nonce, replica.entry.certificates)
         replica.effects.append(Send(replica.environment.sender, answer))
@@ -164,13 +162,20 @@ def _handle_restart_answer(replica: Replica, answer: messages.RestartAnswer) -> 
     restart.record_answer(replica, answer.nonce)
 
 
+def _handle_lost_disk_query(replica: Replica, query: messages.LostDiskQuery) -> None:
+    is_answerable = len(query.nonce) <= _MAX_NONCE_BYTES and not replica.restart.may_sign
+    if is_answerable and admit_query(replica):
+        notice = messages.LostDiskNotice(query.nonce)
+        replica.effects.append(Send(replica.environment.sender, notice))
+
+
 def _handle_poll_query(replica: Replica, query: messages.PollQuery) -> None:
     if len(query.nonce) <= _MAX_NONCE_BYTES and admit_query(replica):
         restart_poll.add_query(replica, query.nonce)
 
 
 def _handle_poll(replica: Replica, poll: messages.Poll) -> None:
-    if not replica.restart.has_lost_disk and admit_query(replica):
+    if replica.restart.may_sign and admit_query(replica):
         rounds.adopt_certificates(replica, poll.certificates)
         restart_poll.answer_poll(replica, poll.root)
 
@@ -201,6 +206,8 @@ HANDLERS: dict[type, Callable[[Replica, Any], None]] = {
     **SYNC_HANDLERS,
     messages.RestartQuery: _handle_restart_query,
     messages.RestartAnswer: _handle_restart_answer,
+    messages.LostDiskQuery: _handle_lost_disk_query,
+    messages.LostDiskNotice: restart.record_lost_disk,
     messages.PollQuery: _handle_poll_query,
     messages.Poll: _handle_poll,
     messages.PollAnswer: _handle_poll_answer,

@@ -226,6 +226,16 @@ class RestartAnswer(WireStruct, frozen=True, tag=15):
     certificates: Certificates
 
 
+class LostDiskQuery(WireStruct, frozen=True, tag=36):
+    """From a node that has been shown its rollback. Only such nodes and lost disks reply."""
+
+    nonce: bytes
+
+
+class LostDiskNotice(WireStruct, frozen=True, tag=37):
+    nonce: bytes
+
+
 MAX_DECODED_REQUEST_COUNT = 1 << 14
 """A longer `Submit` is rejected before its requests are decoded."""
 
@@ -333,6 +343,8 @@ PeerMessage = (
     | ChunkResponse
     | RestartQuery
     | RestartAnswer
+    | LostDiskQuery
+    | LostDiskNotice
     | PollQuery
     | Poll
     | PollAnswer

@@ -81,7 +81,7 @@ def resend_vote(replica: Replica, header: Header) -> None:
 def send_signal(replica: Replica) -> None:
     """Keep sending this round's signal until the round ends."""
     environment, entry = replica.environment, replica.entry
-    if replica.restart.has_lost_disk:
+    if not replica.restart.may_sign:
         environment[SIGNAL_TIMER] = NEVER
         return
     signal = replica.pacemaker.signal

@@ -43,6 +43,12 @@ class RestartState(Struct, frozen=True, cache_hash=True):
     has_lost_disk: bool = False  # such a node sends no vote, timeout or answer
     is_caught_up: bool = True
     is_rejoined: bool = True
+    stored_vote_round: int | None = None  # `voted_round` of an intact disk, during the query
+    is_rolled_back: bool = False  # during the query, a QC has shown a later vote
+
+    @property
+    def may_sign(self) -> bool:
+        return not (self.has_lost_disk or self.is_rolled_back)
 
 
 class ReplicaState(Struct, frozen=True, cache_hash=True):

@@ -48,7 +48,7 @@ def handle_view_timeout(replica: Replica, cause: SignalCertificate | None = None
     round_us = _measure_since(replica, ROUND_START)
     _update_parameters(replica, "timeout", replica.entry, round_us, is_forced=cause is not None)
     timeout = None
-    if not replica.restart.has_lost_disk:
+    if replica.restart.may_sign:
         signer, cluster_id = replica.environment.share_signer, replica.config.cluster_id
         replica.safety, timeout, record = safety_rules.sign_timeout(
             replica.safety, signer, cluster_id, replica.entry

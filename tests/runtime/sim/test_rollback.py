@@ -2,7 +2,14 @@
 
 import pytest
 
-from gact.evidence.entries import RecordedEvent, SentProposal, SentTimeout, SentVote, Start
+from gact.evidence.entries import (
+    CommittedBlock,
+    RecordedEvent,
+    SentProposal,
+    SentTimeout,
+    SentVote,
+    Start,
+)
 from gact.runtime.sim.experiment import open_simulation
 from gact.storage.store import NodeStore
 from gact.trace.archive import ArchiveRecorder
@@ -10,7 +17,7 @@ from tests.runtime.sim.runs import build_spec, run_and_check
 from tests.trace.builders import read_records
 
 
-def run_fork_attempt(run_directory, seed, rollback_signing_record, heal_s):
+def run_fork_attempt(run_directory, seed, rollback_signing_record, heal_s, isolation_s=3):
     """Nodes 0 to 2 commit without node 3. Then 0 and 1 forget that, and meet 3 without 2."""
     restore = {"kind": "crash", "window_s": [25, 26], "restart_disk": "old", "rollback_s": 22.5}
     return run_and_check(
@@ -19,7 +26,7 @@ def run_fork_attempt(run_directory, seed, rollback_signing_record, heal_s):
         duration_s=80,
         byzantine=[{"behavior": "equivocate", "nodes": "0"}],
         faults=[
-            {"kind": "partition", "nodes": "3", "window_s": [3, 25.5]},
+            {"kind": "partition", "nodes": "3", "window_s": [isolation_s, 25.5]},
             {"kind": "partition", "nodes": "2", "window_s": [25, heal_s]},
             restore | {"nodes": "0", "rollback_signing_record": True},
             restore | {"nodes": "1", "rollback_signing_record": rollback_signing_record},
@@ -52,15 +59,40 @@ def test_restored_node_signs_nothing_until_the_partition_heals(tmp_path, seed):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_rollback_of_both_beyond_f_forks_the_log(tmp_path, seed):
-    run = run_fork_attempt(tmp_path, seed, rollback_signing_record=True, heal_s=1e6)
+    """Node 3 is isolated before the time of the backups, so it has no proof."""
+    run = run_fork_attempt(tmp_path, seed, rollback_signing_record=True, heal_s=1e6, isolation_s=2)
     assert list_entries_since_restart(tmp_path, 1)[0][0].disk_status == "intact"
     assert run.promises["agreement"].status == "fail"
 
 
 @pytest.mark.xfail(strict=True, reason="undetectable: journal/bug-whole-directory-rollback.md")
 def test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement(tmp_path):
-    run = run_fork_attempt(tmp_path, 0, rollback_signing_record=True, heal_s=1e6)
+    run = run_fork_attempt(tmp_path, 0, rollback_signing_record=True, heal_s=1e6, isolation_s=2)
     assert run.promises["agreement"].status == "pass"
+
+
+@pytest.mark.parametrize(
+    ("node_count", "restored", "current", "lagging"),
+    [(4, "0-1", "2", "3"), (34, "0-11", "12-22", "23-33")],
+)
+def test_rollback_that_a_lagging_node_can_prove_keeps_agreement(
+    tmp_path, node_count, restored, current, lagging
+):
+    """The lagging nodes hold a QC from after the backups. The current nodes return at 55 s."""
+    restore = {"restart_disk": "old", "rollback_s": 22.5, "rollback_signing_record": True}
+    run = run_and_check(
+        tmp_path,
+        duration_s=100,
+        cluster={"node_count": node_count},
+        faults=[
+            {"kind": "partition", "nodes": lagging, "window_s": [10, 25.5]},
+            {"kind": "partition", "nodes": current, "window_s": [25, 55]},
+            {"kind": "crash", "nodes": restored, "window_s": [25, 26], **restore},
+        ],
+    )
+    assert run.promises["agreement"].status == "pass", run.promises["agreement"]
+    records = list_entries_since_restart(tmp_path, 0)
+    assert any(isinstance(entry, CommittedBlock) and time_us > 90e6 for entry, time_us in records)
 
 
 def test_run_that_ends_halted_does_not_pass(tmp_path):

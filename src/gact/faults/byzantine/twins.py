@@ -133,6 +133,14 @@ def _share_blocks(source: ReplicaState, state: NodeState, environment: Environme
     return replace(state, replica=replace(replica, tree=source.tree, orphans=source.orphans))
 
 
+def _ignore_rollback(state: NodeState) -> NodeState:
+    """An attacker does not abstain because a peer has shown its forgotten votes."""
+    if state.replica.restart.stored_vote_round is None:
+        return state
+    restart = replace(state.replica.restart, stored_vote_round=None, is_rolled_back=False)
+    return replace(state, replica=replace(state.replica, restart=restart))
+
+
 class EquivocatingNode(Behavior):
     """Instance k is connected to group k, to instance k of each colluder, and to nodes in no group.
 
@@ -166,6 +174,8 @@ class EquivocatingNode(Behavior):
         if not self.is_active(attack):
             self._end_instances(attack)
             return step_inner(event)
+        if attack.replica.restart.stored_vote_round is not None:
+            attack.node = _ignore_rollback(attack.node)
         if attack.behaviors[self] is None:
             self._start_instances(attack)
         events = self._route_input(attack, event)
@@ -176,7 +186,7 @@ class EquivocatingNode(Behavior):
             if own_event is not None:
                 environment = _TwinEnvironment(attack, names)
                 states[index], effects = self._twin_logic.step(
-                    states[index], own_event, environment
+                    _ignore_rollback(states[index]), own_event, environment
                 )
                 states[index] = _share_blocks(attack.replica, states[index], environment)
             outputs.append(effects)
