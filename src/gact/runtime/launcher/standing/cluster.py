@@ -86,7 +86,7 @@ def start_cluster(
             # Changed windows count from this start, or they could all have passed.
             if spec == settings.spec and not is_new:
                 with suppress(InputError):  # a node without its key is reported below
-                    time_zero_ns = query_time_zero_ns(cluster, nodes)
+                    time_zero_ns = query_time_zero_ns(cluster, nodes, settings.time_zero_ns)
             settings = StandingSettings(spec=spec, time_zero_ns=time_zero_ns)
             cluster = update_network_constants(cluster, spec)
         elif spec != settings.spec:

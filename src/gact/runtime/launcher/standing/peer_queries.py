@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Collection
 from contextlib import closing
 from statistics import median_low
@@ -17,11 +18,19 @@ _MIN_QUERY_TIMEOUT_S = 2.0
 _Answer = TypeVar("_Answer")
 
 
-def query_time_zero_ns(cluster: ClusterDirectory, nodes: Collection[int]) -> int:
-    """Return the time zero of the nodes other than `nodes`, or 0 if none of them runs."""
+def query_time_zero_ns(cluster: ClusterDirectory, nodes: Collection[int], previous_ns: int) -> int:
+    """Return the time zero of the nodes other than `nodes`, or 0 if none of them runs.
+
+    A faulty node may be the only one that answers, so a time before `previous_ns`, this host's last
+    time zero, counts only if more than f nodes report it.
+    """
     peers = find_listening_nodes(cluster, set(range(cluster.config.node_count)).difference(nodes))
     answers = asyncio.run(query_peers(cluster, min(nodes), peers, TimeZero(), TimeZero))
-    return median_low([answer.unix_ns for answer in answers.values()] or [0])
+    counts = Counter(answer.unix_ns for answer in answers.values() if answer.unix_ns > 0)
+    times_ns = [
+        item for item in counts.elements() if item >= previous_ns or counts[item] > cluster.config.f
+    ]
+    return min(median_low(times_ns or [0]), time.time_ns())
 
 
 async def query_peers(
