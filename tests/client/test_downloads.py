@@ -52,6 +52,35 @@ def test_results_are_fetched_from_another_node_if_an_announced_one_is_lost():
     assert len(network.list_committed_requests()) == 3
 
 
+def test_dropped_results_are_not_taken_for_a_slow_link():
+    network, queue = build_network()
+    queue.attach_probe(lambda session, node: (0, 0))
+    senders = []
+
+    def is_dropped(sender, destination, message):  # as by three nodes' full egress queues
+        senders.extend([sender] * isinstance(message, ReadResults))
+        return isinstance(message, ReadResults) and len(senders) <= 3
+
+    network.drop_messages(is_dropped)
+    read_values(network, queue, 120, timeout_s=60)
+
+
+def test_cancelled_gets_do_not_accumulate_on_a_slow_client_link():
+    network = LimitedNetwork(4, client_bytes_per_s=250_000)
+    queue = network.attach_session(0)
+    queue.attach_probe(network.links.measure_transfers)
+    network.execute_command(queue, b"k", VALUE)
+    for _ in range(30):
+        gets = [add_command(queue, b"k") for _ in range(64)]
+        network.run_for(2)
+        for get in gets:
+            get.cancel()
+        for command in list(queue._unsigned):
+            queue.withdraw_command(command)
+    network.execute_command(queue, b"small", b"1", timeout_s=40)
+    assert network.links.received_bytes[4] < 100 * 250_000
+
+
 def test_false_notices_delay_results_by_one_timeout():
     network, queue = build_network(13)
     faulty_nodes, notice = range(9, 13), ResultNotice(0, 1, 1 << 63, 1 << 63, is_sent=True)

@@ -61,6 +61,7 @@ class CommandQueue:
         # by the sequence of a committed request
         self._open_gets: dict[int, list[PendingCommand]] = {}
         self._repeated_gets: dict[int, list[PendingCommand]] = {}  # a late result still answers
+        self._has_abandoned_download = False  # further results would only queue behind it
         self._next_cut_us = 0
         self._replaced: deque[list[PendingCommand]] = deque()  # as `Sessions.replaced`
         self._refused_limit_bytes = 0  # which the first of those requests exceeds
@@ -84,6 +85,10 @@ class CommandQueue:
                 self._cut_request(now_us)
                 self._next_cut_us = now_us + REQUEST_INTERVAL_US
         submissions = self._router.take_submissions(now_us)
+        self._has_abandoned_download = any(
+            all(command.future.done() for command in self._open_gets[sequence])
+            for sequence in self._router.list_downloads(self._session) & self._open_gets.keys()
+        )
         self._update_deadline()
         return submissions
 
@@ -160,12 +165,13 @@ class CommandQueue:
         open_bytes: int = self._sessions.rows.item(self._session, session_row.OPEN_BYTES)
         if not self._unsigned or self._replaced or open_bytes >= self._config.max_run_bytes // 2:
             return False
-        return not self._signed or self._may_sign_command(next(iter(self._unsigned)))
+        command = next(iter(self._unsigned))
+        return self._may_sign_command(command) or (command.value is not None and not self._signed)
 
     def _may_sign_command(self, command: PendingCommand) -> bool:
         """Until a request of this owner commits, `Sessions.take_over` may sign each one again."""
         is_head_own = self._sessions.rows.item(self._session, session_row.IS_HEAD_OWN)
-        return command.value is None or bool(is_head_own)
+        return not self._has_abandoned_download if command.value is None else bool(is_head_own)
 
     def _cut_request(self, now_us: int) -> None:
         commands: list[PendingCommand] = []

@@ -17,6 +17,7 @@ class _Download(Struct):
     size_bytes: int
     progress: Progress
     queued_bytes: int  # of the downloads that were in transit at the start
+    has_started: bool = False  # a part of a frame has arrived
     is_expired: bool = False  # its results still count, and measure the link
 
 
@@ -54,20 +55,38 @@ class Downloads:
             submit[submit_row.OVERDUE_RESULT_SEQUENCE] = sequence
             submit[submit_row.SHOULD_SEND_RESULTS] = 1
 
-    def find_deadline_us(self, now_us: int, sequence: int, probe: TransferProbe) -> int | None:
+    def find_deadline_us(
+        self, now_us: int, sequence: int, probe: TransferProbe | None
+    ) -> int | None:
         """Return until when the results of `sequence` count as in transit, or None."""
         for download in self._downloads:
             if not download.is_expired and sequence in download.sequences:
-                size_bytes = download.queued_bytes + download.size_bytes
-                deadline_us = download.progress.start_us + self._timer.compute_timeout_us(
-                    size_bytes
-                )
-                if now_us < deadline_us:
+                if deadline_us := self._check_download(now_us, download, probe):
                     return deadline_us
-                if download.progress.observe_bytes(now_us, probe(self._session, download.node)[1]):
-                    return now_us + self._timer.delay_us
                 download.is_expired = True
-                self._timer.record_expiry()
+        return None
+
+    def list_sequences(self) -> set[int]:
+        """Return the awaited sequences whose results were announced as large."""
+        awaited = self._list_awaited() if self._downloads else []
+        return {item for item in awaited if any(item in own.sequences for own in self._downloads)}
+
+    def _check_download(
+        self, now_us: int, download: _Download, probe: TransferProbe | None
+    ) -> int | None:
+        """Return the time of the next check, or None if `download` has expired."""
+        timer, start_us = self._timer, download.progress.start_us
+        size_bytes = download.queued_bytes + download.size_bytes
+        missing_bytes = probe(self._session, download.node)[1] if probe else 0
+        download.has_started |= probe is None or missing_bytes > 0
+        deadline_us = start_us + timer.compute_timeout_us(size_bytes)
+        if not download.has_started:
+            deadline_us = min(deadline_us, start_us + timer.compute_start_timeout_us(size_bytes))
+        if now_us < deadline_us:
+            return deadline_us
+        if download.progress.observe_bytes(now_us, missing_bytes):
+            return now_us + timer.delay_us
+        timer.record_expiry()
         return None
 
     def remove_finished(self, now_us: int, node: int) -> None:

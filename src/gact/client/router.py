@@ -85,7 +85,7 @@ class Router:
         retry_interval_us: int,
     ) -> None:
         self.deadline_us = NEVER
-        self.measure_transfers: TransferProbe = lambda session, node: (0, 0)
+        self.measure_transfers: TransferProbe | None = None
         self._shared = shared
         self._sessions = sessions
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
@@ -125,6 +125,10 @@ class Router:
     def find_exceeded_limit(self, session: int) -> int | None:
         """Return a size limit of more than f nodes that the first open request exceeds."""
         return self._uploads[session].find_exceeded_limit() if session in self._uploads else None
+
+    def list_downloads(self, session: int) -> set[int]:
+        """See `Downloads.list_sequences`."""
+        return self._downloads[session].list_sequences() if session in self._downloads else set()
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""
@@ -168,7 +172,8 @@ class Router:
     def _handle_upload_reply(self, now_us: int, node: int, reply: SessionReply) -> None:
         uploads, self._has_unsent = self._get_uploads(reply.session), True
         if isinstance(reply, UploadGrant):
-            uploads.handle_grant(now_us, node, reply, self.measure_transfers)
+            probe = self.measure_transfers or (lambda session, node: (0, 0))
+            uploads.handle_grant(now_us, node, reply, probe)
         elif isinstance(reply, Refusal):
             uploads.record_size_limit(node, reply.max_request_bytes)
         else:

@@ -4,6 +4,8 @@ from collections.abc import Callable
 
 from msgspec import Struct
 
+from gact.spec.network import MAX_EGRESS_DELAY_US
+
 TransferProbe = Callable[[int, int], tuple[int, int]]
 """Takes a session and a node. Returns the bytes that their connection has yet to send, and those
 that an incoming frame lacks. Both are 0 if the runtime cannot tell."""
@@ -45,6 +47,11 @@ class TransferTimer:
         declared_us = 2_000_000 * size_bytes // self._declared_bytes_per_s
         estimated_us = min(2_000_000 * size_bytes // self._bytes_per_s, MAX_UNDECLARED_US)
         return self.delay_us + max(declared_us, estimated_us)
+
+    def compute_start_timeout_us(self, size_bytes: int) -> int:
+        """Return when a sender has begun a transfer or dropped it, however slow the real link."""
+        link_us = 2_000_000 * size_bytes // self._declared_bytes_per_s
+        return self.delay_us + MAX_EGRESS_DELAY_US + link_us
 
     def record_expiry(self) -> None:
         """Back off steeply, because each further copy slows all that are in transit."""
