@@ -1,10 +1,11 @@
 """The state of a standing cluster's nodes on this host, read from files only."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
 from msgspec import Struct
 
-from gact.errors import InputError
+from gact.errors import InputError, RunError
 from gact.runtime.launcher.ports import is_local_address
 from gact.runtime.launcher.process_locks import find_process, get_node_name
 from gact.runtime.live.status import read_status
@@ -32,11 +33,15 @@ def list_local_nodes(cluster: ClusterDirectory, host: str | None = None) -> list
     node_hosts = [endpoint.host for endpoint in cluster.membership.endpoints]
     hosts = list(dict.fromkeys(node_hosts))
     local_hosts = {host} if host else set(filter(is_local_address, hosts))
+    for node, node_host in enumerate(() if host else node_hosts):
+        with suppress(RunError):  # the node runs on another host that shares the directory
+            if node_host not in local_hosts and find_process(cluster.path, get_node_name(node)):
+                local_hosts.add(node_host)  # this machine has lost the address since the start
     nodes = [node for node, node_host in enumerate(node_hosts) if node_host in local_hosts]
     if not nodes:
         raise InputError(
             f"{cluster.path}: {host or 'this machine'} is not a host of the cluster; "
-            f"expected one of {', '.join(hosts)}"
+            f"expected --host with one of {', '.join(hosts)}"
         )
     return nodes
 
