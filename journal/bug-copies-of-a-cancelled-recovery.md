@@ -19,7 +19,8 @@ Tolerating any f stale disks then lost a put in a model's independent test of up
 `down --fence` cannot void earlier fences: hosts are fenced in any order, so each would void the others'.
 
 **Limit.** If the node ran again only after every surviving disk had stopped, no copy shows it: `recover` reads the same bytes as
-if nobody had cancelled. `tests/known_issues/test_unseen_cancellation.py` is expected to fail.
+if nobody had cancelled. `tests/known_issues/test_unseen_cancellation.py` is expected to fail. A cancellation by a host whose clock
+is behind looks like one from before the procedure, and is missed too.
 
 **Tests.** `test_recovery_counts_no_copy_of_a_cancelled_procedure`, `test_recovery_counts_no_directory_of_a_replaced_host`.
 

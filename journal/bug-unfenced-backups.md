@@ -13,6 +13,10 @@ node, whatever the fenced host had held.
 fence or, while nothing is fenced, one of the recovering host's own nodes. A node with a lost disk writes no record, so a replacement's fence
 vouches for nothing. For a release without records, the fence stores the data's rounds. Other copies still contribute their blocks.
 
+**Missed at first.** 0.2.0 did write a record, without votes, for an empty replacement. A model's independent test of this fix lost a put through it,
+in `recover` and in a plain `up`. A record now vouches for no data that is more than four votes ahead of it, and the upgrade from 99cec7e writes
+the data's rounds (`test_record_without_a_vote_does_not_make_restored_data_intact`).
+
 **Rejected.** Comparing the times of plain `down` commands: in the symptom, all four are equal. Files' times: an old backup may have been
 copied a moment ago. Asking the hosts: no process of gact runs on them.
 

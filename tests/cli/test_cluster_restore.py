@@ -4,13 +4,15 @@ import os
 import re
 import shutil
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 
 from gact.runtime.launcher.standing import start_checks
 from gact.storage.inspection import read_data_version
+from gact.storage.signing import SigningRecord
+from gact.storage.signing_file import SigningFile
 from gact.transport.membership import ClusterDirectory
 from tests.campaign.support import read_files
 from tests.support.standing import (
@@ -331,6 +333,23 @@ def test_first_release_needs_no_records_after_a_recovery_by_an_earlier_one(tmp_p
     )
     start_checks.prepare_start(ClusterDirectory(directory), range(4))
     assert len(list(directory.glob("keys/*.signed"))) == 4
+
+
+@pytest.mark.parametrize("release", ["99cec7e", "66a7e1c"])
+def test_record_without_a_vote_does_not_make_restored_data_intact(tmp_path, release):
+    shutil.unpack_archive(ROOT / f"tests/compatibility/fixtures/cluster-{release}.tar.xz", tmp_path)
+    with ExitStack() as stack, stop_on_exit(tmp_path / "cluster") as directory:
+        assign_free_ports(directory, stack)
+        cluster = ClusterDirectory(directory)
+        for node in (2, 3):  # as 0.2.0 did when it started a replacement host
+            path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
+            with closing(SigningFile(path, identity)) as register:
+                register.read_record()
+                register.write_record(SigningRecord())
+        error = run_command(directory, "cluster", "recover", expected_status=2)
+        assert "intact: 0-1; without a signing record: 2-3" in error
+        error = run_command(directory, "cluster", "up", expected_status=3)
+        assert "nodes 2-3 have lost their disks" in error
 
 
 def test_copies_of_the_first_release_count_without_signing_records(tmp_path):

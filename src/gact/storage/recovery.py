@@ -1,6 +1,7 @@
 """Reading a data directory after a crash, and repairing it. A crash during repair is harmless."""
 
 import secrets
+from collections.abc import Sequence
 from functools import reduce
 
 from msgspec import Struct
@@ -81,9 +82,9 @@ def recover_directory(
     safety_records = (record for record in records if isinstance(record, SafetyRecord))
     rounds = reduce(SignedRounds.add_record, safety_records, SignedRounds())
     all_rounds = rounds.merge(signed or rounds)
+    if is_start and signed and genesis and genesis.status == "intact":
+        signed = _check_single_history(directory, records, signed)
     is_current = signed is not None and all_rounds == rounds
-    if is_start and signed and signed.voted_round and genesis and genesis.status == "intact":
-        _check_single_history(directory, records, signed)
     if genesis and genesis.status == "intact" and not findings and not is_current:
         status = "old"
         cause = f"older than the signing record's {signed}" if signed else "but no signing record"
@@ -110,20 +111,34 @@ def recover_directory(
     return DiskRecovery(state, genesis, segments, findings, all_rounds)
 
 
+def has_unrecorded_votes(records: Sequence[LogRecord], signed: SignedRounds) -> bool:
+    """Return whether `records` are too far ahead of `signed` to have been written beside it."""
+    return _count_later_votes(records, signed) > _MAX_UNRECORDED_VOTE_COUNT
+
+
+def _count_later_votes(records: Sequence[LogRecord], signed: SignedRounds) -> int:
+    voted_rounds = {record.voted_round for record in records if isinstance(record, SafetyRecord)}
+    return sum(item > signed.voted_round for item in voted_rounds)
+
+
 def _check_single_history(
     directory: Directory, records: list[LogRecord], signed: SignedRounds
-) -> None:
-    """Earlier versions restored a whole cluster within its epoch, and left two valid histories."""
-    if decode_version(directory.read_file(GENESIS_NAME)) >= _FIRST_SINGLE_HISTORY_VERSION:
-        return
-    voted_rounds = {record.voted_round for record in records if isinstance(record, SafetyRecord)}
-    vote_count = sum(voted_round > signed.voted_round for voted_round in voted_rounds)
-    if vote_count > _MAX_UNRECORDED_VOTE_COUNT:
+) -> SignedRounds | None:
+    """Earlier versions restored a whole cluster within its epoch, and left two valid histories.
+
+    They also gave an empty replacement a record without votes. Return None for it, else `signed`.
+    """
+    version = decode_version(directory.read_file(GENESIS_NAME))
+    if version >= _FIRST_SINGLE_HISTORY_VERSION or not has_unrecorded_votes(records, signed):
+        return signed
+    if signed.voted_round:
+        vote_count = _count_later_votes(records, signed)
         raise InputError(
             f"the data directory has {vote_count} votes that the signing record lacks, so it is of "
             "another history, or the record was restored. Nothing was changed. Remove this data to "
             "rejoin without it, or stop every node and run `gact cluster recover`"
         )
+    return None
 
 
 def _find_log_damage(

@@ -55,6 +55,7 @@ from gact.storage.checkpoints import write_initial_checkpoint
 from gact.storage.disk import DiskDirectory
 from gact.storage.files import StorageError
 from gact.storage.inspection import has_store, read_disk, read_identity
+from gact.storage.recovery import has_unrecorded_votes
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import (
@@ -189,6 +190,8 @@ def _read_disks(
         ):
             is_fenced = any(path.stem == str(disk.node) for path in current_paths)
             status = _UNRECORDED_STATUS if is_fenced and not signed else _UNFENCED_STATUS
+        elif state and status == "intact" and (current := current_rounds.get(disk.node)):
+            status = _UNRECORDED_STATUS if has_unrecorded_votes(state.records, current) else status
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
         if state and status == "intact":

@@ -123,7 +123,7 @@ def has_run_in_directory(path: Path, node: int) -> bool:
 
 
 def _upgrade_signing_records(cluster: ClusterDirectory) -> None:
-    """A record without rounds is raised to the data's at the node's start."""
+    """Give data that predates the signing record one with its own rounds."""
     if read_settings_version(cluster.path) >= _FIRST_RECORDED_VERSION:
         return
     for node in range(cluster.config.node_count):
@@ -131,7 +131,8 @@ def _upgrade_signing_records(cluster: ClusterDirectory) -> None:
             path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
             with closing(SigningFile(path, identity)) as register:
                 if register.read_record() is None:
-                    register.write_record(SigningRecord())
+                    rounds = read_unrecorded_rounds(cluster, node) or SignedRounds()
+                    register.write_record(SigningRecord(rounds))
     write_settings(cluster.path, read_settings(cluster))
 
 
