@@ -14,9 +14,9 @@ from tests.transport.support import build_message
 class VirtualSender:
     """Node 0's shaper. This object is its clock, its event loop and its one timer."""
 
-    def __init__(self, directory, tables):
+    def __init__(self, directory, tables, is_standing=False):
         self.time_us, self.timer, self.transmissions = 0, None, []
-        self.shaper = LinkShaper(build_experiment(tables), 0, directory, self)
+        self.shaper = LinkShaper(build_experiment(tables), 0, directory, self, is_standing)
 
     def get_time_us(self):
         return self.time_us
@@ -47,8 +47,8 @@ class VirtualSender:
 
 @pytest.fixture
 def create_sender(tmp_path, monkeypatch):
-    def create_virtual_sender(**tables):
-        sender = VirtualSender(tmp_path, tables)
+    def create_virtual_sender(is_standing=False, **tables):
+        sender = VirtualSender(tmp_path, tables, is_standing)
         monkeypatch.setattr(asyncio, "get_running_loop", lambda: sender)
         return sender
 
@@ -78,6 +78,30 @@ def test_bandwidth_is_shared_by_all_destinations_and_its_queue_is_bounded(create
     sender = create_sender(faults=[{"kind": "bandwidth", "bandwidth_mbit_per_s": 0.2}])
     *delays, last = sender.measure_delays_ms(0, [1, 2, 3, 1], 100_000)
     assert (delays, last) == (pytest.approx([4000, 8000, 12000], rel=0.01), None)
+
+
+@pytest.mark.parametrize(
+    ("is_standing", "hosts", "faults", "expected_delays_ms"),
+    [
+        (True, ["host0", "192.0.2.1"], [], [0, 100, 200]),
+        (True, ["a", "b"], [{"kind": "bandwidth", "bandwidth_mbit_per_s": 4}], [100, 300, 500]),
+        (True, ["127.0.0.1", "127.0.0.2"], [], [100, 200, 300]),
+        (True, ["host0"], [], [100, 200, 300]),
+        (False, ["a", "b"], [], [100, 200, 300]),
+    ],
+)
+def test_time_on_a_real_link_is_not_modelled_too(
+    create_sender, is_standing, hosts, faults, expected_delays_ms
+):
+    network = {"bandwidth_mbit_per_s": 8}
+    sender = create_sender(is_standing, network=network, live={"hosts": hosts}, faults=faults)
+    packet, delays_ms = encode_packet(Refusal(0, 0, "x" * 100_000)), []
+    for node in (1, 2, 3):
+        sender.shaper.schedule_packet(
+            node, packet, lambda *_: delays_ms.append(sender.time_us / 1000)
+        )
+    sender.measure_delays_ms(0, [])
+    assert delays_ms == pytest.approx(expected_delays_ms, abs=2)
 
 
 def test_loss_delays_packets_and_keeps_their_order(create_sender):

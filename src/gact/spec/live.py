@@ -1,5 +1,6 @@
 """The `[live]` table: where the processes of a live cluster listen and store their data."""
 
+from ipaddress import ip_address
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -21,3 +22,15 @@ class LiveSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     start_timeout_s: Annotated[float, Meta(gt=0, le=86400)] = 120.0
     # How long the end of a run waits for a lost host to return with its evidence.
     host_return_timeout_s: Annotated[float, Meta(ge=0, le=86400)] = 300.0
+
+    @property
+    def has_real_links(self) -> bool:
+        """Whether the `[network]` bandwidths describe links between a standing cluster's hosts."""
+        return len({host for host in self.hosts if not _is_loopback(host)}) > 1
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from math import inf
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from gact.crypto.hashing import hash_fields
 from gact.faults.conditions import LinkFault
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
@@ -30,7 +32,12 @@ class LinkShaper:
     """Holds each packet until its modelled arrival. Packets to one destination keep their order."""
 
     def __init__(
-        self, spec: ExperimentSpec, address: int, cluster_directory: Path, clock: Clock
+        self,
+        spec: ExperimentSpec,
+        address: int,
+        cluster_directory: Path,
+        clock: Clock,
+        is_standing: bool = False,
     ) -> None:
         self._spec = spec
         self._address = address
@@ -38,6 +45,7 @@ class LinkShaper:
         self._faults = FaultTracker(spec, cluster_directory)
         self._settings = settings = spec.network.resolve_settings()
         self._is_lan = settings == PRESETS["lan"]  # the real network is the model
+        self._has_real_links = is_standing and spec.live.has_real_links
         self._regions = spec.list_address_regions()
         self._random = random.Random(hash_fields("shaping", spec.compute_timing_seed(), address))
         self._max_body_bytes = build_cluster_config(spec).max_message_bytes
@@ -54,9 +62,12 @@ class LinkShaper:
         return bool(self._held or self._egress.bulk_items)
 
     def wrap_receiver(self, on_packet: _Transmit) -> _Transmit:
-        if not has_ingress_limit(self._spec):
+        spec = self._spec
+        if self._has_real_links:  # a received packet has passed the link, so only faults delay it
+            spec = replace(spec, network=replace(spec.network, ingress_mbit_per_s=None))
+        if not has_ingress_limit(spec):
             return on_packet
-        link = IngressLink(self._spec.network, self._address, self._faults, self._clock, on_packet)
+        link = IngressLink(spec.network, self._address, self._faults, self._clock, on_packet)
         return link.receive_packet
 
     def schedule_packet(self, destination: int, packet: Packet, transmit: _Transmit) -> None:
@@ -86,7 +97,9 @@ class LinkShaper:
             egress.queue_bulk_item(start_us, duration_us, copy)
         else:
             link_time.send_priority_message(egress, start_us, duration_us)
-            self._hold_packet(egress.busy_until_us, *copy)
+            # A real link takes this time after the write, so the packet waits only for its turn.
+            real_link_us = size_bytes / bytes_per_us if self._has_real_links else 0
+            self._hold_packet(egress.busy_until_us - real_link_us, *copy)
         self._held_bytes[destination] += size_bytes
         if self._get_next_event_us() < self._timer_us:
             self._release_packets()

@@ -133,7 +133,8 @@ async def _serve_node(
             elif not packet.message.unix_ns:
                 transport.send(sender, TimeZero(time_zero_ns))
 
-        shaper = LinkShaper(spec, node_id, directory.path, clock)
+        is_standing = launch.run_directory is None
+        shaper = LinkShaper(spec, node_id, directory.path, clock, is_standing)
         transport: TcpTransport = TcpTransport(directory, node_id, receive_packet, shaper)
         stack.callback(transport.close)
         link = AdvisorLink(directory.path, node_id, driver.receive_hint)
