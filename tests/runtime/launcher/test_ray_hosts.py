@@ -15,7 +15,7 @@ from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec, l
 from tests.support.ray_environment import build_ray_environment
 
 
-def run_with_host_loss(directory):
+def run_with_host_loss(directory, returning_cpu_count):
     import ray
     from ray.cluster_utils import Cluster
 
@@ -28,6 +28,7 @@ def run_with_host_loss(directory):
         def restart_worker(fraction):
             if fraction > 0.1 and workers:
                 cluster.remove_node(workers.pop(), allow_graceful=False)
+                options["num_cpus"] = returning_cpu_count
                 cluster.add_node(node_ip_address="127.0.0.2", wait=False, **options)
 
         live = {"data_directory": str(directory / "hosts")}
@@ -39,11 +40,18 @@ def run_with_host_loss(directory):
 
 
 @pytest.mark.live
-def test_run_survives_the_loss_of_a_host_that_every_quorum_needs(tmp_path):
+@pytest.mark.parametrize("returning_cpu_count", ["1", "0"])
+def test_run_survives_the_loss_of_a_host_that_every_quorum_needs(tmp_path, returning_cpu_count):
     if find_spec("ray") is None:
         pytest.skip("Ray is not installed")
     environment = build_ray_environment(tmp_path)
-    command = [sys.executable, "-m", "tests.runtime.launcher.test_ray_hosts", tmp_path]
+    command = [
+        sys.executable,
+        "-m",
+        "tests.runtime.launcher.test_ray_hosts",
+        tmp_path,
+        returning_cpu_count,
+    ]
     subprocess.run(command, env=environment, cwd=Path(__file__).parents[3], check=True)
     (fault,) = read_manifest(tmp_path / "run").faults
     assert (fault.index, fault.kind, fault.nodes) == (-1, "power_loss", (2, 3))
@@ -77,4 +85,4 @@ def test_agent_ends_the_nodes_of_the_agent_that_it_replaces(tmp_path):
 
 
 if __name__ == "__main__":
-    run_with_host_loss(Path(sys.argv[1]))
+    run_with_host_loss(Path(sys.argv[1]), int(sys.argv[2]))

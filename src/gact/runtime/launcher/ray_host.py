@@ -64,13 +64,15 @@ class RayHost:
         self._spec = spec
         self._run_directory = run_directory
         # A call is retried while the actor is unreachable, until Ray declares the actor dead.
-        self._agent_class: Any = ray.remote(RayAgent).options(
-            num_cpus=0, scheduling_strategy=placement, max_task_retries=-1
-        )
+        configure_agent = partial(ray.remote(RayAgent).options, num_cpus=0, max_task_retries=-1)
+        # The host may return with too few CPUs for its bundle in `placement`.
+        self._replacement_class: Any = configure_agent(resources={f"node:{address}": 0.001})
         directory_name = generate_directory_name(ray.get_runtime_context().gcs_address, address)
         self.directory = get_host_directory(spec, directory_name)
         self._agent_arguments = (spec, directory_name, address, nodes)
-        self._agent = self._agent_class.remote(*self._agent_arguments)
+        self._agent: Any = configure_agent(scheduling_strategy=placement).remote(
+            *self._agent_arguments
+        )
         self._ray_ids = self._list_ray_ids()
         self._pending: deque[FaultTransition] = deque()
         self._conditions = FaultConditions()  # after the last transition that the host confirmed
@@ -100,6 +102,12 @@ class RayHost:
         if self._is_driving:
             self._record_silence(method, start_s, busy_s)
         return result
+
+    def is_alive(self) -> bool:
+        return bool(self._list_ray_ids())
+
+    def kill_agent(self) -> None:
+        call_head(partial(ray.kill, self._agent))
 
     def queue_transition(self, transition: FaultTransition) -> None:
         self._pending.append(transition)
@@ -168,7 +176,7 @@ class RayHost:
         """Wait for the host to rejoin Ray, record the outage, and return whether it rejoined."""
         if time.monotonic() < self._return_deadline_s:
             _logger.warning("warning: host %s is lost; start Ray on it again", self.address)
-            self._agent = self._agent_class.remote(*self._agent_arguments)
+            self._agent = self._replacement_class.remote(*self._agent_arguments)
         probe, has_returned = self.submit_call("get_time_ns"), False
         while not has_returned and time.monotonic() < self._return_deadline_s:
             has_returned = bool(wait_for_calls([probe], _POLL_INTERVAL_S))

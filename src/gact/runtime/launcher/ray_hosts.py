@@ -115,13 +115,12 @@ class RayHosts:
         if is_head_lost():  # each call to Ray would block
             self._threads.shutdown(wait=False)
             return
-        alive_addresses = _list_cpu_counts()
-        calls = [
-            host.submit_call("close") for host in self._hosts if host.address in alive_addresses
-        ]
+        calls = [host.submit_call("close") for host in self._hosts if host.is_alive()]
         if calls:
             wait_for_calls(calls, STOP_TIMEOUT_S)
-        call_head(partial(remove_placement_group, self._group))  # kills the agents
+        for host in self._hosts:
+            host.kill_agent()
+        call_head(partial(remove_placement_group, self._group))
         self._threads.shutdown()
 
     def _prepare_host(self, host: RayHost) -> list[Endpoint]:
