@@ -85,7 +85,7 @@ def recover_cluster(
         blocks = SurvivingBlocks(SharedWork(cluster.config, cluster.membership.create_scheme()))
         with suppress(InputError):  # each disk of the epoch has this state or a later one
             blocks.add_disk(read_initial_state(cluster))
-        statuses, entered_round = _read_disks(cluster, copy_paths, blocks)
+        statuses, entered_round, nodes_by_block = _read_disks(cluster, copy_paths, blocks)
         kept = blocks.execute_highest_chain()
         summary = _summarize_disks(statuses, kept)
         if risk := _describe_risk(cluster, statuses.count("intact"), kept, entered_round):
@@ -97,6 +97,11 @@ def recover_cluster(
             )
         else:
             summary.append("No acknowledged command is lost.")
+        if kept.has_conflict and (holders := nodes_by_block.get(kept.tip.block.digest)):
+            summary.append(
+                f"That chain's last block is in the data of {name_nodes(set(holders))}. "
+                "To keep another history, leave out the disks of this one."
+            )
         if _STALE_STATUS in statuses and _UNRECORDED_STATUS in statuses:
             nodes = [node for node, status in enumerate(statuses) if status == _UNRECORDED_STATUS]
             summary.append(
@@ -150,10 +155,11 @@ def _lock_stopped_cluster(path: Path, stack: ExitStack) -> ClusterDirectory:
 
 def _read_disks(
     cluster: ClusterDirectory, copy_paths: Sequence[Path], blocks: SurvivingBlocks
-) -> tuple[list[str], int]:
+) -> tuple[list[str], int, dict[bytes, list[int]]]:
     """Add every readable disk to `blocks`.
 
-    Return each node's best status, and the highest round that a signing record shows as entered.
+    Return each node's best status, the highest round that a signing record shows as entered, and
+    the nodes that hold each block.
     """
     files = list_cluster_files(cluster)
     for root in copy_paths:
@@ -176,6 +182,7 @@ def _read_disks(
     current_rounds = _read_signed_rounds(cluster, current_paths)
     statuses = ["not found"] * cluster.config.node_count
     voted_rounds: dict[int, int] = {}  # of the intact disks
+    nodes_by_block: dict[bytes, list[int]] = defaultdict(list)
     original_nodes: set[int] = set()  # whose intact disks are not copies
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
@@ -183,6 +190,9 @@ def _read_disks(
         status: str = state.status if state else "unreadable"
         if state:
             blocks.add_disk(state)
+            for record in state.records:
+                if not isinstance(record, SafetyRecord):
+                    nodes_by_block[record.header.digest].append(disk.node)
         if status == "intact" and disk.is_stale:
             status = "copied from another host"
         elif status == "intact" and not (
@@ -210,7 +220,8 @@ def _read_disks(
     for node in stale_nodes:
         if not (is_tolerable and node in original_nodes):
             statuses[node] = _STALE_STATUS
-    return statuses, max((item.entered_round for item in signed_rounds.values()), default=0)
+    entered_round = max((item.entered_round for item in signed_rounds.values()), default=0)
+    return statuses, entered_round, nodes_by_block
 
 
 def _list_current_paths(cluster: ClusterDirectory, signing_paths: Sequence[Path]) -> list[Path]:
