@@ -29,6 +29,7 @@ class InboundStream:
         self.messages, self.is_rejected = [], False
         owner = Mock(
             max_body_bytes=1 << 20,
+            max_round_trip_s=6.0,
             read_buffer=memoryview(bytearray(4 * SMALL_BODY_BYTES)),
             get_pair_key=lambda peer: PAIR_KEY,
             reserve_body=lambda _, body_bytes, offset: (

@@ -2,8 +2,10 @@
 
 import asyncio
 import fcntl
+import socket
 import sys
 import termios
+import time
 from collections.abc import Callable
 from typing import Protocol, cast
 
@@ -29,6 +31,9 @@ SEND_QUEUE_BYTES = 8 << 20
 SMALL_BODY_BYTES = 16 << 10
 """A larger body is received into its own buffer, and sent without a copy."""
 
+# Bounds TCP's exponential backoff, so that recovery does not grow with the length of an outage.
+_UNACKNOWLEDGED_TIMEOUT_MS = 10_000
+
 
 def get_frame_bytes(packet: Packet) -> int:
     return FRAME_HEADER_BYTES + len(packet.body)
@@ -43,6 +48,7 @@ def get_queue_limit_bytes(packet: Packet, max_body_bytes: int) -> int:
 class ConnectionOwner(Protocol):
     address: int
     max_body_bytes: int
+    max_round_trip_s: float
     read_buffer: memoryview  # shared by all connections; larger than SMALL_BODY_BYTES
     on_packet: Callable[[int, Packet], None]
 
@@ -67,6 +73,8 @@ class Connection(asyncio.BufferedProtocol):
         self.is_closed = False
         self.idle_sweep_count = 0
         self.silent_sweep_count = 0  # since the first message that no received byte has followed
+        self.extra_timeout_s = 0.0  # twice the round trip of the handshake, added to each deadline
+        self._handshake_start_s = 0.0
         self.has_sent_eof = False
         self.has_verified_frame = False  # only this authenticates the peer that has accepted
         self._expects_bytes = self._needs_heartbeat = False
@@ -173,6 +181,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.stream = cast(asyncio.Transport, transport)
+        self._handshake_start_s, self.idle_sweep_count = time.monotonic(), 0
         if self.is_closed:
             self.stream.abort()
         elif self.is_inbound:
@@ -274,7 +283,15 @@ class Connection(asyncio.BufferedProtocol):
             pair_key = owner.get_pair_key(self.peer)
             hello, self.channel = answer_challenge(received, pair_key, owner.address)
             self.stream.write(hello)
+        self._set_timeouts(min(time.monotonic() - self._handshake_start_s, owner.max_round_trip_s))
         self._expected_bytes = FRAME_HEADER_BYTES
         queued, self._queued = self._queued, []
         for packet in queued:
             self.send_packet(packet)
+
+    def _set_timeouts(self, round_trip_s: float) -> None:
+        self.extra_timeout_s = 2 * round_trip_s
+        if self.is_open and hasattr(socket, "TCP_USER_TIMEOUT"):
+            timeout_ms = _UNACKNOWLEDGED_TIMEOUT_MS + round(1000 * self.extra_timeout_s)
+            tcp_socket = self.stream.get_extra_info("socket")
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)

@@ -1,6 +1,7 @@
 """One member's connections: opened on first use, reopened after a failure, closed when idle."""
 
 import asyncio
+import math
 import socket
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,6 +10,7 @@ from typing import Protocol
 from gact.consensus.messages import Message
 from gact.crypto.hashing import hash_fields
 from gact.errors import RunError
+from gact.transport.connecting import open_stream
 from gact.transport.connection import SMALL_BODY_BYTES, Connection
 from gact.transport.host_names import get_host_addresses
 from gact.transport.membership import ClusterDirectory, Endpoint
@@ -21,8 +23,6 @@ IDLE_SWEEP_COUNT = 6
 SILENT_SWEEP_COUNT = 3  # a peer answers received bytes within one sweep, if only by a heartbeat
 RECONNECT_DELAY_S = 0.1
 SPARE_HANDSHAKE_COUNT = 64
-# Bounds TCP's exponential backoff, so that recovery does not grow with the length of an outage.
-_UNACKNOWLEDGED_TIMEOUT_MS = 10_000
 _CONNECT_TIMEOUT_S = 3.0
 
 
@@ -53,15 +53,7 @@ def bind_listener(endpoint: Endpoint, node: int) -> socket.socket:
         raise RunError(
             f"node {node} cannot listen on {endpoint.host} port {endpoint.port}: {error.strerror}"
         ) from error
-    _limit_retransmission(listener)  # accepted sockets inherit the option
     return listener
-
-
-def _limit_retransmission(tcp_socket: socket.socket) -> None:
-    if hasattr(socket, "TCP_USER_TIMEOUT"):
-        tcp_socket.setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _UNACKNOWLEDGED_TIMEOUT_MS
-        )
 
 
 def _abort_open_handshake(connection: Connection) -> None:
@@ -86,6 +78,7 @@ class TcpTransport:
         self.address = address
         self.on_packet = on_packet if shaper is None else shaper.wrap_receiver(on_packet)
         self.max_body_bytes = config.max_message_bytes
+        self.max_round_trip_s = config.max_timeout_us / 1e6  # no round completes on a longer one
         self.read_buffer = memoryview(bytearray(4 * SMALL_BODY_BYTES))
         self.rejected_connection_count = 0
         self._membership = directory.membership
@@ -188,14 +181,11 @@ class TcpTransport:
             if connection.is_closed or hasattr(connection, "stream"):
                 break
             self._host_addresses[connection] = address
+            has_alternative = host.has_alternative(address, endpoint.port)
+            timeout_s = max(_CONNECT_TIMEOUT_S, 0 if has_alternative else self.max_round_trip_s)
             with suppress(OSError):
-                async with asyncio.timeout(_CONNECT_TIMEOUT_S):
-                    stream, _ = await self._loop.create_connection(
-                        lambda: connection, address, endpoint.port
-                    )
-                if connection.is_open:
-                    _limit_retransmission(stream.get_extra_info("socket"))
-                if host.has_alternative(address, endpoint.port):
+                await open_stream(connection, address, endpoint.port, timeout_s, _CONNECT_TIMEOUT_S)
+                if has_alternative:
                     self._loop.call_later(_CONNECT_TIMEOUT_S, _abort_open_handshake, connection)
                 host.prefer_address(address)
                 return
@@ -213,12 +203,15 @@ class TcpTransport:
 
     def _sweep_connections(self) -> None:
         self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
+        round_trip_count = math.ceil(self.max_round_trip_s / SWEEP_INTERVAL_S)
+        handshake_count = max(HANDSHAKE_SWEEP_COUNT, round_trip_count)
         for connection in list(self._connections):
             connection.record_sweep()
-            limit = HANDSHAKE_SWEEP_COUNT if connection.channel is None else IDLE_SWEEP_COUNT
+            limit = handshake_count if connection.channel is None else IDLE_SWEEP_COUNT
+            extra_count = connection.extra_timeout_s // SWEEP_INTERVAL_S
             if (
-                connection.idle_sweep_count > limit
-                or connection.silent_sweep_count > SILENT_SWEEP_COUNT
+                connection.idle_sweep_count > limit + extra_count
+                or connection.silent_sweep_count > SILENT_SWEEP_COUNT + extra_count
             ):
                 self._close_connection(connection)
         self._session_reserve.reject_stalled_senders()
