@@ -209,6 +209,16 @@ async def test_sync_response_is_not_repeated_while_it_is_in_transit(directory, l
 
 
 @run_in_event_loop
+async def test_whole_chunk_is_not_repeated_while_it_is_in_transit(directory, listeners):
+    node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
+    backlog, chunk, byte_range = (build_message(1, size) for size in (4 << 20, 1 << 20, 1 << 19))
+    for message in (backlog, chunk, replace(chunk, query_id=1), byte_range, byte_range):
+        sender.send(0, message)
+    received = [(await node.received.get())[1] for _ in range(4)]
+    assert [len(message.chunk) for message in received] == [4 << 20, 1 << 20, 1 << 19, 1 << 19]
+
+
+@run_in_event_loop
 async def test_sweep_closes_a_connection_that_cannot_be_half_closed(directory, listeners):
     node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
     sender.send(0, build_message(0))

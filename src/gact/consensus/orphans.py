@@ -47,6 +47,9 @@ class OrphanPool(Struct, frozen=True, cache_hash=True):
     def list_certified_headers(self) -> list[Header]:
         return [orphan.proposal.header for orphan in self.certified]
 
+    def has_block(self, header: Header) -> bool:
+        return any(orphan.digest == header.digest for orphan in self._list_nearby(header.round))
+
     def add_proposal(
         self, proposal: Proposal, qc: QuorumCertificate | None, max_block_bytes: int
     ) -> "OrphanPool":
@@ -54,9 +57,8 @@ class OrphanPool(Struct, frozen=True, cache_hash=True):
         header, pool = proposal.header, self
         digest, size_bytes = header.digest, header.payload_bytes + _OVERHEAD_BYTES
         # A round has one certified block. A child that is not among these is fetched with its QC.
-        index = bisect_left(self.certified, header.round, key=_get_round)
-        nearby = self.certified[index : index + _CHILD_CANDIDATE_COUNT] + self.uncertified
-        if all(orphan.digest != digest for orphan in nearby):
+        nearby = self._list_nearby(header.round)
+        if not self.has_block(header):
             added = Orphan(digest, header.round, header.parent_qc, size_bytes, proposal, None)
             pool = replace(self, uncertified=(*sorted((*self.uncertified, added), key=_get_round),))
             pool = pool.apply_qc(header.parent_qc, max_block_bytes)
@@ -84,6 +86,10 @@ class OrphanPool(Struct, frozen=True, cache_hash=True):
         uncertified = tuple([item for item in self.uncertified if item.digest not in digests])
         size_bytes = sum([item.size_bytes for item in certified])
         return OrphanPool(certified, uncertified, size_bytes, self.extra_capacity_bytes)
+
+    def _list_nearby(self, round_number: int) -> tuple[Orphan, ...]:
+        index = bisect_left(self.certified, round_number, key=_get_round)
+        return self.certified[index : index + _CHILD_CANDIDATE_COUNT] + self.uncertified
 
     def _get_capacity_bytes(self, max_block_bytes: int) -> int:
         capacity_bytes = max(_MIN_CAPACITY_BYTES, _CAPACITY_BLOCK_COUNT * max_block_bytes)

@@ -6,10 +6,11 @@ import socket
 import sys
 import termios
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from typing import Protocol, cast
 
-from gact.consensus.messages import SyncResponse
+from gact.consensus.messages import ChunkResponse, Message, SyncResponse
+from gact.state.snapshots import CHUNK_BYTES
 from gact.transport.authentication import (
     CHALLENGE_BYTES,
     FRAME_HEADER_BYTES,
@@ -43,6 +44,16 @@ def get_queue_limit_bytes(packet: Packet, max_body_bytes: int) -> int:
     """Return the queued bytes above which `packet` is dropped. Bulk cannot displace the rest."""
     is_bulk = type(packet.message) in BULK_TYPES
     return SEND_QUEUE_BYTES if is_bulk else SEND_QUEUE_BYTES + 2 * max_body_bytes
+
+
+def get_response_key(message: Message) -> Hashable | None:
+    """Return a value that is equal for the responses to a sync query and to its retries."""
+    if type(message) is SyncResponse and message.proposals:
+        return message.proposals[0].header.digest
+    # A response names no offset, and shorter ranges of equal length can be disjoint.
+    if type(message) is ChunkResponse and len(message.chunk) > CHUNK_BYTES // 2:
+        return message.height, message.index, len(message.chunk)
+    return None
 
 
 class ConnectionOwner(Protocol):
@@ -84,7 +95,7 @@ class Connection(asyncio.BufferedProtocol):
         self._queued: list[Packet] = []
         self._queued_bytes = 0
         self._written_bytes = 0  # of messages' frames
-        self._response_ends: dict[bytes, int] = {}  # in those bytes, by first block's digest
+        self._response_ends: dict[Hashable, int] = {}  # in those bytes, by `get_response_key`
         self._expected_bytes = HELLO_BYTES if self.is_inbound else CHALLENGE_BYTES
         self._remainder = b""  # the start of a unit that has no buffer of its own
         self._header: FrameHeader | None = None  # of the frame whose body is expected
@@ -112,11 +123,10 @@ class Connection(asyncio.BufferedProtocol):
         stream, self._expects_bytes = self.stream, True
         if not self.is_open or stream.get_write_buffer_size() > limit_bytes:
             return
-        if type(packet.message) is SyncResponse and packet.message.proposals:
-            digest = packet.message.proposals[0].header.digest
-            if self._is_in_transit(digest):
+        if (key := get_response_key(packet.message)) is not None:
+            if self._is_in_transit(key):
                 return  # on a slow link, each retry's copy would delay all later blocks
-            self._response_ends[digest] = self._written_bytes + get_frame_bytes(packet)
+            self._response_ends[key] = self._written_bytes + get_frame_bytes(packet)
         self._written_bytes += get_frame_bytes(packet)
         self.idle_sweep_count, self._needs_heartbeat = 0, False
         header = self.channel.outgoing.build_frame_header(packet)
@@ -138,11 +148,11 @@ class Connection(asyncio.BufferedProtocol):
         missing_bytes = 0 if self._large_body is None else self.count_missing_bytes()
         return self.count_unacknowledged_bytes(), missing_bytes
 
-    def _is_in_transit(self, digest: bytes) -> bool:
-        """Return whether the peer's kernel has yet to acknowledge a response with that block."""
+    def _is_in_transit(self, response_key: Hashable) -> bool:
+        """Return whether the peer's kernel has yet to acknowledge a response with that key."""
         offset = self._written_bytes - self.count_unacknowledged_bytes()
         self._response_ends = {key: end for key, end in self._response_ends.items() if end > offset}
-        return digest in self._response_ends
+        return response_key in self._response_ends
 
     def record_sweep(self) -> None:
         """Advance the deadlines, and send a heartbeat if the peer's bytes have no reply yet."""

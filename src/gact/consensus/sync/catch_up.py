@@ -7,12 +7,14 @@ from msgspec.structs import replace
 from gact.consensus.replica import Replica
 from gact.consensus.sync import short as sync_short
 from gact.consensus.sync.download import Download, create_download_state
+from gact.consensus.sync.pool import SourcePool
 from gact.consensus.sync.state import DownloadState
 from gact.core.environment import NEVER, Register, Slot, Timer
 
 DOWNLOAD_TIMER = Timer("download")
 _DOWNLOAD: Slot[DownloadState | None] = Slot("download", None)
 _HAS_DOWNLOAD = Register("has_download")
+_HAS_SUSPENDED_DOWNLOAD = Register("has_suspended_download")
 
 
 def has_download(replica: Replica) -> bool:
@@ -53,10 +55,25 @@ def record_relayed_progress(replica: Replica) -> None:
 def _stop_download(replica: Replica) -> None:
     environment = replica.environment
     if has_download(replica):
-        environment.store_slot(_DOWNLOAD, None)
-        environment[_HAS_DOWNLOAD] = 0
+        open_download(replica).suspend_queries()
+        environment[_HAS_DOWNLOAD], environment[_HAS_SUSPENDED_DOWNLOAD] = 0, 1
+        _expire_suspended_download(replica)
         replica.orphans = replace(replica.orphans, extra_capacity_bytes=0)
     environment[DOWNLOAD_TIMER], environment[sync_short.ATTEMPT_COUNT] = NEVER, 0
+
+
+def _expire_suspended_download(replica: Replica) -> None:
+    """Keep an ended download while the link is slow, so that the next gap resumes it.
+
+    Queued proposals cause a series of gaps there, and a new download would fetch each of them
+    from several sources before it had measured the link.
+    """
+    environment = replica.environment
+    if environment[_HAS_SUSPENDED_DOWNLOAD]:
+        state = environment.load_slot(_DOWNLOAD)
+        if state is None or not SourcePool(replica, state).has_slow_link():
+            environment.store_slot(_DOWNLOAD, None)
+            environment[_HAS_SUSPENDED_DOWNLOAD] = 0
 
 
 def open_download(replica: Replica) -> Download:
@@ -64,12 +81,14 @@ def open_download(replica: Replica) -> Download:
     previous = replica.environment.load_slot(_DOWNLOAD)
     state = create_download_state(replica) if previous is None else previous.create_copy()
     replica.environment.store_slot(_DOWNLOAD, state)
-    replica.environment[_HAS_DOWNLOAD] = 1
+    replica.environment[_HAS_DOWNLOAD], replica.environment[_HAS_SUSPENDED_DOWNLOAD] = 1, 0
     return Download(replica, state)
 
 
 def handle_timer(replica: Replica) -> None:
-    if not has_download(replica) and (deadline_us := sync_short.send_queries(replica)) is not None:
+    _expire_suspended_download(replica)
+    is_new = not has_download(replica) and not replica.environment[_HAS_SUSPENDED_DOWNLOAD]
+    if is_new and (deadline_us := sync_short.send_queries(replica)) is not None:
         replica.environment[DOWNLOAD_TIMER] = deadline_us
         return
     download = open_download(replica)

@@ -18,7 +18,7 @@ from gact.consensus.sync import short as sync_short
 from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
 from gact.consensus.sync.pool import SourcePool
 from gact.consensus.sync.snapshot_transfer import SnapshotTransfer, is_valid_offer
-from gact.consensus.sync.source import HEADER_BYTES, PendingQuery, SyncSource
+from gact.consensus.sync.source import HEADER_BYTES, MIN_QUERY_BYTES, PendingQuery, SyncSource
 from gact.consensus.sync.state import DownloadState
 from gact.consensus.sync.window import MAX_INITIAL_BYTES_PER_S, DownloadWindow
 from gact.core.effects import Send
@@ -88,13 +88,15 @@ class Download:
     """Operates on `state` during one step.
 
     Blocks precede chunks, so that those after a snapshot are held when it is complete. A long gap
-    waits for the snapshot, because its blocks could not be committed before that.
+    waits for the snapshot, because its blocks could not be committed before that. While
+    block queries are postponed, chunks get the whole window.
     """
 
     def __init__(self, replica: Replica, state: DownloadState) -> None:
         self._replica = replica
         self._state = state
         self._now_us = read_exact(replica.environment.now_us)
+        self._previous_tree, self._previous_orphans = replica.tree, replica.orphans
         self.pool = SourcePool(replica, state)
 
     def send_queries(self) -> None:
@@ -109,7 +111,7 @@ class Download:
             self._fill_window(source, active, missing, is_probe=source is probed)
         new_sources = pool.iterate_new_sources()
         while pool.has_capacity() and (
-            missing.find_range(1)
+            (pool.may_request_blocks() and missing.find_range(1))
             or (transfer is not None and transfer.find_unassigned_chunk(active) is not None)
         ):
             if (new_source := next(new_sources, None)) is None:
@@ -119,6 +121,14 @@ class Download:
         for new_source in islice(new_sources, pool.count_missing_hedges()):
             missing.covered.discard(missing.base_height + 1)
             self._fill_window(new_source, active, missing, is_probe=True)
+
+    def suspend_queries(self) -> None:
+        """The gap is filled. Keep only the measurements of the sources and the link."""
+        self._replace_transfer(None)
+        self._state.newer_offer = None
+        for source in self.pool.sources.values():
+            source.abandon_queries(source.queries)
+            source.snapshot_height = 0  # so that it is asked for its offer again
 
     def is_unanswered(self, peer: int, query_id: int) -> bool:
         source = self.pool.sources.get(peer)
@@ -151,6 +161,10 @@ class Download:
         self._state.block_bytes = max(size_bytes // len(headers), self._state.block_bytes // 2)
         source.tip_height = response.tip_height
         self.pool.record_response(source, query, size_bytes)
+        # Without an earlier sample, the measured rate may stem from one pause of this node.
+        if query.received_bytes >= MIN_QUERY_BYTES:
+            held = filter(self._was_held, headers[: len(query.heights)])
+            self.pool.record_duplicates(sum(HEADER_BYTES + item.payload_bytes for item in held))
 
     def record_offer(self, sender: int, offer: SnapshotOffer) -> None:
         source, height = self.pool.sources.get(sender), offer.anchor.height
@@ -199,6 +213,15 @@ class Download:
         self._state.newer_offer_us = self._now_us
         return checkpoint
 
+    def _was_held(self, header: Header) -> bool:
+        """Return whether the node had the block before the response that this step handles."""
+        tree = self._previous_tree
+        return (
+            header.height <= tree.committed.height
+            or tree.find_block(header.digest) is not None
+            or self._previous_orphans.has_block(header)
+        )
+
     def _is_missing_anchor(self, anchor: Header) -> bool:
         """The tip does not decide this: an abandoned branch can pass the anchor's round."""
         tree = self._replica.tree
@@ -212,7 +235,7 @@ class Download:
         """Switch to the newest offer, unless a source still delivers what precedes it.
 
         Such a source may be deliberately slow, so it gets a deadline. That doubles with each
-        switch, so that a transfer of any duration finishes.
+        switch, so that a transfer of any duration finishes. A slow link of this node extends it.
         """
         tree, offer = self._replica.tree, self._state.newer_offer
         if self._state.transfer and not self._is_missing_anchor(self._state.transfer.offer.anchor):
@@ -226,7 +249,11 @@ class Download:
             self._state.newer_offer = None
             return
         if self.pool.has_delivering_source(min(base.height, offer.anchor.height - 1)):
-            if self._now_us < self._state.newer_offer_us + self._state.switch_delay_us:
+            delay_us = self._state.switch_delay_us
+            if self._state.transfer:
+                size_bytes = CHUNK_BYTES * len(self._state.transfer.offer.chunk_digests)
+                delay_us += self.pool.compute_slow_link_us(size_bytes)
+            if self._now_us < self._state.newer_offer_us + delay_us:
                 return
             self._state.switch_delay_us *= 2
         self._state.newer_offer = None
@@ -264,7 +291,7 @@ class Download:
         max_bytes = min(source.query_bytes, replica.config.max_block_bytes)
         max_count = min(max(1, max_bytes // self._state.block_bytes), MAX_RESPONSE_BLOCK_COUNT)
         heights = missing.find_range(max_count, source.snapshot_height, source.tip_height)
-        if not heights:
+        if not heights or not self.pool.may_request_blocks():
             return None
         missing.covered.update(heights)
         message = SyncQuery(

@@ -4,7 +4,12 @@ from collections.abc import Iterator
 
 from gact.consensus import sources
 from gact.consensus.replica import Replica
-from gact.consensus.sync.source import PendingQuery, SyncSource, compute_initial_window_bytes
+from gact.consensus.sync.source import (
+    MIN_QUERY_BYTES,
+    PendingQuery,
+    SyncSource,
+    compute_initial_window_bytes,
+)
 from gact.consensus.sync.state import DownloadState
 from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
 from gact.core.config import ClusterConfig
@@ -15,6 +20,8 @@ _MAX_KNOWN_COUNT = 32
 _RETRIES_PER_TIMEOUT = 8
 _MAX_LINEAR_BACKOFF = 16
 _MAX_HEDGE_COUNT = 3
+_LINK_SHARE_DIVISOR = 8
+_MAX_LINK_QUEUE_BYTES = 16 << 20
 _SHARED_LINK_RETRY_COUNT = 4
 _MAX_TRANSFER_TIMEOUT_COUNT = 5  # the progress deadline is at least this many longest timeouts
 
@@ -31,6 +38,7 @@ class SourcePool:
         self._state = state
         self._now_us = read_exact(replica.environment.now_us)
         self._has_shared_links = replica.shared.relay_tree.has_shared_links
+        self._max_transfer_us = _MAX_TRANSFER_TIMEOUT_COUNT * replica.config.max_query_timeout_us
         self.retry_us = get_retry_us(replica.config)
         self.sources = state.sources
 
@@ -112,12 +120,37 @@ class SourcePool:
 
     def record_response(self, source: SyncSource, query: PendingQuery, size_bytes: int) -> None:
         source.remove_query(query)
+        # The source drops its response to a retry while this one is in transit.
+        source.abandon_queries([item for item in source.queries if item.start == query.start])
         source.response_us = self._now_us
+        if size_bytes >= MIN_QUERY_BYTES:
+            self._state.large_response_us = self._now_us
         latency_us = self._now_us - query.sent_us
-        source.record_response(latency_us, size_bytes, max_queueing_us=self.retry_us // 2)
+        source.record_response(latency_us, size_bytes, self._get_max_queueing_us())
         sources.record_delay(self._replica, source.peer, source.min_latency_us)
         self._state.window = self._state.window.add_response(query, size_bytes, source.latency_us)
         self._state.backoff = max(1, min(self._state.backoff - 1, _MAX_LINEAR_BACKOFF))
+
+    def has_slow_link(self) -> bool:
+        return self._estimate_link_delay_us() > 0
+
+    def may_request_blocks(self) -> bool:
+        return self._now_us >= self._state.block_query_us
+
+    def record_duplicates(self, size_bytes: int) -> None:
+        """On a slow link, postpone block queries after `size_bytes` of blocks that were held.
+
+        Proposals that queue on the node's link look like missing blocks. Fetching them lengthens
+        that queue, so duplicates may take only a small share of the link.
+        """
+        state, now_us = self._state, self._now_us
+        due_us = max(state.block_query_us, now_us) + self.compute_slow_link_us(size_bytes)
+        state.block_query_us = min(due_us, now_us + self._max_transfer_us)
+
+    def compute_slow_link_us(self, size_bytes: int) -> int:
+        """Return the time of `size_bytes` on a small share of the link, or 0 if it is not slow."""
+        transfer_us = size_bytes * 1_000_000 // self._state.window.fastest_bytes_per_s
+        return _LINK_SHARE_DIVISOR * transfer_us if self.has_slow_link() else 0
 
     def record_refusal(self, source: SyncSource) -> None:
         """Take a first round-trip sample from an offer, which names no query."""
@@ -125,7 +158,7 @@ class SourcePool:
         if queries and not source.latency_us:
             if not self._state.window.round_trip_us:
                 latency_us = self._now_us - queries[-1].sent_us
-                self._state.window = self._state.window.add_round_trip(latency_us)
+                self._state.window = self._state.window.add_round_trip(latency_us, len(queries) > 1)
             self._state.backoff = 1
 
     def record_failure(self, source: SyncSource) -> None:
@@ -172,12 +205,32 @@ class SourcePool:
         if self._has_shared_links:  # the answers to the host's other nodes may precede this one
             timeout_us += _SHARED_LINK_RETRY_COUNT * self.retry_us
         max_timeout_us = self._replica.config.max_query_timeout_us
+        timeout_us = max(min(timeout_us, max_timeout_us), 2 * self._estimate_link_delay_us())
         # A block is never split. If the fastest source needed longer, a retry only adds copies.
         if source.queries and (bytes_per_s := self._state.window.large_bytes_per_s):
             transfer_us = 2 * source.queries[0].size_bytes * 1_000_000 // bytes_per_s
             if transfer_us > max_timeout_us:
-                return min(transfer_us, _MAX_TRANSFER_TIMEOUT_COUNT * max_timeout_us)
-        return min(timeout_us, max_timeout_us)
+                timeout_us = max(timeout_us, transfer_us)
+        return min(timeout_us, self._max_transfer_us)
+
+    def _estimate_link_delay_us(self) -> int:
+        """Return how long the node's own link delays a large response, or 0 if it is not slow.
+
+        One fast source disproves a slow link, so faulty sources cannot raise the result past it.
+        """
+        if self._now_us > self._state.large_response_us + 2 * self._max_transfer_us:
+            return 0
+        peaks_us = [item.peak_latency_us for item in self.sources.values() if item.latency_us]
+        if len(peaks_us) < 2:
+            return 0
+        window = self._state.window
+        # A delay that no queue explains was a pause or an outage.
+        delay_us = min(*peaks_us, _MAX_LINK_QUEUE_BYTES * 1_000_000 // window.fastest_bytes_per_s)
+        return delay_us if delay_us > window.round_trip_us + self._get_max_queueing_us() else 0
+
+    def _get_max_queueing_us(self) -> int:
+        """Even on an idle link, a response beyond TCP's congestion window adds a round trip."""
+        return self.retry_us // 2 + self._state.window.round_trip_us
 
     def _estimate_latency_us(self) -> int:
         delay_us = read_exact(sources.estimate_delay_us(self._replica))

@@ -13,6 +13,7 @@ NO_CHUNK = -1
 _MAX_INITIAL_WINDOW_BYTES = 256 << 10
 _MAX_WINDOW_BYTES = 8 << 20  # the transport's send queue per peer
 _QUERIES_PER_WINDOW = 4
+_PEAK_DECAY_BYTES = 2 << 20
 
 
 def compute_initial_window_bytes(bytes_per_s: int, timeout_us: int) -> int:
@@ -33,6 +34,10 @@ class PendingQuery(Struct, frozen=True):
     chunk_index: int = NO_CHUNK
     offset: int = 0
 
+    @property
+    def start(self) -> tuple[int, int, int]:
+        return self.heights.start, self.chunk_index, self.offset
+
 
 class SyncSource(Struct):
     """The window doubles each round trip until responses queue, and then halves each round trip.
@@ -51,6 +56,7 @@ class SyncSource(Struct):
     failure_count: int = 0  # its timeouts and invalid responses
     latency_us: int = 0  # of the last response with data; 0 before the first
     min_latency_us: int = 0
+    peak_latency_us: int = 0  # of its large responses; it decays with each received byte
     response_us: int = 0  # when the last response with data arrived
     tip_height: int = 0  # the source's claim
     snapshot_height: int = 0  # of its last offer; it has pruned what precedes that
@@ -93,6 +99,8 @@ class SyncSource(Struct):
         self.is_active = True
         self.latency_us = max(1, latency_us)
         self.min_latency_us = min(self.min_latency_us or self.latency_us, self.latency_us)
+        decayed_us = self.peak_latency_us * _PEAK_DECAY_BYTES // (_PEAK_DECAY_BYTES + size_bytes)
+        self.peak_latency_us = max(decayed_us, latency_us if size_bytes >= MIN_QUERY_BYTES else 0)
         if self.latency_us - self.min_latency_us <= max_queueing_us:
             self.window_bytes = min(self.window_bytes + size_bytes, _MAX_WINDOW_BYTES)
         else:

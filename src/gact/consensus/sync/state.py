@@ -18,6 +18,8 @@ class DownloadState(Struct, kw_only=True):
     window: DownloadWindow
     sources: dict[int, SyncSource] = {}
     backoff: int = 1  # grows with each timeout
+    block_query_us: int = 0  # no block is requested before this time
+    large_response_us: int = 0  # when the last response of MIN_QUERY_BYTES or more arrived
     transfer: SnapshotTransfer | None = None
     newer_offer: SnapshotOffer | None = None
     newer_offer_us: int = 0  # when a source first refused what is being fetched

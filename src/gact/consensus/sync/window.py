@@ -21,6 +21,7 @@ class DownloadWindow(Struct, frozen=True):
     bytes_per_s: int
     base_timeout_us: int
     round_trip_us: int = 0  # the shortest; 0 before the first sample
+    is_round_trip_ambiguous: bool = False  # it counts from a retry, so it may be too short
     fastest_bytes_per_s: int = 1  # of a single response
     large_bytes_per_s: int = 0  # the same among large responses; 0 before the first
     response_bytes: int = 0  # of the last response
@@ -37,8 +38,10 @@ class DownloadWindow(Struct, frozen=True):
     def size_bytes(self) -> int:
         return min(1 + self.bytes_per_s * self.target_us // 1_000_000, _MAX_WINDOW_BYTES)
 
-    def add_round_trip(self, latency_us: int) -> "DownloadWindow":
-        return replace(self, round_trip_us=min(self.round_trip_us or latency_us, latency_us))
+    def add_round_trip(self, latency_us: int, is_ambiguous: bool = False) -> "DownloadWindow":
+        if self.round_trip_us and not self.is_round_trip_ambiguous:
+            latency_us = min(self.round_trip_us, latency_us)
+        return replace(self, round_trip_us=latency_us, is_round_trip_ambiguous=is_ambiguous)
 
     def add_response(
         self, query: PendingQuery, size_bytes: int, latency_us: int

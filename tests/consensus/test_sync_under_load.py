@@ -1,0 +1,141 @@
+"""A catch-up ends although the running cluster's proposals take much of the node's link."""
+
+import random
+from collections import defaultdict, deque
+
+import pytest
+from msgspec.structs import replace
+
+from gact.consensus.messages import ChunkResponse, SyncResponse
+from gact.transport.connection import get_response_key
+from gact.transport.packets import encode_packet
+from tests.consensus.test_sync_limits import build_network_with_snapshot
+from tests.support.scripted_network import SECOND, ScriptedNetwork
+
+STEP_S = 0.01
+
+
+class IngressLink:
+    """Node 0's link. Each sender's connection delivers in order, and all get equal shares."""
+
+    def __init__(self, network, mbit_per_s):
+        self._network, self._step_bytes = network, mbit_per_s * 125_000 * STEP_S
+        self._queues = defaultdict(deque)
+        network.drop_messages(self._queue_message)
+
+    def _queue_message(self, sender, destination, message):
+        if destination != 0:
+            return False
+        queue, key = self._queues[sender], get_response_key(message)
+        # As in `Connection.send_packet`, a response that is in transit is not repeated.
+        if key is None or all(get_response_key(queued) != key for _, queued in queue):
+            queue.append([len(encode_packet(message).body), message])
+        return True
+
+    def run_step(self):
+        self._network.run_for(STEP_S)
+        busy = {sender: queue for sender, queue in self._queues.items() if queue}
+        for sender, queue in busy.items():
+            free_bytes = self._step_bytes / len(busy)
+            while queue and queue[0][0] <= free_bytes:
+                size_bytes, message = queue.popleft()
+                free_bytes -= size_bytes
+                self._network.deliver(sender, 0, message)
+            if queue:
+                queue[0][0] -= free_bytes
+
+
+class LoadedCluster:
+    """Node 0 starts behind an `IngressLink` and needs a snapshot, while a client keeps putting."""
+
+    def __init__(self, mbit_per_s, store_bytes, value_bytes, interval_s):
+        network = ScriptedNetwork(max_run_bytes=8 << 20, snapshot_interval_bytes=1 << 20)
+        self.network, self._value_bytes, self._interval_s = network, value_bytes, interval_s
+        network.stop_node(0)
+        request = network.build_request(1, 1, random.Random(1).randbytes(store_bytes))
+        request = replace(request, commands=replace(request.commands, keys=b"s"))
+        network.submit_requests(network.sign_request(request))
+        network.run_until_commits(30)
+        first_height = network.get_replica(1).tree.checkpoint_height
+        while network.get_replica(1).tree.checkpoint_height == first_height:
+            self._put_value(1_000_000)
+            network.run_until_commits(4)
+        network.run_until_commits(30)
+        self._link, self._put_us = IngressLink(network, mbit_per_s), network.now_us
+        network.start_node(0)
+
+    def _put_value(self, size_bytes):
+        request = self.network.build_request(command_count=1, value=bytes(size_bytes))
+        self.network.submit_requests(request, nodes=[1, 2, 3])
+
+    def run_until_caught_up(self, timeout_s):
+        network = self.network
+        deadline_us = network.now_us + timeout_s * SECOND
+        while network.get_height(0) < network.get_height(1):
+            assert network.now_us < deadline_us, f"node 0 is at height {network.get_height(0)}"
+            if network.now_us >= self._put_us:
+                self._put_value(self._value_bytes)
+                self._put_us += self._interval_s * SECOND
+            self._link.run_step()
+            network.transcript.clear()
+
+
+@pytest.mark.parametrize(
+    ("mbit_per_s", "store_bytes", "value_bytes", "interval_s"),
+    [
+        (10, 8_000_000, 300_000, 0.4),
+        (4, 5_000_000, 200_000, 0.6),
+        (1.5, 3_000_000, 1_000_000, 12),
+        (1, 2_000_000, 30_000, 0.4),
+    ],
+)
+def test_catch_up_uses_a_third_of_the_free_bandwidth(
+    mbit_per_s, store_bytes, value_bytes, interval_s
+):
+    free_bytes_per_s = mbit_per_s * 125_000 - value_bytes / interval_s
+    cluster = LoadedCluster(mbit_per_s, store_bytes, value_bytes, interval_s)
+    cluster.run_until_caught_up(timeout_s=3 * store_bytes / free_bytes_per_s)
+
+
+def test_one_stall_of_a_fast_link_delays_no_later_query():
+    network, stalled = ScriptedNetwork(snapshot_interval_bytes=1 << 30), []
+    network.stop_node(0)
+    for _ in range(40):
+        network.submit_requests(network.build_request(value=bytes(50_000)))
+        network.run_until_commits()
+
+    def hold_responses(*delivery):
+        if type(delivery[2]) is SyncResponse:
+            stalled.append(delivery)
+        return type(delivery[2]) is SyncResponse
+
+    network.drop_messages(hold_responses)
+    network.start_node(0)
+    network.run_for(10)
+    network.drop_messages(lambda *_: False)
+    assert len({sender for sender, *_ in stalled}) > 1
+    for delivery in stalled:
+        network.deliver(*delivery)
+    network.run_until_commits(timeout_s=3)
+
+
+def test_ranges_grow_on_a_long_path():
+    """The offer answers a query that was retried, and large responses take two round trips."""
+    network = build_network_with_snapshot(random.Random(1).randbytes(7 << 20))
+    link, round_trip_us = [], 2_400_000
+
+    def delay_message(sender, destination, message):
+        if destination == 0:
+            is_large = type(message) is ChunkResponse and len(message.chunk) > 16_000
+            link.append((network.now_us + (1 + is_large) * round_trip_us, sender, message))
+        return destination == 0
+
+    network.drop_messages(delay_message)
+    network.start_node(0)
+    deadline_us = network.now_us + 15 * round_trip_us
+    while not network.get_height(0):
+        assert network.now_us < deadline_us
+        network.run_for(STEP_S)
+        for item in [item for item in link if item[0] <= network.now_us]:
+            link.remove(item)
+            network.deliver(item[1], 0, item[2])
