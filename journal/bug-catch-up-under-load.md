@@ -27,6 +27,9 @@ been late with a large response. One fast source disproves it, and the measureme
 longer timeouts and postponed queries also left nodes hundreds of blocks behind, until the download outlived its gap. Limiting a
 first query to the known gap changed little.
 
+The new timing failed `test_nine_more_restarted_nodes_add_less_than_three_copies`: simulated nodes shared their first snapshot after a restore
+only while one of them had not pruned it. Equal snapshots are now shared while any disk holds one.
+
 **Limit.** A node at the tip of such a link still fetches some payloads twice, and lagged by up to 39 blocks in virtual time.
 
 **Tests.** `tests/consensus/test_sync_under_load.py`, `test_whole_chunk_is_not_repeated_while_it_is_in_transit`.

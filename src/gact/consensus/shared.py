@@ -21,6 +21,7 @@ from gact.core.config import NO_NODE, ClusterConfig
 from gact.crypto.bitmaps import list_nodes
 from gact.crypto.hashing import hash_bytes
 from gact.crypto.scheme import SignatureScheme
+from gact.state.digests import Snapshot
 
 _CACHE_SIZE = 256
 _TREE_CACHE_SIZE = 2  # a tree retains its snapshot and its log
@@ -56,6 +57,8 @@ class CachingValidator(BlockValidator):
         super().__init__(config, scheme)
         self._blocks: WeakValueDictionary[bytes, Block] = WeakValueDictionary()
         self._results: WeakValueDictionary[bytes, ExecutedBlock] = WeakValueDictionary()
+        # A simulated disk holds a snapshot for longer than any tree holds its execution.
+        self._snapshots: WeakValueDictionary[bytes, Snapshot] = WeakValueDictionary()
         self._invalid_digests: deque[bytes] = deque(maxlen=4)
         # While this is a list, it keeps what one node's recovery prunes for the next node's.
         self.retained_results: list[ExecutedBlock] | None = None
@@ -73,7 +76,10 @@ class CachingValidator(BlockValidator):
 
     def execute_block(self, block: Block, parent: ExecutedBlock) -> ExecutedBlock:
         key = block.digest + parent.origin
-        return self._results.get(key) or self._add_result(key, super().execute_block(block, parent))
+        if (result := self._results.get(key)) is None:
+            result = self._add_result(key, super().execute_block(block, parent))
+            result.state.share_snapshot(self._snapshots)
+        return result
 
     def restore_anchor(self, checkpoint: Checkpoint) -> ExecutedBlock:
         key = checkpoint.offer.anchor.digest

@@ -17,7 +17,7 @@ class ExecutionDigests(Struct, frozen=True, array_like=True, gc=False):
     snapshot_digest: bytes = ZERO_DIGEST
 
 
-class Snapshot(Struct, frozen=True, array_like=True):
+class Snapshot(Struct, frozen=True, array_like=True, weakref=True):
     height: int
     block_digest: bytes
     chunk_digests: tuple[bytes, ...]  # hash_bytes of each chunk

@@ -1,5 +1,7 @@
 """The replicated state machine, as a persistent value over one mutable table."""
 
+from collections.abc import MutableMapping
+
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -112,6 +114,12 @@ class State:
         snapshot = encode_snapshot(height, block_digest, metadata, table.export_columns())
         table.bind_snapshot(snapshot)
         return State(_build_digests(snapshot, metadata), snapshot, self._policy, results, table)
+
+    def share_snapshot(self, snapshots: MutableMapping[bytes, Snapshot]) -> None:
+        """Replace a snapshot that `execute` has just taken by the equal one of `snapshots`."""
+        if self.snapshot and self._table and self.snapshot.height == self.digests.height:
+            self.snapshot = snapshots.setdefault(self.digests.snapshot_digest, self.snapshot)
+            self._table.bind_snapshot(self.snapshot)
 
     def prepare_table(self) -> None:
         """Build the table now, so that the next block does not wait for it."""
