@@ -286,6 +286,16 @@ def test_slow_answer_is_reported_while_the_advisor_runs(tmp_path, is_recorded, e
     assert read_status(tmp_path)["state"] == expected
 
 
+def test_throttled_answer_at_the_end_of_a_run_is_no_hang(tmp_path, start_host):
+    source = "import os; input(); print('{}\\n'); input()\n"
+    source += "print(*(os.urandom(100).hex() for _ in range(5000)), '', sep='\\n'); input()"
+    host = start_host(response_timeout_s=2, **create_command(source))
+    asyncio.run(exchange_rounds(tmp_path, 2))
+    time.sleep(2.5)
+    host.stop()
+    assert read_status(tmp_path)["state"] == "ok"
+
+
 def test_modelled_latency_is_no_response_timeout(tmp_path, start_host):
     latency = dict.fromkeys(["p50_ms", "p99_ms", "p999_ms"], 1500)
     source = "while input(): print('{}\\n')"

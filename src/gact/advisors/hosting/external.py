@@ -177,6 +177,10 @@ class ExternalAdvisor:
             return False
         return not self._has_unread_output()
 
+    def restart_response_timer(self) -> None:
+        if self._unanswered_since_s is not None:
+            self._unanswered_since_s = time.monotonic()
+
     def check_responsiveness(self, timeout_s: float) -> None:
         """At the end of a live run, report a hang if one answer has taken `timeout_s`."""
         self._tracker.count_discarded(sum(map(bool, self.read_lines(0))))

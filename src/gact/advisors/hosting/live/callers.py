@@ -173,6 +173,17 @@ class ExternalCaller(LiveCaller):
                 overdue_stopwatch = self._stopwatch
             await asyncio.sleep(_WATCHDOG_INTERVAL_S)
 
+    def check_responsiveness(self, timeout_s: float) -> None:
+        """At the end of a run, report a hang if one answer has taken `timeout_s`."""
+        if self._is_throttled or self._read_budget.is_exhausted:
+            self._restart_response_timers()
+        self._advisor.check_responsiveness(timeout_s)
+
+    def _restart_response_timers(self) -> None:
+        """The time in which the host did not read is not the advisor's."""
+        self._stopwatch = Stopwatch()
+        self._advisor.restart_response_timer()
+
     def record_last_answer(self) -> None:
         if self._answer is not None:
             self._router.record_answer(self._answer)
@@ -216,7 +227,7 @@ class ExternalCaller(LiveCaller):
             self._read_output()
 
     def _end_throttling(self) -> None:
-        self._stopwatch = Stopwatch()
+        self._restart_response_timers()
         if not self._is_paused:
             self._resume_reading()
 
@@ -231,7 +242,7 @@ class ExternalCaller(LiveCaller):
 
     def _resume_reading(self) -> None:
         if self._read_budget.is_exhausted:
-            self._stopwatch = Stopwatch()
+            self._restart_response_timers()
         self._is_paused, self._read_budget = False, LineBudget(self._context)
         if self._advisor.is_running:
             self._loop.add_reader(self._advisor.output_descriptor, self._read_output)

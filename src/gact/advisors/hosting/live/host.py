@@ -121,7 +121,7 @@ def _create_caller(
         caller = ExternalCaller(router, advisor, LatencyModel(spec.advisor, context.seed), context)
         resources.callback(caller.record_last_answer)
         timeout_s = spec.advisor.response_timeout_s or _RESPONSE_TIMEOUT_S
-        resources.callback(advisor.check_responsiveness, timeout_s)
+        resources.callback(caller.check_responsiveness, timeout_s)
         watchdog = caller.watch_response_time(timeout_s, is_failure_permanent=launch.is_recorded)
         resources.callback(asyncio.create_task(watchdog).cancel)
         if not launch.is_recorded:
