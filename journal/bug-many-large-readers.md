@@ -1,0 +1,26 @@
+# Read results have no bound over all sessions (open)
+
+**Found by** a model's independent test of recorded client histories.
+
+**Symptom.** 800 clients each got eight values of 1 MB at once. Two of four nodes peaked at 12 GB. The commit gaps were 55, 41 and 13 s;
+other processes shared the cores in the first two runs.
+
+**Cause.** `ClientService._send_replies` builds every session's results in one step, and the driver then encodes them all. `QueryBudget` and
+the send queues bound only each session's part.
+
+**Failed attempt.** A standing cluster's proposer pushed at most 64 MiB per step and announced the rest. The live driver served fetches one
+at a time, held them while over 512 MiB for sessions were unsent, and dropped large results above 1 GiB. All readers shared one process.
+
+| Variant | Readers, cores | Largest node, MiB | Commit gap, s | Slowest get, s |
+|---|---|---|---|---|
+| Unchanged, two runs | 400, 2 | 4,336 and 5,251 | 18 and 19 | 54 and 57 |
+| Fetches expire after 10 s | 400, 2 | 1,001 | 14 | 114 |
+| Fetches expire after 10 s | 800, 4 | 849 | 11 | all timed out at 120 |
+| Fetches never expire | 400, 2 | 1,138 | 10 | 6% timed out at 120 |
+| Fetches never expire | 800, 4 | 1,053 | 11 | 49% timed out at 120 |
+
+Memory was bounded, but 400 readers that had met the session deadline of 85.5 s now missed it, so the change was not kept. The cause of
+the delay was not established. A session whose notice or fetch is lost backs off for up to 40 s, which is the first thing to examine.
+The remaining gap may be execution, in which each node hashes all results.
+
+**Test.** `tests/known_issues/test_many_large_readers.py`, which passed with the attempt's limit on pushes.
