@@ -22,3 +22,6 @@ command skips the exit handlers.
 **Second fix.** That SIGSEGV comes after the interpreter has finished, in the C library's exit handlers. After a loss, Ray's handler is
 unregistered, and `on_exit(_exit)` skips those handlers while it keeps the program's status. The test is
 `test_program_exits_with_its_own_status_although_ray_is_frozen`.
+
+A model's independent test of that fix found that a program still hung if it exited within 45 s of the freeze. The head is now probed once
+more at the exit (`test_program_exits_although_ray_froze_just_before`). This was tested only on Python 3.11.

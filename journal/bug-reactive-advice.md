@@ -28,3 +28,10 @@ Giving every reactive advisor all pairs was rejected: each experiment with an ex
 
 **Cost.** None if a view fails in the first run. Faults that never fail a view take all pairs. An advisor that reacts only to something
 rarer than one failed view can still be missed.
+
+## A reaction that the budget withheld
+
+Found by a model's independent test of that fix. A partition fails a view and leaves the budget in debt, so the advised 6 s are withheld and
+look mild. The verdict is `unharmed` without pairs, although with them a later crash makes it `harmed`.
+
+**Open.** Risk has to be read from the requested timeout. `tests/known_issues/test_withheld_reactions.py` shows it.

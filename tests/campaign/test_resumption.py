@@ -518,3 +518,23 @@ def test_damaged_verdict_repeats_no_lost_pair_of_an_external_advisor(tmp_path):
         shutil.rmtree(parent / "replicates")
     assert gact.run_campaign(plan, output, 2).failed_count == 1
     assert list_advised_runs(output) == [directory / "advised"]
+
+
+@pytest.mark.live
+def test_manifest_of_a_live_run_is_restored_exactly(finished_live_campaign, live_output):
+    path = min(live_output.glob("experiments/*/advised/manifest.json"))
+    expected = path.read_bytes()
+    os.truncate(path, 40)
+    gact.run_campaign(finished_live_campaign[0], live_output)
+    assert path.read_bytes() == expected
+
+
+def test_added_replay_reaches_a_verdict_whose_control_was_repeated(tmp_path):
+    output = tmp_path / "output"
+    path = write_campaign(tmp_path, "replay_fraction = 0" + SMALL_CAMPAIGN)
+    gact.run_campaign(gact.load_campaign(path), output, 2)
+    shutil.rmtree(output / "controls")
+    max(output.glob("experiments/*/verdict.json")).unlink()
+    gact.run_campaign(gact.load_campaign(path), output, 2)
+    path = write_campaign(tmp_path, "replay_fraction = 1" + SMALL_CAMPAIGN)
+    assert gact.run_campaign(gact.load_campaign(path), output, 2).replayed_count == 2

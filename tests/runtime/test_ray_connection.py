@@ -22,6 +22,15 @@ from gact.runtime import ray_head
 ray_head._HEAD_TIMEOUT_S = 10
 main.main()
 """
+IDLE_PROGRAM = """
+import os, sys, time
+from gact.runtime.ray_connection import connect_to_ray
+*_, output, _, address = sys.argv
+connect_to_ray(address)
+os.makedirs(f"{output}/connected")
+time.sleep(3)
+sys.exit(7)
+"""
 LIVE_RUN = """
 import sys
 import gact
@@ -97,6 +106,11 @@ def test_program_exits_with_its_own_status_although_ray_is_frozen(tmp_path):
     result = run_scenario(tmp_path, f"{LIVE_RUN}sys.exit(7)", "advised/logs/load.log", "freeze")
     assert result.returncode == 7, result.stderr
     assert "has not answered" in result.stdout
+
+
+def test_program_exits_although_ray_froze_just_before(tmp_path):
+    result = run_scenario(tmp_path, IDLE_PROGRAM, "connected", "freeze")
+    assert result.returncode == 7, result.stderr
 
 
 def test_hosts_delete_the_data_of_a_killed_runner(tmp_path):

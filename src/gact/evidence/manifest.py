@@ -79,7 +79,8 @@ class Manifest(SealedDocument, kw_only=True):
     advisor_digest: str = ""  # of an external advisor's files; a built-in one is in `versions`
     wall_s: float = 0.0
     cpu_s: float = 0.0  # of every process of the run
-    resources: dict[str, float] = field(default_factory=dict)  # with units in their names
+    # An integer must stay one in a decoded copy, from which a damaged manifest is restored.
+    resources: dict[str, int | float] = field(default_factory=dict)  # with units in their names
     saturation: tuple[str, ...] = ()  # one message per sign that a host was saturated
     runtime_details: dict[str, Any] = field(default_factory=dict)  # the verdict shows "warnings"
     versions: Versions = field(default_factory=get_versions)

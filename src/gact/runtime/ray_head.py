@@ -54,17 +54,20 @@ def call_head(function: Callable[[], _ResultT]) -> _ResultT:
 
 def _disconnect_at_exit() -> None:
     """Replace Ray's exit handler, which would wait for frozen processes."""
-    import ctypes
-
     import ray
 
     if is_head_lost():
-        # Without a shutdown, Ray's C++ destructors crash. The C library calls `_exit` before them,
-        # with the program's exit status, and after the interpreter has finished.
-        libc = ctypes.CDLL(None)
-        libc.on_exit(libc._exit, None)
+        _skip_native_destructors()
     else:  # the program has connected again
         ray.shutdown()
+
+
+def _skip_native_destructors() -> None:
+    """Ray's crash without a shutdown. `_exit` precedes them, with the program's exit status."""
+    import ctypes
+
+    libc = ctypes.CDLL(None)
+    libc.on_exit(libc._exit, None)
 
 
 class HeadMonitor:
@@ -86,13 +89,24 @@ class HeadMonitor:
         atexit.register(self._stop_probes)  # a thread in native code can abort the interpreter
 
     def _stop_probes(self) -> None:
+        import ray
+
+        is_connected = ray.is_initialized() and not self._is_stopped.is_set()
         self._is_stopped.set()
         self._prober.join(_PROBE_TIMEOUT_S)
+        if is_connected and not self._does_head_answer():  # it froze within the last timeout
+            atexit.unregister(ray.shutdown)
+            _skip_native_destructors()
+
+    def _does_head_answer(self) -> bool:
+        with suppress(Exception):  # Ray has several types for an unreachable server
+            self._client.check_alive([], timeout=_PROBE_TIMEOUT_S)
+            return True
+        return False
 
     def _probe_head(self) -> None:
         while not self._is_stopped.wait(_PROBE_INTERVAL_S):
-            with suppress(Exception):  # Ray has several types for an unreachable server
-                self._client.check_alive([], timeout=_PROBE_TIMEOUT_S)
+            if self._does_head_answer():
                 self._answer_s = self._now_s
 
     def _detect_loss(self) -> None:

@@ -19,9 +19,15 @@ from gact.evidence.layout import (
     CONTROL_DIRECTORY,
     REPLICATES_DIRECTORY,
 )
+from gact.evidence.manifest import read_replay_result
 from gact.experiment.integrity import require_original_controls
-from gact.experiment.recheck import read_stored_verdict, recheck_experiment, require_intact_evidence
-from gact.verdict.experiment import assess_directory, store_assessment
+from gact.experiment.recheck import (
+    read_stored_verdict,
+    recheck_experiment,
+    require_intact_evidence,
+    store_replay_results,
+)
+from gact.verdict.experiment import assess_directory, read_verdict, store_assessment
 from gact.verdict.summary import ArmSummary, load_summary
 
 
@@ -45,6 +51,11 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
         if job.replay_id:
             return JobResult(is_unfinished=True)
         recheck_experiment(directory)  # rebuilds the time series, and keeps every finding
+        # It stores nothing if a control was repeated.
+        replay = read_replay_result(directory / ADVISED_DIRECTORY)
+        lacks_replay = read_verdict(directory).promises["replay"].status == "not_checked"
+        if lacks_replay and replay and replay.trace_digest == stored.trace_digest:
+            store_replay_results(directory, {ADVISED_DIRECTORY: replay})
         return JobResult()
     # The pairs of an earlier invocation are not verified. If its verdict is damaged, the links
     # to advised runs are the only record of those that must not be repeated.

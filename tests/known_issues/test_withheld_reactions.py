@@ -1,0 +1,34 @@
+import pytest
+
+from gact.experiment.runner import run_experiment
+from tests.verdict.test_intermittent_harms import build_spec
+
+MODEL = """
+import gact
+
+class Backoff(gact.Advisor):
+    end_round = -1
+
+    def advise(self, observation):
+        if observation.trigger == "tc":
+            self.end_round = observation.round + 70
+        is_active = observation.round < self.end_round
+        return {"timeout_ms": 6000 if is_active else observation.baseline_timeout_ms}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="risk is read from applied timeouts")
+def test_reaction_that_a_budget_withheld_is_risky(tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    advisor = {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": False}
+    tables = {
+        "duration_s": 105,
+        "guard": {"budget_percent": 4},
+        "advisor": advisor | {"kind": "python"},
+        "faults": [
+            {"kind": "partition", "groups": ["0-7", "8-15"], "window_s": [15, 19]},
+            {"kind": "crash", "nodes": "7", "window_s": [75, 97]},
+        ],
+    }
+    verdict = run_experiment(build_spec(0, seed=12, **tables), tmp_path / "output", "sim")
+    assert verdict.liveness == "harmed"
