@@ -34,4 +34,4 @@ rarer than one failed view can still be missed.
 Found by a model's independent test of that fix. A partition fails a view and leaves the budget in debt, so the advised 6 s are withheld and
 look mild. The verdict is `unharmed` without pairs, although with them a later crash makes it `harmed`.
 
-**Open.** Risk has to be read from the requested timeout. `tests/known_issues/test_withheld_reactions.py` shows it.
+**Fix.** A reactive advisor is also risky if it requested a material extension. The test is `tests/verdict/test_withheld_reactions.py`.

@@ -1,7 +1,10 @@
 """What a run's trace says about harms that only some leader orders and delays bring about."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import compress
+
+from msgspec import DecodeError, json
 
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.verdict import VerdictSpec
@@ -44,7 +47,20 @@ def describe_risky_advice(advised: ArmSummary, thresholds: VerdictSpec) -> str:
     has_disturbance = not all(phase.is_quiet for phase in advised.phases)
     if is_weakened and has_disturbance and _is_reactive(advised.manifest.spec.advisor):
         return "the advisor can react to a disturbance under a weakened guard"
+    if has_disturbance and _is_reactive(advised.manifest.spec.advisor):
+        # A budget in debt hides a reaction that has its full effect at a later fault.
+        limit_ms = advised.manifest.spec.cluster.base_timeout_ms + max_delay_ms
+        for item in advised.advice_in_force:
+            if (timeout_ms := _decode_timeout_ms(item.hint)) > max(limit_ms, item.timeout_ms):
+                return f"the guard withheld a timeout of {timeout_ms:,} ms at {item.time_s:g} s"
     return ""
+
+
+def _decode_timeout_ms(hint: str) -> int:
+    with suppress(DecodeError):
+        if isinstance(timeout_ms := json.decode(hint, type=dict).get("timeout_ms"), int):
+            return timeout_ms
+    return 0
 
 
 def describe_untriggered_advisor(advised_runs: Sequence[ArmSummary]) -> str:

@@ -1,5 +1,3 @@
-import pytest
-
 from gact.experiment.runner import run_experiment
 from tests.verdict.test_intermittent_harms import build_spec
 
@@ -17,7 +15,6 @@ class Backoff(gact.Advisor):
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="risk is read from applied timeouts")
 def test_reaction_that_a_budget_withheld_is_risky(tmp_path):
     (tmp_path / "model.py").write_text(MODEL)
     advisor = {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": False}
