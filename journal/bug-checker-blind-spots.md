@@ -47,10 +47,18 @@ With `good`, the night's ten scenarios have the same latency and advised views a
 
 **Cost.** Stale stamps can spend the `leader` budget five times as fast. The manifest has `waits.max_round_count`; stored runs keep 3.
 
-## Still open
+## Sources
 
-`tests/known_issues/test_checker_blind_spots.py` shows it.
+`trace` saw a wrong parameter, but not a selector of fetch sources that bypassed its parameters and reported nothing. Consensus now
+records every selection (`SelectedSource`), and both runtimes the recipient of every query (`SentQuery`). The checker counts a node's
+selections itself and recomputes the baseline's. A traced peer may replace every other one. A query must go to a selected source.
 
-- **Sources.** `trace` sees a wrong parameter, but not a selector of fetch sources that bypasses its parameters and reports nothing. The
-  baseline asks any node, by a counter that all of a node's fetches share. To repeat that choice, the trace would need each query with its
-  recipient and the signers of the node's highest QC: up to 125 bytes for each of n nodes in a round, where a round now takes 3 per node.
+An earlier estimate of 125 bytes per node and round had ruled this out. It was wrong: nodes share the entry with the signers, and only
+rounds with a fetch have records.
+
+**Not seen.** A download and the payload fetch reuse a source, so a query counts as explained by any selection since the node's start.
+The signers in the record come from consensus.
+
+**Test.** `test_source_selection_that_bypasses_the_parameters_fails_trace`, with three planted defects.
+
+**Cost.** Two records per query, and other trace digests for runs with a fetch. The manifest has `source_stride` and `host_groups`.

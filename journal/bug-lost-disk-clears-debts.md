@@ -1,14 +1,23 @@
-# A lost disk clears a node's budget debts
+# A lost disk cleared a node's budget debts
 
-**Found by** a model's reading of the guard. **Open.**
+**Found by** a model's reading of the guard.
 
-**Symptom.** A node that restarts on an empty disk uses advice again at once, although it was in debt. Each loss of a
-disk can therefore cost it up to two views' losses more than the promise `budget` allows.
+**Symptom.** A node that restarted on an empty disk used advice again at once, although it was in debt. Each loss of a
+disk could therefore cost it up to two views' losses more than the promise `budget` allows.
 
-**Cause.** Only the node's own disk holds its debts, and no other node can compute them.
+**Cause.** The debts are stored in the signing record, which survives the data directory. Recovery discarded them all
+the same, and the checker excused that.
 
-**Options.** A node could assume the largest possible debt, two views at the envelope's largest timeout. By default, it
-would then withhold all advice for 20 minutes, so that no experiment with a lost disk would test advice on that node,
-and harmful advice would look harmless. That wrong verdict is worse than the bounded loss, so this was not built.
+**Fix.** Recovery keeps them. While the node rejoins, it stores new debts without changing the record's rounds. If the
+record is gone too, the node assumes the debt that the promise allows: two views at the largest timeout. The checker now
+excuses only a rolled-back signing record.
 
-**Test.** tests/known_issues/test_lost_budget_debts.py, which is expected to fail.
+**Wrong guess.** The first analysis took the debts for part of the data directory, and saw only the assumed debt as a
+fix. It was rejected because no experiment with a lost disk would have tested advice on that node. No fault of an
+experiment deletes the record, so only a standing cluster's replacement host assumes a debt.
+
+**Cost.** Such a host's nodes withhold budgeted advice for 80 minutes by default. Manifests have the feature
+`durable-debts`; stored runs without it keep the earlier check.
+
+**Tests.** `test_debt_survives_a_restart_with_any_disk`, `test_lost_debts_count_as_two_views_at_the_largest_timeout`, and
+the tests of counters in `tests/storage/test_signing.py`.

@@ -211,6 +211,41 @@ def test_relay_selection_that_bypasses_the_parameters_fails_trace(assert_detecti
     assert_detection(inject_defect, table | {"cluster": cluster}, "trace", "used the relays [5]")
 
 
+FETCHING = {
+    "duration_s": 20,
+    "cluster": {"node_count": 16, "direct_broadcast_bytes": 0},
+    "faults": [{"kind": "crash", "nodes": "6-9", "window_s": [10.3, 16]}],
+}
+PEER_ADVISOR = {"kind": "scripted", "phases": [{"peers": [2, 3]}]}
+
+
+def select_fixed_source(replica, *_, **__):
+    return 5 + (replica.environment.node_id == 5)
+
+
+@pytest.mark.parametrize("advisor", [{"kind": "none"}, PEER_ADVISOR], ids=["baseline", "advised"])
+@pytest.mark.parametrize(
+    ("name", "function", "message"),
+    [
+        ("sources._select_baseline_source", select_fixed_source, "selected the source 5"),
+        ("sources.select_source", select_fixed_source, "queried node 5"),
+        (
+            "payloads.dissemination._select_peers",
+            lambda replica, _: [select_fixed_source(replica)],
+            "queried node 5",
+        ),
+    ],
+    ids=["rotation", "unreported", "payload"],
+)
+def test_source_selection_that_bypasses_the_parameters_fails_trace(
+    assert_detection, advisor, name, function, message
+):
+    def inject_defect(monkeypatch):
+        monkeypatch.setattr(f"gact.consensus.{name}", function)
+
+    assert_detection(inject_defect, FETCHING | {"advisor": advisor}, "trace", message)
+
+
 def test_budget_charge_grows_with_the_wait_that_advised_leaders_add(tmp_path):
     def measure_costs(delay_ms):
         censor = {"behavior": "censor", "nodes": "0-2", "sessions": [0, 1], "delay_ms": delay_ms}

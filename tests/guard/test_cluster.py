@@ -57,8 +57,8 @@ def test_advisor_is_late_only_by_its_own_latency(tmp_path, preset, deadline_ms, 
         assert (set(advice.rejection_counts), advice.advised_leader_view_count) == ({"late"}, 0)
 
 
-@pytest.mark.parametrize(("restart_disk", "is_in_debt"), [("intact", True), ("empty", False)])
-def test_debt_survives_a_restart_unless_the_disk_is_lost(tmp_path, restart_disk, is_in_debt):
+@pytest.mark.parametrize("restart_disk", ["intact", "empty", "damaged"])
+def test_debt_survives_a_restart_with_any_disk(tmp_path, restart_disk):
     run_checked(
         tmp_path,
         duration_s=80,
@@ -83,4 +83,4 @@ def test_debt_survives_a_restart_unless_the_disk_is_lost(tmp_path, restart_disk,
         run_directory, read_manifest(run_directory), time_range_us=(60_000_000, 80_000_000)
     )
     limited_nodes = {row.node for row in rows if "cost-budget" in row.limits}
-    assert limited_nodes == set(range(2, 13)) | ({0} if is_in_debt else set())
+    assert limited_nodes == {0, *range(2, 13)}

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.core.effects import LOST_COUNTERS
 from gact.core.hint import Hint
 from gact.crypto.bitmaps import build_bitmap
 from gact.guard.budgets import USES
@@ -24,6 +25,10 @@ from tests.guard.builders import (
 def test_restart_keeps_each_debt_and_gains_nothing_from_the_downtime():
     driver = GuardDriver(debts_ms=(("leader", 750),), start_us=10**9)
     assert driver.guard.get_balances_us() == (0, 0, -750_000, 0, 0)
+
+
+def test_lost_debts_count_as_two_views_at_the_largest_timeout():
+    assert GuardDriver(debts_ms=LOST_COUNTERS).guard.get_balances_us() == (-48_000_000,) * 5
 
 
 def test_decision_records_the_observation_and_the_arrivals():

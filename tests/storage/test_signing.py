@@ -6,6 +6,7 @@ from contextlib import closing, contextmanager
 import pytest
 from msgspec.structs import replace
 
+from gact.core.effects import LOST_COUNTERS
 from gact.errors import InputError, VersionError
 from gact.storage import genesis, signing_file
 from gact.storage.damage import discard_unsynced
@@ -190,13 +191,28 @@ def test_counters_survive_a_power_loss_and_store_no_unsynced_round(files):
     assert (state.status, state.counters) == ("intact", COUNTERS)
 
 
-def test_lost_disk_has_no_counters(files):
+def test_lost_disk_keeps_and_updates_the_counters_but_not_the_rounds(files):
     with files.open_store() as store:
         store.set_counters(COUNTERS)
         store.sync()
     shutil.rmtree(files.data_path)
     state = files.recover_state()
-    assert (state.status, state.counters, state.signed_round) == ("empty", (), 2)
+    assert (state.status, state.counters, state.signed_round) == ("empty", COUNTERS, 2)
+    with files.open_store() as store:
+        store.append(build_safety(9))
+        store.set_counters((("peers", 7),))
+        store.sync()
+    record = signing_file.read_signing_record(files.signing_path, b"node")
+    assert (record.rounds.get_last_round(), record.counters) == (2, (("peers", 7),))
+
+
+def test_counters_of_a_lost_signing_record_stay_marked_until_they_are_replaced(files):
+    files.signing_path.unlink()
+    assert files.recover_state().counters == LOST_COUNTERS
+    with files.open_store() as store:
+        store.mark_rejoined()
+    state = files.recover_state()
+    assert (state.status, state.counters) == ("intact", LOST_COUNTERS)
 
 
 def test_record_of_another_node_or_version_is_refused_and_unchanged(files, monkeypatch):

@@ -12,7 +12,7 @@ from gact.checks.guard.losses import USES, LossMeter, Usage, Use
 from gact.checks.guard.rules import is_rule_enabled
 from gact.checks.guard.waits import WaitMeter
 from gact.checks.scanning.decisions import Decisions
-from gact.checks.scanning.faults import RollbackTracker
+from gact.checks.scanning.faults import RollbackTracker, is_undetectable
 from gact.evidence.entries import LogSync, LostTail, Start
 from gact.evidence.manifest import Manifest
 
@@ -34,6 +34,7 @@ class BudgetChecker:
         self.max_deficit_us = 0  # over all nodes and uses
         self.timeout_overrun_us = 0  # the waits beyond the baseline timeout, summed over the nodes
         self.is_enforced = not describe_missing_budgets(manifest)
+        self._manifest = manifest
         self._findings = findings
         self._capacity_us = spec.cluster.base_timeout_ms * 1000
         self._refill_fraction = spec.guard.budget_percent / 100
@@ -76,16 +77,19 @@ class BudgetChecker:
                 self._check_balances(decisions, use, usage, self._capacity_us - deficits_us)
 
     def _match_lost_debts(self, decisions: Decisions) -> BoolArray:
-        """Return the starts that follow a loss of synced data, or of trace records."""
+        """Return the starts that follow a loss of stored debts, or of trace records."""
         segment = decisions.segment
         rows = segment.find_rows(Start)
-        is_lost = [
-            bool(self._rollbacks.record_start(node, start, time_us))
-            or start.disk_status != "intact"
-            for node, start, time_us in segment.iterate_records(rows)
-        ]
+        is_lost = [self._record_start(*record) for record in segment.iterate_records(rows)]
         rows = np.sort(np.append(rows[np.array(is_lost, np.bool_)], segment.find_rows(LostTail)))
         return (decisions.reduce_between(rows, 1, self._has_lost_debt) > 0) & decisions.is_start
+
+    def _record_start(self, node: int, start: Start, time_us: int) -> bool:
+        """Return whether the node has lost its stored debts."""
+        manifest, rollbacks = self._manifest, self._rollbacks.record_start(node, start, time_us)
+        if "durable-debts" in manifest.get_protocol().features:
+            return any(is_undetectable(manifest, rollback) for rollback in rollbacks)
+        return bool(rollbacks) or start.disk_status != "intact"
 
     def _match_syncs(self, decisions: Decisions) -> BoolArray:
         """Return the evaluations at which the losses of all but the previous one are on disk.

@@ -217,6 +217,9 @@ class ChunkResponse(WireStruct, frozen=True, tag=13):
     query_id: int = 0
 
 
+FetchQuery = PayloadQuery | SyncQuery | ChunkQuery
+
+
 class RestartQuery(WireStruct, frozen=True, tag=14):
     nonce: bytes
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from gact.consensus.replica import Replica
 from gact.core.config import NO_NODE
-from gact.core.effects import OptionalTraceEvent
+from gact.core.effects import SourceSelection
 from gact.core.environment import Register, Table
 from gact.core.local import (
     flag_different,
@@ -42,20 +42,28 @@ def select_source(
     `flag_overdue` is 1 for a peer whose `record_timeout` will follow. Reading a table after those
     writes would cost the simulator several instructions for each.
     """
+    peer = _select_next_source(replica, attempt, prefers_host, flag_overdue)
+    voters = replica.entry.high_qc.voters
+    replica.effects.append(
+        SourceSelection(peer, voters, "host-first" if prefers_host else "cluster")
+    )
+    return peer
+
+
+def _select_next_source(
+    replica: Replica, attempt: int, prefers_host: bool, flag_overdue: Callable[[int], int]
+) -> int:
     environment, node_id = replica.environment, replica.environment.node_id
     count = environment[_QUERY_COUNT] = environment[_QUERY_COUNT] + 1
     is_host_turn = prefers_host and count % _HOST_PERIOD > 1
-    if is_host_turn and (peer := select_host_source(replica)) != NO_NODE:
+    if is_host_turn and (peer := _find_host_source(replica)) != NO_NODE:
         return peer
     peer = _select_baseline_source(replica, count)
     if members := list_advised_members(replica):
-        index = (node_id + attempt // 2) % len(members)
-        advised = look_up(members, index)
+        advised = look_up(members, (node_id + attempt // 2) % len(members))
         is_unresponsive = environment.load_value(_IS_UNRESPONSIVE, advised)
         is_responsive = 1 - get_maximum(is_unresponsive, flag_overdue(advised))
         is_advised = count % 2 * is_responsive * flag_different(advised, node_id)
-        index = select_value(is_advised, index, len(members))
-        replica.effects.append(OptionalTraceEvent("advised_peer", members, index))
         return select_value(is_advised, advised, peer)
     return peer
 
@@ -78,6 +86,12 @@ def list_advised_members(replica: Replica) -> tuple[int, ...]:
 
 def select_host_source(replica: Replica) -> int:
     """Return a recent voter on this node's host, likely of another relay group, or NO_NODE."""
+    if (peer := _find_host_source(replica)) != NO_NODE:
+        replica.effects.append(SourceSelection(peer, replica.entry.high_qc.voters, "host"))
+    return peer
+
+
+def _find_host_source(replica: Replica) -> int:
     node_id, voters = read_exact(replica.environment.node_id), replica.entry.high_qc.voters
     nodes = replica.shared.relay_tree.list_host_nodes(node_id)
     peers = [node for node in nodes if node != node_id and has_node(voters, node)]

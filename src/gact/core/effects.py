@@ -5,6 +5,7 @@ from typing import Any, Literal
 from msgspec import Struct
 
 Counters = tuple[tuple[str, int], ...]
+LOST_COUNTERS: Counters = (("lost", 1),)  # in place of those of a signing record that is gone
 # The protocol defines these. An effect only carries them.
 Message = Any
 LogRecord = Any
@@ -84,7 +85,7 @@ TraceEventKind = Literal[
     "signalled",  # value: the round in which a shortened timeout expired
     "byzantine_action",  # value: the index of the [[byzantine]] entry that changed this event
     "timer_late",  # value: a bound in ms on how long after the deadline this event ran
-    "advised_peer",  # value: a peer that the node used because `parameters.peers` has it
+    "advised_peer",  # value: a relay that the node used because `parameters.peers` has it
     "node_banned",  # value: the node that provably signed an invalid share
     "commit_conflict",  # value: the height of a committed block that does not extend the log
 ]
@@ -97,9 +98,9 @@ class TraceEvent(Effect, frozen=True):
     value: int
 
 
-class OptionalTraceEvent(Effect, frozen=True):
-    """The `TraceEvent` of `values[index]`, or none if `index` is `len(values)`."""
+class SourceSelection(Effect, frozen=True):
+    """For the evidence: a peer to fetch from, with the inputs of the baseline's selection."""
 
-    kind: TraceEventKind
-    values: tuple[int, ...]
-    index: int  # a local integer
+    peer: int  # a local integer
+    voters: bytes  # the bitmap of the signers of the highest QC
+    scope: Literal["cluster", "host-first", "host"]  # "host" does not advance the rotation

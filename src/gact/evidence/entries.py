@@ -230,6 +230,17 @@ class SentPayload(Stored, frozen=True, tag=15):
     parent_voters: bytes  # the bitmap of the signers of the parent's QC
 
 
+class SelectedSource(Stored, frozen=True, tag=16):
+    """Consensus selected its next peer to fetch from. Value: that peer."""
+
+    voters: bytes  # the bitmap of the signers of the node's highest QC
+    scope: Literal["cluster", "host-first", "host"]
+
+
+class SentQuery(Stored, frozen=True, tag=17):
+    """The runtime got a query for a payload, blocks or a snapshot chunk. Value: the recipient."""
+
+
 Entry = (
     Delivery
     | Arrival
@@ -247,6 +258,8 @@ Entry = (
     | SentTimeout
     | Balance
     | SentPayload
+    | SelectedSource
+    | SentQuery
 )
 ENTRY_TYPES: tuple[type[Entry], ...] = get_args(Entry)
 TAGS: dict[type, int] = {entry_type: tag for tag, entry_type in enumerate(ENTRY_TYPES)}

@@ -10,6 +10,7 @@ from gact.spec.experiment import ExperimentSpec
 Feature = Literal[
     "cost-budgets",
     "distinct-streak",  # only a hint for a new round extends the success streak
+    "durable-debts",  # budget debts are lost only with the signing record
     "entry-dated-hints",  # a hint's age counts from the entry into its round, and from its call
     "guard-inputs",  # the trace has every input of the guard, and its balances
     "late-timer-records",  # a node reports each event that runs after its deadline
@@ -57,6 +58,8 @@ class ProtocolConstants(Struct, frozen=True, kw_only=True):
     # The full blocks over which a leader serves the least recently served session first.
     turn_history_block_count: int | None = None  # None: any full block may be another's turn
     relay_groups: tuple[tuple[int, ...], ...] = ()  # empty if the trace has no `SentPayload`
+    source_stride: int = 0  # of the rotation through peers; 0 if the trace has no `SentQuery`
+    host_groups: tuple[tuple[int, ...], ...] = ()  # empty unless nodes prefer their host's peers
     # A run without the feature "guard-inputs" lacks the rest.
     busy_command_count: int = 0
     voter_round_count: int = 0

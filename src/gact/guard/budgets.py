@@ -3,13 +3,15 @@
 Balances are exact and differ between nodes, so they are kept outside `ControlState`.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import reduce
 from typing import Literal, NamedTuple, get_args
 
 from msgspec import Struct
 
+from gact.core.effects import LOST_COUNTERS, Counters
 from gact.core.local import get_maximum, get_minimum
+from gact.core.views import VIEW_ROUND_COUNT
 from gact.guard.policy import Policy
 
 Use = Literal["longer-timeout", "shorter-timeout", "leader", "batch-limit", "peers"]
@@ -85,7 +87,10 @@ def list_debts_ms(policy: Policy, balances_us: Balances) -> tuple[tuple[str, int
     )
 
 
-def restore_balances(debts_ms: Iterable[tuple[str, int]]) -> Balances:
-    """A restart keeps each debt and forfeits each credit."""
+def restore_balances(policy: Policy, debts_ms: Counters) -> Balances:
+    """A restart keeps each debt and forfeits each credit. A lost debt counts as two whole views."""
     debt_by_use = dict(debts_ms)
+    if debts_ms == LOST_COUNTERS:
+        max_debt_ms = 2 * VIEW_ROUND_COUNT * policy.spec.timeout_envelope_ms[1]
+        debt_by_use = dict.fromkeys(USES, max_debt_ms)
     return Balances(*[-1000 * debt_by_use.get(use, 0) for use in USES])

@@ -56,7 +56,7 @@ def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environm
     """`debts_ms` are those that a restarted node has stored, or None in a new cluster."""
     balances_us = budgets.create_balances(policy)
     if debts_ms is not None:
-        balances_us = budgets.restore_balances(debts_ms)
+        balances_us = budgets.restore_balances(policy, debts_ms)
     environment.call_routine(METER, _open_budgets, policy, balances_us)
 
 

@@ -16,10 +16,8 @@ from gact.core.effects import (
     Broadcast,
     Effect,
     Multicast,
-    OptionalTraceEvent,
     Relay,
     Send,
-    TraceEvent,
     Transmission,
 )
 from gact.core.environment import (
@@ -198,9 +196,6 @@ class Node:
         return [item for item in map(self._resolve_effect, effects) if item is not None]
 
     def _resolve_effect(self, effect: Effect) -> Effect | None:
-        if isinstance(effect, OptionalTraceEvent):
-            values = effect.values[effect.index : effect.index + 1]
-            return TraceEvent(effect.kind, *values) if values else None
         if isinstance(effect, Resend):
             message = self.environment.load_value(effect.table, effect.index)
             effect = Send(effect.destination, message, recipients=effect.recipients)

@@ -27,7 +27,9 @@ def describe_protocol(
     get_leader, period = LeaderSchedule(config).get_baseline_leader, RESERVED_VIEW_PERIOD
     views = range(1, period * config.node_count + 1)
     open_views = [view for view in views if view % period][: config.node_count]
-    groups = map(RelayTree(config).get_group, range(config.node_count))
+    relay_tree = RelayTree(config)
+    groups = map(relay_tree.get_group, range(config.node_count))
+    host_groups = filter(None, map(relay_tree.list_host_nodes, range(config.node_count)))
     return ProtocolConstants(
         view_round_count=VIEW_ROUND_COUNT,
         reserved_view_period=period,
@@ -47,6 +49,8 @@ def describe_protocol(
         hint_grace_us=policy.hint_grace_us,
         turn_history_block_count=MAX_FULL_BLOCK_COUNT,
         relay_groups=tuple(dict.fromkeys(nodes[start:stop] for nodes, start, stop in groups)),
+        source_stride=config.source_stride,
+        host_groups=tuple(dict.fromkeys(host_groups)),
         busy_command_count=BUSY_COMMAND_COUNT,
         voter_round_count=VOTER_ROUND_COUNT,
         nominee_backoff_us=BACKOFF_TIMEOUT_COUNT * config.base_timeout_us,
@@ -66,6 +70,7 @@ def describe_protocol(
         features=(
             "cost-budgets",
             "distinct-streak",
+            "durable-debts",
             "entry-dated-hints",
             "guard-inputs",
             "late-timer-records",

@@ -9,7 +9,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from gact.consensus.records import Checkpoint, LogRecord, RecoveredState, SafetyRecord
-from gact.core.effects import Counters
+from gact.core.effects import LOST_COUNTERS, Counters
 from gact.core.record_cache import RecordCache
 from gact.errors import InputError
 from gact.storage.checkpoints import (
@@ -153,10 +153,9 @@ class NodeStore:
         self._signing_record = signed = self._register.read_record()
         signed_rounds = signed.rounds if signed else None
         recovery = recover_directory(self._directory, self._identity, signed_rounds, is_start=True)
-        if signed and recovery.state.status == "intact":
-            state = replace(recovery.state, counters=signed.counters)
-        else:
-            state = replace(recovery.state, signed_round=recovery.rounds.get_last_round())
+        state = replace(recovery.state, counters=signed.counters if signed else LOST_COUNTERS)
+        if state.status != "intact":
+            state = replace(state, signed_round=recovery.rounds.get_last_round())
         self._appended_rounds = self._synced_rounds = recovery.rounds
         self._counters = state.counters
         *closed, (self._segment_index, last) = recovery.segments.items()
@@ -225,13 +224,15 @@ class NodeStore:
     def sync_signing_record(self) -> None:
         """Store the log's synced rounds and the counters. Another thread may append meanwhile.
 
-        A node with a lost disk signs nothing, so its record stays valid for the original disk.
+        A node with a lost disk signs nothing, so the rounds stay valid for the original disk.
         """
         if self._genesis.status == "intact":
             self._write_signing_record()
+        elif self._signing_record is not None:
+            self._write_signing_record(self._signing_record.rounds)
 
-    def _write_signing_record(self) -> None:
-        record = SigningRecord(self._synced_rounds, self._counters)
+    def _write_signing_record(self, rounds: SignedRounds | None = None) -> None:
+        record = SigningRecord(rounds or self._synced_rounds, self._counters)
         if record != self._signing_record:
             self._register.write_record(record)
             self._signing_record = record

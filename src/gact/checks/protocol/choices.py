@@ -6,9 +6,10 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.findings import Findings
+from gact.checks.protocol.sources import SourceChecker
 from gact.checks.scanning.decisions import NO_NODE, Decisions
 from gact.checks.scanning.node_rows import NodeRows
-from gact.evidence.entries import SentPayload, SentVote
+from gact.evidence.entries import SelectedSource, SentPayload, SentQuery, SentVote, Start
 from gact.evidence.manifest import Manifest
 
 
@@ -20,6 +21,7 @@ class ChoiceChecker:
         self._view_round_count = self._protocol.view_round_count
         self._round_limit = 2**62 // node_count**2
         self._last_peers: list[tuple[int, ...]] = [()] * node_count
+        self._sources = SourceChecker(manifest, findings)
         self._last_vote_rounds = np.zeros(node_count, np.int64)
         self._nominations = np.zeros(0, np.int64)  # keys that a later vote may still use
 
@@ -27,6 +29,7 @@ class ChoiceChecker:
         self._check_endorsements(decisions)
         self._check_peers(decisions)
         self._check_relays(decisions)
+        self._check_sources(decisions)
         last_indexes = decisions.indexes[decisions.last_rows].tolist()
         for node, index in zip(decisions.present_nodes.tolist(), last_indexes, strict=True):
             self._last_peers[node] = decisions.segment.entries[index].peers
@@ -87,6 +90,14 @@ class ChoiceChecker:
                     f"node {node} used the relays {sorted(relays)} in round {payload.round}, which "
                     f"are neither the baseline's nor among its traced peers {list(peers)}"
                 )
+
+    def _check_sources(self, decisions: Decisions) -> None:
+        segment = decisions.segment
+        rows = segment.select_rows(segment.match_entries((Start, SelectedSource, SentQuery)))
+        for record, peers in zip(
+            segment.iterate_records(rows), self._list_peers(decisions, rows), strict=True
+        ):
+            self._sources.check_record(*record, peers)
 
     def _iterate_baseline_relays(self, leader: int, payload: SentPayload) -> Iterator[int]:
         """A group's relay rotates by view. It is a signer of the parent's QC, if there is one."""

@@ -12,10 +12,11 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from gact.consensus.messages import Proposal, Vote
+from gact.consensus.messages import FetchQuery, Proposal, Vote
 from gact.consensus.records import RecoveredState
 from gact.core.effects import Effect, Multicast, TraceEvent, Transmission
 from gact.errors import RunError
+from gact.evidence.entries import SentQuery
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
 from gact.node.interface import NodeInterface
@@ -170,6 +171,9 @@ class NodeDriver:
                 destinations = get_destinations(effect)
                 if destinations is None:
                     destinations = self._other_nodes
+                if isinstance(effect.message, FetchQuery):
+                    for destination in destinations:
+                        self._journal.record_entry(self._node_id, SentQuery(), destination)
                 if self._inputs is not None:
                     self._inputs.record_outgoing(packet, len(destinations))
                     fingerprints += compute_fingerprint(effect, packet.digest)

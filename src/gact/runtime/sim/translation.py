@@ -5,11 +5,25 @@ from typing import Any
 
 from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
 from gact.consensus.effects import Commit, Resend, SaveCheckpoint
-from gact.consensus.messages import ChunkResponse, Message, Proposal, Reply, ShareMessage
+from gact.consensus.messages import (
+    ChunkResponse,
+    FetchQuery,
+    Message,
+    Proposal,
+    Reply,
+    ShareMessage,
+)
 from gact.core import effects
 from gact.core.effects import SaveCounters
-from gact.core.local import look_up
-from gact.evidence.entries import LogSync, RecordedEvent, SentProposal, SentTimeout
+from gact.core.local import flag_less, look_up, select_value
+from gact.evidence.entries import (
+    LogSync,
+    RecordedEvent,
+    SelectedSource,
+    SentProposal,
+    SentQuery,
+    SentTimeout,
+)
 from gact.guard.records import Decision
 from gact.runtime.sim.costs import CostModel
 from gact.runtime.sim.environment import SimEnvironment
@@ -86,11 +100,20 @@ class Translator:
         else:
             self.words += (layout.TRACE_VOTE, entry_id, self._costs.vote_us, 0)
 
+    def _trace_query(self, message: Message, recipients: Iterable[int], flag: int = 1) -> None:
+        """`flag` is a local integer, and 0 if `message` is not sent."""
+        if isinstance(message, FetchQuery):
+            entry_id = select_value(flag, self._objects.intern_object(SentQuery()), NO_OBJECT)
+            for recipient in recipients:
+                self.words += (layout.TRACE, entry_id, recipient, 0)
+
     def _add_send(self, effect: effects.Send) -> None:
+        self._trace_query(effect.message, (effect.destination,))
         self._select_message(effect)
         self.words += (layout.SEND_TO, NO_OBJECT, effect.destination, 0)
 
     def _add_multicast(self, effect: effects.Multicast) -> None:
+        self._trace_query(effect.message, effect.destinations)
         if isinstance(effect.message, Proposal):  # a correct relay forwards it with `Relay`
             entry = conversion.convert_sent_payload(effect.destinations, effect.message)
             self.words += (layout.TRACE, self._objects.intern_object(entry), 0, 0)
@@ -107,6 +130,9 @@ class Translator:
         self._add_range(self._node_cycle, node_id + 1, node_id + self._node_count)
 
     def _add_relay(self, effect: effects.Relay) -> None:
+        if isinstance(effect.message, FetchQuery):  # it has at most one recipient
+            recipient = look_up(effect.members, effect.start)
+            self._trace_query(effect.message, (recipient,), flag_less(effect.start, effect.stop))
         self._select_message(effect)
         self.words += (layout.SELECT_SKIPPED, NO_OBJECT, effect.source, self._environment.node_id)
         self._add_range(effect.members, effect.start, effect.stop)
@@ -179,11 +205,9 @@ class Translator:
         entry_id = self._objects.intern_object(RecordedEvent(effect.kind, effect.value))
         self.words += (layout.TRACE_TIME, entry_id, conversion.get_granularity_us(effect), 0)
 
-    def _add_optional_trace_event(self, effect: effects.OptionalTraceEvent) -> None:
-        entries = [RecordedEvent(effect.kind, value) for value in effect.values]
-        entry_id = look_up((*map(self._objects.intern_object, entries), NO_OBJECT), effect.index)
-        granularity_us = conversion.get_granularity_us(effects.TraceEvent(effect.kind, 0))
-        self.words += (layout.TRACE_TIME, entry_id, granularity_us, 0)
+    def _add_source_selection(self, effect: effects.SourceSelection) -> None:
+        entry = SelectedSource(effect.voters, effect.scope)
+        self.words += (layout.TRACE, self._objects.intern_object(entry), effect.peer, 0)
 
     def _add_decision(self, decision: Decision) -> None:
         words, objects, observation = self.words, self._objects, decision.observation
@@ -218,7 +242,7 @@ _TRANSLATIONS: dict[type, Callable[[Translator, Any], None]] = {
     SaveCounters: Translator._add_counters,
     Commit: Translator._add_commit,
     effects.TraceEvent: Translator._add_trace_event,
-    effects.OptionalTraceEvent: Translator._add_optional_trace_event,
+    effects.SourceSelection: Translator._add_source_selection,
     Decision: Translator._add_decision,
     CallEffects: Translator._add_call,
 }

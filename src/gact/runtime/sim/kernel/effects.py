@@ -89,7 +89,7 @@ def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, s
 def _perform_record(arrays: Arrays, effects: IntArray, row: int) -> None:
     run = arrays.run[0]
     node, code, first, second = run.node, effects[row, 0], effects[row, 1], effects[row, 2]
-    if code == layout.TRACE:
+    if code == layout.TRACE and first != NO_OBJECT:
         processes.add_trace_row(arrays, node, entry=first, value=second)
     elif code == layout.TRACE_TIME and first != NO_OBJECT:
         time_us = run.time_us if second == 1 else run.time_us - run.time_us % second
