@@ -12,6 +12,7 @@ from gact.crypto.hashing import hash_bytes
 from gact.transport.authentication import answer_challenge
 from gact.transport.connection import SMALL_BODY_BYTES, Connection
 from gact.transport.packets import Packet, encode_packet
+from gact.transport.penalties import Penalties
 from tests.transport.support import build_message
 
 PAIR_KEY = bytes(range(32))
@@ -30,6 +31,7 @@ class InboundStream:
         owner = Mock(
             max_body_bytes=1 << 20,
             max_round_trip_s=6.0,
+            penalties=Penalties(4),
             read_buffer=memoryview(bytearray(4 * SMALL_BODY_BYTES)),
             get_pair_key=lambda peer: PAIR_KEY,
             reserve_body=lambda _, body_bytes, offset: (

@@ -16,7 +16,13 @@ from gact.core.waits import WaitCounts
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
 from gact.crypto.scheme import SignatureScheme
 from gact.state import snapshots
-from gact.state.commands import MAX_SEQUENCE, Request, SessionHead, build_request_statement
+from gact.state.commands import (
+    MAX_SEQUENCE,
+    REQUEST_OVERHEAD_BYTES,
+    Request,
+    SessionHead,
+    build_request_statement,
+)
 from gact.state.compiled import request_kernels
 from gact.state.content import get_root
 from gact.state.content_schemes import create_content_scheme
@@ -87,6 +93,7 @@ class BlockValidator:
         self._scheme = scheme
         self.content = create_content_scheme(scheme.content_hash, config.cluster_id)
         self.genesis = self._build_genesis()
+        self.rejection_count = 0  # of payloads; only the live runtime reads it
 
     def execute_block(self, block: Block, parent: ExecutedBlock) -> ExecutedBlock:
         state = parent.state.execute(block.digest, block.requests, block.header.is_legacy)
@@ -110,7 +117,13 @@ class BlockValidator:
         return payload
 
     def has_matching_payload(self, proposal: Proposal) -> bool:
-        return self.tabulate_payload(proposal)[1] == proposal.header.payload_digest
+        """The header's size bounds the number of requests that are hashed."""
+        is_matching = (
+            len(proposal.requests) * REQUEST_OVERHEAD_BYTES <= proposal.header.payload_bytes
+            and self.tabulate_payload(proposal)[1] == proposal.header.payload_digest
+        )
+        self.rejection_count += not is_matching
+        return is_matching
 
     def has_matching_heads(self, header: Header, heads: Sequence[SessionHead]) -> bool:
         return (

@@ -24,6 +24,7 @@ from gact.transport.authentication import (
 )
 from gact.transport.egress import BULK_TYPES
 from gact.transport.packets import Packet, ProtocolError, decode_packet
+from gact.transport.penalties import Penalties
 
 UNKNOWN_PEER = -1
 SEND_QUEUE_BYTES = 8 << 20
@@ -62,6 +63,7 @@ class ConnectionOwner(Protocol):
     max_round_trip_s: float
     read_buffer: memoryview  # shared by all connections; larger than SMALL_BODY_BYTES
     on_packet: Callable[[int, Packet], None]
+    penalties: Penalties
 
     def get_pair_key(self, peer: int) -> bytes: ...
     def register_peer(self, connection: "Connection") -> None: ...
@@ -280,7 +282,8 @@ class Connection(asyncio.BufferedProtocol):
     def _deliver_body(self, header: FrameHeader, body: bytes | bytearray) -> None:
         self._header, self._needs_heartbeat = None, True
         self._expected_bytes = FRAME_HEADER_BYTES
-        self._owner.on_packet(self.peer, decode_packet(body, header.digest, header.is_recorded))
+        if not self._owner.penalties.is_blocked(self.peer):
+            self._owner.on_packet(self.peer, decode_packet(body, header.digest, header.is_recorded))
 
     def _complete_handshake(self, received: bytes) -> None:
         owner = self._owner

@@ -15,6 +15,7 @@ from gact.transport.connection import SMALL_BODY_BYTES, Connection
 from gact.transport.host_names import get_host_addresses
 from gact.transport.membership import ClusterDirectory, Endpoint
 from gact.transport.packets import Packet, ProtocolError, encode_packet
+from gact.transport.penalties import Penalties
 from gact.transport.reserves import NodeReserve, SessionReserve
 
 SWEEP_INTERVAL_S = 5.0
@@ -81,6 +82,7 @@ class TcpTransport:
         self.max_round_trip_s = config.max_timeout_us / 1e6  # no round completes on a longer one
         self.read_buffer = memoryview(bytearray(4 * SMALL_BODY_BYTES))
         self.rejected_connection_count = 0
+        self.penalties = Penalties(config.node_count)
         self._membership = directory.membership
         self._private_keys = directory.load_private_keys(address)
         self._nodes = range(config.node_count)

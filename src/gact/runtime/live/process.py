@@ -123,6 +123,9 @@ async def _serve_node(
             publish_status=status.write_status,
             on_vote=connect_before_leading,
             stops_on_conflict=launch.run_directory is None,  # an experiment's checker reports it
+            count_rejections=lambda: (
+                shared.verifier.rejection_count + shared.validator.rejection_count
+            ),
         )
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.stop)
