@@ -17,7 +17,10 @@ from gact.evidence.entries import (
     PendingSince,
     RecordedEvent,
     RequestSpan,
+    SelectedSource,
+    SentPayload,
     SentProposal,
+    SentQuery,
     SentTimeout,
     SentVote,
     Start,
@@ -78,6 +81,19 @@ VERSION_4_RECORDS = [
     ],
     [replace(OUTCOME, silent_nodes=(3,)), 0],
 ]
+VERSION_5_RECORDS = [
+    *VERSION_4_RECORDS,
+    [SentPayload(round=9, relays=(1, 3), parent_voters=b"\7"), 0],
+    [SelectedSource(voters=b"\13", scope="host-first"), 3],
+    [SentQuery(), 3],
+    [replace(OBSERVATION, block_wait_counts=((5,),) * 16), 995_000],
+    [replace(OUTCOME, guard_level="full", excess_count=2, excess_packs=(b"pack",)), 0],
+]
+
+
+def test_version_5_archive_is_read():
+    assert {type(entry) for entry, _ in VERSION_5_RECORDS} == set(ENTRY_TYPES)
+    assert read_records(FIXTURES / "archive-v5") == {0: VERSION_5_RECORDS}
 
 
 def test_version_4_archive_is_read():
