@@ -151,7 +151,7 @@ forgive_debt = change_arguments(
     "advance_balances",
     lambda policy, balances, *rest: (policy, tuple(max(item, 0) for item in balances), *rest),
 )
-lose_debt_at_restart = change_arguments(budgets, "restore_balances", lambda _: ((),))
+lose_debt_at_restart = change_arguments(budgets, "restore_balances", lambda policy, _: (policy, ()))
 count_any_success_toward_the_streak = change_arguments(
     control, "advance_mode", lambda *arguments: (*arguments[:3], True, *arguments[4:])
 )

@@ -82,11 +82,18 @@ def check_budget(directory, **tables):
     return check_run(run_directory).promises["budget"]
 
 
-def test_lost_disk_may_lose_its_debt(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("disk", "expected_status"),
+    [
+        ({"restart_disk": "empty"}, "fail"),
+        ({"restart_disk": "old", "rollback_s": 20, "rollback_signing_record": True}, "pass"),
+    ],
+)
+def test_debt_may_be_lost_only_with_the_record(tmp_path, monkeypatch, disk, expected_status):
     injected.lose_debt_at_restart(monkeypatch)
-    faults = [DEAD_NODE, RESTART | {"restart_disk": "empty"}]
+    faults = [DEAD_NODE, RESTART | disk]
     table = DEAD_LEADER | {"cluster": {"node_count": 7}, "faults": faults}
-    assert check_budget(tmp_path, **table).status == "pass"
+    assert check_budget(tmp_path, **table).status == expected_status
 
 
 @pytest.mark.parametrize(

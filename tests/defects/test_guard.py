@@ -66,7 +66,7 @@ CASES = {
         injected.apply_value(peers=(1,)),
         script_advice({"peers": [1, 1]}) | inject_fault("crash", "2"),
         "trace",
-        "node 2 used node 1 as an advised peer",
+        "node 2 selected the source 1,",
     ),
     "rejected-batch-limit-traced": (
         injected.apply_field_of_any_hint("batch_limit", is_traced=True),

@@ -248,7 +248,7 @@ def check_stored_debt(balance_us: int) -> bool:
 
     post: __return__
     """
-    restored_us = restore_balances(list_debts_ms(FULL, (1, 1, balance_us, 1, 1)))[2]
+    restored_us = restore_balances(FULL, list_debts_ms(FULL, (1, 1, balance_us, 1, 1)))[2]
     return min(balance_us, 0) - 250_000 < restored_us <= min(balance_us, 0)
 
 
