@@ -21,3 +21,6 @@ experiment deletes the record, so only a standing cluster's replacement host ass
 
 **Tests.** `test_debt_survives_a_restart_with_any_disk`, `test_lost_debts_count_as_two_views_at_the_largest_timeout`, and
 the tests of counters in `tests/storage/test_signing.py`.
+
+**Independent test.** A model's test of this fix found that a new cluster's last host also assumes the debt if the others already
+commit. It joins as a lost disk does, because `--first-start` cannot be verified then. The manual now says so.

@@ -11,6 +11,10 @@ The night was shortened to the first case of each scenario: 40 experiments of 30
 Both found all 40 experiments unharmed. The pairs, which risky advice now always gets (bug-intermittent-harms.md), raise the number
 of runs from 50 to at most 118, which accounts for most of the increase. Nothing was tuned back.
 
+The whole night, run once at 1f6518d on a busy host, took 14.2 core-hours and stored 7.6 GB, with 399 replicate pairs. At 91d765b it
+took at most 5.7 core-hours and stored 3.2 GB. `examples/worst-case.toml` took 8.5 core-hours at c144a41, with 475 pairs. The harmed
+findings stayed at 0 of 40 and 2 of 17, and two findings of the worst case are inconclusive.
+
 Two tests show smaller costs. After a restart of all simulated nodes under gets, a height is executed up to four times instead of
 three, so `test_nodes_that_restart_together` has a weaker bound in that case. The last case of
 `test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout` had a ratio of 1.49995 against its limit of 1.5 at c901cd1.
