@@ -1,0 +1,17 @@
+# Empty blocks accumulate while nothing commits
+
+**Found by** a model's independent test of the core. **Open.**
+
+**Symptom.** If every view certifies its first block and no second one, each node keeps one more empty block per view.
+The next commit releases them. No payload is held, and no answer is wrong.
+
+**Why no node can drop them.** The view's second proposal carries the first block's QC, and may have got a quorum of votes.
+A faulty leader can hide that second QC from the nodes, and show it to a client as the proof of a commit. Each of these
+blocks may thus be committed, so the next leader must extend it.
+
+**Options.** A leader that stops proposing at some depth also prevents the commit that would end the growth. Certifying
+the same block again in a later view, as PBFT does, bounds the chain. It needs a block's digest to exclude its round,
+which changes the voting rules, clients' proofs and the stored blocks. That was not built: its risk to agreement outweighs
+one header per view, during an outage in which every view loses the votes of exactly its second round.
+
+**Test.** `tests/known_issues/test_empty_blocks.py`, which is expected to fail.
