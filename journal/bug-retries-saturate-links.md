@@ -53,3 +53,8 @@ Of 120 random simulations with an ingress limit, 22 failed `progress` before and
 two requests. With a client timeout of 3 s instead of 15 s, the audit's `overloaded-links` still starves one session.
 
 **Tests.** `tests/client/test_uploads.py`. `tests/known_issues/test_first_puts_on_thin_links.py` is expected to fail.
+
+**Third attempt at first puts.** One run each of the expected failure's case, on a loaded host. In 110 s, 139 of 500 puts ended. The
+clients received 3.9 MB of redirects, 2.8 MB of acknowledgements, and 2.0 MB of results for the first gets, which no caller reads.
+Without subscriptions to the next leaders, 435 ended. With a first retry after 10 s as well, all ended, but only after 93 s. Both
+changes would slow the fail-over and still miss the deadline, so neither was kept.
