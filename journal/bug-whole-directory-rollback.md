@@ -35,4 +35,8 @@ exits with a message. A snapshot above its log in both round and height carries 
 
 **Tests.** `test_rollback_that_a_lagging_node_can_prove_keeps_agreement`, `test_node_that_is_shown_a_forgotten_vote_waits_for_the_last_peer`,
 `test_nodes_with_two_histories_report_the_conflict`. `test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement` is
-expected to fail. It and `test_rollback_of_both_beyond_f_forks_the_log` now isolate B before S, as above. They did so 0.5 s after S, which left it a proof.
+expected to fail.
+
+**Wrong guess.** That test and `test_rollback_of_both_beyond_f_forks_the_log` isolate B 0.5 s after S. The fix above moved this before S,
+assuming that B had a proof. A model's independent check restored the timing: seeds 0 to 2 still fork, because B's QC has the equivocator's
+forgotten vote, but none of the restored correct node. Seeds 0 and 1 stop forking only if the equivocator abstains too.

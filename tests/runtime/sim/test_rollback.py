@@ -17,7 +17,7 @@ from tests.runtime.sim.runs import build_spec, run_and_check
 from tests.trace.builders import read_records
 
 
-def run_fork_attempt(run_directory, seed, rollback_signing_record, heal_s, isolation_s=3):
+def run_fork_attempt(run_directory, seed, rollback_signing_record, heal_s):
     """Nodes 0 to 2 commit without node 3. Then 0 and 1 forget that, and meet 3 without 2."""
     restore = {"kind": "crash", "window_s": [25, 26], "restart_disk": "old", "rollback_s": 22.5}
     return run_and_check(
@@ -26,7 +26,7 @@ def run_fork_attempt(run_directory, seed, rollback_signing_record, heal_s, isola
         duration_s=80,
         byzantine=[{"behavior": "equivocate", "nodes": "0"}],
         faults=[
-            {"kind": "partition", "nodes": "3", "window_s": [isolation_s, 25.5]},
+            {"kind": "partition", "nodes": "3", "window_s": [3, 25.5]},
             {"kind": "partition", "nodes": "2", "window_s": [25, heal_s]},
             restore | {"nodes": "0", "rollback_signing_record": True},
             restore | {"nodes": "1", "rollback_signing_record": rollback_signing_record},
@@ -59,15 +59,14 @@ def test_restored_node_signs_nothing_until_the_partition_heals(tmp_path, seed):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_rollback_of_both_beyond_f_forks_the_log(tmp_path, seed):
-    """Node 3 is isolated before the time of the backups, so it has no proof."""
-    run = run_fork_attempt(tmp_path, seed, rollback_signing_record=True, heal_s=1e6, isolation_s=2)
+    run = run_fork_attempt(tmp_path, seed, rollback_signing_record=True, heal_s=1e6)
     assert list_entries_since_restart(tmp_path, 1)[0][0].disk_status == "intact"
     assert run.promises["agreement"].status == "fail"
 
 
 @pytest.mark.xfail(strict=True, reason="undetectable: journal/bug-whole-directory-rollback.md")
 def test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement(tmp_path):
-    run = run_fork_attempt(tmp_path, 0, rollback_signing_record=True, heal_s=1e6, isolation_s=2)
+    run = run_fork_attempt(tmp_path, 0, rollback_signing_record=True, heal_s=1e6)
     assert run.promises["agreement"].status == "pass"
 
 
