@@ -10,3 +10,7 @@
 services' locks, so those are still skipped.
 
 **Test.** `test_invisible_nodes_are_not_taken_for_stopped`. **Cost.** None.
+
+**The other direction**, from a model's independent test of this fix: seen from the parent namespace, a node was "catching up" forever,
+because its status file has its inner pid and the lock reports the outer one. Both are now matched through `NSpid` in `/proc`
+(`test_node_in_a_child_pid_namespace_is_seen_to_catch_up`).

@@ -1,5 +1,6 @@
 """The time zero that a starting host adopts from its peers' answers."""
 
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -26,3 +27,24 @@ def test_one_answer_stays_between_the_previous_start_and_now(monkeypatch, times_
     monkeypatch.setattr(peer_queries, "time", Mock(time_ns=lambda: 200))
     cluster = Mock(config=Mock(node_count=4, f=1))
     assert peer_queries.query_time_zero_ns(cluster, [0], 100) == expected_ns
+
+
+def test_query_waits_for_three_round_trips(monkeypatch):
+    round_trip_s, answer = 0.5, TimeZero(150)
+
+    async def open_connection(host, port):
+        await asyncio.sleep(round_trip_s)
+        return Mock(), Mock()
+
+    def create_transport(cluster, sender, receive_packet):
+        loop = asyncio.get_running_loop()
+        loop.call_later(3 * round_trip_s, receive_packet, 1, Mock(message=answer))
+        return Mock()
+
+    monkeypatch.setattr(asyncio, "open_connection", open_connection)
+    monkeypatch.setattr(peer_queries, "TcpTransport", create_transport)
+    monkeypatch.setattr(peer_queries, "_MIN_QUERY_TIMEOUT_S", 0)
+    config = Mock(base_timeout_us=600_000, max_timeout_us=6_000_000, resend_interval_us=50_000)
+    cluster = Mock(config=config, membership=Mock(endpoints=[Mock()] * 4))
+    query = peer_queries.query_peers(cluster, 0, {1}, TimeZero(), TimeZero)
+    assert asyncio.run(query) == {1: answer}

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from gact.errors import InputError, RunError
 from gact.runtime.launcher.ports import is_local_address
-from gact.runtime.launcher.process_locks import find_process, get_node_name
+from gact.runtime.launcher.process_locks import find_process, get_node_name, list_namespace_pids
 from gact.runtime.live.status import read_status
 from gact.storage.inspection import read_disk_status
 from gact.transport.membership import ClusterDirectory
@@ -60,7 +60,12 @@ def inspect_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> list[NodeR
                 mode=status.mode if status else "baseline",
                 data_directory=str(cluster.get_data_directory(node)),
                 leader=status.leader if status else None,
-                is_caught_up=bool(status and status.pid == pid and status.is_caught_up),
+                is_caught_up=bool(
+                    pid
+                    and status
+                    and status.is_caught_up
+                    and status.pid in list_namespace_pids(pid)
+                ),
                 disk=read_disk_status(cluster.get_data_directory(node)),
             )
         )

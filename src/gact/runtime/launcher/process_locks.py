@@ -4,7 +4,7 @@ import fcntl
 import os
 import struct
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from gact.errors import RunError
@@ -52,6 +52,15 @@ def find_process(cluster_path: Path, name: str) -> int | None:
             "run the command there"
         )
     return int(pid)
+
+
+def list_namespace_pids(pid: int) -> list[int]:
+    """Return the ids of process `pid` in this pid namespace and in those nested in it."""
+    with suppress(OSError):
+        for line in Path(f"/proc/{pid}/status").read_bytes().splitlines():
+            if line.startswith(b"NSpid:"):
+                return [pid, *map(int, line.split()[2:])]
+    return [pid]
 
 
 def _get_lock_path(cluster_path: Path, name: str) -> Path:

@@ -22,7 +22,8 @@ RESTORE_ADVICE = (
 )
 HALT_PREFIX = "The cluster is halted"
 _STALL_TIMEOUT_COUNT = 5  # base timeouts without a commit
-_CONNECT_TIMEOUT_S = 2.0
+_MIN_CONNECT_TIMEOUT_S = 2.0
+_GREETING_TIMEOUT_S = 2.0  # after one round trip
 _PROBE_THREAD_COUNT = 128
 _logger = logging.getLogger(__name__)
 
@@ -125,8 +126,14 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
     return f"{text} If more than {max_lost_count} of all disks are lost, {remedy}."
 
 
+def get_connect_timeout_s(cluster: ClusterDirectory) -> float:
+    """No round completes on a round trip above `max_timeout_us`."""
+    return max(_MIN_CONNECT_TIMEOUT_S, cluster.config.max_timeout_us / 1e6)
+
+
 def find_listening_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> set[int]:
     """Return those of `nodes` at whose addresses a node listens, which may be paused."""
+    timeout_s = get_connect_timeout_s(cluster)
 
     def is_listening(node: int) -> bool:
         endpoint = cluster.membership.endpoints[node]
@@ -134,15 +141,17 @@ def find_listening_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> set
             results = socket.getaddrinfo(endpoint.host, None, type=socket.SOCK_STREAM)
         except OSError:
             return False
-        return any(_may_be_node(str(result[4][0]), endpoint.port) for result in results)
+        return any(_may_be_node(str(result[4][0]), endpoint.port, timeout_s) for result in results)
 
     with ThreadPoolExecutor(_PROBE_THREAD_COUNT) as threads:
         results = {node: threads.submit(is_listening, node) for node in nodes}
     return {node for node, result in results.items() if result.result()}
 
 
-def _may_be_node(address: str, port: int) -> bool:
-    with suppress(OSError), socket.create_connection((address, port), _CONNECT_TIMEOUT_S) as probe:
+def _may_be_node(address: str, port: int, connect_timeout_s: float) -> bool:
+    start_s = time.monotonic()
+    with suppress(OSError), socket.create_connection((address, port), connect_timeout_s) as probe:
+        probe.settimeout(time.monotonic() - start_s + _GREETING_TIMEOUT_S)
         try:
             greeting = probe.recv(CHALLENGE_BYTES)[: len(PROTOCOL_NAME)]
         except TimeoutError:

@@ -4,17 +4,18 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Collection
-from contextlib import closing
+from contextlib import closing, suppress
 from statistics import median_low
 from typing import TypeVar
 
 from gact.consensus.messages import Message, TimeZero
-from gact.runtime.launcher.standing.health import find_listening_nodes
+from gact.runtime.launcher.standing.health import find_listening_nodes, get_connect_timeout_s
 from gact.transport.membership import ClusterDirectory
 from gact.transport.packets import Packet
 from gact.transport.tcp import TcpTransport
 
 _MIN_QUERY_TIMEOUT_S = 2.0
+_QUERY_ROUND_TRIP_COUNT = 4  # TCP, authentication, the query, and one as a margin
 _Answer = TypeVar("_Answer")
 
 
@@ -48,10 +49,24 @@ async def query_peers(
         if isinstance(packet.message, answer_type) and peer in peers:
             answers[peer] = packet.message
 
+    round_trips_s = await asyncio.gather(*(_measure_round_trip_s(cluster, peer) for peer in peers))
+    timeout_s = max(_MIN_QUERY_TIMEOUT_S, config.base_timeout_us / 1e6)
+    timeout_s += _QUERY_ROUND_TRIP_COUNT * max(round_trips_s, default=0)
     with closing(TcpTransport(cluster, sender, receive_packet)) as transport:
-        deadline_s = time.monotonic() + max(_MIN_QUERY_TIMEOUT_S, config.base_timeout_us / 1e6)
+        deadline_s = time.monotonic() + timeout_s
         while (missing_peers := peers - answers.keys()) and time.monotonic() < deadline_s:
             for peer in missing_peers:
                 transport.send(peer, query)
             await asyncio.sleep(config.resend_interval_us / 1e6)
     return answers
+
+
+async def _measure_round_trip_s(cluster: ClusterDirectory, peer: int) -> float:
+    """Return the duration of a TCP handshake with `peer`, or 0 if it fails."""
+    endpoint, start_s = cluster.membership.endpoints[peer], time.monotonic()
+    with suppress(OSError):
+        async with asyncio.timeout(get_connect_timeout_s(cluster)):
+            _, writer = await asyncio.open_connection(endpoint.host, endpoint.port)
+        writer.close()
+        return time.monotonic() - start_s
+    return 0
