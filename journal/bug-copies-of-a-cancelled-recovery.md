@@ -18,10 +18,21 @@ Tolerating any f stale disks then lost a put in a model's independent test of up
 **Rejected.** Counting cancellations needs no clock, but hosts that took part in different procedures would disagree. A repeated
 `down --fence` cannot void earlier fences: hosts are fenced in any order, so each would void the others'.
 
-**Limit.** If the node ran again only after every surviving disk had stopped, no copy shows it: `recover` reads the same bytes as
-if nobody had cancelled. `tests/known_issues/test_unseen_cancellation.py` is expected to fail. A cancellation by a host whose clock
-is behind looks like one from before the procedure, and is missed too.
+**Missed at first.** Models' independent tests still lost a put if no directory that `recover` read had seen the cancellation, or if the
+recovering host's clock was behind. Two more fixes:
 
-**Tests.** `test_recovery_counts_no_copy_of_a_cancelled_procedure`, `test_recovery_counts_no_directory_of_a_replaced_host`.
+- The hosts that ran again have the evidence, and it needs no clock. Unless the loss was accepted, `recover` stores in the new epoch each
+  intact disk's last vote, and for other nodes the last round that they can have reached. A node that has no data of the new epoch yet
+  does not start if its previous data or signing record has a later vote. A later put needed a quorum's votes, so more than f nodes
+  refuse, which at n = 3f + 1 leaves no quorum. `recover --restore` of their old data then keeps the put.
+- A fence is dated no later than its copy's ctime, which is by the recovering host's clock, as that host's own cancellation is.
 
-**Cost.** A host whose clock is behind by more than the time since a cancellation must be fenced again later.
+**Limit.** `recover` itself reads the same bytes as if nobody had cancelled, so `tests/known_issues/test_unseen_cancellation.py` is expected
+to fail. If the hosts that ran again are then replaced, no file differs from a correct recovery, and no fix is possible. For n > 3f + 1,
+the nodes that do not refuse can be a quorum, although `up` fails on the others.
+
+**Tests.** `test_recovery_counts_no_copy_of_a_cancelled_procedure`, `test_recovery_counts_no_directory_of_a_replaced_host`,
+`test_hosts_refuse_an_epoch_that_was_recovered_from_outdated_copies`.
+
+**Cost.** A host whose clock is behind by more than the time since a cancellation must be fenced again later. A first start reads the
+previous epoch's data once, and also refuses outdated copies after which nothing was committed.

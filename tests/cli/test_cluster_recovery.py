@@ -117,3 +117,42 @@ def test_recovery_reads_the_disks_of_other_hosts(tmp_path):
         assert "the disk is lost" in hosts.run_command(1, "up").stderr
         hosts.run_command(3, "down")
         assert read_values(directory, values) == values
+
+
+def test_hosts_refuse_an_epoch_that_was_recovered_from_outdated_copies(tmp_path):
+    with ExitStack() as stack:
+        hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
+        directory, *others = hosts.directories
+
+        def distribute_epoch(epoch):
+            for copy in others:
+                shutil.copytree(directory / f"epochs/{epoch}", copy / f"epochs/{epoch}")
+                shutil.copy(directory / "cluster.json", copy)
+
+        hosts.start_first_time()
+        for node in range(4):
+            hosts.run_command(node, "down", "--fence")
+        for node in (1, 2, 3):  # host 0 does not learn of the cancellation
+            shutil.copytree(hosts.directories[node], tmp_path / f"copies/{node}")
+            hosts.run_command(node, "up", "--unfence", "--no-wait")
+        values = put_values(directory, b"after the copies")
+        for node in (1, 2, 3):
+            hosts.run_command(node, "down", "--fence")
+        run_command(directory, "cluster", "recover", f"--from={tmp_path / 'copies'}")
+        distribute_epoch(1)
+        shutil.rmtree(hosts.directories[1] / "nodes")
+        (hosts.directories[2] / "keys/2.signed").unlink()
+        for node, options in ((1, ["--first-start"]), (2, ["--first-start"]), (3, [])):
+            error = hosts.run_command(node, "up", "--no-wait", *options, expected_status=2).stderr
+            assert "outdated copies" in error
+            assert not (hosts.directories[node] / "epochs/1/nodes").exists()
+        (hosts.directories[3] / "epochs/1/vote-limits.json").unlink()
+        hosts.run_command(3, "up", "--no-wait", "--first-start")
+
+        for node in range(4):
+            hosts.run_command(node, "down", "--fence")
+        sources = [f"--restore={path / 'nodes'}" for path in hosts.directories[2:]]
+        run_command(directory, "cluster", "recover", *sources, "--accept-data-loss")
+        distribute_epoch(2)
+        hosts.start_first_time()
+        assert read_values(directory, values) == values

@@ -1,5 +1,6 @@
 """Backups, restores and the copies that `recover` reads."""
 
+import json
 import os
 import re
 import shutil
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from gact.runtime.launcher.standing import start_checks
+from gact.runtime.live.status import StatusWriter, read_status
 from gact.storage.inspection import read_data_version
 from gact.storage.signing import SigningRecord
 from gact.storage.signing_file import SigningFile
@@ -177,6 +179,33 @@ def test_fence_of_the_first_release_exposes_older_data(tmp_path):
         assert "old: 0-3" in error
 
 
+def test_data_restored_just_before_the_first_upgrade_is_not_intact(tmp_path):
+    shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
+    with ExitStack() as stack, stop_on_exit(tmp_path / "cluster") as directory:
+        assign_free_ports(directory, stack)
+        for node in range(4):  # the nodes have committed 5 blocks since this data was copied
+            status = read_status(directory, node)
+            with closing(StatusWriter(directory, node)) as writer:
+                writer.write_status(status._replace(committed_height=status.committed_height + 5))
+        error = run_command(directory, "cluster", "recover", expected_status=2)
+        assert "without a signing record: 0-3" in error
+        assert_restore_in_place_is_refused(directory)
+
+
+def test_backup_without_its_last_segment_is_not_intact(tmp_path):
+    shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
+    with ExitStack() as stack:
+        assign_free_ports(directory := tmp_path / "cluster", stack)
+        backup = shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
+        (segment := max(backup.glob("log-*"))).unlink()
+        arguments = "cluster", "recover", f"--restore={backup.parent}", "--accept-data-loss"
+        error = run_command(directory, *arguments, expected_status=2)
+        assert "without the last segment: 0" in error and str(segment) in error
+        assert "intact: 1" in run_command(directory, *arguments, f"--restore={directory}/nodes/1")
+        segment.touch()
+        run_command(directory, *arguments)
+
+
 def test_recovery_of_a_fenced_cluster_counts_no_earlier_copy(tmp_path):
     with ExitStack() as stack:
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
@@ -235,7 +264,8 @@ def test_backup_of_an_earlier_release_is_restored_only_into_a_new_epoch(tmp_path
         assert values[b"overwritten-0"] and read_values(directory, values) == values
 
 
-def test_recovery_counts_no_copy_of_a_cancelled_procedure(tmp_path):
+@pytest.mark.parametrize("clock_offset_s", [0, 120])
+def test_recovery_counts_no_copy_of_a_cancelled_procedure(tmp_path, clock_offset_s):
     with ExitStack() as stack:
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
         hosts.start_first_time()
@@ -243,6 +273,10 @@ def test_recovery_counts_no_copy_of_a_cancelled_procedure(tmp_path):
         for node in range(4):
             hosts.run_command(node, "down", "--fence")
         for node in (1, 2, 3):
+            path = hosts.directories[node] / f"keys/{node}.fenced"
+            mark = json.loads(path.read_text())
+            mark["time_ns"] += clock_offset_s * 10**9
+            path.write_text(json.dumps(mark))
             shutil.copytree(hosts.directories[node], tmp_path / f"copies/{node}")
         hosts.run_command(0, "up", "--unfence", "--no-wait")
         for node in range(4):

@@ -243,3 +243,15 @@ def test_earlier_data_far_ahead_of_the_record_is_refused_and_unchanged(files, mo
         files.recover_state()
     assert {path: path.read_bytes() for path in files.data_path.iterdir()} == contents
     assert files.signing_path.read_bytes() == files.old_record
+
+
+@pytest.mark.parametrize(("last_round", "expected_status"), [(4, "intact"), (5, "damaged")])
+def test_checkpoint_does_not_hide_a_missing_last_segment(files, last_round, expected_status):
+    """Round 4 ends segment 0, so segment 1 is missing harmlessly unless it had round 5."""
+    with files.open_store() as store:
+        append_rounds(store, [3])
+        store.save_checkpoint(build_checkpoint(1), build_safety(3))
+        append_rounds(store, range(4, last_round + 1))
+        store.save_checkpoint(build_checkpoint(2), build_safety(last_round))
+    (files.data_path / "log-0000000001").unlink()
+    assert files.recover_state().status == expected_status

@@ -13,7 +13,7 @@ from gact.storage.files import Extent
 from gact.storage.genesis import GENESIS_NAME, decode_genesis, decode_version
 from gact.storage.memory import MemoryDirectory
 from gact.storage.recovery import recover_directory
-from gact.storage.segments import list_segment_indexes
+from gact.storage.segments import format_segment_name, list_segment_indexes, scan_segment
 from gact.storage.signing import SignedRounds
 
 
@@ -35,6 +35,16 @@ def read_disk(path: Path, identity: bytes, signed: SignedRounds | None) -> Recov
         image = {item.name: [Extent(item.read_bytes())] for item in paths}
     restore_image(directory := MemoryDirectory(), image)
     return recover_directory(directory, identity, signed).state
+
+
+def find_missing_last_segment(path: Path) -> Path | None:
+    """Return the successor of an ended last segment. A crash before its creation also omits it."""
+    with translate_errors("read", path):
+        if indexes := list_segment_indexes(os.listdir(path)):
+            content = (path / format_segment_name(index := max(indexes))).read_bytes()
+            if scan_segment([Extent(content)], index).has_end_marker:
+                return path / format_segment_name(index + 1)
+    return None
 
 
 def has_store(path: Path) -> bool:

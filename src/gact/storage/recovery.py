@@ -74,6 +74,8 @@ def recover_directory(
     else:
         first_required = max(first_segment, genesis.first_required_segment)
         findings = _find_log_damage(segments, first_required, genesis.marker_nonce)
+    if stored and _lacks_checkpoint_vote(segments, stored.safety.voted_round):
+        findings.append(f"{format_segment_name(max(segments) + 1)} is missing")
     if stored is None and CHECKPOINT_NAME in names:
         findings.append(f"{CHECKPOINT_NAME} is damaged")
     segments = segments or {first_segment: scan_segment((), first_segment)}
@@ -159,6 +161,18 @@ def _find_log_damage(
                 f"at offset {scan.valid_bytes}"
             )
     return findings
+
+
+def _lacks_checkpoint_vote(segments: dict[int, SegmentScan], voted_round: int) -> bool:
+    """Return whether the last segment was ended before the checkpoint's vote in `voted_round`.
+
+    The checkpoint's rounds would hide the loss of the next segment from the signing record.
+    """
+    if not segments or not segments[max(segments)].has_end_marker:
+        return False
+    records = (record for scan in segments.values() for record in scan.records)
+    rounds = (record.voted_round for record in records if isinstance(record, SafetyRecord))
+    return max(rounds, default=voted_round) < voted_round
 
 
 def _truncate_segments(directory: Directory, segments: dict[int, SegmentScan]) -> list[str]:

@@ -47,15 +47,18 @@ def list_fenced_paths(cluster: ClusterDirectory, signing_paths: Sequence[Path]) 
     """Return those of `signing_paths` that were fenced after every known cancellation."""
     marks = (_read_mark(cluster, path.with_suffix(_CANCELLATION_SUFFIX)) for path in signing_paths)
     cancelled_ns = max((mark.time_ns for mark in marks), default=0)
-    return [
-        path
-        for path in signing_paths
-        if _read_mark(cluster, path.with_suffix(FENCE_SUFFIX)).time_ns > cancelled_ns
-    ]
+    return [path for path in signing_paths if _read_fence_time_ns(cluster, path) > cancelled_ns]
 
 
 def read_fenced_rounds(cluster: ClusterDirectory, signing_path: Path) -> SignedRounds | None:
     return _read_mark(cluster, signing_path.with_suffix(FENCE_SUFFIX)).rounds
+
+
+def _read_fence_time_ns(cluster: ClusterDirectory, signing_path: Path) -> int:
+    """A fence precedes its copy, whose ctime is by this host's clock and cannot be preserved."""
+    path = signing_path.with_suffix(FENCE_SUFFIX)
+    time_ns = _read_mark(cluster, path).time_ns
+    return min(time_ns, path.stat().st_ctime_ns) if time_ns else 0
 
 
 def _write_mark(cluster: ClusterDirectory, path: Path, rounds: SignedRounds | None) -> None:

@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -23,7 +24,7 @@ from gact.consensus.restart.epochs import (
     count_guaranteed_copies,
 )
 from gact.consensus.shared import SharedWork
-from gact.core.views import get_view
+from gact.core.views import get_last_round, get_view
 from gact.durable_files import sync_path
 from gact.errors import InputError
 from gact.runtime.launcher.limits import raise_descriptor_limit
@@ -50,11 +51,12 @@ from gact.runtime.launcher.standing.start_checks import (
     mark_epoch_usable,
     predates_signing_record,
 )
+from gact.runtime.launcher.standing.vote_limits import write_vote_limits
 from gact.spec.node_sets import format_node_set
 from gact.storage.checkpoints import write_initial_checkpoint
 from gact.storage.disk import DiskDirectory
 from gact.storage.files import StorageError
-from gact.storage.inspection import has_store, read_disk, read_identity
+from gact.storage.inspection import find_missing_last_segment, has_store, read_disk, read_identity
 from gact.storage.recovery import has_unrecorded_votes
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
@@ -76,6 +78,13 @@ class RecoveryResult(Struct, frozen=True):
     needs_first_start: bool
 
 
+class _DiskSummary(NamedTuple):
+    statuses: list[str]  # each node's best
+    entered_round: int  # the highest that a signing record shows
+    nodes_by_block: dict[bytes, list[int]]
+    voted_rounds: dict[int, int]  # of the intact disks, by node
+
+
 def recover_cluster(
     cluster: ClusterDirectory, copy_paths: Sequence[Path], accepts_loss: bool
 ) -> RecoveryResult:
@@ -85,7 +94,9 @@ def recover_cluster(
         blocks = SurvivingBlocks(SharedWork(cluster.config, cluster.membership.create_scheme()))
         with suppress(InputError):  # each disk of the epoch has this state or a later one
             blocks.add_disk(read_initial_state(cluster))
-        statuses, entered_round, nodes_by_block = _read_disks(cluster, copy_paths, blocks)
+        statuses, entered_round, nodes_by_block, voted_rounds = _read_disks(
+            cluster, copy_paths, blocks
+        )
         kept = blocks.execute_highest_chain()
         summary = _summarize_disks(statuses, kept)
         if risk := _describe_risk(cluster, statuses.count("intact"), kept, entered_round):
@@ -119,7 +130,10 @@ def recover_cluster(
                 "or confirm with --accept-data-loss."
             )
             raise InputError("\n".join(summary))
-        return _create_epoch(cluster, kept, summary)
+        # A later round needs a certificate with the signature of a node whose disk is intact.
+        max_round = get_last_round(get_view(kept.last_round) + 1)
+        vote_limits = dict.fromkeys(range(len(statuses)), max_round) | voted_rounds
+        return _create_epoch(cluster, kept, summary, None if accepts_loss else vote_limits)
 
 
 def restore_cluster(path: Path, backup_paths: Sequence[Path], accepts_loss: bool) -> RecoveryResult:
@@ -155,12 +169,8 @@ def _lock_stopped_cluster(path: Path, stack: ExitStack) -> ClusterDirectory:
 
 def _read_disks(
     cluster: ClusterDirectory, copy_paths: Sequence[Path], blocks: SurvivingBlocks
-) -> tuple[list[str], int, dict[bytes, list[int]]]:
-    """Add every readable disk to `blocks`.
-
-    Return each node's best status, the highest round that a signing record shows as entered, and
-    the nodes that hold each block.
-    """
+) -> _DiskSummary:
+    """Add every readable disk to `blocks`."""
     files = list_cluster_files(cluster)
     for root in copy_paths:
         found = find_node_files(root, cluster)
@@ -220,8 +230,9 @@ def _read_disks(
     for node in stale_nodes:
         if not (is_tolerable and node in original_nodes):
             statuses[node] = _STALE_STATUS
+            del voted_rounds[node]
     entered_round = max((item.entered_round for item in signed_rounds.values()), default=0)
-    return statuses, entered_round, nodes_by_block
+    return _DiskSummary(statuses, entered_round, nodes_by_block, voted_rounds)
 
 
 def _list_current_paths(cluster: ClusterDirectory, signing_paths: Sequence[Path]) -> list[Path]:
@@ -279,10 +290,15 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
     config = replace(cluster.config, cluster_id=cluster_id)
     source = ClusterDirectory(cluster.path, replace(cluster.membership, config=config))
     statuses, blocks = ["not found"] * config.node_count, None
+    missing_paths = []
     for disk in disks:
         state = _read_copy(disk, source.get_disk_identity(disk.node), SignedRounds())
+        status: str = state.status if state else "unreadable"
+        if state and (missing_path := find_missing_last_segment(disk.path)):
+            status = "without the last segment"
+            missing_paths.append(missing_path)
         if statuses[disk.node] != "intact":
-            statuses[disk.node] = state.status if state else "unreadable"
+            statuses[disk.node] = status
         if state and blocks is None and (shared := find_epoch(cluster, cluster_id, state)):
             blocks = SurvivingBlocks(shared)
         if state and blocks:
@@ -290,8 +306,11 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
     if blocks is None:
         raise InputError(f"--restore: no backup is readable and of an epoch of {cluster.path}")
     kept = blocks.execute_highest_chain()
-    if "intact" not in statuses and (kept.has_dropped_commit or kept.tip.block.height == 0):
+    is_incomplete = bool(missing_paths) or kept.has_dropped_commit or kept.tip.block.height == 0
+    if "intact" not in statuses and is_incomplete:
         message = "Nothing was changed: the backups are incomplete. Add another node's backup."
+        if missing_paths:
+            message += f" To restore without {missing_paths[0]}, create it as an empty file."
         raise InputError("\n".join([*_summarize_disks(statuses, kept), message]))
     return statuses, kept
 
@@ -356,7 +375,10 @@ def _choose_epoch(cluster: ClusterDirectory) -> int:
 
 
 def _create_epoch(
-    previous: ClusterDirectory, kept: KeptChain, summary: list[str]
+    previous: ClusterDirectory,
+    kept: KeptChain,
+    summary: list[str],
+    vote_limits: dict[int, int] | None = None,
 ) -> RecoveryResult:
     config = replace(previous.config, cluster_id=os.urandom(32))
     membership = replace(previous.membership, config=config, epoch=_choose_epoch(previous))
@@ -373,6 +395,8 @@ def _create_epoch(
     shared = SharedWork(config, cluster.membership.create_scheme())
     initial = build_initial_state(build_epoch_checkpoint(kept, shared, signers))
     write_initial_checkpoint(DiskDirectory(cluster.epoch_path), initial)
+    if vote_limits and not _is_one_host(cluster):
+        write_vote_limits(cluster, vote_limits)
     # On several hosts this directory is copied, so it must not hold an intact disk.
     nodes = range(config.node_count if _is_one_host(cluster) else 0)
     for node in nodes:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from gact.consensus.records import SafetyRecord
 from gact.durable_files import sync_path
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.ports import is_local_address, register_ports
@@ -23,6 +24,8 @@ from gact.runtime.launcher.standing.directory import (
 from gact.runtime.launcher.standing.fences import has_fence
 from gact.runtime.launcher.standing.first_start import compute_rounds, is_unused, read_initial_state
 from gact.runtime.launcher.standing.health import RESTORE_ADVICE, list_unrecorded_nodes, name_nodes
+from gact.runtime.launcher.standing.vote_limits import VOTE_LIMITS_FILE, check_vote_limits
+from gact.runtime.live.status import read_status
 from gact.storage.inspection import has_store, read_data_version, read_disk
 from gact.storage.signing import SignedRounds, SigningRecord
 from gact.storage.signing_file import SigningFile
@@ -30,6 +33,7 @@ from gact.transport.membership import (
     MEMBERSHIP_FILE_NAME,
     ClusterDirectory,
     get_key_path,
+    read_membership,
     write_membership_file,
 )
 
@@ -53,6 +57,7 @@ def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
             f"in epoch {cluster.membership.epoch}; finish the recovery, or, if no host has run "
             "`gact cluster recover` since, use `gact cluster up --unfence`"
         )
+    _check_previous_epoch(cluster, nodes)
     with hold_process_lock(cluster.path, "start checks", should_wait=True):
         _upgrade_signing_records(cluster)
         _check_signing_records(cluster, nodes)
@@ -109,7 +114,7 @@ def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
     if version == 1 and cluster.membership.epoch == 0:
         data_version = read_data_version(cluster.get_data_directory(node))
         if data_version == 1 and has_run_in_directory(cluster.path, node):
-            return True
+            return not _is_behind_status(cluster, node)
     return (
         version < _FIRST_RECORDED_VERSION
         and bool(list_unrecorded_nodes(cluster, [node]))
@@ -142,6 +147,14 @@ def _check_addresses(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
             raise InputError(
                 f"{cluster.path}: cannot listen on {host}, which is not an address of this machine"
             )
+
+
+def _check_previous_epoch(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+    """A node that has data of the current epoch has passed this check."""
+    new_nodes = [node for node in nodes if not has_store(cluster.get_data_directory(node))]
+    if new_nodes and (cluster.epoch_path / VOTE_LIMITS_FILE).exists():
+        membership = read_membership(cluster.epoch_path / PREVIOUS_MEMBERSHIP_FILE)
+        check_vote_limits(cluster, ClusterDirectory(cluster.path, membership), new_nodes)
 
 
 def _check_signing_records(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
@@ -179,6 +192,19 @@ def _check_signing_records(cluster: ClusterDirectory, nodes: Sequence[int]) -> N
                 f"{prefix}, which reads no earlier epoch's data. Nothing was changed. "
                 f"{RESTORE_ADVICE}; otherwise, create each deleted record as an empty file."
             )
+
+
+def _is_behind_status(cluster: ClusterDirectory, node: int) -> bool:
+    """Return whether the data ends below the height that the node last reported as committed."""
+    with suppress(GactError):
+        if status := read_status(cluster.path, node):
+            path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
+            state = read_disk(path, identity, SignedRounds())
+            blocks = (record for record in state.records if not isinstance(record, SafetyRecord))
+            heights = [block.header.height for block in blocks]
+            heights.append(state.checkpoint.snapshot.height if state.checkpoint else 0)
+            return max(heights) < status.committed_height
+    return False
 
 
 def _is_initial(cluster: ClusterDirectory, node: int) -> bool:
