@@ -295,6 +295,9 @@ for _ in range(3):
 while input(): print()
 """
     rounds = GuardGroup(tmp_path, **create_command(source)).run_and_close(20)
+    if line_count == 40:  # within the budgets, so no line waits for a later evaluation
+        for outcome in (*rounds[1], *rounds[2], *rounds[3]):
+            assert len(outcome.hint_decisions) + outcome.excess_count == line_count
     for outcomes in zip(*rounds, strict=True):
         packs = [unpack_lines(packed) for item in outcomes for packed in item.excess_packs]
         excess_count = sum(item.excess_count for item in outcomes)
@@ -306,13 +309,22 @@ while input(): print()
     assert status["hint_count"] == 3 * line_count == status["undelivered_count"] + 3 * 16
 
 
-def test_hint_that_precedes_the_observation_of_a_timeout_is_late(tmp_path):
-    source = """
-import json, sys
+@pytest.mark.parametrize(
+    "statement",
+    [
+        r"sys.stdout.write('\n' + hint)",
+        "print(); time.sleep(0.3); sys.stdout.write(hint)",
+        "print(); sum(range(10**7)); print(hint)",
+    ],
+)
+def test_hint_that_precedes_the_observation_of_a_timeout_is_late(tmp_path, statement):
+    source = f"""
+import json, sys, time
 for line in sys.stdin:
     observation = json.loads(line)
     is_entry = observation["trigger"] != "timeout"
-    sys.stdout.write("\\n" + is_entry * ('{"observed_round": %d}\\n' % observation["round"]))
+    hint = is_entry * ('{{"observed_round": %d}}\\n' % observation["round"])
+    {statement}
 """
     group = GuardGroup(tmp_path, **create_command(source))
     try:
@@ -322,3 +334,14 @@ for line in sys.stdin:
     finally:
         group.advisor.close()
     assert [item.rules for item in outcomes[0].hint_decisions] == [("late",)]
+
+
+def test_command_that_is_never_quiescent_gets_every_call(tmp_path):
+    source = """
+import json, os, time
+if not os.fork(): time.sleep(600)
+while True: print(json.dumps(dict(observed_round=json.loads(input())["round"])), end="\\n\\n")
+"""
+    GuardGroup(tmp_path, sandbox=False, **create_command(source)).run_and_close(5)
+    assert [len(answer.lines) for answer in read_answers(tmp_path)] == [1] * 5
+    assert read_status(tmp_path)["state"] == "ok"

@@ -27,6 +27,11 @@ class Model(gact.Advisor):
             return %s
 """
 RUNTIMES = ["sim", pytest.param("live", marks=pytest.mark.live)]
+ENDS_WHILE_THROTTLED = pytest.mark.xfail(
+    reason="hints that are throttled when a run ends have no row",
+    raises=AssertionError,
+    strict=True,
+)
 
 
 def run_model(directory, runtime, expression, duration_s=12):
@@ -82,9 +87,10 @@ def test_long_hint_is_whole_within_the_budget_and_described_beyond_it(tmp_path, 
 
 
 @pytest.mark.parametrize("runtime", RUNTIMES)
-def test_long_malformed_lines_take_little_disk_space(tmp_path, runtime):
+@pytest.mark.parametrize("duration_s", [pytest.param(12, marks=ENDS_WHILE_THROTTLED), 20])
+def test_long_malformed_lines_take_little_disk_space(tmp_path, runtime, duration_s):
     expression = '[__import__("os").urandom(8000).hex() for _ in range(100)]'
-    rows, excess_count = run_model(tmp_path, runtime, expression, duration_s=20)
+    rows, excess_count = run_model(tmp_path, runtime, expression, duration_s)
     assert (len(rows), excess_count) == (4 * 10 * 100, 0)
     assert {(len(row.hint), row.original_bytes) for row in rows} == {(256, 16_002)}
     lines = [line for answer in read_answers(tmp_path / "output/advised") for line in answer.lines]

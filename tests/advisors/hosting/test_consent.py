@@ -16,7 +16,7 @@ from gact.cli.main import app
 from gact.errors import InputError
 from gact.experiment.output import write_spec_file
 from gact.spec.plugins.consent import CONSENT_VARIABLE
-from tests.advisors.builders import create_spec, write_files
+from tests.advisors.builders import create_spec, read_status, write_files
 from tests.campaign.support import run_gact
 from tests.runtime.launcher.processes import wait_until
 
@@ -128,3 +128,13 @@ def test_override_is_no_consent_to_the_advisor_of_a_cluster(tmp_path, foreign_cl
         app, ["cluster", "up", foreign_cluster, "--first-start", "--set=advisor.seed=2"]
     )
     assert CONSENT_VARIABLE in str(result.exception) and not (tmp_path / "started").exists()
+
+
+@pytest.mark.live
+def test_own_advisor_starts_without_a_writable_state_directory(tmp_path, foreign_cluster):
+    shutil.rmtree(tmp_path / "cluster")
+    (tmp_path / "another-user").touch()
+    run_gact(
+        "cluster", "up", foreign_cluster, "--nodes=4", "--spec", tmp_path / "advisor/spec.toml"
+    )
+    assert read_status(tmp_path / "cluster")["state"] != "not_started"

@@ -16,7 +16,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from gact.advisors.answers import read_answers
+from gact.advisors.answers import merge_parts, read_answers
 from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
@@ -88,12 +88,17 @@ while input():
 """
     start_host(**create_command(source))
 
-    async def receive_lines():
-        queues = [asyncio.Queue() for _ in NODES]
+    async def exchange_calls():
+        drivers, queues = [GuardDriver(node) for node in NODES], [asyncio.Queue() for _ in NODES]
         links = [AdvisorLink(tmp_path, node, queues[node].put_nowait) for node in NODES]
-        start_s = time.monotonic()
-        for node, link in enumerate(links):
-            link.send_decision(GuardDriver(node).decision)
+        for _ in range(3):
+            start_s = time.monotonic()
+            for driver, link in zip(drivers, links, strict=True):
+                link.send_decision(driver.decision)
+                driver.evaluate()
+            await receive_lines(queues, start_s)
+
+    async def receive_lines(queues, start_s):
         for queue in queues:
             received, packed_bytes = [(await queue.get()).raw for _ in range(16)], 0
             while len(received) < line_count:
@@ -105,7 +110,40 @@ while input():
             ]
             assert packed_bytes <= 8200 * (1 + (time.monotonic() - start_s) // 0.399)
 
-    asyncio.run(asyncio.wait_for(receive_lines(), 60))
+    asyncio.run(asyncio.wait_for(exchange_calls(), 60))
+
+
+async def receive_flood(directory, line_count):
+    """Report a round every 0.4 s until node 0 has `line_count` lines. Return its frames."""
+    drivers, frames = [GuardDriver(node) for node in NODES], [[] for _ in NODES]
+    links = [AdvisorLink(directory, node, frames[node].append) for node in NODES]
+    async with asyncio.timeout(60):
+        while sum(item.omitted_count or 1 for item in frames[0]) < line_count:
+            for driver, link in zip(drivers, links, strict=True):
+                link.send_decision(driver.decision)
+                driver.evaluate()
+            await asyncio.sleep(0.4)
+    return frames[0]
+
+
+FIRST_CALL_FLOOD = """
+input()
+print("".join(('{"observed_round":%%d}' %% -index).ljust(110) + %r for index in range(%d)))
+while input(): print()
+"""
+
+
+def test_empty_lines_in_a_flood_cause_no_further_frames(tmp_path, start_host):
+    start_host(**create_command(FIRST_CALL_FLOOD % ("\n\n", 120)))
+    assert len(asyncio.run(receive_flood(tmp_path, 120))) <= 40
+
+
+def test_throttled_first_answer_stays_with_its_call(tmp_path, start_host):
+    host = start_host(**create_command(FIRST_CALL_FLOOD % ("\n", 3000)))
+    asyncio.run(receive_flood(tmp_path, 3000))
+    host.stop()
+    answers = merge_parts(read_answers(tmp_path))
+    assert [len(answer.lines) for answer in answers if answer.lines] == [3000]
 
 
 def test_node_gets_a_padded_hint_only_in_compact_form(tmp_path, start_host, monkeypatch):
@@ -173,6 +211,20 @@ while input(): pass
 """
     start_host(**create_command(source))
     assert asyncio.run(receive_hints_around_timeout(tmp_path, 2))[1].call_age_ms >= 2200
+
+
+def test_hint_that_precedes_the_reading_of_a_timeout_does_not_answer_it(tmp_path, start_host):
+    source = """
+import json, time
+hint = json.dumps(dict(observed_round=json.loads(input())["round"]))
+print(hint + "\\n")
+time.sleep(2.2)
+print(hint)
+while input(): print(hint + "\\n")
+"""
+    start_host(**create_command(source))
+    _, late_hint, timeout_hint = asyncio.run(receive_hints_around_timeout(tmp_path, 3))
+    assert late_hint.call_age_ms >= 2200 > timeout_hint.call_age_ms
 
 
 def test_punctual_hint_without_an_empty_line_answers_the_timeout(tmp_path, start_host):

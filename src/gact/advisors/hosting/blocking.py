@@ -2,6 +2,7 @@
 
 Wall time affects an answer only if `latency` is "measured". Otherwise it can only end the advisor,
 at `response_timeout_s`, which is recorded as a failure. A suspension of the host does not count.
+The exception is a line written between two answers by a command that is never quiescent.
 """
 
 import time
@@ -19,6 +20,7 @@ from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
 _RESPONSE_TIMEOUT_S = 30.0
+_BACKGROUND_TIMEOUT_S = 2.0  # for other threads, once one is blocked on the next observation
 _POLL_INTERVAL_S = 0.002
 
 
@@ -39,15 +41,17 @@ class BlockingCaller:
         self._pending: deque[bytes] = deque()  # read, and not yet part of an answer
         self._is_partial = False  # the latest answer has a further part
         self._first_call = (-1, 0)  # of the latest observed round: its number and time
+        self._waits_for_quiescence = advisor.is_command  # until such a wait times out
 
     def compute_answer(self, observation: Observation) -> Answer:
         """After a partial answer, the owner passes the same observation to get the next part."""
-        start_s, is_continued = time.monotonic(), self._is_partial
-        if not is_continued:
+        if self._is_partial:
+            lines, latency_us = self._collect_lines(), 0
+        else:
             self._date_earlier_lines(observation)
+            start_s = time.monotonic()
             self._advisor.send_observation(observation)
-        lines, latency_us = self._collect_lines(), 0
-        if not is_continued:
+            lines = self._collect_lines()
             duration_s = time.monotonic() - start_s
             self._tracker.count_response(duration_s)
             latency_us = (
@@ -72,8 +76,29 @@ class BlockingCaller:
                 return line
             return set_call_delay(received, 0, age_ms).raw
 
-        lines = filter(None, (*self._pending, *self._advisor.read_lines(0)))
-        self._pending = deque(map(date_line, lines) if age_ms else lines)
+        lines = filter(None, self._collect_earlier_lines())
+        self._pending = deque((*(map(date_line, lines) if age_ms else lines), *self._pending))
+
+    def _collect_earlier_lines(self) -> list[bytes]:
+        """Read up to quiescence or the budget, neither of which depends on the advisor's speed."""
+        advisor, stopwatch, budget = self._advisor, Stopwatch(), LineBudget(self._context)
+        lines: list[bytes] = []
+        while self._waits_for_quiescence and advisor.is_running and not budget.is_exhausted:
+            if self._pending:
+                lines.append(self._pending.popleft())
+                budget.charge_line(lines[-1])
+                continue
+            activity = advisor.query_activity()
+            if activity.is_quiescent and not advisor.has_unread_output():
+                break
+            self._pending += advisor.read_lines(_POLL_INTERVAL_S)
+            timeout_s = _BACKGROUND_TIMEOUT_S if activity.is_blocked_on_input else self._timeout_s
+            if (elapsed_s := stopwatch.read_elapsed_s()) > timeout_s:
+                is_overdue = elapsed_s > self._timeout_s
+                self._waits_for_quiescence = (
+                    not is_overdue and advisor.query_activity().is_quiescent
+                )
+        return lines
 
     def _collect_lines(self) -> list[bytes]:
         """An answer ends at an empty line or when the advisor is idle; a part, at the budget."""

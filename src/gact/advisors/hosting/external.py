@@ -24,6 +24,7 @@ from gact.advisors.hosting.copies import (
 from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.facilities import select_mechanisms
 from gact.advisors.hosting.process import AdvisorProcess
+from gact.advisors.hosting.protocol import ProcessActivity
 from gact.advisors.hosting.start_failures import describe_start_failure
 from gact.advisors.observation import Observation
 from gact.advisors.status import STDERR_FILE, AdvisorStartError, StatusTracker
@@ -50,6 +51,7 @@ class ExternalAdvisor:
         """Return when the advisor's setup has finished, or raise AdvisorStartError."""
         self.is_running = True
         self.ends_answers = False  # it has written an empty line
+        self.is_command = spec.kind == "command"  # only a command can write between its answers
         self._tracker = tracker
         self._has_network = spec.allow_network
         self._has_started = False
@@ -114,9 +116,12 @@ class ExternalAdvisor:
         """Whether an advisor that writes no empty lines is still working or has a timer."""
         if not self.is_idle(has_answered=False) or self._process.query_activity().has_timed_wait:
             return True
-        return self._has_unread_output()
+        return self.has_unread_output()
 
-    def _has_unread_output(self) -> bool:
+    def query_activity(self) -> ProcessActivity:
+        return self._process.query_activity()
+
+    def has_unread_output(self) -> bool:
         return any(fcntl.ioctl(self.output_descriptor, termios.FIONREAD, bytes(4)))
 
     @property
@@ -175,7 +180,7 @@ class ExternalAdvisor:
         """Whether the advisor itself delays an answer, and not the reader of its output."""
         if not self.is_running or self._unanswered_since_s is None or not self.is_busy():
             return False
-        return not self._has_unread_output()
+        return not self.has_unread_output()
 
     def restart_response_timer(self) -> None:
         if self._unanswered_since_s is not None:

@@ -5,7 +5,6 @@ for child processes and Ray's workers.
 """
 
 import os
-from contextlib import suppress
 from pathlib import Path
 
 from gact.errors import InputError
@@ -16,15 +15,22 @@ CONSENT_VARIABLE = "GACT_TRUST_PLUGINS"
 
 def grant_consent(plugins: PluginsSpec) -> None:
     digest = plugins.compute_digest()
-    if digest not in (digests := _list_granted_digests()):
-        os.environ[CONSENT_VARIABLE] = ",".join([*digests, digest])
+    _export_consent(digest)
     store_consent(digest)
 
 
 def store_consent(digest: str) -> None:
-    with suppress(OSError):
+    """If the state directory is not writable, only this process and its children have consent."""
+    try:
         _get_directory().mkdir(0o700, parents=True, exist_ok=True)
         (_get_directory() / digest).touch()
+    except OSError:
+        _export_consent(digest)
+
+
+def _export_consent(digest: str) -> None:
+    if digest not in (digests := _list_granted_digests()):
+        os.environ[CONSENT_VARIABLE] = ",".join([*digests, digest])
 
 
 def has_consent(digest: str) -> bool:

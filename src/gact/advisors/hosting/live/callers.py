@@ -156,6 +156,8 @@ class ExternalCaller(LiveCaller):
         self._is_paused = False
         self._held_lines: deque[bytes] = deque()  # read, and not yet routed
         self._is_in_answer = False  # the next routed line is known to answer the latest call
+        self._has_answer_ended = False  # an empty line was routed since the latest call
+        self._retry_timer: asyncio.TimerHandle | None = None  # of the waiting call's start
         self._response_s: float | None = None  # of the latest call, once its answer has ended
         self._call_start_us = 0
         self._sent_s: float | None = None  # of the latest observation, until its answer ends
@@ -189,12 +191,31 @@ class ExternalCaller(LiveCaller):
             self._router.record_answer(self._answer)
 
     def _is_busy(self) -> bool:
-        return self._is_paused or self._advisor.is_busy()
+        advisor, waiting = self._advisor, self._queue.waiting
+        if self._is_paused or advisor.is_busy():
+            return True
+        if not advisor.ends_answers:
+            return bool(self._calls) and advisor.has_unread_output()
+        if not (advisor.is_command and waiting and waiting[1].round in self._calls):
+            return False
+        # A hint that precedes the reading of a timeout's observation must not pass as its answer.
+        activity = advisor.query_activity()
+        is_waiting = activity.is_polling_input or activity.is_quiescent
+        return not is_waiting or advisor.has_unread_output()
+
+    def _start_waiting_call(self) -> None:
+        """Poll while a timeout's call waits: no output signals that the advisor reads again."""
+        super()._start_waiting_call()
+        if self._retry_timer is not None:
+            self._retry_timer.cancel()
+        waiting = self._queue.waiting
+        if waiting and waiting[1].round in self._calls and self._advisor.is_running:
+            self._retry_timer = self._loop.call_later(_IDLE_POLL_S, self._start_waiting_call)
 
     def _start_call(self, call: Call, observation: Observation) -> None:
         self._open_answer(observation)
         self._latest = call, observation
-        self._is_in_answer = self._advisor.ends_answers
+        self._is_in_answer, self._has_answer_ended = self._advisor.ends_answers, False
         if observation.round not in self._calls:
             self._calls[observation.round] = self._latest
         elif not (self._is_in_answer or self._advisor.may_answer_later()):
@@ -292,8 +313,8 @@ class ExternalCaller(LiveCaller):
             self._read_budget.charge_line(line := self._held_lines.popleft())
             if line:
                 self._route_line(line)
-            else:
-                self._is_in_answer = False
+            elif not self._has_answer_ended:  # a record per empty line would overrun the links
+                self._is_in_answer, self._has_answer_ended = False, True
                 self._flush_excess()
 
     def _route_line(self, line: bytes) -> None:
