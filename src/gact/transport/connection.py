@@ -10,6 +10,7 @@ from collections.abc import Callable, Hashable
 from typing import Protocol, cast
 
 from gact.consensus.messages import ChunkResponse, Message, SyncResponse
+from gact.core.config import ClusterConfig
 from gact.state.snapshots import CHUNK_BYTES
 from gact.transport.authentication import (
     CHALLENGE_BYTES,
@@ -23,7 +24,8 @@ from gact.transport.authentication import (
     verify_hello,
 )
 from gact.transport.egress import BULK_TYPES
-from gact.transport.packets import Packet, ProtocolError, decode_packet
+from gact.transport.packets import MalformedBodyError, Packet, ProtocolError, decode_packet
+from gact.transport.padding import is_padded
 from gact.transport.penalties import Penalties
 
 UNKNOWN_PEER = -1
@@ -59,6 +61,7 @@ def get_response_key(message: Message) -> Hashable | None:
 
 class ConnectionOwner(Protocol):
     address: int
+    config: ClusterConfig
     max_body_bytes: int
     max_round_trip_s: float
     read_buffer: memoryview  # shared by all connections; larger than SMALL_BODY_BYTES
@@ -283,7 +286,19 @@ class Connection(asyncio.BufferedProtocol):
         self._header, self._needs_heartbeat = None, True
         self._expected_bytes = FRAME_HEADER_BYTES
         if not self._owner.penalties.is_blocked(self.peer):
-            self._owner.on_packet(self.peer, decode_packet(body, header.digest, header.is_recorded))
+            self._owner.on_packet(self.peer, self._decode_body(header, body))
+
+    def _decode_body(self, header: FrameHeader, body: bytes | bytearray) -> Packet:
+        """Charge the peer for a malformed or padded `body`, which may never reach a verifier."""
+        penalties, start_s = self._owner.penalties, time.thread_time()
+        try:
+            packet = decode_packet(body, header.digest, header.is_recorded)
+        except MalformedBodyError:
+            penalties.charge_peer(self.peer, time.thread_time() - start_s, len(body))
+            raise
+        if is_padded(packet.message, len(body), self._owner.config):
+            penalties.charge_peer(self.peer, time.thread_time() - start_s, len(body))
+        return packet
 
     def _complete_handshake(self, received: bytes) -> None:
         owner = self._owner

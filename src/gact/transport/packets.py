@@ -27,6 +27,10 @@ class ProtocolError(Exception):
     """The peer sent bytes that no correct member sends. Its connection is closed."""
 
 
+class MalformedBodyError(ProtocolError):
+    """The body matches its authenticated digest, so the peer, not the network, produced it."""
+
+
 class Packet(Struct, gc=False):
     message: Message
     body: bytes | bytearray
@@ -50,9 +54,9 @@ def decode_packet(body: bytes | bytearray, digest: bytes, is_recorded: bool) -> 
     try:
         message = decode_message(body)
     except (DecodeError, RecursionError, UnicodeDecodeError) as error:
-        raise ProtocolError(f"the frame body is not a message: {error}") from error
+        raise MalformedBodyError(f"the frame body is not a message: {error}") from error
     canonical = _thread_state.buffer
     _encoder.encode_into(message, canonical)
     if canonical != body:
-        raise ProtocolError(f"the frame body is not the canonical {type(message).__name__}")
+        raise MalformedBodyError(f"the frame body is not the canonical {type(message).__name__}")
     return Packet(message, body, digest, is_recorded)

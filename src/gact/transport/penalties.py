@@ -1,4 +1,4 @@
-"""Bounds the processor time that nodes can take with messages that no correct node sends."""
+"""Bounds the processor time that members can take with messages that no correct member sends."""
 
 import time
 
@@ -8,7 +8,7 @@ _DECODED_BYTES_PER_S = 20e6  # of a body with the smallest requests
 
 
 class Penalties:
-    """A token bucket per node. Each gets at most 1 / (_SHARE_DIVISOR * node_count) of the time."""
+    """A token bucket per peer. Each gets at most 1 / (_SHARE_DIVISOR * node_count) of the time."""
 
     def __init__(self, node_count: int) -> None:
         self._node_count = node_count

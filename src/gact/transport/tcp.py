@@ -77,6 +77,7 @@ class TcpTransport:
     ) -> None:
         config = directory.config
         self.address = address
+        self.config = config
         self.on_packet = on_packet if shaper is None else shaper.wrap_receiver(on_packet)
         self.max_body_bytes = config.max_message_bytes
         self.max_round_trip_s = config.max_timeout_us / 1e6  # no round completes on a longer one
