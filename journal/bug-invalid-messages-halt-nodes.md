@@ -19,7 +19,7 @@ causes no progress would also cover valid but useless ones. At 1,000 nodes, howe
 which correct nodes' timeouts and sync responses can exceed.
 
 **Not covered.** Valid but useless messages still cost their decoding, and the verification of certificates that are not
-among the 256 cached ones.
+among the 256 cached ones. See [the follow-up](bug-decoded-messages-halt-nodes.md).
 
 **Cost.** One reading of the thread's clock per message.
 

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 import gact
 from gact.consensus.messages import Certificates, Proposal
-from gact.state.commands import Commands, Request
+from gact.state.commands import REQUEST_OVERHEAD_BYTES, Commands, Request
 from gact.transport.membership import ClusterDirectory
+from gact.transport.packets import encode_packet
 from gact.transport.penalties import Penalties
 from gact.transport.tcp import TcpTransport
 from tests.support.scripted_network import ScriptedNetwork
@@ -39,15 +40,40 @@ def test_payload_with_more_requests_than_its_declared_size_allows_does_not_match
     assert validator.has_matching_payload(Proposal(replace(header, payload_bytes=12_800), requests))
 
 
-@pytest.mark.live
-def test_cluster_commits_while_a_member_floods_it_with_invalid_certificates(tmp_path):
-    async def send_forgeries(transport, qc):
-        for round_number in count(10**6):
-            for node in range(3):
-                transport.send(node, Certificates(replace(qc, round=round_number), None))
-            if round_number % 500 == 0:
-                await asyncio.sleep(0.1)
+async def send_forgeries(transport, header):
+    for round_number in count(10**6):
+        for node in range(3):
+            transport.send(node, Certificates(replace(header.parent_qc, round=round_number), None))
+        if round_number % 500 == 0:
+            await asyncio.sleep(0.1)
 
+
+async def send_stale_proposals(transport, header):
+    payload_bytes = transport.config.max_block_bytes
+    request = Request(0, 0, b"", 0, Commands(b"", b"", b"", b""), b"")
+    requests = (request,) * (payload_bytes // REQUEST_OVERHEAD_BYTES)
+    header = replace(header, round=0, payload_bytes=payload_bytes)
+    packet = encode_packet(Proposal(header, requests))
+    while True:
+        for node in range(3):
+            transport.send_packet(node, packet)
+        await asyncio.sleep(0.01)
+
+
+@pytest.mark.live
+@pytest.mark.parametrize(
+    "send_messages",
+    [
+        send_forgeries,
+        pytest.param(
+            send_stale_proposals,
+            marks=pytest.mark.xfail(
+                reason="decoding a useless message of legal length is not charged", strict=False
+            ),
+        ),
+    ],
+)
+def test_cluster_commits_while_a_member_floods_it(tmp_path, send_messages):
     async def put_during_flood(directory):
         messages = asyncio.Queue()
         transport = TcpTransport(
@@ -59,7 +85,7 @@ def test_cluster_commits_while_a_member_floods_it_with_invalid_certificates(tmp_
             while type(message := await messages.get()) is not Proposal:
                 pass
         async with gact.AsyncClient(directory) as client:
-            flood = asyncio.create_task(send_forgeries(transport, message.header.parent_qc))
+            flood = asyncio.create_task(send_messages(transport, message.header))
             await asyncio.sleep(1)
             async with asyncio.timeout(40):
                 for index in range(10):
