@@ -73,11 +73,14 @@ class LoadedCluster:
         deadline_us = network.now_us + timeout_s * SECOND
         while network.get_height(0) < network.get_height(1):
             assert network.now_us < deadline_us, f"node 0 is at height {network.get_height(0)}"
-            if network.now_us >= self._put_us:
-                self._put_value(self._value_bytes)
-                self._put_us += self._interval_s * SECOND
-            self._link.run_step()
-            network.transcript.clear()
+            self.run_step()
+
+    def run_step(self):
+        if self.network.now_us >= self._put_us:
+            self._put_value(self._value_bytes)
+            self._put_us += self._interval_s * SECOND
+        self._link.run_step()
+        self.network.transcript.clear()
 
 
 @pytest.mark.parametrize(
