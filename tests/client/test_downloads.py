@@ -81,6 +81,36 @@ def test_cancelled_gets_do_not_accumulate_on_a_slow_client_link():
     assert network.links.received_bytes[4] < 100 * 250_000
 
 
+@pytest.mark.parametrize(("batch_count", "timeout_s"), [(1, 15), (2, 50)])
+def test_cancelled_gets_are_not_fetched_again_and_do_not_block_small_calls(batch_count, timeout_s):
+    network = LimitedNetwork(4, client_bytes_per_s=62_500)
+    queue = network.attach_session(0)
+    queue.attach_probe(network.links.measure_transfers)
+    network.execute_command(queue, b"k", VALUE)
+    for _ in range(batch_count):
+        gets = [add_command(queue, b"k") for _ in range(120)]
+        network.run_for(3)
+        assert all(get.cancel() for get in gets)
+    end_us = network.now_us + 100_000_000
+    while network.now_us < end_us:
+        network.execute_command(queue, b"small", b"1", timeout_s=timeout_s)
+        assert network.execute_command(queue, b"small", timeout_s=timeout_s) == b"1"
+    assert network.links.received_bytes[4] < (batch_count + 0.5) * 120 * len(VALUE)
+
+
+def test_cancelled_gets_from_a_slow_node_do_not_pause_a_fast_client():
+    network, queue = build_network()
+    queue.attach_probe(lambda session, node: (0, 1))  # a frame that never ends
+    for _ in range(2):
+        read_values(network, queue, 1)
+        network.drop_messages(lambda *delivery: isinstance(delivery[2], ReadResults))
+        get = add_command(queue, b"k")
+        network.run_for(2)
+        assert get.cancel()
+        network.drop_messages(lambda *delivery: False)
+        network.execute_command(queue, b"absent", timeout_s=2)
+
+
 def test_false_notices_delay_results_by_one_timeout():
     network, queue = build_network(13)
     faulty_nodes, notice = range(9, 13), ResultNotice(0, 1, 1 << 63, 1 << 63, is_sent=True)

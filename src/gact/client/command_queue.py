@@ -61,7 +61,7 @@ class CommandQueue:
         # by the sequence of a committed request
         self._open_gets: dict[int, list[PendingCommand]] = {}
         self._repeated_gets: dict[int, list[PendingCommand]] = {}  # a late result still answers
-        self._has_abandoned_download = False  # further results would only queue behind it
+        self._pause_deadline_us: int | None = None  # while it is set, no get is signed
         self._next_cut_us = 0
         self._replaced: deque[list[PendingCommand]] = deque()  # as `Sessions.replaced`
         self._refused_limit_bytes = 0  # which the first of those requests exceeds
@@ -78,6 +78,9 @@ class CommandQueue:
         return self._unsigned.pop(command, False) is None
 
     def handle_timer(self, now_us: int) -> Submissions | None:
+        for sequence in self._router.take_abandoned(now_us, self._session, self._is_abandoned):
+            self._open_gets.pop(sequence, None)
+        self._pause_deadline_us = self._router.find_pause_deadline_us(now_us, self._session)
         if now_us >= self._next_cut_us:
             if limit_bytes := self._router.find_exceeded_limit(self._session):
                 self._replace_refused_request(now_us, limit_bytes)
@@ -85,10 +88,6 @@ class CommandQueue:
                 self._cut_request(now_us)
                 self._next_cut_us = now_us + REQUEST_INTERVAL_US
         submissions = self._router.take_submissions(now_us)
-        self._has_abandoned_download = any(
-            all(command.future.done() for command in self._open_gets[sequence])
-            for sequence in self._router.list_downloads(self._session) & self._open_gets.keys()
-        )
         self._update_deadline()
         return submissions
 
@@ -116,6 +115,9 @@ class CommandQueue:
     def handle_lost_results(self, session: int, sequence: int) -> None:
         commands = self._repeated_gets[sequence] = self._open_gets.pop(sequence, [])
         self._repeat_gets(commands)
+
+    def _is_abandoned(self, sequence: int) -> bool:
+        return all(command.future.done() for command in self._open_gets.get(sequence, ()))
 
     def _replace_refused_request(self, now_us: int, limit_bytes: int) -> None:
         """Sign a rival without puts: a node with other settings may have admitted the request."""
@@ -171,7 +173,7 @@ class CommandQueue:
     def _may_sign_command(self, command: PendingCommand) -> bool:
         """Until a request of this owner commits, `Sessions.take_over` may sign each one again."""
         is_head_own = self._sessions.rows.item(self._session, session_row.IS_HEAD_OWN)
-        return not self._has_abandoned_download if command.value is None else bool(is_head_own)
+        return self._pause_deadline_us is None if command.value is None else bool(is_head_own)
 
     def _cut_request(self, now_us: int) -> None:
         commands: list[PendingCommand] = []
@@ -196,7 +198,7 @@ class CommandQueue:
     def _update_deadline(self) -> None:
         is_refused = self._router.find_exceeded_limit(self._session) is not None
         cut_us = self._next_cut_us if is_refused or self._may_cut_request() else NEVER
-        self.deadline_us = min(cut_us, self._router.deadline_us)
+        self.deadline_us = min(cut_us, self._router.deadline_us, self._pause_deadline_us or NEVER)
 
 
 def _answer_gets(gets: dict[int, list[PendingCommand]], entry: ResultEntry) -> list[PendingCommand]:

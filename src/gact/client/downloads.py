@@ -1,14 +1,18 @@
 """Tracks one session's large read results, so that each crosses its link once."""
 
+from collections.abc import Callable
+
 from msgspec import Struct
 
 from gact.client import session_row
 from gact.client.outbox import Outbox
 from gact.client.session import Sessions
-from gact.client.transfer_timer import Progress, TransferProbe, TransferTimer
+from gact.client.transfer_timer import MAX_PROGRESS_US, Progress, TransferProbe, TransferTimer
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import ResultNotice
 from gact.core.config import MAX_RESULT_BYTES
+
+BACKLOG_CHECK_INTERVAL_US = 1_000_000
 
 
 class _Download(Struct):
@@ -21,6 +25,13 @@ class _Download(Struct):
     is_expired: bool = False  # its results still count, and measure the link
 
 
+class _Backlog(Struct):
+    """The results that one node is sending, and that no call awaits from it."""
+
+    size_bytes: int = 0
+    check_us: int = 0
+
+
 class Downloads:
     def __init__(
         self, sessions: Sessions, session: int, outbox: Outbox, timer: TransferTimer
@@ -28,6 +39,8 @@ class Downloads:
         self.queried_nodes: list[int] = []  # by the last query
         self._sessions, self._session, self._outbox, self._timer = sessions, session, outbox, timer
         self._downloads: list[_Download] = []
+        self._backlog: dict[int, _Backlog] = {}  # by node
+        self._pause_end_us = 0
 
     def handle_notice(self, now_us: int, node: int, notice: ResultNotice) -> None:
         """Await or fetch the announced results, unless they are in transit from another node."""
@@ -45,6 +58,8 @@ class Downloads:
             if sequence in sequences and not any(sequence in item.sequences for item in active)
         )
         if (sequence := next(missing, None)) is None or not self._may_use_node(node, sequence):
+            if notice.is_sent:
+                self._add_backlog(now_us, node, size_bytes)
             return
         queued_bytes = min(sum(item.size_bytes for item in active), MAX_RESULT_BYTES)
         sequences = range(sequence, sequences.stop)
@@ -66,10 +81,46 @@ class Downloads:
                 download.is_expired = True
         return None
 
-    def list_sequences(self) -> set[int]:
-        """Return the awaited sequences whose results were announced as large."""
-        awaited = self._list_awaited() if self._downloads else []
-        return {item for item in awaited if any(item in own.sequences for own in self._downloads)}
+    def take_abandoned(
+        self, now_us: int, is_abandoned: Callable[[int], bool], probe: TransferProbe | None
+    ) -> list[int]:
+        """Stop awaiting the abandoned sequences whose results may be large, and return them.
+
+        During a backlog, any may be: its notice can be queued behind an earlier result.
+        """
+        for node, backlog in list(self._backlog.items()):
+            if now_us >= backlog.check_us:
+                backlog.check_us = now_us + BACKLOG_CHECK_INTERVAL_US
+                if not (probe and probe(self._session, node)[1]):
+                    del self._backlog[node]
+        sequences = [
+            sequence
+            for sequence in (self._list_awaited() if self._backlog or self._downloads else ())
+            if (self._backlog or any(sequence in item.sequences for item in self._downloads))
+            and is_abandoned(sequence)
+        ]
+        if sequences:
+            if self._backlog and now_us >= self._pause_end_us:
+                self._pause_end_us = now_us + MAX_PROGRESS_US
+            self._sessions.remove_awaited(self._session, sequences)
+            for download in self._take_unawaited():
+                self._add_backlog(now_us, download.node, download.size_bytes)
+        return sequences
+
+    def find_pause_deadline_us(self, now_us: int) -> int | None:
+        """Return the time of the next check while new gets have to wait, or None.
+
+        They wait after a get was abandoned during a backlog, for at most MAX_PROGRESS_US.
+        """
+        if self._backlog and now_us < self._pause_end_us:
+            return min(self._pause_end_us, *(item.check_us for item in self._backlog.values()))
+        self._pause_end_us = 0
+        return None
+
+    def _add_backlog(self, now_us: int, node: int, size_bytes: int) -> None:
+        backlog = self._backlog.setdefault(node, _Backlog())
+        backlog.size_bytes += size_bytes
+        backlog.check_us = now_us + BACKLOG_CHECK_INTERVAL_US
 
     def _check_download(
         self, now_us: int, download: _Download, probe: TransferProbe | None
@@ -91,14 +142,26 @@ class Downloads:
 
     def remove_finished(self, now_us: int, node: int) -> None:
         """Call this when fewer results are awaited. `node` has sent them, or is NO_NODE."""
-        awaited, unfinished = self._list_awaited(), []
-        for download in self._downloads:
-            if any(sequence in download.sequences for sequence in awaited):
-                unfinished.append(download)
-            elif download.node == node:
+        for download in self._take_unawaited():
+            if download.node == node:
                 size_bytes = download.queued_bytes + download.size_bytes
                 self._timer.record_completion(size_bytes, now_us - download.progress.start_us)
-        self._downloads = unfinished
+                # A backlog that as many bytes have overtaken is limited by its node, not this link.
+                self._backlog = {
+                    sender: backlog
+                    for sender, backlog in self._backlog.items()
+                    if backlog.size_bytes > download.size_bytes
+                }
+
+    def _take_unawaited(self) -> list[_Download]:
+        awaited, downloads, unawaited = self._list_awaited(), self._downloads, []
+        self._downloads = []
+        for download in downloads:
+            if any(sequence in download.sequences for sequence in awaited):
+                self._downloads.append(download)
+            else:
+                unawaited.append(download)
+        return unawaited
 
     def _may_use_node(self, node: int, sequence: int) -> bool:
         """After a download has expired, faulty nodes must not volunteer for the next ones."""

@@ -3,6 +3,7 @@
 Kernels send and acknowledge for all sessions at once. Refusals and retries are handled here.
 """
 
+from collections.abc import Callable
 from typing import Protocol
 
 import numpy as np
@@ -126,9 +127,20 @@ class Router:
         """Return a size limit of more than f nodes that the first open request exceeds."""
         return self._uploads[session].find_exceeded_limit() if session in self._uploads else None
 
-    def list_downloads(self, session: int) -> set[int]:
-        """See `Downloads.list_sequences`."""
-        return self._downloads[session].list_sequences() if session in self._downloads else set()
+    def take_abandoned(
+        self, now_us: int, session: int, is_abandoned: Callable[[int], bool]
+    ) -> list[int]:
+        """See `Downloads.take_abandoned`. Their results are neither queried nor fetched again."""
+        downloads = self._get_downloads(session)
+        if sequences := downloads.take_abandoned(now_us, is_abandoned, self.measure_transfers):
+            row = self._sessions.rows[session]
+            retry_us = self._schedule_retry(now_us) if row[session_row.AWAITED_COUNT] else NEVER
+            row[session_row.RESULT_RETRY_US], row[session_row.RESULT_QUERY_COUNT] = retry_us, 0
+        return sequences
+
+    def find_pause_deadline_us(self, now_us: int, session: int) -> int | None:
+        """See `Downloads.find_pause_deadline_us`."""
+        return self._get_downloads(session).find_pause_deadline_us(now_us)
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""

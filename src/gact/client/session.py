@@ -119,6 +119,12 @@ class Sessions:
         """Stop awaiting the session's results up to `last_sequence`, and return their sequences."""
         own = self.get_range(session, session_row.AWAITED_COUNT)
         sequences = [item for item in self.awaited[own].tolist() if item <= last_sequence]
-        self.awaited = np.delete(self.awaited, slice(own.start, own.start + len(sequences)))
-        self.rows[session, session_row.AWAITED_COUNT] -= len(sequences)
+        self.remove_awaited(session, sequences)
         return sequences
+
+    def remove_awaited(self, session: int, sequences: list[int]) -> None:
+        """Each of `sequences` is an awaited sequence of `session`."""
+        own = self.get_range(session, session_row.AWAITED_COUNT)
+        indexes = own.start + self.awaited[own].searchsorted(sequences)
+        self.awaited = np.delete(self.awaited, indexes)
+        self.rows[session, session_row.AWAITED_COUNT] -= len(sequences)
