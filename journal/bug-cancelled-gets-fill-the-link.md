@@ -7,7 +7,7 @@
 **Cause.** Only the callers' concurrency bounded the outstanding results, and a cancelled call no longer counts toward it.
 
 **Fix.** While a large result that no call awaits is outstanding, the client signs no get. An unsigned get that is cancelled costs nothing.
-That put now takes 3 s (one run).
+That put then took 3 s (one run). `bug-cancelled-gets-block-small-calls.md` replaces this rule.
 
 **Rejected.** The same rule for small results: a client whose timeout is near three rounds would then time out for ever after one late answer.
 
