@@ -458,3 +458,62 @@ These are from a43a6ce to 91d765b. The changes in `tests/consensus/`, `defects/`
 | The killed workers of `campaign/test_runner.py`; the killed parent in `hosting/test_host.py` | As strict. Each kill now hits a running job or a real advisor. |
 | `advisors/test_external.py` scripts the clock of a measured latency. | The same assertion, without the real clock. |
 | `guard/contracts.py`, `guard/test_steps.py` | `rule-error` is now one of the rules instead of the only one, because the trace names the rule too. The deleted test patched a function that no longer exists. |
+
+## Tests changed since 0.2.0
+
+A model that wrote none of the changes read every hunk that removes a test's line since c901cd1, and ran 33 cases of the earlier tests on the
+new code. 23 failed: one for a changed count of executions, and the others for a corrected rule or a changed design. The restored assertions
+were not checked with mutants.
+
+| Weaker test | What it had lost, and what it requires now |
+|---|---|
+| `test_estimate_has_the_spill_files` | Read results no longer spill, so its case with gets compared 0 with 0. A new case spills over 100 MB with 30% gets. |
+| `test_tables_have_each_harm` | An empty table passed if no harm had `is_confirmed`. The table must have the metrics of the confirmed differences. |
+| `test_plugin_metric_below_one` | Built-in metrics could decide the verdict. The plug-in's is again the only harm, at an exact threshold. The earlier 0.042 is no harm by the documented formula. |
+| `test_caches_results_hard_links` | Results count in a complete snapshot by design. For an incomplete one, a new result directory is tested again. |
+| `test_guard_off_rejects_only` | It ignored `excess_count`, which must be 0. A new test requires that the last hint is applied. |
+| `test_difference_that_no_pair_repeats` | Its stall is an outlier by 0.2.0's manual, so it got a stalled control. A new test clears a raised latency with two pairs without a fault. |
+| `early_crash` | Its guard became `full`. The earlier experiment is back, with both harms and full pairs. |
+| `test_slow_node_gets_all_its_hints` | Its deadline rose to 15 s. It also runs with the default, where `late` is the only allowed rule. |
+| `test_single_hint_is_no_streak` | The paused node rejected the hint, so it could have no streak. In a second case all 16 nodes accept it. |
+| `test_restored_data_directory` | Any file above 20 bytes counted as a rebuilt record. It must decode, with a later round than the backup's. The records are damaged in turn, because three lost disks of four now halt the cluster. |
+| `test_every_line_is_counted` | 5,000 lines were counted only in total, and in at most three answers. Each node must have every line of exactly three answers. |
+| `test_old_read_results` | It compared no digest and did not end its run. The digest must equal that of `memoize = false`, and `validity` must pass. |
+| `test_older_and_restored_states` | Snapshots were compared only where a proof existed. All are compared, and a restored state may prove no earlier result. |
+| `test_padded_hints` | A hint with peers, which now stays whole, had no size bound. It must be in compact form. |
+| `test_incomplete_frames` | The session was dropped. It is back, and must keep its connection: sessions have their own, separately tested bounds. Together the bounds are 12 largest frames and f MiB, instead of 4. |
+| `test_concurrent_owner`, `test_new_owner`, `test_get_is_repeated`, `test_only_a_single_command` | They ignored all gets, or the first command. They compare the whole log, with each owner's initial get. |
+| `test_table_shows_the_count` | It read only a stored result. A new test requires a line for each of a flood's 1,000 hints. |
+| `test_nodes_that_restart_together` | **Still weaker under gets**, because the simulator does more work since 6e930aa: 214 executions of 138 heights instead of 151, and up to 4 of one height instead of 3. Without gets nothing changed. At most 64 heights may now be repeated. |
+
+| As strict | Reason |
+|---|---|
+| `test_wait_is_between_zero_and_three_rounds` | The cap rose to 15 rounds, and is tested exactly. |
+| `test_pair_whose_advisor_failed` | Its earlier input is now `inconclusive` even without the failure. The new one would be cleared. |
+| `verdict/test_confirmation.py` | The outlier's boundary is now the documented factor of 2, and is tested on both sides. |
+| `test_uneven_rounds`, `test_tc_may_overtake` | An evaluation without a hint is now a miss. Each outcome, and the boundary of 100 ms, is still exact. |
+| `test_pause_of_the_node`, `nominate_after` | The same expected values. The hint arrives later, because it would expire, which has its own test. |
+| `streak-from-a-single-hint` | The earlier defect has no effect on one hint. Two cases replace it, and the checker detects both. |
+| `test_overlapped_runs_equal` | The same digests. It counts every fork instead of one sample of processes. |
+| `test_rolled_back_node`, `test_observation_tells` | Still exact. A node that finds its own vote polls again; a lost proposal alone no longer fails a view. |
+| 4e1ec3d | A debt that is lost with an empty disk now fails. The peer defect is matched by the message of the check of sources, and another case keeps the earlier message. |
+| `WITHDRAWN` in `audit/history.py` | The error is accepted only after `cluster_id` has changed, and a withdrawn put must have no effect. |
+| `audit/trace_checks.py` | Stricter on late hints and misses. The streak counts from an evaluation's last accepted hint instead of its highest, as 0.2.0's guard already did. |
+| `conftest.py`, `digests.json` | No failure becomes a skip any more. The same four runs have exact digests; their 11 updates were not reviewed singly. |
+
+`compatibility/opening.py` required an export of a result without an advisor, which has no calls. It now requires exit status 2, the reason and no file.
+
+### The margin of the stretched timeouts
+
+The last case of `test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout` is deterministic, but its true ratio is about its limit
+of 1.5. Its seed has eight faulty leaders in a row. Each failed view adds a step to the timeout, which the next leader uses up, so the longest
+commit gap is 9.3 s instead of 5.3 s. The time from 360 s to 480 s causes 3,410 ms of the 3,517 ms between the means, and the adaptive run's
+latencies there are the same in both versions. The ratio moves with small differences elsewhere:
+
+| `load.rate_per_s` | 19,800 | 19,900 | 20,000 (the test) | 20,100 | 20,200 |
+|---|---|---|---|---|---|
+| c901cd1 | 1.488 | 1.501 | 1.49995 | 1.505 | 1.488 |
+| Now | 1.501 | 1.472 | 1.474 | 1.453 | 1.477 |
+
+Replicates 1 to 5 give 1.09 to 1.17 in both versions. So it is no regression, but any change of timing can fail the case. The test is unchanged.
+A margin needs a change of the baseline, such as the untried one in `timeout-schedule.md`: no step for a stretched view.

@@ -1,7 +1,9 @@
+import json
 import math
 import shutil
 import sys
 import venv
+from collections import Counter
 from itertools import chain, repeat
 from pathlib import Path
 from unittest.mock import Mock
@@ -295,6 +297,8 @@ for _ in range(3):
 while input(): print()
 """
     rounds = GuardGroup(tmp_path, **create_command(source)).run_and_close(20)
+    answers = [answer for answer in merge_parts(read_answers(tmp_path)) if answer.lines]
+    assert len(answers) == 3
     if line_count == 40:  # within the budgets, so no line waits for a later evaluation
         for outcome in (*rounds[1], *rounds[2], *rounds[3]):
             assert len(outcome.hint_decisions) + outcome.excess_count == line_count
@@ -302,8 +306,10 @@ while input(): print()
         packs = [unpack_lines(packed) for item in outcomes for packed in item.excess_packs]
         excess_count = sum(item.excess_count for item in outcomes)
         assert sum(map(len, packs)) == excess_count
-        assert sum(len(item.hint_decisions) for item in outcomes) + excess_count == 3 * line_count
-    for answer in merge_parts(read_answers(tmp_path))[:3]:
+        lines = [hint.raw for item in outcomes for hint in item.hint_decisions]
+        round_counts = Counter(json.loads(line)["observed_round"] for line in chain(lines, *packs))
+        assert round_counts == {answer.round: line_count for answer in answers}
+    for answer in answers:
         assert answer.lines == [b'{"observed_round": %d}' % answer.round] * line_count
     status = read_status(tmp_path)
     assert status["hint_count"] == 3 * line_count == status["undelivered_count"] + 3 * 16

@@ -80,12 +80,15 @@ def test_estimate_has_the_memory_of_the_advisor(tmp_path):
     "table",
     [
         {"duration_s": 60, "load": LARGE_LOAD | {"read_fraction": 0.8}},
-        {
-            "duration_s": 100,
-            "cluster": {"node_count": 10},
-            "load": LARGE_LOAD | {"read_fraction": 0},
-            "faults": [{"nodes": "1-2", "window_s": [5, 1000], "rolling_interval_s": 30}],
-        },
+        *(
+            {
+                "duration_s": 100,
+                "cluster": {"node_count": 10},
+                "load": LARGE_LOAD | {"read_fraction": read_fraction},
+                "faults": [{"nodes": "1-2", "window_s": [5, 1000], "rolling_interval_s": 30}],
+            }
+            for read_fraction in (0, 0.3)
+        ),
     ],
 )
 def test_estimate_has_the_spill_files(tmp_path, table):

@@ -72,6 +72,8 @@ def test_tables_have_each_harm_and_the_recovery_times(finished_campaign):
     assert harms["metric", "advised", "start_s"].rows() == [
         (harm.metric, harm.advised, harm.window_s[0]) for harm in verdict.harms if harm.is_confirmed
     ]
+    confirmed = {item.metric for item in verdict.differences if item.result == "confirmed"}
+    assert set(harms["metric"]) == confirmed >= {"max_commit_gap_ms", "failover_ms"}
     row = pl.read_parquet(output / "results.parquet").row(0, named=True)
     for arm, (recovery,) in verdict.recoveries.items():
         assert row[f"{arm}_recovery_catch_up_ms"] == recovery.catch_up_ms > 0

@@ -12,6 +12,7 @@ import pytest
 
 from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.launcher.standing.directory import read_settings
+from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import ClusterDirectory
 from tests.runtime.launcher.processes import list_processes, wait_until
 from tests.support.standing import (
@@ -66,7 +67,13 @@ def test_restored_data_directory_is_detected_and_bad_signing_records_are_rebuilt
     assert ["older than the signing record" in log for log in logs] == [True, False, False, False]
     assert "rebuilt the signing record" in logs[1]
     assert ["but no signing record" in log for log in logs] == [False, False, True, True]
-    assert all((directory / f"keys/{node}.signed").stat().st_size > 20 for node in (2, 3))
+    cluster = ClusterDirectory(directory)
+    for node in (1, 2, 3):
+        old_record, record = (
+            read_signing_record(root / f"keys/{node}.signed", cluster.get_disk_identity(node))
+            for root in (backup, directory)
+        )
+        assert record.rounds.get_last_round() > old_record.rounds.get_last_round()
 
 
 def test_cluster_of_the_first_release_restarts_with_its_data_and_its_trace(directory, tmp_path):

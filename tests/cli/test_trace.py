@@ -3,6 +3,7 @@
 import io
 import json
 import shutil
+from collections import Counter
 
 import polars as pl
 import pytest
@@ -87,6 +88,15 @@ def test_log_lists_each_block_and_command_of_a_restarted_node_once(directory):
 def test_bad_option_is_named_with_its_value(directory, arguments):
     with pytest.raises(InputError, match=" '?".join(arguments)):
         invoke_command("trace", directory, *arguments)
+
+
+def test_table_has_a_line_for_each_excess_hint(tmp_path):
+    directory = simulate_experiment(tmp_path, duration_s=2, advisor={"kind": "flood"})
+    _, *lines = invoke_command("trace", directory).decode().splitlines()
+    rows = read_rows("trace", directory)
+    assert all(row["verdict"] in line.split() for row, line in zip(rows, lines, strict=True))
+    row_counts = Counter((row["node"], row["evaluation_index"]) for row in rows if row["hint"])
+    assert set(row_counts.values()) == {1000}  # the hints of one call
 
 
 def test_table_shows_the_count_of_excess_hints(tmp_path):

@@ -3,7 +3,7 @@ import pytest
 from gact.client.session import SessionConflictError
 from gact.consensus.messages import ReadResults, Submit
 from gact.core.config import MAX_RESULT_BYTES
-from tests.support.client_network import ClientNetwork, add_command
+from tests.support.client_network import ClientNetwork, add_command, build_initial_get
 
 
 def list_committed_puts(network):
@@ -30,9 +30,11 @@ def test_new_owner_commits_an_identical_command_exactly_once(takeover_delay_s):
     network.run_for(takeover_delay_s)
     network.execute_command(network.attach_queue(owner_nonce=2), b"k", b"v")
     network.run_for(10)
-    requests = network.list_committed_requests()
-    owners = [request.owner_nonce for request in requests if request.commands.values]
-    assert owners in ([1, 2], [1, 1, 2])
+    owners = [request.owner_nonce for request in network.list_committed_requests()]
+    assert owners in ([1, 1, 2, 2], [1, 1, 1, 2, 2])
+    old_puts = [(b"k", b"v")] * (owners.count(1) - 1)
+    expected = [build_initial_get(1), *old_puts, build_initial_get(2), (b"k", b"v")]
+    assert network.list_committed_commands() == expected
 
 
 def test_concurrent_owner_is_an_error_and_not_a_duplicate():
@@ -46,7 +48,9 @@ def test_concurrent_owner_is_an_error_and_not_a_duplicate():
     network.attach_logic(first_queue, [0])
     with pytest.raises(SessionConflictError, match="another process committed request 5"):
         network.run_for(10)
-    assert list_committed_puts(network) == [(b"a", b"1"), (b"b", b"2"), (b"c", b"3")]
+    first_commands = [build_initial_get(1), (b"a", b"1"), (b"b", b"2")]
+    second_commands = [build_initial_get(2), (b"c", b"3")]
+    assert network.list_committed_commands() == first_commands + second_commands
 
 
 def test_first_put_is_not_repeated_after_another_owner_extends_it():
@@ -94,4 +98,5 @@ def test_get_is_repeated_when_no_node_returns_its_result():
     network.drop_messages(lambda *delivery: False)
     network.run_until(future.done)
     assert future.result() == b"v"
-    assert network.list_committed_commands()[1:] == [(b"k", b"v"), (b"k", None), (b"k", None)]
+    expected = [build_initial_get(1), (b"k", b"v"), (b"k", None), (b"k", None)]
+    assert network.list_committed_commands() == expected

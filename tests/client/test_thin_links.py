@@ -8,7 +8,7 @@ import gact
 from gact.client.pacing import MAX_BATCH_BYTES, compute_batch_bytes
 from gact.errors import InputError
 from tests.client.test_library import run_gact
-from tests.support.client_network import ClientNetwork, add_command
+from tests.support.client_network import ClientNetwork, add_command, build_initial_get
 
 
 @pytest.mark.parametrize("egress_bytes_per_s", [12_500, 1_250_000, 1_250_000_000])
@@ -19,7 +19,8 @@ def test_only_a_single_command_makes_a_request_larger_than_a_batch(egress_bytes_
     puts = [add_command(queue, b"k", bytes(size)) for size in sizes]
     network.run_until(puts[-1].done, 60)
     network.run_for(1)  # followers commit one round after the leader
-    assert [len(value) for _, value in network.list_committed_commands()[1:]] == sizes
+    expected = [build_initial_get(1), *((b"k", bytes(size)) for size in sizes)]
+    assert network.list_committed_commands() == expected
     requests = network.list_committed_requests()
     assert [item.command_count for item in requests if item.size_bytes > batch_bytes] == [1]
     assert batch_bytes <= max(egress_bytes_per_s // 32, 2048)

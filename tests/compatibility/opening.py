@@ -34,6 +34,16 @@ def compare_rows(directory, expected):
             assert row.items() >= expected_row.items(), (command, row, expected_row)
 
 
+def export_result(directory, output_path):
+    """A result without an advisor has no calls, so `gact export` must refuse it."""
+    spec = json.loads((directory / "advised/manifest.json").read_bytes())["spec"]
+    has_advisor = spec["advisor"]["kind"] != "none"
+    statuses = [0 if has_advisor else 2]
+    result = run_gact("export", directory, "--output", output_path, allowed_statuses=statuses)
+    assert output_path.exists() == has_advisor
+    assert has_advisor or 'advisor.kind is "none"' in result.stderr
+
+
 def open_result(case, expected):
     directory = case / "result"
     compare_rows(directory, expected)
@@ -45,7 +55,7 @@ def open_result(case, expected):
     run_gact("check", directory, "--set=verdict.window_s=5", allowed_statuses=(0, 1))
     run_gact("report", directory)
     run_gact("compare", directory, directory)
-    run_gact("export", directory, "--output", case / "calls.parquet")
+    export_result(directory, case / "calls.parquet")
     # These execute the stored run again, so they may name the version that they need.
     run_gact("replay", directory, allowed_statuses=[4])
     run_gact("explain", directory, allowed_statuses=(0, 4))

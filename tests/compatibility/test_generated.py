@@ -10,10 +10,12 @@ import json
 import msgspec
 import pytest
 
+import gact
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.schema import list_keys, list_types
-from tests.compatibility.opening import open_case, unpack_release
+from tests.compatibility.opening import export_result, open_case, unpack_release
 from tests.compatibility.specifications import open_specification
+from tests.runtime.sim.runs import build_spec
 
 RESULTS = {
     "99cec7e": ["003-sim", "020-live", "020-campaign"],
@@ -27,6 +29,12 @@ RESULTS = {
 def test_every_command_opens_the_stored_result(tmp_path, release, name):
     unpack_release(release, tmp_path)
     open_case(tmp_path / name)
+
+
+def test_export_refuses_a_result_without_an_advisor(tmp_path):
+    spec = build_spec(duration_s=3, advisor={"kind": "none"})
+    gact.run_experiment(spec, tmp_path / "result", "sim")
+    export_result(tmp_path / "result", tmp_path / "calls.parquet")
 
 
 @pytest.mark.parametrize("release", RESULTS)

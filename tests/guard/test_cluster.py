@@ -20,17 +20,19 @@ def run_checked(output_directory, **tables):
     return verdict
 
 
-def test_single_hint_is_no_streak_for_a_node_that_catches_up(tmp_path):
+@pytest.mark.parametrize(("deadline_ms", "late_count"), [(800, 1), (60_000, 0)])
+def test_single_hint_is_no_streak_for_a_node_that_catches_up(tmp_path, deadline_ms, late_count):
     verdict = run_checked(
         tmp_path,
+        guard={"advice_deadline_ms": deadline_ms},
         duration_s=25,
         cluster={"node_count": 16},
         load={"rate_per_s": 100},
         advisor={"kind": "python", "target": "single_hint.py:SingleHint"},
         faults=[{"kind": "pause", "nodes": "2", "window_s": [4, 20]}],
     )
-    assert verdict.advice.verdict_counts["shadow_accepted"] == 15
-    assert verdict.advice.rejection_counts == {"late": 1}  # at the paused node
+    assert verdict.advice.verdict_counts["shadow_accepted"] == 16 - late_count
+    assert verdict.advice.rejection_counts == ({"late": late_count} if late_count else {})
     assert verdict.advised.mode_switch_count == 0
 
 

@@ -176,7 +176,16 @@ def test_guard_off_rejects_only_values_that_consensus_cannot_represent(fields, e
     driver.send_hint(**fields)
     outcome = driver.advise_round(**fields)
     assert [item.rules for item in outcome.hint_decisions] == [expected] * 2
+    assert outcome.excess_count == 0
     assert outcome.mode == ("baseline" if expected else "advised")
+
+
+def test_guard_off_applies_a_hint_beyond_the_count_limit():
+    driver = GuardDriver(level="off", max_hint_count=1)
+    driver.send_hint(timeout_ms=7)
+    outcome = driver.advise_round(timeout_ms=9)
+    assert [item.verdict for item in outcome.hint_decisions] == ["superseded", "applied"]
+    assert outcome.parameters.timeout_ms == 9
 
 
 @pytest.mark.parametrize(

@@ -81,8 +81,9 @@ def test_caches_hard_links_and_the_host_do_not_matter(root):
 def test_incomplete_snapshot_omits_results_and_linked_directories(root):
     snapshot = MetadataSnapshot(str(root), is_complete=False)
     digest = snapshot.compute_digest()
-    write_files(root, {"results/weights": "2", "latest/weights": "2"})
+    write_files(root, {"results/weights": "2", "latest/weights": "2", "out/standing.json": ""})
     assert snapshot.find_change(digest) is None
+    assert MetadataSnapshot(str(root), is_complete=False).compute_digest() == digest
 
 
 @pytest.mark.parametrize(("resolution_ns", "is_cached"), [(0, True), (10**15, False)])

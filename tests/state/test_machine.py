@@ -99,7 +99,11 @@ def test_older_and_restored_states_continue_identically(content):
         first_sequence = height + 1  # a restored state has no earlier results
         expected = observe_states(states[height:], first_sequence)
         assert observe_states(continued, first_sequence) == expected
-        assert [item.digests for item in continued] == [item.digests for item in states[height:]]
+        assert expected or not any(BLOCKS[height:])
+        if state in restored:
+            assert observe_states(continued) == expected
+        for item, original in zip(continued, states[height:], strict=True):
+            assert (item.digests, item.snapshot) == (original.digests, original.snapshot)
 
 
 def test_only_a_state_that_lacks_the_table_and_needs_it_rebuilds(monkeypatch):

@@ -102,6 +102,11 @@ def run_load_with_expiry(run_directory):
     return network
 
 
+def build_initial_get(owner_nonce):
+    """Return the command that a session's new owner commits before its first put."""
+    return owner_nonce.to_bytes(16), None
+
+
 def add_command(queue, key, value=None):
     command = PendingCommand(key, value, Future())
     queue.add_command(command)

@@ -114,11 +114,12 @@ async def test_oversized_frame_is_rejected_before_allocation(directory, listener
 @run_in_event_loop
 async def test_incomplete_frames_of_many_nodes_share_one_bound(directory, listeners):
     node = await start_node(directory, listeners, 0)
-    peers = [await RawPeer.connect(directory, address) for address in range(2, 8)]
+    peers = [await RawPeer.connect(directory, address) for address in range(2, 9)]
     for peer in peers:
         peer.writer.write(build_header(peer, node.max_body_bytes))
+    await wait_until(lambda: 8 in node._inbound and node._inbound[8]._header is not None)
     await wait_until(lambda: node.rejected_connection_count == 2)
-    assert node.connection_count == 4
+    assert node.connection_count == 4 + 1  # address 8 is a session, and uses the other reserve
     await assert_only_members_are_heard(directory, node)
 
 

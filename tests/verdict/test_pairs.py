@@ -31,7 +31,7 @@ EARLY_CRASH = LONG_TIMEOUTS | {
 LATE_FRACTION = """
 class LateFraction:
     def measure_run(self, evidence):
-        return (evidence.get_requests().latency_us > 5.5e6).mean()
+        return 20 * (evidence.get_requests().latency_us > 5.5e6).mean()
 """
 
 
@@ -60,6 +60,14 @@ def test_pair_ends_early_with_the_values_of_a_full_one(early_crash, tmp_path):
         )
 
 
+def test_pair_is_full_under_a_weakened_guard(tmp_path):
+    spec = build_experiment(EARLY_CRASH)
+    verdict = run_experiment(spec, tmp_path, "sim")
+    assert (verdict.liveness, verdict.recovery) == ("harmed", "harmed")
+    for run in list_pair_runs(spec, 1, spec.duration_s):
+        assert read_manifest(tmp_path / run.path).spec.duration_s == spec.duration_s
+
+
 def test_short_pairs_decide_no_statistic_of_the_whole_run(early_crash):
     directory, spec, _ = early_crash
     verdict = compute_verdict(directory, thresholds=replace(spec.verdict, commit_gap_factor=1.25))
@@ -84,14 +92,15 @@ def test_pair_is_full_if_a_shorter_run_has_other_phases_or_another_load(early_cr
 
 def test_plugin_metric_below_one_is_confirmed_and_reported_with_its_values(tmp_path):
     (tmp_path / "lab.py").write_text(LATE_FRACTION)
-    thresholds = TOLERANT_RUN | {"mean_latency_factor": 1.01, "recovery_factor": 1000}
+    thresholds = TOLERANT_RUN | {"mean_latency_factor": 1.75, "recovery_factor": 1000}
     plugins = {"metrics": [f"{tmp_path}/lab.py:LateFraction"]}
     table = EARLY_CRASH | {"duration_s": 50, "verdict": thresholds, "plugins": plugins}
     (tmp_path / "experiment.toml").write_text(tomli_w.dumps(table))
     spec = load_experiment(tmp_path / "experiment.toml")
-    harms = run_experiment(spec, tmp_path / "output", "sim").harms
-    [harm] = (item for item in harms if item.metric == "LateFraction")
-    assert harm.is_confirmed and 0.01 < harm.advised < 0.2
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
+    [harm] = verdict.harms
+    assert (verdict.liveness, harm.is_confirmed, harm.threshold) == ("harmed", True, 0.75)
+    assert 0.75 < harm.advised < 1
     assert f"LateFraction is {harm.advised} against the control's 0 " in harm.description
     page = write_report(tmp_path / "output").read_text("utf-8")
     assert "<td>LateFraction</td>" in page and "Latefraction" not in page

@@ -41,6 +41,7 @@ SPEC = build_experiment(TABLES)
 QUIET_PHASE_S = (30, 90)
 SHORT_STALL = {"kind": "pause", "nodes": "all", "window_s": [60, 61.5]}
 STALL = SHORT_STALL | {"window_s": [60, 66]}
+SLOW_DISKS = {"kind": "slow_disk", "nodes": "all", "window_s": [30, 90], "delay_ms": 210}
 DELAYED_RECOVERY = SHORT_STALL | {"window_s": [12.1, 22]}
 
 
@@ -140,12 +141,19 @@ def test_stall_that_is_shorter_than_the_scheduled_outage_is_harm_in_its_phase(di
 
 
 def test_raised_latency_without_a_stall_is_harm(directory, runs):
-    delay = {"kind": "slow_disk", "nodes": "all", "window_s": [30, 90], "delay_ms": 210}
-    simulate_hidden_fault(directory / "advised", delay)
-    harms = {harm.metric: harm for harm in complete_verdict(directory, runs, delay).harms}
+    simulate_hidden_fault(directory / "advised", SLOW_DISKS)
+    harms = {harm.metric: harm for harm in complete_verdict(directory, runs, SLOW_DISKS).harms}
     harm = harms["latency_mean_ms"]
     assert "max_commit_gap_ms" not in harms and harm.phase_s == QUIET_PHASE_S
     assert harm.threshold < harm.advised < 2 * harm.control
+
+
+def test_raised_latency_is_cleared_by_two_pairs_without_a_fault(directory, runs):
+    simulate_hidden_fault(directory / "advised", SLOW_DISKS)
+    verdict = complete_verdict(directory, runs)
+    assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 2)
+    difference = find_difference(verdict, "latency_mean_ms", QUIET_PHASE_S)
+    assert difference.result == "cleared" and "material in 0 of 2" in difference.description
 
 
 def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):

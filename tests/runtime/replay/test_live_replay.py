@@ -98,6 +98,8 @@ def test_padded_hints_and_stored_counters_replay_from_small_inputs(tmp_path, mon
     lines = [split_original(item.raw)[0] for item in inputs if isinstance(item, HintInput)]
     assert max(len(line) for line in lines if b"peers" not in line) == 256
     assert {len(json.loads(line)["peers"]) for line in lines if b"peers" in line} == {1900}
+    for line in (line for line in lines if b"peers" in line):
+        assert line == json.dumps(json.loads(line), separators=(",", ":")).encode()
     states = [item.recovered for item in inputs if isinstance(item, StartInput) and item.nonce]
     first_debt_ms, second_debt_ms = (dict(state.counters)["leader"] for state in states)
     assert 0 < second_debt_ms < first_debt_ms == 60_000

@@ -40,8 +40,11 @@ def test_call_is_due_when_most_nodes_have_entered_the_round(tmp_path, nodes, hos
         assert time_us == sorted(entry_times_us[round_number])[NODE_COUNT // 2]
 
 
-def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path):
-    run_sim(build_slow_spec("0-2", duration_s=15, guard={"advice_deadline_ms": 15_000}), tmp_path)
+@pytest.mark.parametrize(
+    ("guard", "allowed_rules"), [({}, {"late"}), ({"advice_deadline_ms": 15_000}, set())]
+)
+def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path, guard, allowed_rules):
+    run_sim(build_slow_spec("0-2", duration_s=15, guard=guard), tmp_path)
     records = read_records(tmp_path)
     assert check_run(tmp_path).metrics.max_node_lag_ms > 3_000
     for node in range(NODE_COUNT):
@@ -49,7 +52,7 @@ def test_slow_node_gets_all_its_hints_while_it_waits_for_a_sync(tmp_path):
         for entry, _ in records[node]:
             has_synced |= isinstance(entry, entries.LogSync)
             if isinstance(entry, entries.RecordedOutcome):
-                hint_count += sum(not hint.rules for hint in entry.hints)
+                hint_count += sum(set(hint.rules) <= allowed_rules for hint in entry.hints)
                 assert hint_count == evaluation_count or not has_synced
                 evaluation_count, has_synced = evaluation_count + 1, False
         assert hint_count > 15

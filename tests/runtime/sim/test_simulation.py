@@ -124,6 +124,7 @@ def test_nodes_that_restart_together_share_the_execution_of_their_logs(
     heights = [height for height, _ in executions]
     assert max(map(heights.count, heights)) <= (4 if read_fraction else 3)
     assert heights.count(max(heights)) == 1
+    assert sum(heights.count(height) > 1 for height in set(heights)) <= 64
 
 
 def test_finished_run_releases_its_kernel(tmp_path):

@@ -1,6 +1,7 @@
 import tracemalloc
 
 import pytest
+from msgspec.structs import replace
 
 from gact.checks.run import check_run
 from gact.runtime.sim import spilling
@@ -37,14 +38,14 @@ def test_nodes_at_different_heights_hold_little_memory_and_recover_unchanged(
         assert item.run_to_end().trace.digest == expected_digest
 
 
-def test_old_read_results_take_no_memory(tmp_path):
+def test_old_read_results_take_no_memory_and_change_nothing(tmp_path):
     """Gets return 50 MB in all, and no snapshot is taken."""
     load = {"rate_per_s": 42, "command_size_bytes": 30_000, "key_count": 2, "read_fraction": 0.95}
     fault = {"kind": "partition", "nodes": "1", "window_s": [10, 45]}
     spec = build_spec(
         duration_s=50, cluster={"node_count": 31}, load=LIGHT_LOAD | load, faults=[fault]
     )
-    run = SimRun(spec, tmp_path)
+    run = SimRun(spec, tmp_path / "run")
     run.simulation.run_until(2_000_000)
     tracemalloc.start()
     try:
@@ -53,6 +54,9 @@ def test_old_read_results_take_no_memory(tmp_path):
     finally:
         tracemalloc.stop()
     assert size_bytes < 15 << 20
+    unshared_spec = replace(spec, simulator=replace(spec.simulator, memoize=False))
+    assert run.run_to_end().trace.digest == compute_digest(unshared_spec, tmp_path / "unshared")
+    assert check_run(tmp_path / "run").promises["validity"].status == "pass"
 
 
 def test_read_results_may_be_in_transit_for_many_blocks(tmp_path):
