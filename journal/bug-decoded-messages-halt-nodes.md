@@ -1,4 +1,4 @@
-# Messages that were only decoded halted a live cluster (partly fixed)
+# Messages that were only decoded halted a live cluster
 
 **Found by** a model's independent test of the fix for [invalid messages](bug-invalid-messages-halt-nodes.md).
 
@@ -18,18 +18,9 @@ now 10.5, 10.4 and 6.8 s, with all three clusters running at once on four cores.
 A minimum of encoded bytes per request would charge a correct relay for a faulty leader's empty requests. Charging all
 decoding time would block a correct leader under load.
 
-**Still open.** Useless messages of legal length are not charged:
-
-- Old proposals with the legal maximum of 65,536 empty requests, at 60 Mbit/s per node, allowed one block in 40 s.
-- By reading, the same holds for repeated valid messages, valid certificates that are not among the 256 cached ones,
-  repeats of an invalid header whose rejection is cached, and padding in bodies under 1 KiB.
-- Each session has its own bucket, so the shares of many faulty sessions add up.
-
-A correct peer also sends late and repeated messages, so a penalty cannot fix this. Fair scheduling of processor time
-among connections might.
+**Not covered.** Useless messages of legal length needed [fair scheduling](bug-useless-messages-halt-nodes.md).
 
 **Cost.** One more reading of the thread's clock per message, and a walk over the fields of a body of 1 KiB or more, which
 does not visit its requests.
 
-**Tests.** `tests/transport/test_padding.py`. The first open case is the expected failure in
-`tests/runtime/live/test_invalid_messages.py`.
+**Tests.** `tests/transport/test_padding.py`.

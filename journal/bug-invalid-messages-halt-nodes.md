@@ -19,7 +19,8 @@ causes no progress would also cover valid but useless ones. At 1,000 nodes, howe
 which correct nodes' timeouts and sync responses can exceed.
 
 **Not covered.** Valid but useless messages still cost their decoding, and the verification of certificates that are not
-among the 256 cached ones. See [the follow-up](bug-decoded-messages-halt-nodes.md).
+among the 256 cached ones. [Fair scheduling](bug-useless-messages-halt-nodes.md) covers both, and has replaced the counts
+of rejections and their penalty.
 
 **Cost.** One reading of the thread's clock per message.
 

@@ -106,7 +106,9 @@ async def test_connection_to_a_receiver_that_never_replies_is_kept(directory, li
         node.pause_reading()
     for index in range(20):
         sender.send(0, build_message(index))
-        if not (is_paused and index):
+        if is_paused:
+            await wait_until(lambda: not node._inbound[1].stream.is_reading())
+        else:
             await node.received.get()
         sender._sweep_connections()
         node._sweep_connections()

@@ -11,7 +11,7 @@ from gact.consensus.messages import Refusal
 from gact.crypto.hashing import hash_bytes
 from gact.transport.authentication import answer_challenge
 from gact.transport.connection import SMALL_BODY_BYTES, Connection
-from gact.transport.packets import Packet, encode_packet
+from gact.transport.packets import Packet, decode_message, encode_packet
 from gact.transport.penalties import Penalties
 from tests.transport.support import build_message
 
@@ -27,20 +27,20 @@ segment_sizes = st.lists(st.integers(1, 100) | st.integers(1, 100_000), max_size
 
 class InboundStream:
     def __init__(self, is_reserved=True):
-        self.messages, self.is_rejected = [], False
-        owner = Mock(
+        self.messages, self.jobs, self.is_rejected = [], [], False
+        self.owner = owner = Mock(
             max_body_bytes=1 << 20,
             max_round_trip_s=6.0,
             penalties=Penalties(4),
             read_buffer=memoryview(bytearray(4 * SMALL_BODY_BYTES)),
+            get_decoder=lambda peer: decode_message,
             get_pair_key=lambda peer: PAIR_KEY,
             reserve_body=lambda _, body_bytes, offset: (
                 body_bytes if is_reserved else min(body_bytes, 2 * offset + 1)
             ),
             on_packet=lambda sender, packet: self.messages.append(packet.message),
             reject_connection=lambda connection: setattr(self, "is_rejected", True),
-            # Other connections overwrite the shared buffer between two reads.
-            finish_read=lambda connection: owner.read_buffer.__setitem__(slice(64), bytes(64)),
+            scheduler=Mock(add_job=lambda peer, job, is_long: self.jobs.append(job)),
         )
         self.connection, stream = Connection(owner), Mock()
         self.connection.connection_made(stream)
@@ -58,6 +58,9 @@ class InboundStream:
             assert count > 0
             buffer[:count], remaining = remaining[:count], remaining[count:]
             self.connection.buffer_updated(count)
+            self.owner.read_buffer[:64] = bytes(64)  # other connections read before the job runs
+            while self.jobs:
+                self.jobs.pop()()
 
 
 @SEEDED

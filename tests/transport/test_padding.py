@@ -8,10 +8,18 @@ from gact.consensus.messages import Certificates, Proposal, SyncResponse, Timeou
 from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
 from gact.crypto.hashing import hash_bytes
 from gact.state.commands import REQUEST_OVERHEAD_BYTES, Commands, Request, SessionHead
-from gact.transport.packets import Packet, encode_packet
+from gact.transport.packets import Packet, decode_session_message, encode_packet
 from gact.transport.padding import is_padded
+from gact.transport.tcp import TcpTransport
 from tests.support.scripted_network import ScriptedNetwork
-from tests.transport.support import Member, RawPeer, build_message, run_in_event_loop, start_node
+from tests.transport.support import (
+    Member,
+    RawPeer,
+    build_message,
+    run_in_event_loop,
+    start_node,
+    wait_until,
+)
 
 MAX_BLOCK_BYTES = 1 << 20  # of the `directory` fixture
 MAX_REQUEST_COUNT = MAX_BLOCK_BYTES // REQUEST_OVERHEAD_BYTES
@@ -36,8 +44,8 @@ PADDED_MESSAGES = {
     "nested groups": messages.Encapsulated(0, messages.Poll(b"", build_certificates(1000))),
     "recent leaders": SyncResponse((build_proposal(0, recent_leaders=(0,) * 2000),), QC),
     "path": messages.PollResult(0, (b"",) * 1000, (), b"", build_certificates(1)),
-    "shares": messages.Accusation((messages.SignedShare(0, b"", b"", b""),) * 1000),
-    "heads": messages.SnapshotOffer(HEADER, (SessionHead(0, b""),) * 1000, (), HEADER, QC),
+    "shares": messages.Accusation((messages.SignedShare(0, bytes(32), b"", b""),) * 1000),
+    "heads": messages.SnapshotOffer(HEADER, (SessionHead(),) * 1000, (), HEADER, QC),
     "chunk digests": messages.SnapshotOffer(HEADER, (), (b"",) * 1000, HEADER, QC),
     "proposals": SyncResponse((build_proposal(0),) * 1000, QC),
     "requests above payload_bytes": build_proposal(1000, payload_bytes=0),
@@ -52,9 +60,9 @@ LEGAL_MESSAGES = {
         (build_proposal(MAX_REQUEST_COUNT // MAX_RESPONSE_BLOCK_COUNT),) * MAX_RESPONSE_BLOCK_COUNT,
         QC,
     ),
-    "heads": messages.SnapshotOffer(HEADER, (SessionHead(),) * 4096, (), HEADER, QC),
+    "heads": messages.SnapshotOffer(HEADER, (SessionHead(),), (), HEADER, QC),
     "chunk digests": messages.SnapshotOffer(HEADER, (), (bytes(32),) * 10**5, HEADER, QC),
-    "shares": messages.Accusation((messages.SignedShare(0, bytes(32), b"", b""),) * 1000),
+    "shares": messages.Accusation((messages.SignedShare(0, bytes(32), b"", b""),) * 8),
     "submitted requests": messages.Submit(
         (replace(EMPTY_REQUEST, previous_digest=bytes(32)),) * 1000, 0, 0, 0
     ),
@@ -105,3 +113,19 @@ async def test_malformed_body_blocks_its_sender_unless_the_network_changed_it(
     peer.writer.write(peer.channel.outgoing.build_frame_header(Packet(None, body, digest)) + body)
     await peer.wait_closed()
     assert node.penalties.is_blocked(2) == has_matching_digest
+
+
+@run_in_event_loop
+async def test_peer_message_from_a_session_is_rejected_at_its_tag(directory, listeners):
+    senders = []
+    node = TcpTransport(
+        directory, 0, lambda peer, _: senders.append(peer), None, decode_session_message
+    )
+    await node.accept_connections(listeners[0].dup())
+    session = await RawPeer.connect(directory, 8)
+    for message in (messages.Submit((), 0, 0, 0), messages.TimeZero(), build_certificates(1)):
+        session.writer.write(session.build_frame(message))
+    await session.wait_closed()
+    Member(directory, 2).send(0, build_certificates(1))
+    await wait_until(lambda: 2 in senders)
+    assert senders == [8, 8, 2]

@@ -4,6 +4,7 @@ import pytest
 
 from gact.errors import RunError
 from gact.transport import tcp
+from gact.transport.authentication import FRAME_HEADER_BYTES, build_challenge
 from gact.transport.connection import SEND_QUEUE_BYTES, SMALL_BODY_BYTES
 from tests.transport.support import Member, build_message, run_in_event_loop, start_node, wait_until
 
@@ -73,9 +74,9 @@ async def test_idle_close_loses_no_concurrent_message(directory, listeners):
 @run_in_event_loop
 async def test_queue_to_a_peer_that_does_not_read_is_bounded(directory, listeners):
     receiver, sender = await start_node(directory, listeners, 0), Member(directory, 1)
-    receiver.pause_reading()
     sender.send(0, build_message(0))
     await receiver.received.get()
+    receiver.pause_reading()
     for index in range(1, 100):
         sender.send(0, build_message(index, 1 << 20))
         await asyncio.sleep(0)
@@ -92,12 +93,14 @@ async def test_reading_resumes_after_a_paused_connect_times_out(directory, liste
     sender, connections = Member(directory, 1), []
 
     class LateConnection(tcp.Connection):
-        """The challenge is read in the loop iteration in which the connect is cancelled."""
+        """A frame is read in the loop iteration in which the connect is cancelled."""
 
         def connection_made(self, transport):
             super().connection_made(transport)
             connections.append(self)
-            sender.finish_read(self)
+            received = build_challenge() + bytes(FRAME_HEADER_BYTES)
+            self.get_buffer(-1)[: len(received)] = received
+            self.buffer_updated(len(received))
             next(iter(sender._connect_tasks)).cancel()
 
     monkeypatch.setattr(tcp, "Connection", LateConnection)

@@ -93,7 +93,6 @@ class BlockValidator:
         self._scheme = scheme
         self.content = create_content_scheme(scheme.content_hash, config.cluster_id)
         self.genesis = self._build_genesis()
-        self.rejection_count = 0  # of payloads; only the live runtime reads it
 
     def execute_block(self, block: Block, parent: ExecutedBlock) -> ExecutedBlock:
         state = parent.state.execute(block.digest, block.requests, block.header.is_legacy)
@@ -118,12 +117,10 @@ class BlockValidator:
 
     def has_matching_payload(self, proposal: Proposal) -> bool:
         """The header's size bounds the number of requests that are hashed."""
-        is_matching = (
+        return (
             len(proposal.requests) * REQUEST_OVERHEAD_BYTES <= proposal.header.payload_bytes
             and self.tabulate_payload(proposal)[1] == proposal.header.payload_digest
         )
-        self.rejection_count += not is_matching
-        return is_matching
 
     def has_matching_heads(self, header: Header, heads: Sequence[SessionHead]) -> bool:
         return (

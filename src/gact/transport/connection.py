@@ -24,9 +24,16 @@ from gact.transport.authentication import (
     verify_hello,
 )
 from gact.transport.egress import BULK_TYPES
-from gact.transport.packets import MalformedBodyError, Packet, ProtocolError, decode_packet
+from gact.transport.packets import (
+    MalformedBodyError,
+    MessageDecoder,
+    Packet,
+    ProtocolError,
+    decode_packet,
+)
 from gact.transport.padding import is_padded
 from gact.transport.penalties import Penalties
+from gact.transport.scheduler import PeerScheduler
 
 UNKNOWN_PEER = -1
 SEND_QUEUE_BYTES = 8 << 20
@@ -34,6 +41,8 @@ SEND_QUEUE_BYTES = 8 << 20
 
 SMALL_BODY_BYTES = 16 << 10
 """A larger body is received into its own buffer, and sent without a copy."""
+
+_LONG_JOB_BYTES = 256 << 10  # decoding a larger body can take more than a time slice
 
 # Bounds TCP's exponential backoff, so that recovery does not grow with the length of an outage.
 _UNACKNOWLEDGED_TIMEOUT_MS = 10_000
@@ -64,17 +73,18 @@ class ConnectionOwner(Protocol):
     config: ClusterConfig
     max_body_bytes: int
     max_round_trip_s: float
-    read_buffer: memoryview  # shared by all connections; larger than SMALL_BODY_BYTES
+    read_buffer: memoryview  # shared by all connections
     on_packet: Callable[[int, Packet], None]
     penalties: Penalties
+    scheduler: PeerScheduler
 
+    def get_decoder(self, peer: int) -> MessageDecoder: ...
     def get_pair_key(self, peer: int) -> bytes: ...
     def register_peer(self, connection: "Connection") -> None: ...
     def reserve_body(
         self, connection: "Connection", body_bytes: int, received_bytes: int
     ) -> int: ...
     def release_body(self, connection: "Connection") -> None: ...
-    def finish_read(self, connection: "Connection") -> None: ...
     def reject_connection(self, connection: "Connection") -> None: ...
     def drain_connection(self, connection: "Connection") -> None: ...
     def remove_connection(self, connection: "Connection") -> None: ...
@@ -102,7 +112,9 @@ class Connection(asyncio.BufferedProtocol):
         self._written_bytes = 0  # of messages' frames
         self._response_ends: dict[Hashable, int] = {}  # in those bytes, by `get_response_key`
         self._expected_bytes = HELLO_BYTES if self.is_inbound else CHALLENGE_BYTES
-        self._remainder = b""  # the start of a unit that has no buffer of its own
+        self._unparsed = bytearray()  # at most one read, after the start of a unit
+        self._has_job = False  # in the scheduler; reading pauses while it waits
+        self._awaits_reserve = self._is_paused = False
         self._header: FrameHeader | None = None  # of the frame whose body is expected
         self._large_body: bytearray | None = None
         self._large_body_offset = 0
@@ -150,7 +162,8 @@ class Connection(asyncio.BufferedProtocol):
         """Return the unacknowledged bytes, and the missing ones of a large incoming frame."""
         if self.channel is None or not self.is_open:
             return 0, 0
-        missing_bytes = 0 if self._large_body is None else self.count_missing_bytes()
+        # A complete frame is in transit until the scheduler delivers it.
+        missing_bytes = 0 if self._large_body is None else max(self.count_missing_bytes(), 1)
         return self.count_unacknowledged_bytes(), missing_bytes
 
     def _is_in_transit(self, response_key: Hashable) -> bool:
@@ -181,13 +194,14 @@ class Connection(asyncio.BufferedProtocol):
             self.abort()
 
     def count_missing_bytes(self) -> int:
-        return self._expected_bytes - self._large_body_offset
+        return self._expected_bytes - self._large_body_offset - len(self._unparsed)
 
     def resume_body(self) -> None:
         """Receive the body that `reserve_body` has delayed."""
-        if self.is_open:
+        if self.is_open and self._awaits_reserve:
+            self._awaits_reserve = False
             self._allocate_large_body(self._expected_bytes)
-            self.stream.resume_reading()
+            self._update_reading()
 
     def abort(self) -> None:
         self.connection_lost(None)
@@ -212,75 +226,104 @@ class Connection(asyncio.BufferedProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_closed = True
         self._queued = []
+        self._unparsed.clear()
         self._large_body = None
         self._owner.remove_connection(self)
 
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._large_body is not None:
             return memoryview(self._large_body)[self._large_body_offset :]
-        return self._owner.read_buffer[len(self._remainder) :]
+        return self._owner.read_buffer
 
     def buffer_updated(self, nbytes: int) -> None:
         self.silent_sweep_count, self._expects_bytes = 0, False
         if self.channel is not None:
             self.idle_sweep_count = 0
-        try:
-            if self._large_body is None:
-                self._parse_read_buffer(len(self._remainder) + nbytes)
+        if self._large_body is None:
+            self._unparsed += self._owner.read_buffer[:nbytes]
+        else:
+            self._large_body_offset += nbytes
+        if self.channel is None and self.count_missing_bytes() <= 0:
+            try:
+                self._complete_handshake(self._take_unit())
+            except ProtocolError:
+                self._owner.reject_connection(self)
+                return
+        self._schedule_frame()
+
+    def _schedule_frame(self) -> None:
+        """Add a job for the next unit if it is complete, or else prepare to read more of it."""
+        if self.is_closed:
+            return
+        self._needs_heartbeat |= self._header is not None
+        self._has_job = self.count_missing_bytes() <= 0
+        if self._has_job:
+            is_long = self._expected_bytes > _LONG_JOB_BYTES
+            self._owner.scheduler.add_job(self.peer, self._process_frame, is_long)
+        elif self._large_body is None:
+            if self._expected_bytes > SMALL_BODY_BYTES:
+                self._grow_large_body(len(self._unparsed))
+        elif self._large_body_offset == len(self._large_body):
+            self._grow_large_body(self._large_body_offset)
+        self._update_reading()
+
+    def _update_reading(self) -> None:
+        should_pause = self._has_job or self._awaits_reserve
+        if should_pause != self._is_paused and self.is_open:
+            self._is_paused = should_pause
+            if should_pause:
+                self.stream.pause_reading()
             else:
-                self._extend_large_body(self._large_body, nbytes)
+                self.stream.resume_reading()
+
+    def _process_frame(self) -> None:
+        if self.is_closed:
+            return
+        try:
+            if self._header is None:
+                self._parse_header(self._take_unit())
+            if self._header is not None and self.count_missing_bytes() <= 0:
+                self._deliver_body(self._header, self._take_body())
         except ProtocolError:
             self._owner.reject_connection(self)
+        except Exception:
+            self.abort()  # as the event loop does if `buffer_updated` raises
+            raise
         else:
-            self._needs_heartbeat |= self._header is not None
-            self._owner.finish_read(self)
+            self._schedule_frame()
 
-    def _parse_read_buffer(self, end: int) -> None:
-        buffer = self._owner.read_buffer
-        buffer[: len(self._remainder)] = self._remainder
-        offset = 0
-        while end - offset >= self._expected_bytes and not self.is_closed:
-            start, offset = offset, offset + self._expected_bytes
-            self._handle_unit(bytes(buffer[start:offset]))
-        self._remainder = bytes(buffer[offset:end])
-        if self._expected_bytes > SMALL_BODY_BYTES and not self.is_closed:
-            self._grow_large_body(len(self._remainder))
+    def _take_unit(self) -> bytes:
+        unit = bytes(self._unparsed[: self._expected_bytes])
+        del self._unparsed[: self._expected_bytes]
+        return unit
+
+    def _take_body(self) -> bytes | bytearray:
+        if (body := self._large_body) is None:
+            return self._take_unit()
+        self._large_body, self._large_body_offset = None, 0
+        self._owner.release_body(self)
+        return body
 
     def _grow_large_body(self, received_bytes: int) -> None:
         size_bytes = self._owner.reserve_body(self, self._expected_bytes, received_bytes)
-        if size_bytes > received_bytes:
+        self._awaits_reserve = size_bytes <= received_bytes
+        if not self._awaits_reserve:
             self._allocate_large_body(size_bytes)
-        elif self.is_open:
-            self.stream.pause_reading()
 
     def _allocate_large_body(self, size_bytes: int) -> None:
-        received = memoryview(self._remainder)
+        received = memoryview(self._unparsed)
         if self._large_body is not None:
             received = memoryview(self._large_body)[: self._large_body_offset]
-        self._remainder, self._large_body = b"", bytearray(size_bytes)
+        self._unparsed, self._large_body = bytearray(), bytearray(size_bytes)
         self._large_body_offset = len(received)
         self._large_body[: len(received)] = received
 
-    def _extend_large_body(self, body: bytearray, received_bytes: int) -> None:
-        self._large_body_offset += received_bytes
-        if self._large_body_offset == len(body) < self._expected_bytes:
-            self._grow_large_body(len(body))
-        elif self._large_body_offset == len(body) and self._header is not None:
-            self._large_body = None
-            self._owner.release_body(self)
-            self._deliver_body(self._header, body)
-
-    def _handle_unit(self, unit: bytes) -> None:
-        if self._header is not None:
-            self._deliver_body(self._header, unit)
-        elif self.channel is not None:
-            max_body_bytes = self._owner.max_body_bytes
-            header = self.channel.incoming.parse_frame_header(unit, max_body_bytes)
-            self.has_verified_frame = True
-            if header.body_bytes:  # otherwise it is a heartbeat
-                self._header, self._expected_bytes = header, header.body_bytes
-        else:
-            self._complete_handshake(unit)
+    def _parse_header(self, unit: bytes) -> None:
+        assert self.channel is not None
+        header = self.channel.incoming.parse_frame_header(unit, self._owner.max_body_bytes)
+        self.has_verified_frame = True
+        if header.body_bytes:  # otherwise it is a heartbeat
+            self._header, self._expected_bytes = header, header.body_bytes
 
     def _deliver_body(self, header: FrameHeader, body: bytes | bytearray) -> None:
         self._header, self._needs_heartbeat = None, True
@@ -291,8 +334,9 @@ class Connection(asyncio.BufferedProtocol):
     def _decode_body(self, header: FrameHeader, body: bytes | bytearray) -> Packet:
         """Charge the peer for a malformed or padded `body`, which may never reach a verifier."""
         penalties, start_s = self._owner.penalties, time.thread_time()
+        decoder = self._owner.get_decoder(self.peer)
         try:
-            packet = decode_packet(body, header.digest, header.is_recorded)
+            packet = decode_packet(body, header.digest, header.is_recorded, decoder)
         except MalformedBodyError:
             penalties.charge_peer(self.peer, time.thread_time() - start_s, len(body))
             raise

@@ -1,15 +1,19 @@
 """A message with its encoding, so that a broadcast or a relay encodes and hashes it only once."""
 
 import threading
+from collections.abc import Callable
 
 from msgspec import DecodeError, Struct
 from msgspec.msgpack import Decoder, Encoder, encode
 
-from gact.consensus.messages import Message
+from gact.consensus.messages import Message, Submit, TimeZero
 from gact.crypto.hashing import hash_bytes
+
+MessageDecoder = Callable[[bytes | bytearray], Message]
 
 _decoder: Decoder[Message] = Decoder(Message)
 decode_message = _decoder.decode
+decode_session_message: MessageDecoder = Decoder(Submit | TimeZero).decode
 _encoder = Encoder()
 
 
@@ -43,7 +47,12 @@ def encode_packet(message: Message) -> Packet:
     return Packet(message, body, hash_bytes(body))
 
 
-def decode_packet(body: bytes | bytearray, digest: bytes, is_recorded: bool) -> Packet:
+def decode_packet(
+    body: bytes | bytearray,
+    digest: bytes,
+    is_recorded: bool,
+    decoder: MessageDecoder = decode_message,
+) -> Packet:
     """Decode `body` if it matches the authenticated `digest` and is the canonical encoding.
 
     The decoder also accepts wider integers and lengths, and extra or omitted fields. A relay
@@ -52,7 +61,7 @@ def decode_packet(body: bytes | bytearray, digest: bytes, is_recorded: bool) -> 
     if hash_bytes(body) != digest:
         raise ProtocolError("the frame body does not match its digest")
     try:
-        message = decode_message(body)
+        message = decoder(body)
     except (DecodeError, RecursionError, UnicodeDecodeError) as error:
         raise MalformedBodyError(f"the frame body is not a message: {error}") from error
     canonical = _thread_state.buffer

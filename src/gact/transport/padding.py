@@ -34,8 +34,10 @@ def _get_max_length(value: Struct, field_name: str, body_bytes: int, config: Clu
     if type(value) is Proposal:
         # Not `body_bytes`: a correct relay forwards a faulty leader's empty requests.
         return min(value.header.payload_bytes, config.max_block_bytes) // REQUEST_OVERHEAD_BYTES
-    if field_name in ("groups", "recent_leaders", "path", "proposals"):
+    if field_name in ("groups", "recent_leaders", "path", "proposals", "shares"):
         return config.node_count + _SPARE_ITEM_COUNT  # the signers of groups are disjoint
-    if field_name in ("requests", "shares", "heads", "chunk_digests"):
-        return body_bytes // DIGEST_BYTES  # each item has a digest or a signed statement
+    if field_name == "heads":
+        return config.session_count
+    if field_name in ("requests", "chunk_digests"):
+        return body_bytes // DIGEST_BYTES  # each item has a digest
     return body_bytes

@@ -1,8 +1,11 @@
-"""Bounds the processor time that members can take with messages that no correct member sends."""
+"""Limits the rate of malformed and padded bodies, which no correct member sends.
+
+Decoding one can take seconds, and the scheduler cannot preempt that.
+"""
 
 import time
 
-_BURST_S = 2.0  # of penalties; an occasional forgery does not cost a node its other messages
+_BURST_S = 2.0  # of penalties; an occasional short body does not cost a peer its other messages
 _SHARE_DIVISOR = 8
 _DECODED_BYTES_PER_S = 20e6  # of a body with the smallest requests
 

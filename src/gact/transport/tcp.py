@@ -5,6 +5,7 @@ import math
 import socket
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import Protocol
 
 from gact.consensus.messages import Message
@@ -14,9 +15,16 @@ from gact.transport.connecting import open_stream
 from gact.transport.connection import SMALL_BODY_BYTES, Connection
 from gact.transport.host_names import get_host_addresses
 from gact.transport.membership import ClusterDirectory, Endpoint
-from gact.transport.packets import Packet, ProtocolError, encode_packet
+from gact.transport.packets import (
+    MessageDecoder,
+    Packet,
+    ProtocolError,
+    decode_message,
+    encode_packet,
+)
 from gact.transport.penalties import Penalties
 from gact.transport.reserves import NodeReserve, SessionReserve
+from gact.transport.scheduler import PeerScheduler
 
 SWEEP_INTERVAL_S = 5.0
 HANDSHAKE_SWEEP_COUNT = 2
@@ -34,7 +42,7 @@ class Shaper(Protocol):
     def wrap_receiver(
         self, on_packet: Callable[[int, Packet], None]
     ) -> Callable[[int, Packet], None]:
-        """Return a function that calls `on_packet` now, later or never."""
+        """Return a function that calls `on_packet` later or never, or `on_packet` itself."""
 
     def schedule_packet(
         self, destination: int, packet: Packet, transmit: Callable[[int, Packet], None]
@@ -74,11 +82,13 @@ class TcpTransport:
         address: int,
         on_packet: Callable[[int, Packet], None],
         shaper: Shaper | None = None,
+        session_decoder: MessageDecoder = decode_message,
     ) -> None:
         config = directory.config
         self.address = address
         self.config = config
-        self.on_packet = on_packet if shaper is None else shaper.wrap_receiver(on_packet)
+        self.scheduler = PeerScheduler(config.node_count)
+        self.on_packet = on_packet if shaper is None else self._shape_receiver(shaper, on_packet)
         self.max_body_bytes = config.max_message_bytes
         self.max_round_trip_s = config.max_timeout_us / 1e6  # no round completes on a longer one
         self.read_buffer = memoryview(bytearray(4 * SMALL_BODY_BYTES))
@@ -88,6 +98,7 @@ class TcpTransport:
         self._private_keys = directory.load_private_keys(address)
         self._nodes = range(config.node_count)
         self._shaper = shaper
+        self._session_decoder = session_decoder
         self._loop = asyncio.get_running_loop()
         self._max_handshake_count = len(self._membership.public_keys) + SPARE_HANDSHAKE_COUNT
         reserve_bytes = 4 * self.max_body_bytes
@@ -103,7 +114,6 @@ class TcpTransport:
         self._host_addresses: dict[Connection, str] = {}  # of outbound connections
         self._retry_times: dict[int, float] = {}
         self._connect_tasks: set[asyncio.Task[None]] = set()
-        self._paused: list[Connection] | None = None
         self._server: asyncio.Server | None = None
         self._is_closed = False
         self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
@@ -137,15 +147,11 @@ class TcpTransport:
             self._shaper.schedule_packet(destination, packet, self._transmit_packet)
 
     def pause_reading(self) -> None:
-        """Deliver at most one more read from each connection until `resume_reading`."""
-        if self._paused is None:
-            self._paused = []
+        """Deliver no packet until `resume_reading`."""
+        self.scheduler.pause_jobs()
 
     def resume_reading(self) -> None:
-        paused, self._paused = self._paused, None
-        for connection in paused or ():
-            if connection.is_open:
-                connection.stream.resume_reading()
+        self.scheduler.resume_jobs()
 
     def close(self) -> None:
         self._is_closed = True
@@ -167,6 +173,17 @@ class TcpTransport:
             self._connect_tasks.add(task)
             task.add_done_callback(self._connect_tasks.discard)
         return connection
+
+    def _shape_receiver(
+        self, shaper: Shaper, on_packet: Callable[[int, Packet], None]
+    ) -> Callable[[int, Packet], None]:
+        """A packet that `shaper` delays is handled in a second job of its sender."""
+
+        def schedule_packet(sender: int, packet: Packet) -> None:
+            self.scheduler.add_job(sender, partial(on_packet, sender, packet))
+
+        receiver = shaper.wrap_receiver(schedule_packet)
+        return on_packet if receiver is schedule_packet else receiver
 
     def _transmit_packet(self, destination: int, packet: Packet) -> None:
         connection = self.connect_peer(destination)
@@ -231,6 +248,9 @@ class TcpTransport:
 
     # The methods below implement `ConnectionOwner`.
 
+    def get_decoder(self, peer: int) -> MessageDecoder:
+        return decode_message if peer in self._nodes else self._session_decoder
+
     def get_pair_key(self, peer: int) -> bytes:
         if peer not in self._pair_keys:
             public_keys = self._membership.public_keys
@@ -251,11 +271,6 @@ class TcpTransport:
 
     def release_body(self, connection: Connection) -> None:
         self._get_reserve(connection).release_body(connection)
-
-    def finish_read(self, connection: Connection) -> None:
-        if self._paused is not None and connection.is_open and connection.stream.is_reading():
-            connection.stream.pause_reading()
-            self._paused.append(connection)
 
     def reject_connection(self, connection: Connection) -> None:
         self.rejected_connection_count += 1

@@ -20,7 +20,6 @@ from gact.runtime.replay.recording import InputRecorder
 from gact.storage.files import StorageError
 from gact.transport.clock import Clock
 from gact.transport.packets import encode_packet
-from gact.transport.penalties import Penalties
 from tests.transport.support import run_in_event_loop, wait_until
 
 NODE_COUNT = 20
@@ -55,7 +54,7 @@ class ScriptedProcess:
             inputs=InputRecorder(run_directory, 0, None, self.io.journal.record_input),
             publish_status=Mock(),
         )
-        self.transport = Mock(send_packet=self.io.send_packet, penalties=Penalties(NODE_COUNT))
+        self.transport = Mock(send_packet=self.io.send_packet)
         self.driver.start(self.transport, Mock(), RecoveredState(), None)
         self.io.reset_mock()
 

@@ -1,4 +1,4 @@
-"""A member's invalid messages take only a bounded part of a node's time."""
+"""A member's invalid or useless messages take only a bounded part of a node's time."""
 
 import asyncio
 from itertools import count
@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 import gact
-from gact.consensus.messages import Certificates, Proposal
+from gact.consensus.messages import Certificates, Proposal, RestartQuery
 from gact.state.commands import REQUEST_OVERHEAD_BYTES, Commands, Request
 from gact.transport.membership import ClusterDirectory
 from gact.transport.packets import encode_packet
@@ -60,18 +60,18 @@ async def send_stale_proposals(transport, header):
         await asyncio.sleep(0.01)
 
 
+async def send_restart_queries(transport, header):
+    packet = encode_packet(RestartQuery(b""))
+    while True:
+        for node in range(3):
+            for _ in range(5000 if transport.measure_transfers(node)[0] < 4 << 20 else 0):
+                transport.send_packet(node, packet)
+        await asyncio.sleep(0.01)
+
+
 @pytest.mark.live
 @pytest.mark.parametrize(
-    "send_messages",
-    [
-        send_forgeries,
-        pytest.param(
-            send_stale_proposals,
-            marks=pytest.mark.xfail(
-                reason="decoding a useless message of legal length is not charged", strict=False
-            ),
-        ),
-    ],
+    "send_messages", [send_forgeries, send_stale_proposals, send_restart_queries]
 )
 def test_cluster_commits_while_a_member_floods_it(tmp_path, send_messages):
     async def put_during_flood(directory):

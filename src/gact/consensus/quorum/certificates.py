@@ -55,16 +55,11 @@ class Verifier:
         self._schedule = schedule
         self._genesis_qc = genesis_qc
         self._bitmap_bytes = (config.node_count + 7) // 8
-        self.rejection_count = 0  # only the live runtime reads it
-
-    def _record_result(self, is_valid: bool) -> bool:
-        self.rejection_count += not is_valid
-        return is_valid
 
     def is_valid_qc(self, qc: QuorumCertificate) -> bool:
         if qc.round <= 0:
-            return self._record_result(qc == self._genesis_qc)
-        return self._record_result(
+            return qc == self._genesis_qc
+        return (
             len(qc.voters) == len(qc.endorsers) == self._bitmap_bytes
             and len(qc.block_digest) == DIGEST_BYTES
             and len(qc.signature) <= MAX_SIGNATURE_BYTES
@@ -72,11 +67,11 @@ class Verifier:
         )
 
     def is_valid_tc(self, tc: TimeoutCertificate) -> bool:
-        return self._record_result(self._has_bounded_size(tc) and self._verify_tc(tc))
+        return self._has_bounded_size(tc) and self._verify_tc(tc)
 
     def is_valid_signal_certificate(self, certificate: SignalCertificate) -> bool:
-        return self._record_result(
-            self._has_bounded_size(certificate) and self._verify_groups(certificate, SIGNAL_GROUP)
+        return self._has_bounded_size(certificate) and self._verify_groups(
+            certificate, SIGNAL_GROUP
         )
 
     def _has_bounded_size(self, certificate: TimeoutCertificate | SignalCertificate) -> bool:
@@ -109,11 +104,6 @@ class Verifier:
 
     def check_header(self, header: Header) -> RoundEntry | None:
         """Return the header's entry if the leader that its certificates name signed it."""
-        entry = self._verify_header(header)
-        self._record_result(entry is not None)
-        return entry
-
-    def _verify_header(self, header: Header) -> RoundEntry | None:
         if not _has_bounded_fields(header):
             return None
         entry = self.check_certificates(Certificates(header.parent_qc, header.entry_tc))

@@ -6,7 +6,6 @@ node handles no event, so no later message can leave before the sync has finishe
 
 import asyncio
 import os
-import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -58,10 +57,7 @@ class NodeDriver:
         publish_status: Callable[[ProcessStatus], None],
         on_vote: Callable[[Vote], None] = lambda vote: None,
         stops_on_conflict: bool = False,
-        count_rejections: Callable[[], int] = lambda: 0,
     ) -> None:
-        """`count_rejections` grows with each invalid certificate, header and payload."""
-        self._count_rejections = count_rejections
         self._node_id = node_id
         self._other_nodes = (*range(node_id + 1, node_count), *range(node_id))
         self._node = node
@@ -140,17 +136,11 @@ class NodeDriver:
             self.stop(error)
 
     def _handle_packet(self, sender: int, packet: Packet) -> None:
-        if self._transport.penalties.is_blocked(sender):  # `packet` was queued before the penalty
-            return
         now_us, inputs = self._clock.get_time_us(), self._inputs
         recorded = inputs.prepare_received(packet) if inputs is not None else b""
         if type(packet.message) is Proposal:
             self._disk.received_proposal = packet
-        rejection_count, start_s = self._count_rejections(), time.thread_time()
         effects = self._node.handle_message(now_us, sender, packet.message)
-        if self._count_rejections() != rejection_count and sender != self._node_id:
-            processing_s = time.thread_time() - start_s
-            self._transport.penalties.charge_peer(sender, processing_s, len(packet.body))
         fingerprints = self._queue_effects(now_us, effects, packet)
         if inputs is not None:
             inputs.record_message(now_us, sender, recorded, fingerprints)

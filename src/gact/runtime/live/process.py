@@ -37,7 +37,7 @@ from gact.trace.standing.recorder import StandingRecorder
 from gact.transport.clock import Clock
 from gact.transport.fault_tracker import FaultTracker
 from gact.transport.membership import ClusterDirectory
-from gact.transport.packets import Packet
+from gact.transport.packets import Packet, decode_session_message
 from gact.transport.shaping import LinkShaper
 from gact.transport.tcp import TcpTransport, bind_listener
 
@@ -123,9 +123,6 @@ async def _serve_node(
             publish_status=status.write_status,
             on_vote=connect_before_leading,
             stops_on_conflict=launch.run_directory is None,  # an experiment's checker reports it
-            count_rejections=lambda: (
-                shared.verifier.rejection_count + shared.validator.rejection_count
-            ),
         )
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, driver.stop)
@@ -138,7 +135,9 @@ async def _serve_node(
 
         is_standing = launch.run_directory is None
         shaper = LinkShaper(spec, node_id, directory.path, clock, is_standing)
-        transport: TcpTransport = TcpTransport(directory, node_id, receive_packet, shaper)
+        transport: TcpTransport = TcpTransport(
+            directory, node_id, receive_packet, shaper, decode_session_message
+        )
         stack.callback(transport.close)
         link = AdvisorLink(directory.path, node_id, driver.receive_hint)
         stack.callback(link.close)

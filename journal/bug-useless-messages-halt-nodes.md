@@ -1,0 +1,41 @@
+# Useless messages of legal length halted a live cluster
+
+**Found by** a model's independent test of the fix for [invalid messages](bug-invalid-messages-halt-nodes.md).
+
+**Symptom.** With one node's key, 9 Mbit/s of empty `RestartQuery` messages stopped commits for 67.8 s of 70 s. Old timeouts
+caused a gap of 41 s, and old proposals with 65,536 empty requests allowed one block in 40 s.
+
+**Cause.** A connection handled every frame of each read at once, and the event loop reads a socket up to 32 times in a row.
+So 30,000 messages of one sender preceded each message of another, and each timer.
+
+**Fix.** `transport/scheduler.py` runs one frame at a time, by start-time fair queuing on the thread's processor time: first
+between nodes and sessions, then among the senders of each group. A job covers the frame's MAC, its decoding and the node's
+step, so it also covers heartbeats. A connection is not read while its job waits. The loop polls after every 10 ms, and
+before each body above 256 KiB. Nothing is delivered during a sync, because its handling would not be charged. Clients use the
+same scheduler.
+
+This replaces the counts of rejections in the verifier and the validator. The penalty for
+[padded and malformed bodies](bug-decoded-messages-halt-nodes.md) stays, because a job cannot be preempted. For the same
+reason, `shares` and `heads` count as padded beyond the number of nodes and sessions, and a node decodes only `Submit` and
+`TimeZero` from sessions, whose penalties would add up.
+
+Three nodes and the sender shared two cores, for 12 s per case. Without a flood, 25 blocks committed, with a gap of 2.8 s.
+
+| Flood | Sender | Blocks | Longest gap, s |
+|---|---|---|---|
+| `RestartQuery` | Node | 25 | 2.2 |
+| Old timeouts | Node | 30 | 0.5 |
+| Old proposals | Node | 18 | 3.1 |
+| Snapshot offers of 17 MB | Node | 25 | 0.7 |
+| `Submit` with 16,384 requests | Session | 29 | 0.5 |
+| Empty `Submit` | Session | 26 | 2.1 |
+
+**Tried.** Without the poll before a large body, a vote stayed in the loop's write buffer while the next useless proposal
+was decoded. The live test took 26 s instead of 17 s.
+
+**Rejected.** A fixed limit on each peer's share would throttle a correct leader on a saturated host. An unlimited charge
+would starve the peer whose vote causes the execution of a large block.
+
+**Cost.** A flood may now use all of a node's idle time, also if its messages are invalid.
+
+**Tests.** `tests/transport/test_scheduler.py`, `tests/runtime/live/test_invalid_messages.py`.
