@@ -8,7 +8,7 @@
 
 **Cause.** A fence was an empty file, the same in every procedure. It was only looked for beside a readable signing record.
 
-**Fix.** A fence holds its epoch's cluster id and its time, and `up --unfence` leaves its own time. A copy counts only with a fence
+**First fix.** A fence holds its epoch's cluster id and its time, and `up --unfence` leaves its own time. A copy counts only with a fence
 that is later than every cancellation that `recover` can see. A copy that holds another copy is refused. A disk is stale if a QC on any
 disk has a later vote of its node. A stale copy never counts, and the directory's own stale disks count only if at most f disks are stale.
 
@@ -27,12 +27,25 @@ recovering host's clock was behind. Two more fixes:
   refuse, which at n = 3f + 1 leaves no quorum. `recover --restore` of their old data then keeps the put.
 - A fence is dated no later than its copy's ctime, which is by the recovering host's clock, as that host's own cancellation is.
 
-**Limit.** `recover` itself reads the same bytes as if nobody had cancelled, so `tests/known_issues/test_unseen_cancellation.py` is expected
-to fail. If the hosts that ran again are then replaced, no file differs from a correct recovery, and no fix is possible. For n > 3f + 1,
-the nodes that do not refuse can be a quorum, although `up` fails on the others.
+**Still lost.** A put was lost if the hosts that had run again were replaced before the new epoch started, or, for n > 3f + 2, if the others
+were a quorum. The ctime did not help where only a process's clock was behind.
 
-**Tests.** `test_recovery_counts_no_copy_of_a_cancelled_procedure`, `test_recovery_counts_no_directory_of_a_replaced_host`,
-`test_hosts_refuse_an_epoch_that_was_recovered_from_outdated_copies`.
+**Proof.** If a quorum can cancel without the recovering host, then "they cancelled, committed and were lost" and "they were lost" leave the same
+files. So no check in `recover` suffices, and the cancellation itself is the bug. A unanimous one would fail too, on a replacement host.
 
-**Cost.** A host whose clock is behind by more than the time since a cancellation must be fenced again later. A first start reads the
-previous epoch's data once, and also refuses outdated copies after which nothing was committed.
+**Final fix.** On several hosts, a fenced disk never signs again. `up --unfence` deletes the signing record, so the node rejoins through a quorum of
+others, and is refused unless such a quorum answers. Once more than n - q nodes are fenced, the epoch has therefore ended, and every copy stays
+current. The only host of a cluster can still undo its fences, so their copies do not count. The times and the cancellation marks are deleted.
+The vote limits stay, for a fence that is deleted by hand.
+
+**Also rejected.** Refusing `--first-start` on a host without its previous epoch's files. It keeps the cancellation, but not for n > 3f + 2,
+and it would refuse a recovery onto new hosts.
+
+**Limit.** Hosts can be fenced, copied and unfenced or replaced in turn. A later copy's QCs then show that earlier ones are stale, unless at most
+n - q of the counted nodes signed them. That is impossible for n <= 3f + 2. For larger n, only the vote limits notice it.
+
+**Tests.** `tests/cli/test_cluster_fences.py`, which replaces the tests that cancelled a procedure,
+`test_recovery_counts_no_directory_of_a_replaced_host`, `test_hosts_refuse_an_epoch_that_was_recovered_from_outdated_copies`.
+
+**Cost.** After more than n - q nodes on several hosts are fenced, the way back is a lossless `recover`, with new clients, instead of `up --unfence`.
+A refused `up --unfence` took 3 s. A first start reads the previous epoch's data once.

@@ -134,7 +134,8 @@ def test_hosts_refuse_an_epoch_that_was_recovered_from_outdated_copies(tmp_path)
             hosts.run_command(node, "down", "--fence")
         for node in (1, 2, 3):  # host 0 does not learn of the cancellation
             shutil.copytree(hosts.directories[node], tmp_path / f"copies/{node}")
-            hosts.run_command(node, "up", "--unfence", "--no-wait")
+            hosts.delete_fence(node)
+            hosts.run_command(node, "up", "--no-wait")
         values = put_values(directory, b"after the copies")
         for node in (1, 2, 3):
             hosts.run_command(node, "down", "--fence")

@@ -1,6 +1,5 @@
 """Backups, restores and the copies that `recover` reads."""
 
-import json
 import os
 import re
 import shutil
@@ -232,7 +231,8 @@ def test_recovery_counts_no_copies_that_are_older_than_a_signing_record(tmp_path
             hosts.run_command(node, "down", "--fence")
             shutil.copytree(hosts.directories[node], tmp_path / f"backups/host-{node}")
         for node in (1, 2, 3):  # host 0 does not learn of the cancellation
-            hosts.run_command(node, "up", "--unfence", "--no-wait")
+            hosts.delete_fence(node)
+            hosts.run_command(node, "up", "--no-wait")
         for index in range(4):
             put_value(directory, f"after the backups {index}")
         for node in range(4):
@@ -262,32 +262,6 @@ def test_backup_of_an_earlier_release_is_restored_only_into_a_new_epoch(tmp_path
             path.unlink()
         run_guide_commands(tmp_path, "--restore")
         assert values[b"overwritten-0"] and read_values(directory, values) == values
-
-
-@pytest.mark.parametrize("clock_offset_s", [0, 120])
-def test_recovery_counts_no_copy_of_a_cancelled_procedure(tmp_path, clock_offset_s):
-    with ExitStack() as stack:
-        hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
-        hosts.start_first_time()
-        directory, *others = hosts.directories
-        for node in range(4):
-            hosts.run_command(node, "down", "--fence")
-        for node in (1, 2, 3):
-            path = hosts.directories[node] / f"keys/{node}.fenced"
-            mark = json.loads(path.read_text())
-            mark["time_ns"] += clock_offset_s * 10**9
-            path.write_text(json.dumps(mark))
-            shutil.copytree(hosts.directories[node], tmp_path / f"copies/{node}")
-        hosts.run_command(0, "up", "--unfence", "--no-wait")
-        for node in range(4):
-            hosts.run_command(node, "down", "--fence")
-        source = f"--from={tmp_path / 'copies'}"
-        error = run_command(directory, "cluster", "recover", source, expected_status=2)
-        assert "intact: 0; copied before `down --fence`: 1-3" in error
-        shutil.copytree(others[0], tmp_path / "copies/1" / others[0].name)  # as a second `cp -a`
-        error = run_command(directory, "cluster", "recover", source, expected_status=2)
-        assert "holds another copy" in error
-        run_command(directory, "cluster", "recover", *(f"--from={path}" for path in others))
 
 
 @pytest.mark.parametrize("change", ["replacement host", "later data"])

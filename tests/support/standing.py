@@ -121,6 +121,10 @@ class Hosts:
     def read_status(self, node):
         return json.loads(self.run_command(node, "status", "--json").stdout)[0]
 
+    def delete_fence(self, node):
+        """As an operator does who bypasses `up --unfence`."""
+        (self.directories[node] / f"keys/{node}.fenced").unlink()
+
     def replace_host(self, node):
         self.run_command(node, "down")
         self.install_copy(node)

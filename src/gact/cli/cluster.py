@@ -48,14 +48,16 @@ def start_standing_cluster(
     ] = True,
     is_first_start: _FirstStart = False,
     should_unfence: Annotated[
-        bool, typer.Option("--unfence", help="Undo `down --fence`, if no host has recovered.")
+        bool,
+        typer.Option(
+            "--unfence", help="Undo `down --fence` on the only host, or beside a running quorum."
+        ),
     ] = False,
 ) -> None:
     """Create a cluster and start it, or start an existing cluster's stopped nodes."""
     from gact.runtime.launcher import inspection
     from gact.runtime.launcher.standing import cluster as standing
     from gact.runtime.launcher.standing import directory as standing_directory
-    from gact.runtime.launcher.standing.fences import cancel_fences
     from gact.spec.advisor_consent import require_cluster_consent
     from gact.transport.membership import is_cluster_directory
 
@@ -72,9 +74,7 @@ def start_standing_cluster(
                 require_cluster_consent(spec.advisor, stored_spec.advisor, cluster.path)
             spec = standing_directory.prepare_advisor(cluster, spec)
         nodes = inspection.list_local_nodes(cluster, host)
-        if should_unfence:
-            cancel_fences(cluster, nodes)
-        standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start)
+        standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start, should_unfence)
     typer.echo(f"{len(nodes)} of {cluster.config.node_count} nodes are up on this host.", err=True)
     _print_warnings(standing_directory.list_advisor_warnings(cluster, should_verify_copy=True))
 

@@ -43,7 +43,7 @@ from gact.runtime.launcher.standing.health import (
     warn_of_lost_disks,
 )
 from gact.runtime.launcher.standing.peer_queries import query_time_zero_ns
-from gact.runtime.launcher.standing.start_checks import prepare_start, read_unrecorded_rounds
+from gact.runtime.launcher.standing.start_checks import prepare_start, upgrade_directory
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent
@@ -63,6 +63,7 @@ def start_cluster(
     is_new: bool = False,
     should_wait: bool = True,
     is_first_start: bool = False,
+    should_unfence: bool = False,
 ) -> None:
     """Start those of `nodes`, and of the services, that are not running.
 
@@ -74,7 +75,7 @@ def start_cluster(
     check_compatibility(cluster, spec)
     if not is_new:
         check_public_keys(cluster)
-    prepare_start(cluster, nodes)
+    prepare_start(cluster, nodes, should_unfence)
     with closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group:
         settings = read_settings(cluster)
         if is_first_start:
@@ -140,7 +141,8 @@ def fence_cluster(cluster: ClusterDirectory, nodes: Sequence[int]) -> int:
     process_count = stop_cluster(cluster, nodes)  # this ends an `up` that waits
     with hold_process_lock(cluster.path, OPERATOR_PROCESS, should_wait=True):
         cluster = ClusterDirectory(cluster.path)
-        write_fences(cluster, {node: read_unrecorded_rounds(cluster, node) for node in nodes})
+        upgrade_directory(cluster)  # earlier versions ignore fences
+        write_fences(cluster, nodes)
         return process_count + stop_cluster(cluster, nodes)
 
 

@@ -68,6 +68,10 @@ def read_settings_version(path: Path) -> int:
     return int(fields(StandingSettings)[0].default)
 
 
+def is_one_host(cluster: ClusterDirectory) -> bool:
+    return len({endpoint.host for endpoint in cluster.membership.endpoints}) == 1
+
+
 def lock_cluster(path: Path, locks: ExitStack) -> ClusterDirectory:
     """Exclude other commands until `locks` closes, and return the directory as it is then."""
     ClusterDirectory(path)  # no lock file is created in any other directory

@@ -32,7 +32,12 @@ from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.ports import is_local_address
 from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
 from gact.runtime.launcher.provisioning import name_data_root
-from gact.runtime.launcher.standing.directory import check_public_keys, lock_cluster, read_settings
+from gact.runtime.launcher.standing.directory import (
+    check_public_keys,
+    is_one_host,
+    lock_cluster,
+    read_settings,
+)
 from gact.runtime.launcher.standing.disk_copies import (
     DiskCopy,
     find_epoch,
@@ -41,7 +46,7 @@ from gact.runtime.launcher.standing.disk_copies import (
     list_cluster_files,
     read_cluster_id,
 )
-from gact.runtime.launcher.standing.fences import has_fence, list_fenced_paths, read_fenced_rounds
+from gact.runtime.launcher.standing.fences import has_epoch_fence, has_fence
 from gact.runtime.launcher.standing.first_start import read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
 from gact.runtime.launcher.standing.start_checks import (
@@ -101,7 +106,7 @@ def recover_cluster(
         summary = _summarize_disks(statuses, kept)
         if risk := _describe_risk(cluster, statuses.count("intact"), kept, entered_round):
             summary.append(risk)
-        elif copy_paths or not _is_one_host(cluster):
+        elif copy_paths or not is_one_host(cluster):
             summary.append(
                 "It has each command that was acknowledged before these disks were copied, which "
                 "is every command only if no host has run since its copy."
@@ -120,7 +125,7 @@ def recover_cluster(
                 f"chain is the abandoned one: leave out the data of {name_nodes(nodes)}."
             )
         if risk and not accepts_loss:
-            if _UNFENCED_STATUS in statuses:
+            if _UNFENCED_STATUS in statuses and not is_one_host(cluster):
                 summary.append(
                     "A copy without a fence may be an old backup. Run "
                     "`gact cluster down --fence` on every host, and then copy the hosts again."
@@ -180,7 +185,8 @@ def _read_disks(
             if read_identity(disk.path) in (None, cluster.get_disk_identity(disk.node))
         ]
         paths = found.signing_paths
-        if not (disks or _read_signed_rounds(cluster, paths) or list_fenced_paths(cluster, paths)):
+        is_fenced = any(has_epoch_fence(cluster, path) for path in paths)
+        if not (disks or is_fenced or _read_signed_rounds(cluster, paths)):
             raise InputError(
                 f"--from {root}: it holds no data directory or signing record of {cluster.path}, "
                 f"which is in epoch {cluster.membership.epoch}"
@@ -239,13 +245,17 @@ def _list_current_paths(cluster: ClusterDirectory, signing_paths: Sequence[Path]
     """Return the signing records after which their nodes have signed nothing.
 
     A copy without a fence equals a backup of a host that has run again. Only this host's own
-    records need none, until the operator has fenced any host.
+    records need none, until the operator has fenced any host. The only host of a cluster can remove
+    its fences, so their copies show nothing.
     """
-    fenced_paths = list_fenced_paths(cluster, signing_paths)
-    if fenced_paths or any(map(has_fence, list_cluster_files(cluster).signing_paths)):
+    own_paths = list_cluster_files(cluster).signing_paths
+    if is_one_host(cluster):
+        return own_paths
+    fenced_paths = [path for path in signing_paths if has_epoch_fence(cluster, path)]
+    if fenced_paths or any(map(has_fence, own_paths)):
         return fenced_paths
     hosts = [endpoint.host for endpoint in cluster.membership.endpoints]
-    local_hosts = set(hosts if _is_one_host(cluster) else filter(is_local_address, set(hosts)))
+    local_hosts = set(filter(is_local_address, set(hosts)))
     nodes = (node for node in find_own_nodes(cluster) if hosts[node] in local_hosts)
     return list(map(cluster.get_signing_path, nodes))
 
@@ -267,9 +277,8 @@ def _read_signed_rounds(
     for path in paths:
         if (node := nodes_by_name.get(path.stem)) is not None:
             with suppress(InputError, StorageError):
-                record = read_signing_record(path, cluster.get_disk_identity(node))
-                if signed := record.rounds if record else read_fenced_rounds(cluster, path):
-                    rounds[node] = signed.merge(rounds.get(node, signed))
+                if record := read_signing_record(path, cluster.get_disk_identity(node)):
+                    rounds[node] = record.rounds.merge(rounds.get(node, record.rounds))
     return rounds
 
 
@@ -358,10 +367,6 @@ def _describe_risk(
     return None
 
 
-def _is_one_host(cluster: ClusterDirectory) -> bool:
-    return len({endpoint.host for endpoint in cluster.membership.endpoints}) == 1
-
-
 def _choose_epoch(cluster: ClusterDirectory) -> int:
     """Return an epoch without a directory. Only one that can never have run is deleted."""
     epoch = cluster.list_epochs()[-1]
@@ -395,10 +400,10 @@ def _create_epoch(
     shared = SharedWork(config, cluster.membership.create_scheme())
     initial = build_initial_state(build_epoch_checkpoint(kept, shared, signers))
     write_initial_checkpoint(DiskDirectory(cluster.epoch_path), initial)
-    if vote_limits and not _is_one_host(cluster):
+    if vote_limits and not is_one_host(cluster):
         write_vote_limits(cluster, vote_limits)
     # On several hosts this directory is copied, so it must not hold an intact disk.
-    nodes = range(config.node_count if _is_one_host(cluster) else 0)
+    nodes = range(config.node_count if is_one_host(cluster) else 0)
     for node in nodes:
         initialize_disk(cluster, node, initial)
     sync_path(cluster.path)

@@ -21,7 +21,7 @@ from gact.runtime.launcher.standing.directory import (
     read_settings_version,
     write_settings,
 )
-from gact.runtime.launcher.standing.fences import has_fence
+from gact.runtime.launcher.standing.fences import has_fence, remove_fences
 from gact.runtime.launcher.standing.first_start import compute_rounds, is_unused, read_initial_state
 from gact.runtime.launcher.standing.health import RESTORE_ADVICE, list_unrecorded_nodes, name_nodes
 from gact.runtime.launcher.standing.vote_limits import VOTE_LIMITS_FILE, check_vote_limits
@@ -39,11 +39,14 @@ from gact.transport.membership import (
 
 EPOCH_MEMBERSHIP_FILE = "membership.json"
 PREVIOUS_MEMBERSHIP_FILE = "previous.json"
+_LOCK_NAME = "start checks"
 _FIRST_RECORDED_VERSION = 3  # of the settings
 _FIRST_MARKED_VERSION = 4  # of data whose start has called `create_first_epoch_records`
 
 
-def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
+def prepare_start(
+    cluster: ClusterDirectory, nodes: Sequence[int], should_unfence: bool = False
+) -> None:
     """Raise InputError, with every disk unchanged, unless `nodes` may start on this machine."""
     _check_addresses(cluster, nodes)
     check_latest_epoch(cluster)
@@ -51,15 +54,18 @@ def prepare_start(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
         raise InputError(
             f"{cluster.epoch_path} is missing; copy it from the directory of `gact cluster recover`"
         )
-    if fenced_nodes := [node for node in nodes if has_fence(cluster.get_signing_path(node))]:
+    fenced_nodes = [node for node in nodes if has_fence(cluster.get_signing_path(node))]
+    if fenced_nodes and not should_unfence:
         raise InputError(
             f"{cluster.path}: `gact cluster down --fence` has stopped {name_nodes(fenced_nodes)} "
-            f"in epoch {cluster.membership.epoch}; finish the recovery, or, if no host has run "
-            "`gact cluster recover` since, use `gact cluster up --unfence`"
+            f"in epoch {cluster.membership.epoch}; finish the recovery, or, if this is the only "
+            "host or a quorum of the others still runs, use `gact cluster up --unfence`"
         )
     _check_previous_epoch(cluster, nodes)
-    with hold_process_lock(cluster.path, "start checks", should_wait=True):
-        _upgrade_signing_records(cluster)
+    upgrade_directory(cluster)
+    if fenced_nodes:
+        remove_fences(cluster, fenced_nodes)
+    with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
         _check_signing_records(cluster, nodes)
         (cluster.path / CREATION_MARKER).unlink(missing_ok=True)
         mark_epoch_usable(cluster, nodes)
@@ -93,17 +99,6 @@ def create_first_epoch_records(cluster: ClusterDirectory, nodes: Sequence[int]) 
     sync_path(_get_first_record_path(cluster, 0).parent)
 
 
-def read_unrecorded_rounds(cluster: ClusterDirectory, node: int) -> SignedRounds | None:
-    """Return the rounds of intact data that predates the signing record, and otherwise None."""
-    with suppress(GactError):
-        if predates_signing_record(cluster, node):
-            path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
-            if (state := read_disk(path, identity, SignedRounds())).status == "intact":
-                # Unused data has no record of having entered its first round.
-                return replace(compute_rounds(state), entered_round=0)
-    return None
-
-
 def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
     """Return whether the version that last ran in the directory had given `node` no record yet.
 
@@ -127,18 +122,27 @@ def has_run_in_directory(path: Path, node: int) -> bool:
     return (path / "status" / str(node)).exists()
 
 
-def _upgrade_signing_records(cluster: ClusterDirectory) -> None:
-    """Give data that predates the signing record one with its own rounds."""
-    if read_settings_version(cluster.path) >= _FIRST_RECORDED_VERSION:
-        return
-    for node in range(cluster.config.node_count):
-        if predates_signing_record(cluster, node):
-            path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
-            with closing(SigningFile(path, identity)) as register:
-                if register.read_record() is None:
-                    rounds = read_unrecorded_rounds(cluster, node) or SignedRounds()
-                    register.write_record(SigningRecord(rounds))
-    write_settings(cluster.path, read_settings(cluster))
+def upgrade_directory(cluster: ClusterDirectory) -> None:
+    """Give data that predates the signing record one, and make earlier versions refuse to start."""
+    with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
+        if read_settings_version(cluster.path) >= _FIRST_RECORDED_VERSION:
+            return
+        for node in range(cluster.config.node_count):
+            if predates_signing_record(cluster, node):
+                path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
+                with closing(SigningFile(path, identity)) as register:
+                    if register.read_record() is None:
+                        register.write_record(SigningRecord(_read_data_rounds(cluster, node)))
+        write_settings(cluster.path, read_settings(cluster))
+
+
+def _read_data_rounds(cluster: ClusterDirectory, node: int) -> SignedRounds:
+    with suppress(GactError):
+        path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
+        if (state := read_disk(path, identity, SignedRounds())).status == "intact":
+            # Unused data has no record of having entered its first round.
+            return replace(compute_rounds(state), entered_round=0)
+    return SignedRounds()
 
 
 def _check_addresses(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
