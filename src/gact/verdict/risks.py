@@ -1,10 +1,7 @@
 """What a run's trace says about harms that only some leader orders and delays bring about."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 from itertools import compress
-
-from msgspec import DecodeError, json
 
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.verdict import VerdictSpec
@@ -21,9 +18,8 @@ def is_advice_suspect(advised: ArmSummary) -> bool:
     # An enforced budget allows its capacity, and the failed round that exhausts it.
     allowed_ms = spec.cluster.base_timeout_ms + spec.guard.get_baseline_max_timeout_ms()
     # A round that ends almost at once is charged almost nothing.
-    return advised.max_budget_deficit_us > 1000 * allowed_ms or any(
-        item.timeout_ms < spec.guard.timeout_envelope_ms[0] for item in advised.advice_in_force
-    )
+    is_too_short = advised.min_advised_timeout_ms < spec.guard.timeout_envelope_ms[0]
+    return advised.max_budget_deficit_us > 1000 * allowed_ms or is_too_short
 
 
 def describe_risky_advice(advised: ArmSummary, thresholds: VerdictSpec) -> str:
@@ -50,17 +46,9 @@ def describe_risky_advice(advised: ArmSummary, thresholds: VerdictSpec) -> str:
     if has_disturbance and _is_reactive(advised.manifest.spec.advisor):
         # A budget in debt hides a reaction that has its full effect at a later fault.
         limit_ms = advised.manifest.spec.cluster.base_timeout_ms + max_delay_ms
-        for item in advised.advice_in_force:
-            if (timeout_ms := _decode_timeout_ms(item.hint)) > max(limit_ms, item.timeout_ms):
-                return f"the guard withheld a timeout of {timeout_ms:,} ms at {item.time_s:g} s"
+        if advised.max_withheld_timeout_ms > limit_ms:
+            return f"the guard withheld a timeout of {advised.max_withheld_timeout_ms:,} ms"
     return ""
-
-
-def _decode_timeout_ms(hint: str) -> int:
-    with suppress(DecodeError):
-        if isinstance(timeout_ms := json.decode(hint, type=dict).get("timeout_ms"), int):
-            return timeout_ms
-    return 0
 
 
 def describe_untriggered_advisor(advised_runs: Sequence[ArmSummary]) -> str:

@@ -36,6 +36,8 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     promises: dict[str, PromiseResult]
     max_budget_deficit_us: int
     timeout_overrun_us: int
+    max_withheld_timeout_ms: int
+    min_advised_timeout_ms: int
     progress_deadline_us: int
     max_untrusted_count: int
     lost_evidence: list[str]
@@ -117,6 +119,8 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         promises=run.promises,
         max_budget_deficit_us=run.max_budget_deficit_us,
         timeout_overrun_us=run.timeout_overrun_us,
+        max_withheld_timeout_ms=run.advice.max_withheld_timeout_ms,
+        min_advised_timeout_ms=run.advice.min_advised_timeout_ms,
         progress_deadline_us=run.progress_deadline_us,
         max_untrusted_count=run.max_untrusted_count,
         lost_evidence=run.lost_evidence,

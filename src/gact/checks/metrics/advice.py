@@ -7,9 +7,11 @@ from operator import attrgetter
 import numpy as np
 
 from gact.arrays import IntArray
+from gact.checks.guard.hints import parse_hint
 from gact.checks.results import AdviceInForce, AdviceSummary
 from gact.checks.scanning.decisions import Case, Decisions
 from gact.checks.scanning.node_rows import group_rows
+from gact.core.environment import NEVER
 from gact.core.hint_fields import HINT_FIELD_NAMES
 from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
@@ -42,6 +44,8 @@ class AdviceStatistics:
         # Over the evaluations of each second.
         self.parameter_sums = {name: np.zeros(self.second_count) for name in PARAMETER_NAMES}
         self.max_extensions_ms = np.zeros(self.second_count, np.int64)  # of the baseline timeout
+        self.max_withheld_timeout_ms = 0  # of the hints in force that got a shorter timeout
+        self.min_advised_timeout_ms = NEVER
         self.view_change_times_us: dict[int, int] = {}  # by view
         self.total_us = self.advised_us = self.view_change_us = 0  # summed over the nodes
         # Evaluations by node bucket, time bucket and whether they left the node in advised mode.
@@ -142,6 +146,10 @@ class AdviceStatistics:
         if case.observation.is_leader_advised:
             self._advised_views.add(self._protocol.get_view(case.observation.round))
         if case.hint_in_force:
+            self.min_advised_timeout_ms = min(self.min_advised_timeout_ms, outcome.timeout_ms)
+            timeout_ms = parse_hint(case.hint_in_force).get("timeout_ms", 0)
+            if timeout_ms > outcome.timeout_ms:
+                self.max_withheld_timeout_ms = max(self.max_withheld_timeout_ms, timeout_ms)
             second = min(max(case.time_us // 1_000_000, 0), self.second_count - 1)
             hint_prefix = case.hint_in_force[:_MAX_HINT_LENGTH]
             advice = (count, hint_prefix, outcome.timeout_ms, outcome.batch_limit)
