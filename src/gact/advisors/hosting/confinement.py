@@ -56,6 +56,7 @@ def confine_supervisor(policy: SandboxPolicy, argv: list[str]) -> list[str]:
 def confine_advisor(policy: SandboxPolicy) -> None:
     """Call it in the advisor's first process. The supervisor limits the sum over all processes."""
     limits = {resource.RLIMIT_DATA: policy.max_memory_bytes, resource.RLIMIT_CORE: 0}
+    limits |= {resource.RLIMIT_NICE: 0, resource.RLIMIT_RTPRIO: 0}  # no priority can be raised
     if policy.has_namespaces:  # otherwise the limit would count all of the user's threads
         limits[resource.RLIMIT_NPROC] = _MAX_THREAD_COUNT
     else:

@@ -13,6 +13,8 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from msgspec.structs import replace
+
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.command import build_command, require_separate_output
 from gact.advisors.hosting.copies import (
@@ -47,7 +49,13 @@ _MAX_BANNER_BYTES = 1 << 20  # more output is a flood, which starts the run
 class ExternalAdvisor:
     """After the start, a failure is reported to `tracker` and clears `is_running`."""
 
-    def __init__(self, spec: AdvisorSpec, context: AdvisorContext, tracker: StatusTracker) -> None:
+    def __init__(
+        self,
+        spec: AdvisorSpec,
+        context: AdvisorContext,
+        tracker: StatusTracker,
+        shared_core_count: int = 0,
+    ) -> None:
         """Return when the advisor's setup has finished, or raise AdvisorStartError."""
         self.is_running = True
         self.ends_answers = False  # it has written an empty line
@@ -86,6 +94,7 @@ class ExternalAdvisor:
             command = build_command(
                 spec, copy_root, index, context, run_directory, create_directory, mechanisms
             )
+            command = replace(command, shared_core_count=shared_core_count)
             _write_packages(tracker.directory, self.in_place_check.site_directories)
             self._process = AdvisorProcess(command, tracker.directory / STDERR_FILE)
             resources.enter_context(closing(self._process))

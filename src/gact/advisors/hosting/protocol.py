@@ -33,6 +33,7 @@ class Command(Struct, frozen=True, kw_only=True):
     environment: dict[bytes, bytes]
     max_log_bytes: int
     policy: SandboxPolicy | None
+    shared_core_count: int = 0  # the cores of the host, if live nodes run on them
 
 
 class ProcessActivity(Struct, frozen=True, tag=True):

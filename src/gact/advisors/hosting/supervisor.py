@@ -20,6 +20,7 @@ import msgspec
 import psutil
 
 from gact.advisors.hosting.activity import measure_activity
+from gact.advisors.hosting.cpu_limit import CpuLimit
 from gact.advisors.hosting.protocol import (
     MAX_SCRATCH_FILE_COUNT,
     AdvisorExit,
@@ -88,7 +89,7 @@ def supervise_advisor(command: Command, connection: socket.socket) -> AdvisorExi
             for descriptor in pipes:
                 os.close(descriptor)
         try:
-            return _monitor_child(child.pid, policy, connection, log, input_inode)
+            return _monitor_child(child.pid, command, connection, log, input_inode)
         finally:
             # The kernel ends whatever remains in a PID namespace when its process 1 exits.
             while _kill_descendants() and not (policy and policy.has_namespaces):
@@ -97,13 +98,14 @@ def supervise_advisor(command: Command, connection: socket.socket) -> AdvisorExi
 
 def _monitor_child(
     child_pid: int,
-    policy: SandboxPolicy | None,
+    command: Command,
     connection: socket.socket,
     log: _BoundedLog,
     input_inode: int,
 ) -> AdvisorExit:
     descriptors = [connection.fileno(), log.read_descriptor]
-    check_s = 0.0
+    policy, check_s = command.policy, 0.0
+    cpu_limit = CpuLimit(command.shared_core_count) if command.shared_core_count else None
     while True:
         ready = select.select(descriptors, [], [], _CHECK_INTERVAL_S)[0]
         log.copy_data()
@@ -118,15 +120,17 @@ def _monitor_child(
             )
             connection.send(msgspec.msgpack.encode(activity))
         if policy is not None and time.monotonic() >= check_s:
-            if cause := _find_exceeded_limit(policy):
+            if cause := _find_exceeded_limit(policy, cpu_limit):
                 return AdvisorExit(cause=cause)
             check_s = time.monotonic() + _CHECK_INTERVAL_S
 
 
-def _find_exceeded_limit(policy: SandboxPolicy) -> str:
+def _find_exceeded_limit(policy: SandboxPolicy, cpu_limit: CpuLimit | None = None) -> str:
     processes = _list_descendants()
     if len(processes) > _MAX_PROCESS_COUNT:
         return f"exceeded the limit of {_MAX_PROCESS_COUNT} processes"
+    if cpu_limit is not None and (cause := cpu_limit.enforce_limit(processes)):
+        return cause
     if not policy.has_namespaces and _is_scratch_full(policy):
         return f"exceeded advisor.max_scratch_bytes = {policy.max_scratch_bytes}"
     # The resident size is cheap to read; the proportional size counts a shared page only once.

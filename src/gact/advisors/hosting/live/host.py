@@ -33,6 +33,7 @@ from gact.crypto.hashing import DIGEST_BYTES
 from gact.durable_files import write_durably
 from gact.errors import GactError, InputError
 from gact.spec.advisor_consent import grant_advisor_consent, require_cluster_consent
+from gact.system import count_available_cores
 
 _RESPONSE_TIMEOUT_S = 3.0
 _CHECK_INTERVAL_S = 2.0
@@ -117,7 +118,8 @@ def _create_caller(
         if not launch.is_recorded:
             require_cluster_consent(spec.advisor, spec.advisor, Path(launch.cluster_directory))
             grant_advisor_consent(spec.advisor)  # a restart needs no variable
-        advisor = resources.enter_context(closing(ExternalAdvisor(spec.advisor, context, tracker)))
+        advisor = ExternalAdvisor(spec.advisor, context, tracker, count_available_cores())
+        resources.callback(advisor.close)
         caller = ExternalCaller(router, advisor, LatencyModel(spec.advisor, context.seed), context)
         resources.callback(caller.record_last_answer)
         timeout_s = spec.advisor.response_timeout_s or _RESPONSE_TIMEOUT_S

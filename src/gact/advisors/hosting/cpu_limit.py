@@ -1,0 +1,42 @@
+"""Keeps a live advisor from taking the CPU time that the nodes of its host need."""
+
+import os
+import random
+from contextlib import suppress
+
+import psutil
+
+_MAX_RUNNABLE_PER_CORE = 2
+_MAX_SESSION_COUNT = 2
+
+
+class CpuLimit:
+    """An advisor that oversubscribes the cores keeps only the idle time of half of them."""
+
+    def __init__(self, core_count: int) -> None:
+        self._max_runnable_count = _MAX_RUNNABLE_PER_CORE * core_count
+        # Idle time still counts toward a container's quota, which the affinity protects.
+        self._cores = random.sample(sorted(os.sched_getaffinity(0)), max(1, core_count // 2))
+
+    def enforce_limit(self, processes: list[psutil.Process]) -> str:
+        """Return why the advisor must end, or an empty string."""
+        thread_ids: list[int] = []
+        for process in processes:
+            with suppress(OSError):  # it has exited
+                thread_ids += map(int, os.listdir(f"/proc/{process.pid}/task"))
+        if len(thread_ids) <= len(self._cores):
+            return ""
+        session_ids = []  # of each runnable thread
+        for thread_id in thread_ids:
+            with suppress(OSError, psutil.Error):
+                if psutil.Process(thread_id).status() == psutil.STATUS_RUNNING:
+                    session_ids.append(os.getsid(thread_id))
+        # With autogroups, the kernel gives each session an equal share, whatever its priority.
+        if len(session_ids) > len(self._cores) and len(set(session_ids)) > _MAX_SESSION_COUNT:
+            return f"exceeded the limit of {_MAX_SESSION_COUNT} runnable process sessions"
+        if len(session_ids) > self._max_runnable_count:
+            for thread_id in thread_ids:
+                with suppress(OSError):
+                    os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
+                    os.sched_setaffinity(thread_id, self._cores)
+        return ""

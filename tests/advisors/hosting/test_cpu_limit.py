@@ -1,0 +1,72 @@
+import asyncio
+import json
+import os
+
+import pytest
+
+from gact.advisors.answers import read_answers
+from tests.advisors.builders import create_command, create_spec, read_status, start_advisor_host
+from tests.advisors.hosting.test_host import exchange_rounds
+from tests.advisors.hosting.test_sandbox import mechanisms  # noqa: F401
+from tests.runtime.launcher.processes import wait_until
+
+pytestmark = pytest.mark.usefixtures("mechanisms", "two_cores")
+
+# It reports its scheduling when that changes, or after `timeout_s`.
+SPINNING_COMMAND = """
+import contextlib, json, os, sys, time
+for _ in range({process_count}):
+    if not os.fork():
+        if {has_sessions}:
+            os.setsid()
+        while True:
+            pass
+end_s = time.monotonic() + {timeout_s}
+while time.monotonic() < end_s and os.sched_getscheduler(0) != os.SCHED_IDLE:
+    time.sleep(0.05)
+for line in sys.stdin:
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+    state = os.sched_getscheduler(0) == os.SCHED_IDLE, len(os.sched_getaffinity(0))
+    print(json.dumps(state), end="\\n\\n")
+"""
+
+
+@pytest.fixture
+def two_cores():
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[-2:])
+    yield
+    os.sched_setaffinity(0, cores)
+
+
+def start_spinning_host(directory, process_count, timeout_s, has_sessions=False):
+    source = SPINNING_COMMAND.format(
+        process_count=process_count, timeout_s=timeout_s, has_sessions=has_sessions
+    )
+    spec = create_spec(directory, **create_command(source))
+    return start_advisor_host(spec, directory, is_recorded=not has_sessions)
+
+
+@pytest.mark.parametrize(
+    ("process_count", "timeout_s", "is_demoted"), [(3, 1, False), (6, 20, True)]
+)
+def test_only_an_oversubscribing_advisor_loses_its_priority(
+    tmp_path, process_count, timeout_s, is_demoted
+):
+    host = start_spinning_host(tmp_path, process_count, timeout_s)
+    try:
+        asyncio.run(exchange_rounds(tmp_path, 2))
+    finally:
+        host.stop()
+    core_count = 1 if is_demoted else len(os.sched_getaffinity(0))
+    assert json.loads(list(read_answers(tmp_path))[-1].lines[0]) == [is_demoted, core_count]
+
+
+def test_advisor_that_takes_a_cpu_share_per_session_is_ended(tmp_path):
+    host = start_spinning_host(tmp_path, 3, 20, has_sessions=True)
+    try:
+        wait_until(lambda: read_status(tmp_path)["state"] != "ok")
+    finally:
+        host.stop()
+    assert "limit of 2 runnable process sessions" in read_status(tmp_path)["message"]
