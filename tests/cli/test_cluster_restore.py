@@ -191,20 +191,6 @@ def test_data_restored_just_before_the_first_upgrade_is_not_intact(tmp_path):
         assert_restore_in_place_is_refused(directory)
 
 
-def test_backup_without_its_last_segment_is_not_intact(tmp_path):
-    shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
-    with ExitStack() as stack:
-        assign_free_ports(directory := tmp_path / "cluster", stack)
-        backup = shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
-        (segment := max(backup.glob("log-*"))).unlink()
-        arguments = "cluster", "recover", f"--restore={backup.parent}", "--accept-data-loss"
-        error = run_command(directory, *arguments, expected_status=2)
-        assert "without the last segment: 0" in error and str(segment) in error
-        assert "intact: 1" in run_command(directory, *arguments, f"--restore={directory}/nodes/1")
-        segment.touch()
-        run_command(directory, *arguments)
-
-
 def test_recovery_of_a_fenced_cluster_counts_no_earlier_copy(tmp_path):
     with ExitStack() as stack:
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)

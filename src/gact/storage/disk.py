@@ -11,6 +11,7 @@ from gact.durable_files import sync_path
 from gact.storage.files import Extent, StorageError
 
 BLOCK_BYTES = 4096
+MIN_PADDING_BYTES = 4  # zeros after the content, whose absence shows that a copy was truncated
 _BUFFER_BYTES = 640 << 10  # holds a block of the default load
 _MAX_PENDING_BYTES = 2 << 20
 
@@ -30,6 +31,11 @@ def enable_direct_io(descriptor: int) -> None:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, getattr(os, "O_DIRECT", 0))
 
 
+def _add_padding(size_bytes: int) -> int:
+    size_bytes += MIN_PADDING_BYTES
+    return size_bytes + -size_bytes % BLOCK_BYTES
+
+
 class DiskFile:
     """Implements `File` with writes of whole blocks, which bypass the page cache if possible."""
 
@@ -38,13 +44,17 @@ class DiskFile:
         self._pending: list[Extent] = []
         self._pending_bytes = 0
         # Direct I/O needs aligned memory. Between writes it holds the file's last partial block.
-        self._buffer = memoryview(mmap.mmap(-1, _BUFFER_BYTES, flags=mmap.MAP_PRIVATE))
+        self._buffer = memoryview(
+            mmap.mmap(-1, _BUFFER_BYTES + BLOCK_BYTES, flags=mmap.MAP_PRIVATE)
+        )
         self._buffer_offset = offset - offset % BLOCK_BYTES
         with translate_errors("open", path):
             descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
             self._file = os.fdopen(descriptor, "r+b", buffering=0)
             if truncate and os.fstat(descriptor).st_size > offset:
                 os.ftruncate(descriptor, offset)
+            if truncate and offset:
+                os.ftruncate(descriptor, _add_padding(offset))
             tail = os.pread(descriptor, offset % BLOCK_BYTES, self._buffer_offset)
         self._buffer[: len(tail)] = tail
         self._buffered_bytes = len(tail)
@@ -84,7 +94,7 @@ class DiskFile:
 
     def _write_buffer(self) -> None:
         buffer, size_bytes = self._buffer, self._buffered_bytes
-        padded_bytes = size_bytes + -size_bytes % BLOCK_BYTES
+        padded_bytes = _add_padding(size_bytes)
         buffer[size_bytes:padded_bytes] = bytes(padded_bytes - size_bytes)
         start = 0
         with translate_errors("write", self._path):

@@ -8,13 +8,15 @@ from gact.consensus.records import RecoveredState
 from gact.errors import GactError
 from gact.storage.checkpoints import CHECKPOINT_NAME
 from gact.storage.damage import restore_image
-from gact.storage.disk import translate_errors
+from gact.storage.disk import MIN_PADDING_BYTES, translate_errors
 from gact.storage.files import Extent
 from gact.storage.genesis import GENESIS_NAME, decode_genesis, decode_version
 from gact.storage.memory import MemoryDirectory
 from gact.storage.recovery import recover_directory
 from gact.storage.segments import format_segment_name, list_segment_indexes, scan_segment
 from gact.storage.signing import SignedRounds
+
+_FIRST_PADDED_VERSION = 4
 
 
 def read_disk_status(path: Path) -> str:
@@ -37,14 +39,21 @@ def read_disk(path: Path, identity: bytes, signed: SignedRounds | None) -> Recov
     return recover_directory(directory, identity, signed).state
 
 
-def find_missing_last_segment(path: Path) -> Path | None:
-    """Return the successor of an ended last segment. A crash before its creation also omits it."""
+def has_log_end(path: Path) -> bool:
+    """Return whether the last segment ends in padding, as it does after each completed write.
+
+    A truncated copy lacks it, and so does a node that crashed in a write or between two segments.
+    """
     with translate_errors("read", path):
-        if indexes := list_segment_indexes(os.listdir(path)):
-            content = (path / format_segment_name(index := max(indexes))).read_bytes()
-            if scan_segment([Extent(content)], index).has_end_marker:
-                return path / format_segment_name(index + 1)
-    return None
+        if not (indexes := list_segment_indexes(os.listdir(path))):
+            return False
+        content = (path / format_segment_name(index := max(indexes))).read_bytes()
+    scan = scan_segment([Extent(content)], index)
+    padding = scan.remainder[:MIN_PADDING_BYTES]
+    if scan.has_end_marker or not scan.valid_bytes or any(padding):
+        return False
+    # Earlier versions left none after a full block, or after a start without a later write.
+    return len(padding) == MIN_PADDING_BYTES or read_data_version(path) < _FIRST_PADDED_VERSION
 
 
 def has_store(path: Path) -> bool:

@@ -9,6 +9,7 @@ import shutil
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
+from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -47,7 +48,7 @@ from gact.runtime.launcher.standing.disk_copies import (
     read_cluster_id,
 )
 from gact.runtime.launcher.standing.fences import has_epoch_fence, has_fence
-from gact.runtime.launcher.standing.first_start import read_initial_state
+from gact.runtime.launcher.standing.first_start import compute_rounds, read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
 from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
@@ -61,7 +62,7 @@ from gact.spec.node_sets import format_node_set
 from gact.storage.checkpoints import write_initial_checkpoint
 from gact.storage.disk import DiskDirectory
 from gact.storage.files import StorageError
-from gact.storage.inspection import find_missing_last_segment, has_store, read_disk, read_identity
+from gact.storage.inspection import has_log_end, has_store, read_disk, read_identity
 from gact.storage.recovery import has_unrecorded_votes
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
@@ -74,6 +75,8 @@ from gact.transport.membership import (
 
 _STALE_STATUS = "behind the node's own votes"
 _UNRECORDED_STATUS = "without a signing record"
+_TRUNCATED_STATUS = "without the end of the log"
+_ACCEPTANCE_FILE = "accept-incomplete"
 _UNFENCED_STATUS = "copied before `down --fence`"
 
 
@@ -211,6 +214,8 @@ def _read_disks(
                     nodes_by_block[record.header.digest].append(disk.node)
         if status == "intact" and disk.is_stale:
             status = "copied from another host"
+        elif state and status == "intact" and _hides_truncation(disk, state):
+            status = _TRUNCATED_STATUS
         elif status == "intact" and not (
             disk.node in current_rounds or _needs_no_record(cluster, disk, current_paths)
         ):
@@ -239,6 +244,13 @@ def _read_disks(
             del voted_rounds[node]
     entered_round = max((item.entered_round for item in signed_rounds.values()), default=0)
     return _DiskSummary(statuses, entered_round, nodes_by_block, voted_rounds)
+
+
+def _hides_truncation(disk: DiskCopy, state: RecoveredState) -> bool:
+    """Return whether only the checkpoint's vote, the first record, satisfies the signing record."""
+    rounds = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
+    is_log_behind = state.checkpoint is not None and rounds[0] > max(rounds[1:], default=0)
+    return is_log_behind and not has_log_end(disk.path)
 
 
 def _list_current_paths(cluster: ClusterDirectory, signing_paths: Sequence[Path]) -> list[Path]:
@@ -299,13 +311,19 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
     config = replace(cluster.config, cluster_id=cluster_id)
     source = ClusterDirectory(cluster.path, replace(cluster.membership, config=config))
     statuses, blocks = ["not found"] * config.node_count, None
-    missing_paths = []
+    intact_round, incomplete_rounds = -inf, dict[Path, int]()
     for disk in disks:
         state = _read_copy(disk, source.get_disk_identity(disk.node), SignedRounds())
         status: str = state.status if state else "unreadable"
-        if state and (missing_path := find_missing_last_segment(disk.path)):
-            status = "without the last segment"
-            missing_paths.append(missing_path)
+        if status == "intact" and not has_log_end(disk.path):
+            status = _TRUNCATED_STATUS
+        elif state and status == "intact" and _lacks_checkpoint(state):
+            status = "without the checkpoint"
+        entered_round = compute_rounds(state).entered_round if state else 0
+        if status == "intact":
+            intact_round = max(intact_round, entered_round)
+        elif not (disk.path / _ACCEPTANCE_FILE).exists():
+            incomplete_rounds[disk.path] = entered_round
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
         if state and blocks is None and (shared := find_epoch(cluster, cluster_id, state)):
@@ -315,13 +333,23 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
     if blocks is None:
         raise InputError(f"--restore: no backup is readable and of an epoch of {cluster.path}")
     kept = blocks.execute_highest_chain()
-    is_incomplete = bool(missing_paths) or kept.has_dropped_commit or kept.tip.block.height == 0
-    if "intact" not in statuses and is_incomplete:
-        message = "Nothing was changed: the backups are incomplete. Add another node's backup."
-        if missing_paths:
-            message += f" To restore without {missing_paths[0]}, create it as an empty file."
+    # Nodes that are stopped together may be one round apart.
+    if later_paths := [
+        str(path) for path, item in incomplete_rounds.items() if item > intact_round + 1
+    ]:
+        message = (
+            f"Nothing was changed: no intact backup is as recent as {', '.join(later_paths)}. Add "
+            "another node's backup. To restore what is readable instead, create an empty file "
+            f"{_ACCEPTANCE_FILE} in each such directory."
+        )
         raise InputError("\n".join([*_summarize_disks(statuses, kept), message]))
     return statuses, kept
+
+
+def _lacks_checkpoint(state: RecoveredState) -> bool:
+    """A proposal is stored after its parent, or after a checkpoint that replaces the parent."""
+    heights = (item.header.height for item in state.records if not isinstance(item, SafetyRecord))
+    return state.checkpoint is None and min(heights, default=1) > 1
 
 
 def _summarize_disks(statuses: list[str], kept: KeptChain) -> list[str]:

@@ -1,0 +1,26 @@
+# `recover --restore` accepted truncated and incomplete backups
+
+**Found by** the model that fixed bug-missing-last-segment.md, and by a model's independent test of the operator's tools.
+
+**Symptoms.** A restore exited with 0 and lacked puts from before the backup, if its only backup had a truncated or empty last segment, no segment,
+a damaged record or no checkpoint, or if an older intact backup was beside such a one. `recover` counted a truncated copy as intact if its
+checkpoint had the node's last vote.
+
+**Cause.** A truncated log looked like a shorter one, and the refusal listed single kinds of damage.
+
+**Fix.** Every release pads its writes with zeros to whole blocks. The padding now has at least 4 bytes, also after a start's repair, so it marks the
+log's end. A backup without it, or whose blocks start above height 1 without a checkpoint, is not intact. Any backup that is not intact needs an intact
+one that is as recent, or a file `accept-incomplete`.
+
+**Rejected.** Storing the log's length at `down`: it does not cover earlier releases' backups. Requiring the padding at a start or of every disk in
+`recover`: a power loss can tear every node's last write, and there the signing record shows any lost vote.
+
+**Failed attempt.** Calling data without a checkpoint damaged at a start. The store does not require linked blocks, and such a node keeps its
+votes and fetches a snapshot.
+
+**Limits.** Earlier releases' logs can end without padding, so a cut exactly between two of their records is not noticed. A backup that lost
+all rounds after another's is only named in the summary.
+
+**Tests.** `tests/cli/test_incomplete_backups.py`.
+
+**Cost.** One more block of 4 KiB in about 1 of 1,000 writes, and per 640 KiB of a large one (0.6%).

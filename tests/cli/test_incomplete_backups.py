@@ -1,0 +1,122 @@
+"""A backup or copy that lacks part of its data never counts as intact."""
+
+import os
+import shutil
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+import pytest
+
+from gact.errors import InputError
+from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
+from gact.storage.disk import BLOCK_BYTES, DiskDirectory
+from gact.storage.inspection import has_log_end, read_disk
+from gact.storage.signing import SignedRounds
+from gact.storage.signing_file import SigningFile
+from gact.storage.store import NodeStore
+from gact.transport.membership import ClusterDirectory
+from tests.storage.builders import append_rounds, build_proposal
+from tests.support.standing import assign_free_ports
+
+FIXTURES = Path(__file__).parents[1] / "compatibility/fixtures"
+
+
+def invert_byte(path):
+    content = bytearray(path.read_bytes())
+    content[100] ^= 0xFF
+    path.write_bytes(content)
+
+
+def halve_content(path):
+    os.truncate(path, len(path.read_bytes().rstrip(b"\0")) // 2)
+
+
+SEGMENT_FAULTS = {
+    "missing": Path.unlink,
+    "all missing": lambda path: [item.unlink() for item in path.parent.glob("log-*")],
+    "empty": lambda path: os.truncate(path, 0),
+    "halved": halve_content,
+    "damaged": invert_byte,
+}
+
+
+@pytest.fixture
+def directory(tmp_path):
+    shutil.unpack_archive(FIXTURES / "cluster-99cec7e.tar.xz", tmp_path)
+    with ExitStack() as stack:
+        assign_free_ports(tmp_path / "cluster", stack)
+        yield tmp_path / "cluster"
+
+
+@pytest.mark.parametrize("fault", SEGMENT_FAULTS)
+def test_incomplete_backup_needs_an_intact_one_or_an_acceptance(tmp_path, directory, fault):
+    backup = shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
+    SEGMENT_FAULTS[fault](max(backup.glob("log-*")))
+    with pytest.raises(InputError, match="no intact backup") as error:
+        restore_cluster(directory, [backup], True)
+    assert str(backup) in str(error.value) and not (directory / "epochs").exists()
+    result = restore_cluster(directory, [backup, directory / "nodes/1"], True)
+    assert "intact: 1;" in result.summary[0]
+    (backup / "accept-incomplete").touch()
+    assert "intact" not in restore_cluster(directory, [backup], True).summary[0]
+
+
+def test_older_backup_does_not_excuse_a_truncated_one(tmp_path, directory):
+    identity = ClusterDirectory(directory).get_disk_identity(1)
+    with closing(NodeStore(DiskDirectory(tmp_path / "backup/1"), identity)) as store:
+        store.initialize()
+    backup = shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
+    halve_content(max(backup.glob("log-*")))
+    with pytest.raises(InputError, match="no intact backup is as recent"):
+        restore_cluster(directory, [tmp_path / "backup"], True)
+
+
+def test_backup_of_a_later_epoch_is_refused_without_its_checkpoint(directory):
+    path = recover_cluster(ClusterDirectory(directory), [], False).cluster.get_data_directory(0)
+    (path / "checkpoint").unlink()
+    with pytest.raises(InputError, match="without the checkpoint: 0"):
+        restore_cluster(directory, [path], True)
+
+
+def test_checkpoint_does_not_hide_a_truncated_log_from_a_recovery(directory):
+    cluster = recover_cluster(ClusterDirectory(directory), [], False).cluster
+    for node in range(4):
+        path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
+        with (
+            closing(SigningFile(cluster.get_signing_path(node), identity)) as register,
+            closing(NodeStore(DiskDirectory(path), identity, register=register)) as store,
+        ):
+            state = store.recover()
+            safety = append_rounds(store, range(10_000, 10_009))[-1]
+            store.save_checkpoint(state.checkpoint, safety)
+        halve_content(max(path.glob("log-*")))
+    with pytest.raises(InputError, match="without the end of the log: 0-3"):
+        recover_cluster(cluster, [], False)
+
+
+def test_every_truncation_that_drops_a_record_is_detected(tmp_path):
+    with closing(NodeStore(DiskDirectory(tmp_path))) as store:
+        store.initialize()
+        records = append_rounds(store, [1, 2, 3])
+    (segment,) = tmp_path.glob("log-*")
+    assert has_log_end(tmp_path)
+    for size_bytes in reversed(range(segment.stat().st_size)):
+        os.truncate(segment, size_bytes)
+        if has_log_end(tmp_path):
+            assert list(read_disk(tmp_path, b"", SignedRounds()).records) == records
+
+
+def test_complete_log_has_its_end_at_a_block_boundary_and_after_a_restart(tmp_path):
+    def write_log(value_bytes):
+        path = tmp_path / str(value_bytes)
+        with closing(NodeStore(DiskDirectory(path))) as store:
+            store.initialize()
+            store.append(build_proposal(1, b"v" * value_bytes))
+            store.sync()
+            assert has_log_end(path)
+            store.recover()
+        assert has_log_end(path)
+        return len(max(path.glob("log-*")).read_bytes().rstrip(b"\0"))
+
+    boundary_bytes = 1000 + BLOCK_BYTES - write_log(1000)
+    assert BLOCK_BYTES in [write_log(boundary_bytes + offset) for offset in range(-6, 3)]
