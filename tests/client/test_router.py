@@ -3,11 +3,11 @@ import random
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Submit
 from gact.core.effects import Send
+from gact.transport.packets import encode_packet
 from tests.support.client_network import ClientNetwork, add_command
 from tests.support.mutations import EDITS, apply_edits
 
@@ -93,7 +93,7 @@ def test_every_message_fits_a_frame_at_any_block_size(block_bytes):
     network.execute_command(queue, b"k", value)
     gets = [add_command(queue, b"k") for _ in range((12 << 20) // len(value))]
     network.run_until(lambda: all(get.done() for get in gets))
-    largest_bytes = max(len(encode(reply)) for reply in network.list_sent(ReadResults))
+    largest_bytes = max(len(encode_packet(reply).body) for reply in network.list_sent(ReadResults))
     assert 6 << 20 < largest_bytes <= network.config.max_message_bytes
 
 

@@ -6,6 +6,7 @@ from msgspec.msgpack import encode
 
 from gact.client.command_queue import CommandQueue
 from gact.core.environment import NEVER
+from gact.deferred import encode_deferred
 from tests.support.client_network import ClientNetwork
 
 TICK_US = 5_000
@@ -21,7 +22,7 @@ class _Links:
         self._network, self._rates, self._queues = network, rates, {}
 
     def queue_message(self, sender, destination, message):
-        size_bytes = FRAME_BYTES + len(encode(message))
+        size_bytes = FRAME_BYTES + len(encode(message, enc_hook=encode_deferred))
         self.sent_bytes[sender] += size_bytes
         self.received_bytes[destination] += size_bytes
         if sender not in self._rates and destination not in self._rates:

@@ -98,7 +98,7 @@ class EvidenceWriter:
     def handle_results(self, now_us: int, entries: ResultTable) -> None:
         rows = entries.view_rows()
         sizes = rows[:, result_row.RESULT_COUNT : result_row.VALUE_BYTES + 1].copy()
-        digests = self._content.hash_reads(sizes, entries.value_lengths, entries.values)
+        digests = self._content.hash_reads(sizes, entries.value_lengths, bytes(entries.values))
         self._result_digests.append(digests)
         self._results.add_rows(rows, now_us)
 

@@ -14,7 +14,7 @@ from gact.state import request_row, result_row
 from gact.state.compiled import result_kernels
 from gact.state.content import ContentScheme, count_path_bytes, list_paths
 from gact.state.requests import RequestTable
-from gact.state.results import ROW_BYTES, ResultTable, join_tables
+from gact.state.results import MAX_COPIED_BYTES, ROW_BYTES, ResultTable, join_tables
 from gact.state.value_sources import Reads
 
 MAX_CARRIED_BYTES = 32 << 20
@@ -153,6 +153,8 @@ class ResultChains(Struct, frozen=True, eq=False):
 
     def _build_proof(self, entries: ResultTable) -> ResultsProof:
         sessions, _ = _list_leaves(entries.rows)
+        if len(entries.values) <= MAX_COPIED_BYTES:
+            entries = entries.copy_values()
         return ResultsProof(entries, list_paths(self.tree, self.session_count, sessions))
 
     def _iterate_history(self) -> Iterator[_Tables]:
@@ -189,7 +191,7 @@ def verify_results(
     content: ContentScheme, proof: ResultsProof, session_count: int, results_root: bytes
 ) -> bool:
     """Return whether the well-formed entries of each session are consecutive ones of its chain."""
-    entries = proof.entries
+    entries = proof.entries.copy_values()
     rows = entries.view_rows().copy()
     content.hash_results(rows, entries.read_counts, entries.value_lengths, entries.values)
     # Each leaf is the digest of a chain with an entry, so none is an interior node of the tree.

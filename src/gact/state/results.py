@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.arrays import IntArray
+from gact.byte_ranges import has_ranges, join_ranges, list_ranges
 from gact.crypto.hashing import DIGEST_BYTES
 from gact.state import result_row
 from gact.state.compiled import result_kernels
@@ -19,6 +20,9 @@ ROW_BYTES = 8 * result_row.WIDTH
 MIN_WINDOW_ENTRY_COUNT = 8
 MAX_WINDOW_ENTRY_COUNT = 32
 MAX_WINDOW_BYTES = 512 << 10
+
+MAX_COPIED_BYTES = 64 << 10
+"""Larger selections of stored values stay references, so that many readers need no copies."""
 
 _ROW = struct.Struct("<7q" + f"{DIGEST_BYTES}s" * 4)
 
@@ -33,7 +37,7 @@ class ResultTable(Struct, frozen=True, array_like=True, gc=False):
     rows: bytes = b""
     read_counts: bytes = b""  # little-endian uint32 per request
     value_lengths: bytes = b""  # little-endian uint32 per get; NO_VALUE marks an absent key
-    values: bytes = b""  # a DeferredBytes in a node's table that refers to the stored values
+    values: bytes = b""  # at a node, it may be a JoinedRanges that refers to the stored values
 
     @property
     def size_bytes(self) -> int:
@@ -69,21 +73,44 @@ class ResultTable(Struct, frozen=True, array_like=True, gc=False):
         offsets = np.empty((count, 3), np.int64)
         if result_kernels.select_rows(self.rows, count, indexes, len(rows), rows, offsets, sizes):
             return self
+        # Slicing takes time per entry, whereas the kernel needs a copy of all values.
+        if has_ranges(self.values) and len(self.values) > MAX_COPIED_BYTES * len(rows):
+            return self._slice_columns(rows, offsets[indexes.clip(0)])
         columns = [np.empty(size_bytes, np.uint8) for size_bytes in sizes.tolist()]
         sources = self.read_counts, self.value_lengths, bytes(self.values) if sizes[2] else b""
         result_kernels.copy_columns(rows, indexes, len(rows), offsets, *sources, *columns)
         return ResultTable(rows.tobytes(), *[column.tobytes() for column in columns])
 
+    def _slice_columns(self, rows: IntArray, offsets: IntArray) -> "ResultTable":
+        """Return a table of `rows`, which start at `offsets` in this table's three columns."""
+        sizes = rows[:, result_row.REQUEST_COUNT : result_row.VALUE_BYTES + 1] * (4, 4, 1)
+        bounds = list(zip(offsets.tolist(), (offsets + sizes).tolist(), strict=True))
+        return ResultTable(
+            rows.tobytes(),
+            b"".join([self.read_counts[start[0] : stop[0]] for start, stop in bounds]),
+            b"".join([self.value_lengths[start[1] : stop[1]] for start, stop in bounds]),
+            join_ranges(
+                item
+                for start, stop in bounds
+                for item in list_ranges(self.values, start[2], stop[2])
+            ),
+        )
+
 
 def join_tables(tables: Sequence[ResultTable]) -> ResultTable:
     """Return the entries of `tables`, which are in the order of their blocks."""
     if len(tables) == 1:
-        return tables[0].copy_values()
+        return tables[0]
+    columns = [table.values for table in tables]
+    if sum([len(column) for column in columns if has_ranges(column)]) > MAX_COPIED_BYTES:
+        values = join_ranges(item for column in columns for item in list_ranges(column))
+    else:
+        values = b"".join(map(bytes, columns))
     joined = ResultTable(
         b"".join([table.rows for table in tables]),
         b"".join([table.read_counts for table in tables]),
         b"".join([table.value_lengths for table in tables]),
-        b"".join([bytes(table.values) for table in tables]),
+        values,
     )
     return joined.select_entries(joined.view_rows()[:, result_row.SESSION].argsort(kind="stable"))
 

@@ -34,13 +34,11 @@ from gact.transport.packets import (
 from gact.transport.padding import is_padded
 from gact.transport.penalties import Penalties
 from gact.transport.scheduler import PeerScheduler
+from gact.transport.send_queue import SMALL_BODY_BYTES, SendQueue
 
 UNKNOWN_PEER = -1
 SEND_QUEUE_BYTES = 8 << 20
 """A bulk message is dropped if more than this is already queued for its destination."""
-
-SMALL_BODY_BYTES = 16 << 10
-"""A larger body is received into its own buffer, and sent without a copy."""
 
 _LONG_JOB_BYTES = 256 << 10  # decoding a larger body can take more than a time slice
 
@@ -92,6 +90,7 @@ class ConnectionOwner(Protocol):
 
 class Connection(asyncio.BufferedProtocol):
     stream: asyncio.Transport
+    send_queue: SendQueue
 
     def __init__(self, owner: ConnectionOwner, peer: int = UNKNOWN_PEER) -> None:
         self.peer = peer
@@ -128,7 +127,7 @@ class Connection(asyncio.BufferedProtocol):
     def has_unsent_bytes(self) -> bool:
         if self.channel is None:
             return bool(self._queued)
-        return self.is_open and self.stream.get_write_buffer_size() > 0
+        return self.is_open and self.send_queue.size_bytes > 0
 
     def send_packet(self, packet: Packet) -> None:
         limit_bytes = get_queue_limit_bytes(packet, self._owner.max_body_bytes)
@@ -137,8 +136,8 @@ class Connection(asyncio.BufferedProtocol):
                 self._queued.append(packet)
                 self._queued_bytes += get_frame_bytes(packet)
             return
-        stream, self._expects_bytes = self.stream, True
-        if not self.is_open or stream.get_write_buffer_size() > limit_bytes:
+        self._expects_bytes = True
+        if not self.is_open or self.send_queue.size_bytes > limit_bytes:
             return
         if (key := get_response_key(packet.message)) is not None:
             if self._is_in_transit(key):
@@ -147,16 +146,13 @@ class Connection(asyncio.BufferedProtocol):
         self._written_bytes += get_frame_bytes(packet)
         self.idle_sweep_count, self._needs_heartbeat = 0, False
         header = self.channel.outgoing.build_frame_header(packet)
-        if len(packet.body) <= SMALL_BODY_BYTES:
-            stream.write(header + packet.body)
-        else:
-            stream.writelines((header, packet.body))
+        self.send_queue.write_frame(header, packet.body)
 
     def count_unacknowledged_bytes(self) -> int:
         """Return the written bytes that the peer's kernel has yet to acknowledge."""
         descriptor = self.stream.get_extra_info("socket").fileno()
         pending = fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4))
-        return self.stream.get_write_buffer_size() + int.from_bytes(pending, sys.byteorder)
+        return self.send_queue.size_bytes + int.from_bytes(pending, sys.byteorder)
 
     def measure_transfers(self) -> tuple[int, int]:
         """Return the unacknowledged bytes, and the missing ones of a large incoming frame."""
@@ -175,7 +171,7 @@ class Connection(asyncio.BufferedProtocol):
     def record_sweep(self) -> None:
         """Advance the deadlines, and send a heartbeat if the peer's bytes have no reply yet."""
         is_established = self.channel is not None and self.is_open
-        if is_established and not self.stream.is_reading():  # this member delays the peer's bytes
+        if is_established and self._is_paused:  # this member delays the peer's bytes
             self._needs_heartbeat = True
         else:
             self.idle_sweep_count += 1
@@ -183,13 +179,17 @@ class Connection(asyncio.BufferedProtocol):
         if self.channel and is_established and self._needs_heartbeat and not self.has_sent_eof:
             self._needs_heartbeat = False
             if not self.has_unsent_bytes:
-                self.stream.write(self.channel.outgoing.build_heartbeat())
+                self.send_queue.write_frame(self.channel.outgoing.build_heartbeat())
 
     def send_eof(self) -> None:
         self.has_sent_eof, self._expects_bytes = True, False
         self.idle_sweep_count = self.silent_sweep_count = 0
+        self.send_queue.call_when_written(self._write_eof)
+
+    def _write_eof(self) -> None:
         try:
-            self.stream.write_eof()
+            if self.is_open:
+                self.stream.write_eof()
         except OSError:  # the peer has just reset the connection
             self.abort()
 
@@ -210,6 +210,7 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.stream = cast(asyncio.Transport, transport)
+        self.send_queue = SendQueue(self.stream)
         self._handshake_start_s, self.idle_sweep_count = time.monotonic(), 0
         if self.is_closed:
             self.stream.abort()
@@ -217,17 +218,27 @@ class Connection(asyncio.BufferedProtocol):
             self._challenge = build_challenge()
             self.stream.write(self._challenge)
 
-    def eof_received(self) -> None:
+    def pause_writing(self) -> None:
+        self.send_queue.pause_writing()
+
+    def resume_writing(self) -> None:
+        self.send_queue.resume_writing()
+
+    def eof_received(self) -> bool:
         # The peer closed an idle connection. It still reads what is already queued here.
         self._large_body = None
         self._owner.release_body(self)
         self._owner.drain_connection(self)
+        self.send_queue.call_when_written(self.stream.close)
+        return True
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_closed = True
         self._queued = []
         self._unparsed.clear()
         self._large_body = None
+        if hasattr(self, "send_queue"):
+            self.send_queue.clear()
         self._owner.remove_connection(self)
 
     def get_buffer(self, sizehint: int) -> memoryview:

@@ -1,13 +1,23 @@
 """A message with its encoding, so that a broadcast or a relay encodes and hashes it only once."""
 
+import os
 import threading
 from collections.abc import Callable
 
-from msgspec import DecodeError, Struct
+from blake3 import blake3
+from msgspec import DecodeError, Raw, Struct
 from msgspec.msgpack import Decoder, Encoder, encode
 
+from gact.byte_ranges import JoinedRanges, join_ranges, wrap_bytes
 from gact.consensus.messages import Message, Submit, TimeZero
 from gact.crypto.hashing import hash_bytes
+
+PIECE_BYTES = 128 << 10
+"""A deferred body is hashed and sent in copies of at most this size."""
+
+_BIN_32 = b"\xc6"  # MessagePack's canonical format for bytes from `_MIN_BIN_32_BYTES` on
+_MIN_BIN_32_BYTES = 1 << 16
+_PLACEHOLDER = os.urandom(16)  # never leaves the process, so no message contains it
 
 MessageDecoder = Callable[[bytes | bytearray], Message]
 
@@ -37,14 +47,33 @@ class MalformedBodyError(ProtocolError):
 
 class Packet(Struct, gc=False):
     message: Message
-    body: bytes | bytearray
+    body: bytes | bytearray  # a JoinedRanges if `message` has a large one
     digest: bytes  # of `body`
     is_recorded: bool = False  # the originator synced it to its trace, so receivers need not
 
 
 def encode_packet(message: Message) -> Packet:
-    body = encode(message)
-    return Packet(message, body, hash_bytes(body))
+    fields: list[JoinedRanges] = []
+
+    def encode_field(field: object) -> bytes | Raw:
+        if not isinstance(field, JoinedRanges):
+            raise TypeError(f"cannot encode an object of type {type(field).__name__}")
+        if len(field) < _MIN_BIN_32_BYTES:
+            return bytes(field)
+        fields.append(field)
+        return Raw(_BIN_32 + len(field).to_bytes(4, "big") + _PLACEHOLDER)
+
+    body = encode(message, enc_hook=encode_field)
+    if not fields:
+        return Packet(message, body, hash_bytes(body))
+    prefix, *suffixes = map(wrap_bytes, body.split(_PLACEHOLDER))
+    ranges, hasher = [prefix], blake3()
+    for field, suffix in zip(fields, suffixes, strict=True):
+        ranges += (*field.ranges, suffix)
+    for item in ranges:
+        for offset in range(0, item.size_bytes, PIECE_BYTES):
+            hasher.update(item.select_range(offset, offset + PIECE_BYTES).copy_bytes())
+    return Packet(message, join_ranges(ranges), hasher.digest())
 
 
 def decode_packet(

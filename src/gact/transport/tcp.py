@@ -12,7 +12,7 @@ from gact.consensus.messages import Message
 from gact.crypto.hashing import hash_fields
 from gact.errors import RunError
 from gact.transport.connecting import open_stream
-from gact.transport.connection import SMALL_BODY_BYTES, Connection
+from gact.transport.connection import Connection
 from gact.transport.host_names import get_host_addresses
 from gact.transport.membership import ClusterDirectory, Endpoint
 from gact.transport.packets import (
@@ -25,6 +25,7 @@ from gact.transport.packets import (
 from gact.transport.penalties import Penalties
 from gact.transport.reserves import NodeReserve, SessionReserve
 from gact.transport.scheduler import PeerScheduler
+from gact.transport.send_queue import SMALL_BODY_BYTES, release_large_owners
 
 SWEEP_INTERVAL_S = 5.0
 HANDSHAKE_SWEEP_COUNT = 2
@@ -235,6 +236,7 @@ class TcpTransport:
             ):
                 self._close_connection(connection)
         self._session_reserve.reject_stalled_senders()
+        release_large_owners([item.send_queue for item in self._connections if item.channel])
 
     def _close_connection(self, connection: Connection) -> None:
         if connection.channel is None or not connection.is_open or connection.has_sent_eof:

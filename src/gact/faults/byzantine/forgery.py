@@ -114,7 +114,7 @@ class CommandForger(_Forger):
             return self._forge_block(attack, message.header) or message
         if isinstance(message, messages.ReadResults):
             entries = message.proof.entries
-            entries = replace(entries, values=_flip_last_bit(entries.values))
+            entries = replace(entries, values=_flip_last_bit(bytes(entries.values)))
             return replace(message, proof=replace(message.proof, entries=entries))
         return message
 
