@@ -29,6 +29,7 @@ class InboundStream:
     def __init__(self, is_reserved=True):
         self.messages, self.jobs, self.is_rejected = [], [], False
         self.owner = owner = Mock(
+            config=Mock(node_count=4),
             max_body_bytes=1 << 20,
             max_round_trip_s=6.0,
             penalties=Penalties(4),

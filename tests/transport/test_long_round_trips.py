@@ -67,3 +67,20 @@ async def test_deadlines_follow_a_round_trip_of_40_seconds(directory, listeners,
     run_sweeps(55)
     assert connection.has_sent_eof
     peer.writer.close()
+
+
+@pytest.mark.parametrize(("address", "expected_timeout_s"), [(1, 10), (8, 60)])
+@run_in_event_loop
+async def test_node_waits_longer_for_a_session_to_acknowledge(
+    directory, listeners, address, expected_timeout_s
+):
+    def get_timeout_s(connection):
+        tcp_socket = connection.stream.get_extra_info("socket")
+        timeout_ms = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+        return round(timeout_ms / 1000 - connection.extra_timeout_s)
+
+    node, peer = await start_node(directory, listeners, 0), Member(directory, address)
+    peer.send(0, build_message(0))
+    await node.received.get()
+    assert get_timeout_s(node.connect_peer(address)) == expected_timeout_s
+    assert get_timeout_s(peer.connect_peer(0)) == 10

@@ -44,6 +44,8 @@ _LONG_JOB_BYTES = 256 << 10  # decoding a larger body can take more than a time 
 
 # Bounds TCP's exponential backoff, so that recovery does not grow with the length of an outage.
 _UNACKNOWLEDGED_TIMEOUT_MS = 10_000
+# A session reconnects by its own timeout, and an abort by the node discards a partly sent result.
+_SESSION_UNACKNOWLEDGED_TIMEOUT_MS = 60_000
 
 
 def get_frame_bytes(packet: Packet) -> int:
@@ -375,6 +377,10 @@ class Connection(asyncio.BufferedProtocol):
     def _set_timeouts(self, round_trip_s: float) -> None:
         self.extra_timeout_s = 2 * round_trip_s
         if self.is_open and hasattr(socket, "TCP_USER_TIMEOUT"):
-            timeout_ms = _UNACKNOWLEDGED_TIMEOUT_MS + round(1000 * self.extra_timeout_s)
+            is_session = self.peer >= self._owner.config.node_count
+            timeout_ms = (
+                _SESSION_UNACKNOWLEDGED_TIMEOUT_MS if is_session else _UNACKNOWLEDGED_TIMEOUT_MS
+            )
+            timeout_ms += round(1000 * self.extra_timeout_s)
             tcp_socket = self.stream.get_extra_info("socket")
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
