@@ -17,6 +17,7 @@ from gact.core.local import read_exact
 from gact.native.loader import KernelModule
 from gact.node import subscription_row
 from gact.node.inputs import Submissions
+from gact.node.reply_pacing import REDIRECT_BYTES, ReplyPacer
 from gact.node.result_delivery import QueryBudget, build_result_replies
 from gact.node.upload_grants import answer_offers, renew_grants
 from gact.state import head_row
@@ -31,7 +32,6 @@ else:
 SUBSCRIPTION_VIEW_COUNT = 3
 """A session hears from a node for this many views after the view of its last `Submit`."""
 
-REDIRECT_BYTES = 400  # with its frame and packet headers
 MIN_REDIRECT_COUNT = 8
 
 _SUBSCRIPTIONS: Slot[IntArray | None] = Slot("subscriptions", None)
@@ -51,6 +51,7 @@ class ClientService:
     ) -> None:
         self._shared, self._environment, self._effects = shared, environment, effects
         self._replica, self._tree = replica, (tree := replica.tree)
+        self._pacer = ReplyPacer(shared.config, environment)
         stored = environment.load_slot(_SUBSCRIPTIONS)
         if stored is None:
             shape = shared.config.session_count, subscription_row.WIDTH
@@ -75,7 +76,7 @@ class ClientService:
                 self._send_reply(session, Refusal(session, sequence, "catching-up"))
             return
         replies = np.empty((len(submits), subscription_row.REPLY_WIDTH), np.int64)
-        if count := kernels.renew_subscriptions(
+        count = kernels.renew_subscriptions(
             self._subscriptions,
             submits,
             len(submits),
@@ -85,8 +86,9 @@ class ClientService:
             view,
             view + SUBSCRIPTION_VIEW_COUNT,
             replies,
-        ):
-            self._send_replies(replies[:count], count)
+        )
+        if len(replies := self._pacer.select_replies(replies[:count], submits)):
+            self._send_replies(replies, count)
         if (is_query := submits[:, submit_row.OVERDUE_RESULT_SEQUENCE] > 0).any():
             self._answer_queries(submits[is_query])
         now_us = read_exact(environment.now_us)
@@ -111,14 +113,16 @@ class ClientService:
         replies = np.empty((len(subscriptions), subscription_row.REPLY_WIDTH), np.int64)
         flags, heads = np.empty(2, np.int64), (self._proven_heads, self._executed_heads)
         inputs = subscriptions, len(subscriptions), *heads, entry.view
-        if count := kernels.publish_progress(*inputs, is_leading, has_handed_over, replies, flags):
-            self._send_replies(replies[:count], self._count_redirects(is_leading))
+        count = kernels.publish_progress(*inputs, is_leading, has_handed_over, replies, flags)
+        if len(replies := self._pacer.select_replies(replies[:count])):
+            self._send_replies(replies, self._count_redirects(is_leading))
         for reply in renew_grants(self._shared.config, self._replica, environment):
             self._send_reply(reply.session, reply)
         has_subscriptions, is_awaited = flags.tolist()
         next_view = entry.view if is_leading or is_awaited else entry.view + 1
         environment.store_slot(_SUBSCRIPTIONS, subscriptions if has_subscriptions else None)
-        environment[PUBLISHING_VIEW] = next_view if has_subscriptions else NEVER
+        next_view = next_view if has_subscriptions else NEVER
+        environment[PUBLISHING_VIEW] = 0 if self._pacer.has_backlog else next_view
 
     def _count_redirects(self, is_leading: bool) -> int:
         """Return how many groups hear of a view unasked. The others learn of it by a retry.
