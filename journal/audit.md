@@ -334,7 +334,7 @@ Five scenario runs failed before the last repeat. None was a fault of the produc
 | Scenario | Symptom | Cause and evidence | Now |
 |---|---|---|---|
 | `stretch-timeout` | It never started. | Its advisor was a benchmark's label, and the test suite runs only the quick form. | A scripted advisor. A test validates every scenario. |
-| `overloaded-links` | One session had no answer for 138 s. | Its calls timed out after 3 s in a longer queue. Gets returned 414 to 721 puts of each of its owners, and the other sessions waited at most 18.5 s. | Its timeout is 15 s in this scenario. The deadline is unchanged. |
+| `overloaded-links` | One session had no answer for 138 s. | Its calls timed out after 3 s in a longer queue. Gets returned 414 to 721 puts of each of its owners, and the other sessions waited at most 18.5 s. | Its timeout became 15 s, and is 3 s again since `bug-backlog-starves-its-client.md`. |
 | `replaced-hosts` | No answer for 155 s | The scenario itself halts the cluster, and `up` waits for `start_timeout_s` there. | The time from the operator's stop to the new epoch is added to the deadline. |
 | `replaced-hosts` | "First commit after 52.7 s" | At a load average of 86 each command took seconds, and four hosts were polled in turn. Clients got answers throughout, with gaps of at most 6.3 s. | The hosts are polled concurrently. |
 | `upgrade-halted` | Omitted hints | The restarted advisor repeated hints byte for byte, so the check misplaced the end of a process. | A hint depends on its round. |

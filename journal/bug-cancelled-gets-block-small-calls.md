@@ -14,5 +14,4 @@ The script's longest small call takes 2.7 s, and the earlier bug's 19 s (two run
 
 **Tests.** `test_cancelled_gets_are_not_fetched_again_and_do_not_block_small_calls`, `test_cancelled_gets_from_a_slow_node_do_not_pause_a_fast_client`.
 
-**Cost.** Calls behind a paused get wait with it. A client that keeps cancelling batches that each need over 40 s of its link still
-accumulates results, because the transport cannot abort a frame (`bug-slow-transfers-are-repeated.md`).
+**Cost.** Calls behind a paused get wait with it. `bug-slow-transfers-are-repeated.md` replaces the pause by an abort.

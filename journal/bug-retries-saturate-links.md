@@ -49,10 +49,10 @@ an outage only at its next retry, up to 40 s later.
 
 Of 120 random simulations with an ingress limit, 22 failed `progress` before and none does now. Four got slower, by up to 2.5 times the latency.
 
-**Still open.** On real links of 0.5 Mbit/s, the first puts of 500 new clients take up to 102 s, against a deadline of 85.5 s. Each needs
-two requests. With a client timeout of 3 s instead of 15 s, the audit's `overloaded-links` still starves one session.
+**Left open then.** The first puts of 500 new clients (`bug-first-puts-on-thin-links.md`), and a session of the audit's
+`overloaded-links` (`bug-backlog-starves-its-client.md`).
 
-**Tests.** `tests/client/test_uploads.py`. `tests/known_issues/test_first_puts_on_thin_links.py` is expected to fail.
+**Tests.** `tests/client/test_uploads.py`.
 
 **Third attempt at first puts.** One run each of the expected failure's case, on a loaded host. In 110 s, 139 of 500 puts ended. The
 clients received 3.9 MB of redirects, 2.8 MB of acknowledgements, and 2.0 MB of results for the first gets, which no caller reads.

@@ -1,13 +1,28 @@
-# A transfer that takes over 40 s on an undeclared link is repeated (open)
+# Slow transfers were repeated, and unneeded ones never ended
 
-**Found by** a model's independent check of clients' records.
+**Found by** a model's independent check of clients' records. The third symptom was a model's lead from reading the code.
 
-**Symptom.** 30 clients behind 4 Mbit/s each moved 1 MB, which is 63 s of the link. They moved twice as much, in 139 to 164 s.
+**Symptoms.**
 
-**Cause.** Progress counts for `MAX_PROGRESS_US`. The second copy then halves the first one's rate.
+1. 30 clients behind 4 Mbit/s each moved 1 MB, which is 63 s of the link. They moved 52 to 79 MB, in 122 to 164 s.
+2. A client that kept cancelling gets of 8 MB on 0.5 Mbit/s accumulated their results on its link.
+3. After one lost result, a node that announced a result and stopped in its middle delayed a get by 66 s. On declared links of
+   1 Mbit/s, a notice that overstated the size got 134 s.
 
-**Considered, not built.** A longer limit moves the threshold, and lets one faulty node that sends slowly take the whole session deadline.
-A session cannot tell that node from a shared link without a second transfer. A fix would compare the two and abort the slower, and
-the transport cannot abort one frame.
+**Cause.** The client could not abort a transfer. It therefore trusted progress for 40 s only, and the second copy then halved the
+first one's rate. It also took each expiry for a slow link, although it could see that nothing arrived.
 
-**Test.** `tests/known_issues/test_shared_slow_client_link.py` is expected to fail.
+**Fix.** `client/transfer_progress.py`. The library samples its connections twice a second. After 20 s it starts a second copy, and
+resets that connection after 2 s unless the copy is much faster. The first transfer must then end within twice the copy's estimated
+time, or it supersedes no other: a faulty node could otherwise seem almost finished for ever. Unneeded results and uploads are reset too,
+which replaces the pause after cancelled gets. A result that does not advance gets the timeout of the declared rate, for the smallest
+size that any node has announced.
+
+The first case now moves 36 to 39 MB. Its puts took 80 s, and its gets 78 to 92 s.
+
+**Failed attempt.** A comparison every 20 s moved 40 MB, in 82 to 88 s. The interval now grows to 60 s.
+
+**Tests.** `tests/client/test_slow_transfers.py`, `tests/transport/test_client_abort.py`.
+
+**Cost.** Each comparison takes about 1 s of the client's link, and a node builds the result once more. A reset loses the small replies
+behind the frame, until the next retry. A value that needs more than the session deadline on its link still misses it.

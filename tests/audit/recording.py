@@ -21,9 +21,9 @@ FINAL_READ_TIMEOUT_S = 180
 class ClientProcesses:
     """One process per session. Each runs the deployment's installation at its start."""
 
-    def __init__(self, deployment, record_directory, value_bytes, load, short_timeout_s):
+    def __init__(self, deployment, record_directory, value_bytes, load):
         self._deployment, self._load = deployment, load
-        self._timeouts_s = [short_timeout_s] + [CLIENT_TIMEOUT_S] * (SESSION_COUNT - 1)
+        self._timeouts_s = [SHORT_TIMEOUT_S] + [CLIENT_TIMEOUT_S] * (SESSION_COUNT - 1)
         self._indexes, self._lock = count(), Lock()
         self._arguments = {
             "directory": str(deployment.directory.resolve()),
@@ -67,7 +67,6 @@ def record_clients(
     read_fraction,
     value_bytes,
     kill_interval_s,
-    short_timeout_s=SHORT_TIMEOUT_S,
 ):
     """Offer the load during the `with` block; then drain it, and read every key.
 
@@ -76,7 +75,7 @@ def record_clients(
     """
     record_directory.mkdir(parents=True)
     load = {"rate_per_s": rate_per_s / SESSION_COUNT, "read_fraction": read_fraction}
-    clients = ClientProcesses(deployment, record_directory, value_bytes, load, short_timeout_s)
+    clients = ClientProcesses(deployment, record_directory, value_bytes, load)
     stop_event = Event()
 
     def restart_clients():

@@ -114,7 +114,6 @@ def _audit_standing_cluster(scenario, spec_path, deployment, seed):
             record_directory,
             *load,
             scenario.client_kill_interval_s,
-            scenario.short_timeout_s,
         ) as clients:
             byzantine_nodes = list_byzantine_nodes(spec)
             injector = Operator(deployment, clients, byzantine_nodes, f"{seed} {scenario.name}")

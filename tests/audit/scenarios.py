@@ -3,7 +3,6 @@
 from dataclasses import dataclass, field
 
 from tests.audit.history import DEFAULT_VALUE_BYTES
-from tests.audit.recording import SHORT_TIMEOUT_S
 
 
 @dataclass(frozen=True)
@@ -19,7 +18,6 @@ class Scenario:
     read_fraction: float = 0.4
     value_bytes: tuple[int, int] = DEFAULT_VALUE_BYTES
     client_kill_interval_s: float | None = 7.0
-    short_timeout_s: float = SHORT_TIMEOUT_S
     fault_delay_s: float = 2.5  # from a recovery to the next fault
     has_padded_hints: bool = False  # requires the advisor "audit"
     host_count: int = 1
@@ -315,7 +313,6 @@ FULL_SCENARIOS = (
         {"network": {"bandwidth_mbit_per_s": 10}},
         rate_per_s=2000,
         value_bytes=(1000, 1000),
-        short_timeout_s=15,  # in this queue no call is answered within 3 s
     ),
     # A session changes its owner every 4 s, and a node sends the earlier owners' messages again.
     Scenario(

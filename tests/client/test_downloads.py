@@ -1,5 +1,7 @@
 """Large read results cross a session's link about once, and queries cost a node bounded work."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -16,6 +18,10 @@ def read_values(network, queue, count, timeout_s=SESSION_DEADLINE_S):
     gets = [add_command(queue, b"k") for _ in range(count)]
     network.run_until(lambda: all(get.done() for get in gets), timeout_s)
     assert [get.result() for get in gets] == [VALUE] * count
+
+
+def build_connections(missing_bytes):
+    return Mock(measure_transfers=lambda session, node: (0, missing_bytes))
 
 
 def build_network(node_count=4):
@@ -54,7 +60,7 @@ def test_results_are_fetched_from_another_node_if_an_announced_one_is_lost():
 
 def test_dropped_results_are_not_taken_for_a_slow_link():
     network, queue = build_network()
-    queue.attach_probe(lambda session, node: (0, 0))
+    queue.attach_connections(build_connections(missing_bytes=0))
     senders = []
 
     def is_dropped(sender, destination, message):  # as by three nodes' full egress queues
@@ -68,7 +74,7 @@ def test_dropped_results_are_not_taken_for_a_slow_link():
 def test_cancelled_gets_do_not_accumulate_on_a_slow_client_link():
     network = LimitedNetwork(4, client_bytes_per_s=250_000)
     queue = network.attach_session(0)
-    queue.attach_probe(network.links.measure_transfers)
+    queue.attach_connections(network.links)
     network.execute_command(queue, b"k", VALUE)
     for _ in range(30):
         gets = [add_command(queue, b"k") for _ in range(64)]
@@ -85,7 +91,7 @@ def test_cancelled_gets_do_not_accumulate_on_a_slow_client_link():
 def test_cancelled_gets_are_not_fetched_again_and_do_not_block_small_calls(batch_count, timeout_s):
     network = LimitedNetwork(4, client_bytes_per_s=62_500)
     queue = network.attach_session(0)
-    queue.attach_probe(network.links.measure_transfers)
+    queue.attach_connections(network.links)
     network.execute_command(queue, b"k", VALUE)
     for _ in range(batch_count):
         gets = [add_command(queue, b"k") for _ in range(120)]
@@ -100,7 +106,7 @@ def test_cancelled_gets_are_not_fetched_again_and_do_not_block_small_calls(batch
 
 def test_cancelled_gets_from_a_slow_node_do_not_pause_a_fast_client():
     network, queue = build_network()
-    queue.attach_probe(lambda session, node: (0, 1))  # a frame that never ends
+    queue.attach_connections(build_connections(missing_bytes=1))  # a frame that never ends
     for _ in range(2):
         read_values(network, queue, 1)
         network.drop_messages(lambda *delivery: isinstance(delivery[2], ReadResults))

@@ -155,7 +155,7 @@ def test_sessions_that_never_upload_do_not_starve_a_fast_one(value_bytes, deadli
 def test_transfer_that_is_seen_to_advance_crosses_the_link_once():
     network = LimitedNetwork(4, client_bytes_per_s=MIB / 30)
     queue = network.attach_session(0)
-    queue.attach_probe(network.links.measure_transfers)
+    queue.attach_connections(network.links)
     network.execute_command(queue, b"k", bytes(MIB), timeout_s=45)
     network.execute_command(queue, b"k", timeout_s=35)
     assert max(network.links.sent_bytes[4], network.links.received_bytes[4]) < 1.2 * MIB

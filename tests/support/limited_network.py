@@ -19,13 +19,13 @@ class _Links:
     def __init__(self, network, rates):
         self.deadline_us = NEVER
         self.sent_bytes, self.received_bytes = Counter(), Counter()
-        self._network, self._rates, self._queues = network, rates, {}
+        self._network, self.rates, self._queues = network, rates, {}
 
     def queue_message(self, sender, destination, message):
         size_bytes = FRAME_BYTES + len(encode(message, enc_hook=encode_deferred))
         self.sent_bytes[sender] += size_bytes
         self.received_bytes[destination] += size_bytes
-        if sender not in self._rates and destination not in self._rates:
+        if sender not in self.rates and destination not in self.rates:
             return [message]
         self._queues.setdefault((sender, destination), deque()).append([size_bytes, message])
         self.deadline_us = min(self.deadline_us, self._network.now_us + TICK_US)
@@ -36,14 +36,20 @@ class _Links:
         outgoing, incoming = (self._queues.get(pair) for pair in ((address, node), (node, address)))
         return sum(item[0] for item in outgoing or ()), incoming[0][0] if incoming else 0
 
+    def abort_connection(self, session, node):
+        address = self._network.config.node_count + session
+        for sender, destination in (address, node), (node, address):
+            unsent_bytes = sum(item[0] for item in self._queues.pop((sender, destination), ()))
+            self.sent_bytes[sender] -= unsent_bytes
+            self.received_bytes[destination] -= unsent_bytes
+
     def handle_timer(self, now_us):
         senders, receivers = (Counter(pair[end] for pair in self._queues) for end in (0, 1))
         arrivals = []
         for (sender, destination), queue in list(self._queues.items()):
             shares = [(sender, senders), (destination, receivers)]
-            rate = min(
-                self._rates[end] / counts[end] for end, counts in shares if end in self._rates
-            )
+            rate = min(self.rates[end] / counts[end] for end, counts in shares if end in self.rates)
+            rate = self.rates.get((sender, destination), rate)  # of this connection alone
             queue[0][0] -= rate * TICK_US / 1e6
             while queue and queue[0][0] <= 0:
                 remaining_bytes, message = queue.popleft()

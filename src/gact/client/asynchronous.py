@@ -9,10 +9,12 @@ from contextlib import suppress
 from typing import Self
 
 from gact.client.command_queue import CommandQueue, PendingCommand
+from gact.client.load_shedding import CommandShedError
 from gact.client.network import NetworkDriver
 from gact.client.pacing import compute_committable_bytes
 from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
+from gact.core.environment import NEVER
 from gact.errors import GactError, InputError, RunError
 from gact.native.loader import load_declared_kernels
 from gact.state.columns import MAX_KEY_BYTES
@@ -52,6 +54,7 @@ class AsyncClient:
         load_declared_kernels()  # a first compilation must not count toward a call's timeout
         shared = SharedWork(config, cluster.membership.create_scheme())
         self._queue = CommandQueue(shared, self.session, signer, secrets.randbits(63))
+        self._clock = Clock(time.time_ns())
         self._driver: NetworkDriver | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
         self._membership_timer: asyncio.TimerHandle | None = None
@@ -87,7 +90,9 @@ class AsyncClient:
 
     async def _execute_command(self, key: bytes, value: bytes | None) -> bytes | None:
         _check_bytes("key", key, MAX_KEY_BYTES)
-        command = PendingCommand(key, value, asyncio.get_running_loop().create_future())
+        future = asyncio.get_running_loop().create_future()
+        deadline_us = int(min(self._clock.get_time_us() + self._timeout_s * 1_000_000, NEVER))
+        command = PendingCommand(key, value, future, deadline_us)
         driver = self._get_driver()
         _check_command_size(self._directory.config, command.size_bytes - COMMAND_OVERHEAD_BYTES)
         self._open_commands.add(command)
@@ -96,6 +101,13 @@ class AsyncClient:
         try:
             async with asyncio.timeout(self._timeout_s):
                 return await command.future
+        except CommandShedError:
+            error = ClientTimeoutError(
+                f"{self._directory.path}: this client's backlog leaves no time for an answer "
+                f"within {self._timeout_s:g} s, and nothing was changed"
+            )
+            error.may_commit = False
+            raise error from None
         except TimeoutError:
             raise self._build_timeout_error(command) from None
         finally:
@@ -114,11 +126,10 @@ class AsyncClient:
         if self._failure is not None:
             raise self._failure.with_traceback(None)
         if self._driver is None:
-            clock, shapers = Clock(time.time_ns()), {self.session: None}
             self._driver = NetworkDriver(
-                self._queue, self._directory, shapers, clock, self._shut_down
+                self._queue, self._directory, {self.session: None}, self._clock, self._shut_down
             )
-            self._queue.attach_probe(self._driver.measure_transfers)
+            self._queue.attach_connections(self._driver)
         return self._driver
 
     def _reload_membership(self) -> None:

@@ -2,17 +2,18 @@
 
 from asyncio import Future
 from collections import OrderedDict, deque
-from itertools import islice
+from itertools import accumulate, islice, takewhile
 
 from msgspec import Struct
 
 from gact.arrays import IntArray
 from gact.client import session_row
+from gact.client.load_shedding import CommandShedError, LoadShedder, RequestTiming
 from gact.client.pacing import compute_batch_bytes
 from gact.client.proofs import verify_read_results
 from gact.client.router import Router
 from gact.client.session import Sessions
-from gact.client.transfer_timer import TransferProbe
+from gact.client.transfer_progress import Connections
 from gact.consensus.messages import ReadResults, Reply
 from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Signer
@@ -34,6 +35,7 @@ class PendingCommand(Struct, frozen=True, eq=False):
     key: bytes
     value: bytes | None  # None: a get
     future: Future[bytes | None]
+    deadline_us: int = NEVER  # when its call times out
 
     @property
     def size_bytes(self) -> int:
@@ -42,6 +44,11 @@ class PendingCommand(Struct, frozen=True, eq=False):
     def set_result(self, result: bytes | None) -> None:
         if not self.future.done():
             self.future.set_result(result)
+
+
+class _OpenRequest(Struct, frozen=True):
+    commands: list[PendingCommand]
+    timing: RequestTiming
 
 
 class CommandQueue:
@@ -57,17 +64,18 @@ class CommandQueue:
         retry_interval_us = max(RETRY_ROUND_COUNT * shared.config.round_interval_us, 250_000)
         self._router = Router(shared, self._sessions, self, retry_interval_us)
         self._unsigned: OrderedDict[PendingCommand, None] = OrderedDict()
-        self._signed: deque[list[PendingCommand]] = deque()  # one list for each open request
+        self._shedder = LoadShedder(self._batch_bytes, shared.config.max_run_bytes // 2)
+        self._shed: set[PendingCommand] = set()  # until their calls withdraw them
+        self._signed: deque[_OpenRequest] = deque()
         # by the sequence of a committed request
         self._open_gets: dict[int, list[PendingCommand]] = {}
         self._repeated_gets: dict[int, list[PendingCommand]] = {}  # a late result still answers
-        self._pause_deadline_us: int | None = None  # while it is set, no get is signed
         self._next_cut_us = 0
-        self._replaced: deque[list[PendingCommand]] = deque()  # as `Sessions.replaced`
+        self._replaced: deque[_OpenRequest] = deque()  # as `Sessions.replaced`
         self._refused_limit_bytes = 0  # which the first of those requests exceeds
 
-    def attach_probe(self, measure_transfers: TransferProbe) -> None:
-        self._router.measure_transfers = measure_transfers
+    def attach_connections(self, connections: Connections) -> None:
+        self._router.connections = connections
 
     def add_command(self, command: PendingCommand) -> None:
         self._unsigned[command] = None
@@ -75,12 +83,14 @@ class CommandQueue:
 
     def withdraw_command(self, command: PendingCommand) -> bool:
         """Return whether `command` was still unsigned. A signed request cannot be withdrawn."""
-        return self._unsigned.pop(command, False) is None
+        is_unsigned = command in self._unsigned or command in self._shed
+        self._unsigned.pop(command, None)
+        self._shed.discard(command)
+        return is_unsigned
 
     def handle_timer(self, now_us: int) -> Submissions | None:
         for sequence in self._router.take_abandoned(now_us, self._session, self._is_abandoned):
             self._open_gets.pop(sequence, None)
-        self._pause_deadline_us = self._router.find_pause_deadline_us(now_us, self._session)
         if now_us >= self._next_cut_us:
             if limit_bytes := self._router.find_exceeded_limit(self._session):
                 self._replace_refused_request(now_us, limit_bytes)
@@ -102,11 +112,17 @@ class CommandQueue:
         if self._replaced:
             self._resolve_replaced_requests()
         for sequence in range(last_sequence - request_count + 1, last_sequence + 1):
-            for command in self._signed.popleft():
+            request = self._signed.popleft()
+            self._shedder.record_acknowledgement(now_us, request.timing)
+            for command in request.commands:
                 if command.value is None:
                     self._open_gets.setdefault(sequence, []).append(command)
                 else:
                     command.set_result(None)
+        if not self._signed and not self._unsigned:
+            self._shedder.reset_window()
+        elif self._shedder.is_overloaded:
+            self._shed_expiring_commands(now_us)
 
     def handle_results(self, now_us: int, entries: ResultTable) -> None:
         for _, entry, *_ in iterate_entries(entries):
@@ -118,6 +134,21 @@ class CommandQueue:
 
     def _is_abandoned(self, sequence: int) -> bool:
         return all(command.future.done() for command in self._open_gets.get(sequence, ()))
+
+    def _shed_expiring_commands(self, now_us: int) -> None:
+        """Fail the calls with too little time, except for the latest batch.
+
+        They fail at once, because the answer to a call implies the effect of earlier open puts.
+        """
+        sizes = accumulate(command.size_bytes for command in reversed(self._unsigned))
+        kept_count = 1 + len(list(takewhile(lambda total: total < self._batch_bytes, sizes)))
+        older = islice(self._unsigned, max(len(self._unsigned) - kept_count, 0))
+        min_deadline_us = self._shedder.compute_min_deadline_us(now_us)
+        for command in list(takewhile(lambda item: item.deadline_us < min_deadline_us, older)):
+            del self._unsigned[command]
+            self._shed.add(command)
+            if not command.future.done():
+                command.future.set_exception(CommandShedError())
 
     def _replace_refused_request(self, now_us: int, limit_bytes: int) -> None:
         """Sign a rival without puts: a node with other settings may have admitted the request."""
@@ -132,7 +163,7 @@ class CommandQueue:
         if self._sessions.replaced.pop(self._session, None) is None:
             self._signed = replaced
             return
-        for command in replaced[0]:
+        for command in replaced[0].commands:
             size_bytes = REQUEST_OVERHEAD_BYTES + command.size_bytes
             if size_bytes > self._refused_limit_bytes and not command.future.done():
                 command.future.set_exception(
@@ -141,7 +172,9 @@ class CommandQueue:
                         f"at most {self._refused_limit_bytes}; nothing was changed"
                     )
                 )
-        commands = [item for request in replaced for item in request if not item.future.done()]
+        commands = [
+            item for request in replaced for item in request.commands if not item.future.done()
+        ]
         self._unsigned = OrderedDict.fromkeys([*commands, *self._unsigned])
 
     def _handle_late_results(self, reply: ReadResults) -> None:
@@ -165,15 +198,14 @@ class CommandQueue:
 
     def _may_cut_request(self) -> bool:
         open_bytes: int = self._sessions.rows.item(self._session, session_row.OPEN_BYTES)
-        if not self._unsigned or self._replaced or open_bytes >= self._config.max_run_bytes // 2:
+        if not self._unsigned or self._replaced or open_bytes >= self._shedder.window_bytes:
             return False
-        command = next(iter(self._unsigned))
-        return self._may_sign_command(command) or (command.value is not None and not self._signed)
+        return self._may_sign_command(next(iter(self._unsigned))) or not self._signed
 
     def _may_sign_command(self, command: PendingCommand) -> bool:
         """Until a request of this owner commits, `Sessions.take_over` may sign each one again."""
         is_head_own = self._sessions.rows.item(self._session, session_row.IS_HEAD_OWN)
-        return self._pause_deadline_us is None if command.value is None else bool(is_head_own)
+        return command.value is None or bool(is_head_own)
 
     def _cut_request(self, now_us: int) -> None:
         commands: list[PendingCommand] = []
@@ -189,7 +221,11 @@ class CommandQueue:
 
     def _sign_request(self, now_us: int, commands: list[PendingCommand]) -> None:
         """A request cannot be empty, so one without `commands` gets a random key."""
-        self._signed.append(commands)
+        waiting = commands[-1:] or list(islice(self._unsigned, 1))
+        deadline_us = waiting[0].deadline_us if waiting else NEVER
+        size_bytes = REQUEST_OVERHEAD_BYTES + sum(command.size_bytes for command in commands)
+        timing = RequestTiming(now_us, deadline_us, size_bytes, is_first=not self._signed)
+        self._signed.append(_OpenRequest(commands, timing))
         pairs = [(command.key, command.value) for command in commands]
         columns = build_commands(pairs or [(self._owner_nonce.to_bytes(16), None)])
         unsigned = Request(self._session, 0, ZERO_DIGEST, self._owner_nonce, columns, b"")
@@ -198,7 +234,7 @@ class CommandQueue:
     def _update_deadline(self) -> None:
         is_refused = self._router.find_exceeded_limit(self._session) is not None
         cut_us = self._next_cut_us if is_refused or self._may_cut_request() else NEVER
-        self.deadline_us = min(cut_us, self._router.deadline_us, self._pause_deadline_us or NEVER)
+        self.deadline_us = min(cut_us, self._router.deadline_us)
 
 
 def _answer_gets(gets: dict[int, list[PendingCommand]], entry: ResultEntry) -> list[PendingCommand]:

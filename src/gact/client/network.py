@@ -1,6 +1,8 @@
 """Runs pure client logic on an asyncio event loop, over one TCP transport per session."""
 
 import asyncio
+import socket
+import struct
 from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Protocol
@@ -62,6 +64,14 @@ class NetworkDriver:
 
     def measure_transfers(self, session: int, node: int) -> tuple[int, int]:
         return self._transports[session].measure_transfers(node)
+
+    def abort_connection(self, session: int, node: int) -> None:
+        """Without a linger time of 0, the kernel would still send its buffer after the close."""
+        transport = self._transports[session]
+        if any(transport.measure_transfers(node)) and (connection := transport.connect_peer(node)):
+            tcp_socket = connection.stream.get_extra_info("socket")
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            connection.abort()
 
     def close(self) -> None:
         self._timer_us = -NEVER  # no deadline is earlier, so the timer stays off

@@ -24,7 +24,8 @@ from gact.client.pacing import (
 )
 from gact.client.proofs import verify_acknowledgement, verify_read_results
 from gact.client.session import Sessions
-from gact.client.transfer_timer import TransferProbe, TransferTimer
+from gact.client.transfer_progress import CHECK_INTERVAL_US, Connections
+from gact.client.transfer_timer import TransferTimer
 from gact.client.uploads import Uploads
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import (
@@ -38,7 +39,6 @@ from gact.consensus.messages import (
     UploadGrant,
 )
 from gact.consensus.shared import SharedWork
-from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
 from gact.node.inputs import Submissions
 from gact.state import head_row, request_row, result_row
@@ -86,7 +86,8 @@ class Router:
         retry_interval_us: int,
     ) -> None:
         self.deadline_us = NEVER
-        self.measure_transfers: TransferProbe | None = None
+        self.connections: Connections | None = None
+        self._check_us = NEVER  # when `connections` are observed next
         self._shared = shared
         self._sessions = sessions
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
@@ -130,17 +131,15 @@ class Router:
     def take_abandoned(
         self, now_us: int, session: int, is_abandoned: Callable[[int], bool]
     ) -> list[int]:
-        """See `Downloads.take_abandoned`. Their results are neither queried nor fetched again."""
-        downloads = self._get_downloads(session)
-        if sequences := downloads.take_abandoned(now_us, is_abandoned, self.measure_transfers):
-            row = self._sessions.rows[session]
-            retry_us = self._schedule_retry(now_us) if row[session_row.AWAITED_COUNT] else NEVER
-            row[session_row.RESULT_RETRY_US], row[session_row.RESULT_QUERY_COUNT] = retry_us, 0
+        """Stop awaiting the results of the abandoned sequences, and return those."""
+        awaited, row = self._sessions.list_awaited(session), self._sessions.rows[session]
+        if sequences := list(filter(is_abandoned, awaited)):
+            self._sessions.remove_awaited(session, sequences)
+            self._get_downloads(session).remove_finished(now_us)
+            if sequences[0] == awaited[0]:
+                retry_us = NEVER if sequences == awaited else self._schedule_retry(now_us)
+                row[session_row.RESULT_RETRY_US], row[session_row.RESULT_QUERY_COUNT] = retry_us, 0
         return sequences
-
-    def find_pause_deadline_us(self, now_us: int, session: int) -> int | None:
-        """See `Downloads.find_pause_deadline_us`."""
-        return self._get_downloads(session).find_pause_deadline_us(now_us)
 
     def handle_reply(self, now_us: int, sender: int, reply: Reply) -> None:
         """Ignore a reply that is stale or lacks a valid proof. May raise SessionConflictError."""
@@ -154,6 +153,7 @@ class Router:
         elif isinstance(reply, SessionReply) and self._sessions.is_owned(reply.session):
             if isinstance(reply, ResultNotice):
                 self._get_downloads(reply.session).handle_notice(now_us, sender, reply)
+                self._schedule_check(now_us)
                 self._has_unsent = True
             elif not isinstance(reply, Refusal) or reply.reason == "too-large":
                 self._deferred_replies.append((sender, reply))
@@ -161,11 +161,14 @@ class Router:
                 self._handle_refusal(now_us, reply)
 
     def take_submissions(self, now_us: int) -> Submissions | None:
+        if self.connections and now_us >= self._check_us:
+            self._abort_unneeded_transfers(now_us, self.connections)
         for node, reply in self._deferred_replies:
             self._handle_upload_reply(now_us, node, reply)
         self._deferred_replies.clear()
         if now_us >= self.deadline_us:
             self._handle_deadlines(now_us)
+        self.deadline_us = min(self.deadline_us, self._check_us)
         if not self._has_unsent:
             return None
         submits, singles, tracker = self._send_requests(now_us), self._outbox.submits, self._tracker
@@ -181,11 +184,30 @@ class Router:
             submits = submits[submits[:, submit_row.SESSION].argsort(kind="stable")]
         return Submissions(submits, self._sessions.requests)
 
+    def _schedule_check(self, now_us: int) -> None:
+        if self.connections:
+            self._check_us = min(self._check_us, now_us + CHECK_INTERVAL_US)
+
+    def _abort_unneeded_transfers(self, now_us: int, connections: Connections) -> None:
+        """A frame ends only with its connection, which a transfer in either direction may need."""
+        self._check_us = NEVER
+        for session in sorted({*self._uploads, *self._downloads}):
+            uploads, downloads = self._get_uploads(session), self._get_downloads(session)
+            outgoing = uploads.check_transfers(now_us, connections)
+            incoming = downloads.check_transfers(now_us, connections)
+            for node in outgoing | incoming:
+                if not (outgoing.get(node) or incoming.get(node)):
+                    connections.abort_connection(session, node)
+                    uploads.handle_abort(node)
+                    downloads.handle_abort(node)
+            if uploads.has_transfers or downloads.has_transfers:
+                self._schedule_check(now_us)
+
     def _handle_upload_reply(self, now_us: int, node: int, reply: SessionReply) -> None:
         uploads, self._has_unsent = self._get_uploads(reply.session), True
         if isinstance(reply, UploadGrant):
-            probe = self.measure_transfers or (lambda session, node: (0, 0))
-            uploads.handle_grant(now_us, node, reply, probe)
+            uploads.handle_grant(now_us, node, reply, self.connections)
+            self._schedule_check(now_us)
         elif isinstance(reply, Refusal):
             uploads.record_size_limit(node, reply.max_request_bytes)
         else:
@@ -350,14 +372,14 @@ class Router:
         tracker, sessions, row = self._tracker, self._sessions, self._sessions.rows[session]
         own = sessions.get_range(session, session_row.AWAITED_COUNT)
         sequence, downloads = sessions.awaited.item(own.start), self._get_downloads(session)
-        if deadline_us := downloads.find_deadline_us(now_us, sequence, self.measure_transfers):
+        if deadline_us := downloads.find_deadline_us(now_us, sequence):
             row[session_row.RESULT_RETRY_US] = deadline_us
             return
         row[session_row.RESULT_RETRY_US] = self._schedule_retry(now_us + self._back_off(row))
         if row[session_row.RESULT_QUERY_COUNT] == RESULT_QUERY_LIMIT:
             for lost in sessions.take_awaited(session, row.item(session_row.OVERDUE_SEQUENCE)):
                 self._listener.handle_lost_results(session, lost)
-            downloads.remove_finished(now_us, NO_NODE)
+            downloads.take_unawaited()  # they are not aborted, because a late result still counts
             row[session_row.RESULT_QUERY_COUNT] = 0
             if not row[session_row.AWAITED_COUNT]:
                 row[session_row.RESULT_RETRY_US] = NEVER
@@ -365,11 +387,12 @@ class Router:
         if row[session_row.RESULT_QUERY_COUNT] == 0:
             row[session_row.OVERDUE_SEQUENCE] = sessions.get_head_sequence(session)
             row[session_row.RESULT_RETRY_ROUND] = -1
-        certified_round = tracker.clock.certified_round
-        row[session_row.RESULT_QUERY_COUNT] += certified_round > row[session_row.RESULT_RETRY_ROUND]
-        row[session_row.RESULT_RETRY_ROUND] = certified_round
-        downloads.queried_nodes = [tracker.leader, *tracker.take_rotating_nodes(session, "results")]
-        for node in dict.fromkeys(downloads.queried_nodes):
+        nodes = [tracker.leader, *tracker.take_rotating_nodes(session, "results")]
+        is_overdue = downloads.record_query(now_us, sequence, nodes)
+        if is_overdue and tracker.clock.certified_round > row[session_row.RESULT_RETRY_ROUND]:
+            row[session_row.RESULT_QUERY_COUNT] += 1
+        row[session_row.RESULT_RETRY_ROUND] = tracker.clock.certified_round
+        for node in dict.fromkeys(nodes):
             self._outbox.add_submit(session, node)[submit_row.OVERDUE_RESULT_SEQUENCE] = sequence
 
     def _back_off(self, row: IntArray) -> int:

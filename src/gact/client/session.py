@@ -115,10 +115,14 @@ class Sessions:
         """`index` is one of `requests`."""
         return self.requests.rows.item(index, request_row.SIZE_BYTES)
 
+    def list_awaited(self, session: int) -> list[int]:
+        own = self.get_range(session, session_row.AWAITED_COUNT)
+        sequences: list[int] = self.awaited[own].tolist()
+        return sequences
+
     def take_awaited(self, session: int, last_sequence: int) -> list[int]:
         """Stop awaiting the session's results up to `last_sequence`, and return their sequences."""
-        own = self.get_range(session, session_row.AWAITED_COUNT)
-        sequences = [item for item in self.awaited[own].tolist() if item <= last_sequence]
+        sequences = [item for item in self.list_awaited(session) if item <= last_sequence]
         self.remove_awaited(session, sequences)
         return sequences
 

@@ -1,37 +1,10 @@
 """Decides when a transfer that has not ended counts as lost."""
 
-from collections.abc import Callable
-
-from msgspec import Struct
-
 from gact.spec.network import MAX_EGRESS_DELAY_US
-
-TransferProbe = Callable[[int, int], tuple[int, int]]
-"""Takes a session and a node. Returns the bytes that their connection has yet to send, and those
-that an incoming frame lacks. Both are 0 if the runtime cannot tell."""
-
-STALL_US = 5_000_000
-MAX_PROGRESS_US = 40_000_000
-"""A faulty node can move a few bytes at a time, so progress counts only for this long."""
 
 INITIAL_BYTES_PER_S = 2 << 20
 MAX_UNDECLARED_US = 64_000_000
 """A faulty node can feign a slow link, so the time beyond the declared bandwidth is bounded."""
-
-
-class Progress(Struct):
-    """The observations of one transfer's connection."""
-
-    start_us: int
-    remaining_bytes: int
-    stall_us: int = 0
-
-    def observe_bytes(self, now_us: int, remaining_bytes: int) -> bool:
-        """Return whether the transfer is advancing, however slowly."""
-        if remaining_bytes < self.remaining_bytes:
-            self.stall_us = now_us + STALL_US
-        self.remaining_bytes = remaining_bytes
-        return remaining_bytes > 0 and now_us < min(self.stall_us, self.start_us + MAX_PROGRESS_US)
 
 
 class TransferTimer:

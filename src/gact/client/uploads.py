@@ -7,7 +7,8 @@ from gact.client.leader_tracker import LeaderTracker
 from gact.client.outbox import Outbox
 from gact.client.pacing import MAX_SUBMIT_BYTES, MIN_UNSOLICITED_BYTES
 from gact.client.session import Sessions
-from gact.client.transfer_timer import Progress, TransferProbe, TransferTimer
+from gact.client.transfer_progress import COMPARISON_INTERVAL_US, Connections, Progress
+from gact.client.transfer_timer import TransferTimer
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import UploadGrant
 from gact.consensus.shared import SharedWork
@@ -24,7 +25,9 @@ class _Upload(Struct):
     view: int
     size_bytes: int
     deadline_us: int
-    is_advancing: bool = False  # its connection is seen to use the session's link
+    last_sequence: int
+    # Nothing has committed long after an earlier upload to its node, so this one delays no other.
+    is_suspect: bool
     is_expired: bool = False  # its receipt still measures the link
 
 
@@ -41,7 +44,9 @@ class Uploads:
         self._shared, self._sessions, self._session = shared, sessions, session
         self._tracker, self._outbox, self._row = tracker, outbox, sessions.rows[session]
         self._timer = TransferTimer(shared.config.egress_bytes_per_s, retry_interval_us)
-        self._unconfirmed: dict[int, _Upload] = {}  # by node
+        self._unconfirmed: dict[int, _Upload] = {}  # by node, oldest first
+        self._head_sequence = 0  # at the last grant
+        self._first_upload_us: dict[int, int] = {}  # by node, since that head
         self._size_limits: dict[int, int] = {}  # by node that has refused a request as too large
         self._offered_nodes: set[int] = set()  # by a retry, which entitles each to one upload
         self._lag_view_count = 0  # the views that passed during the last upload, if it was slow
@@ -49,6 +54,10 @@ class Uploads:
         # A head and a view. Until either passes, the node that has a slow upload will probably
         # lead before another upload could arrive.
         self._pause = 0, 0
+
+    @property
+    def has_transfers(self) -> bool:
+        return any(item.progress.remaining_bytes for item in self._unconfirmed.values())
 
     def repeat_requests(self, node: int, start: int, stop: int) -> None:
         """Offer that range of `Sessions.requests`, or send it if that takes no more bytes."""
@@ -70,27 +79,42 @@ class Uploads:
         self.repeat_requests(self._get_target_node(), own.start, own.stop)
 
     def handle_grant(
-        self, now_us: int, node: int, grant: UploadGrant, probe: TransferProbe
+        self, now_us: int, node: int, grant: UploadGrant, connections: Connections | None
     ) -> None:
         """Upload, or decline so that the node can serve another session."""
-        busy_nodes = self._list_busy_nodes(now_us, probe)
-        if node in busy_nodes:  # the upload in transit ends this grant too
-            return
+        if connections:
+            self._observe_uploads(now_us, connections)
+        busy_nodes = self._list_busy_nodes(now_us)
+        upload = self._unconfirmed.get(node)
+        if node in busy_nodes or (upload and upload.progress.remaining_bytes):
+            return  # the upload in transit ends this grant too
         own, row, is_leader = self._get_open_range(), self._row, node == self._tracker.leader
         held_count = grant.sequence - self._sessions.get_head_sequence(self._session) - 1
         if node not in self._offered_nodes:  # only a retry sends the leader a request again
             held_count = max(held_count, row.item(session_row.SENT_COUNT))
         start = stop = min(own.start + max(held_count, 0), own.stop)
         size_bytes = 0
-        if len(busy_nodes) < self._get_upload_limit(node):
+        is_suspect = self._is_suspect(now_us, node)
+        if not is_suspect:
+            busy_nodes = [item for item in busy_nodes if not self._unconfirmed[item].is_suspect]
+        if len(busy_nodes) < self._get_upload_limit(now_us, node):
             stop, size_bytes = self._send_requests(node, start, own.stop, grant.size_bytes)
         self._offered_nodes.discard(node)
         if start == stop:
             self._outbox.add_submit(self._session, node)
         else:
             deadline_us = now_us + self._timer.compute_timeout_us(size_bytes)
-            progress = Progress(now_us, size_bytes)
-            self._unconfirmed[node] = _Upload(progress, self._tracker.view, size_bytes, deadline_us)
+            last_sequence = self._sessions.requests.rows.item(stop - 1, request_row.SEQUENCE)
+            self._unconfirmed.pop(node, None)
+            self._unconfirmed[node] = _Upload(
+                Progress(now_us),
+                self._tracker.view,
+                size_bytes,
+                deadline_us,
+                last_sequence,
+                is_suspect,
+            )
+            self._first_upload_us.setdefault(node, now_us)
             link_us = size_bytes * 1_000_000 // self._shared.config.egress_bytes_per_s
             row[session_row.LINK_FREE_US] = max(row[session_row.LINK_FREE_US], now_us) + link_us
         self._outbox.submits[-1][submit_row.ENDS_UPLOAD] = 1
@@ -105,12 +129,32 @@ class Uploads:
         self._timer.record_completion(upload.size_bytes, duration_us)
         is_slow = duration_us > (VIEW_ROUND_COUNT - 1) * self._shared.config.round_interval_us
         self._lag_view_count = self._tracker.view - upload.view if is_slow else 0
-        if self._lag_view_count + RESERVED_VIEW_PERIOD >= (count := self._shared.config.node_count):
-            head_sequence = self._sessions.get_head_sequence(self._session)
+        head_sequence = self._sessions.get_head_sequence(self._session)
+        is_useful = upload.last_sequence > head_sequence and not upload.is_suspect
+        count = self._shared.config.node_count
+        if is_useful and self._lag_view_count + RESERVED_VIEW_PERIOD >= count:
             self._pause = head_sequence, self._tracker.view + count * (self._lag_view_count > 1)
         self.offer_ahead()
         if node != self._tracker.leader:  # the leader's grant may have been declined
             self._renew_leader_offer()
+
+    def check_transfers(self, now_us: int, connections: Connections) -> dict[int, bool]:
+        """Return whether the upload is needed, for each node that has one in transit."""
+        self._observe_uploads(now_us, connections)
+        head_sequence, is_needed = self._sessions.get_head_sequence(self._session), {}
+        needed: list[Progress] = []
+        for node, upload in self._unconfirmed.items():
+            if not upload.progress.remaining_bytes:
+                continue
+            is_needed[node] = upload.last_sequence > head_sequence and not any(
+                earlier.supersede_copy(now_us, upload.progress) for earlier in needed
+            )
+            if is_needed[node] and not upload.is_suspect:
+                needed.append(upload.progress)
+        return is_needed
+
+    def handle_abort(self, node: int) -> None:
+        self._unconfirmed.pop(node, None)
 
     def record_size_limit(self, node: int, limit_bytes: int) -> None:
         """After the first refusal, ask enough nodes to learn whether it is a correct node's."""
@@ -150,23 +194,39 @@ class Uploads:
             return NO_NODE
         return self._shared.schedule.get_baseline_leader(self._target_view)
 
-    def _list_busy_nodes(self, now_us: int, probe: TransferProbe) -> list[int]:
+    def _is_suspect(self, now_us: int, node: int) -> bool:
+        if (sequence := self._sessions.get_head_sequence(self._session)) != self._head_sequence:
+            self._head_sequence, self._first_upload_us = sequence, {}
+        return now_us - self._first_upload_us.get(node, now_us) >= COMPARISON_INTERVAL_US
+
+    def _observe_uploads(self, now_us: int, connections: Connections) -> None:
+        """Later messages on a connection are no progress of its upload."""
         for node, upload in self._unconfirmed.items():
-            upload.is_advancing = upload.progress.observe_bytes(
-                now_us, probe(self._session, node)[0]
-            )
-            if now_us >= upload.deadline_us and not (upload.is_expired or upload.is_advancing):
+            progress = upload.progress
+            unsent_bytes = connections.measure_transfers(self._session, node)[0]
+            if progress.stall_us:
+                unsent_bytes = min(unsent_bytes, progress.remaining_bytes)
+            progress.observe_bytes(now_us, unsent_bytes)
+            upload.is_expired &= not progress.is_advancing(now_us)
+
+    def _list_busy_nodes(self, now_us: int) -> list[int]:
+        for upload in self._unconfirmed.values():
+            is_advancing = upload.progress.is_advancing(now_us)
+            if now_us >= upload.deadline_us and not (upload.is_expired or is_advancing):
                 upload.is_expired = True
                 self._timer.record_expiry()
         return [node for node, upload in self._unconfirmed.items() if not upload.is_expired]
 
-    def _get_upload_limit(self, node: int) -> int:
+    def _get_upload_limit(self, now_us: int, node: int) -> int:
         """Return how many uploads may be in transit together with one to `node`, including it."""
         sequence, end_view = self._pause
         is_head_equal = sequence == self._sessions.get_head_sequence(self._session)
-        is_advancing = any(upload.is_advancing for upload in self._unconfirmed.values())
-        if is_advancing or (is_head_equal and self._tracker.view < end_view):
+        if is_head_equal and self._tracker.view < end_view:
             return 0
+        progresses = [item.progress for item in self._unconfirmed.values() if not item.is_suspect]
+        if times_us := [item.comparison_us for item in progresses if item.is_advancing(now_us)]:
+            is_compared = node == self._tracker.leader and now_us >= max(times_us)
+            return len(progresses) + 1 if is_compared else 0
         if node in self._offered_nodes and node == self._get_target_node():
             return MAX_UPLOAD_COUNT
         if node == self._tracker.leader:

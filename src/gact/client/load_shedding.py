@@ -1,0 +1,52 @@
+"""Keeps some calls answered while they arrive faster than the cluster commits them.
+
+In a first-in, first-out backlog, each call would be signed just before its timeout, and would then
+wait behind the signed requests of calls that have timed out. None would be answered.
+"""
+
+from collections import deque
+
+from msgspec import Struct
+
+LATENCY_MARGIN_FACTOR = 2
+
+
+class CommandShedError(TimeoutError):
+    """The command was withdrawn unsigned, shortly before its deadline."""
+
+
+class RequestTiming(Struct, frozen=True):
+    signed_us: int
+    deadline_us: int  # of its last call
+    size_bytes: int
+    is_first: bool  # no other request was open when it was signed
+
+
+class LoadShedder:
+    """`window_bytes` bounds a session's open requests, and follows those acknowledged in time."""
+
+    def __init__(self, min_bytes: int, max_bytes: int) -> None:
+        self.window_bytes = self._max_bytes = max_bytes
+        self._min_bytes = min(min_bytes, max_bytes)
+        self._latencies_us = deque([0, 0], maxlen=2)  # of first requests; an outage lengthens one
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self.window_bytes < self._max_bytes
+
+    def reset_window(self) -> None:
+        self.window_bytes = self._max_bytes
+
+    def record_acknowledgement(self, now_us: int, request: RequestTiming) -> None:
+        if request.is_first:
+            self._latencies_us.append(now_us - request.signed_us)
+        if now_us < request.deadline_us:
+            self.window_bytes = min(self.window_bytes + request.size_bytes, self._max_bytes)
+        elif request.is_first:
+            self.window_bytes = self._min_bytes
+        else:
+            self.window_bytes = max(self.window_bytes - request.size_bytes, self._min_bytes)
+
+    def compute_min_deadline_us(self, now_us: int) -> int:
+        """A call with an earlier deadline would probably time out, and delay the later ones."""
+        return now_us + LATENCY_MARGIN_FACTOR * min(self._latencies_us)

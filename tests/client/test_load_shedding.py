@@ -1,0 +1,68 @@
+"""Calls that arrive faster than they commit do not all time out."""
+
+from concurrent.futures import Future
+
+from gact.client.command_queue import PendingCommand
+from tests.support.client_network import ClientNetwork
+
+
+class OpenLoopClient:
+    """Puts ascending keys, and withdraws each call at its timeout as `AsyncClient` does."""
+
+    def __init__(self, network, timeout_s):
+        self.network, self.queue, self.timeout_us = (
+            network,
+            network.attach_queue(),
+            timeout_s * 10**6,
+        )
+        self.open_commands, self.withdrawn_keys, self.call_count = [], set(), 0
+
+    def offer_puts(self, duration_s, rate_per_s):
+        """Return the number of answered calls."""
+        answered_count = 0
+        for _ in range(10 * duration_s):
+            for _ in range(rate_per_s // 10):
+                self.call_count += 1
+                key, deadline_us = (
+                    self.call_count.to_bytes(4),
+                    self.network.now_us + self.timeout_us,
+                )
+                self.open_commands.append(PendingCommand(key, bytes(1000), Future(), deadline_us))
+                self.queue.add_command(self.open_commands[-1])
+            self.network.run_for(0.1)
+            commands, self.open_commands = self.open_commands, []
+            for command in commands:
+                if command.future.done() and command.future.exception():
+                    assert self.queue.withdraw_command(command)
+                    self.withdrawn_keys.add(command.key)
+                elif command.future.done():
+                    assert not self.open_commands  # no earlier put is still undecided
+                    answered_count += 1
+                elif self.network.now_us < command.deadline_us:
+                    self.open_commands.append(command)
+                elif command.future.cancel() and self.queue.withdraw_command(command):
+                    self.withdrawn_keys.add(command.key)
+        return answered_count
+
+
+def test_overloaded_session_keeps_getting_answers_in_order():
+    network = ClientNetwork()
+    network.set_parameters(window_bytes=70_000)  # about 160 puts per second
+    client = OpenLoopClient(network, timeout_s=3)
+    assert min(client.offer_puts(15, rate_per_s=500) for _ in range(4)) > 100
+    client.offer_puts(15, rate_per_s=0)
+    keys = [key for key, value in network.list_committed_commands() if value]
+    assert keys == sorted(set(keys))
+    assert len(keys) + len(client.withdrawn_keys) == client.call_count
+    assert client.withdrawn_keys.isdisjoint(keys)
+
+
+def test_every_call_is_answered_soon_after_an_outage_that_outlasts_the_timeout():
+    network = ClientNetwork()
+    client = OpenLoopClient(network, timeout_s=2)
+    client.offer_puts(5, rate_per_s=300)
+    network.drop_messages(lambda sender, destination, _: 4 in (sender, destination))
+    client.offer_puts(8, rate_per_s=300)
+    network.drop_messages(lambda *delivery: False)
+    client.offer_puts(10, rate_per_s=300)
+    assert client.offer_puts(8, rate_per_s=300) == 8 * 300
