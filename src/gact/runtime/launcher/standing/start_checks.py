@@ -22,6 +22,7 @@ from gact.runtime.launcher.standing.directory import (
     write_settings,
 )
 from gact.runtime.launcher.standing.fences import has_fence, remove_fences
+from gact.runtime.launcher.standing.file_sync import sync_start_files
 from gact.runtime.launcher.standing.first_start import compute_rounds, is_unused, read_initial_state
 from gact.runtime.launcher.standing.health import RESTORE_ADVICE, list_unrecorded_nodes, name_nodes
 from gact.runtime.launcher.standing.vote_limits import VOTE_LIMITS_FILE, check_vote_limits
@@ -62,6 +63,7 @@ def prepare_start(
             "host or a quorum of the others still runs, use `gact cluster up --unfence`"
         )
     _check_previous_epoch(cluster, nodes)
+    sync_start_files(cluster, nodes)
     upgrade_directory(cluster)
     if fenced_nodes:
         remove_fences(cluster, fenced_nodes)
