@@ -81,3 +81,12 @@ def test_fence_stores_a_format_version_that_earlier_releases_refuse(tmp_path, re
         assert json.loads((directory / "standing.json").read_text())["format_version"] > 2
         run_command(directory, "cluster", "up", "--unfence")
         assert read_values(directory, [b"overwritten-0"])[b"overwritten-0"]
+
+
+def test_host_cannot_be_fenced_from_another_machine(tmp_path):
+    run_command(directory := tmp_path / "cluster", "cluster", "create", "--advisor=none")
+    path = directory / "cluster.json"
+    path.write_text(path.read_text().replace("127.0.0.1", "192.0.2.1"))  # `down` connects nowhere
+    arguments = "cluster", "down", "--fence", "--host=192.0.2.1"
+    assert "on that host" in run_command(directory, *arguments, expected_status=2)
+    assert not list(directory.glob("keys/*.fenced"))

@@ -43,6 +43,12 @@ def list_local_nodes(cluster: ClusterDirectory, host: str | None = None) -> list
             f"{cluster.path}: {host or 'this machine'} is not a host of the cluster; "
             f"expected --host with one of {', '.join(hosts)}"
         )
+    statuses = (read_status(cluster.path, node) for node in nodes)
+    if host and not (is_local_address(host) or any(statuses)):
+        raise InputError(
+            f"{cluster.path}: --host {host} is not an address of this machine, and its nodes have "
+            "not run in this directory; run the command on that host"
+        )
     return nodes
 
 
