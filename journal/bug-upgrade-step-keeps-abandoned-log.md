@@ -7,11 +7,17 @@ current disks stale, and with `--accept-data-loss` kept that host's abandoned lo
 
 **Cause.** The changelog said that any `recover` voids the abandoned history. It keeps the highest chain, which may be that one.
 
-**Fix.** The step now leaves out nodes that have not committed with the others since the restore, and `recover` names them before it asks for the
-confirmation. At first it missed a late host that had started; in a proven conflict it now names the disks of the chain that it would keep.
+**Failed attempts.** Telling the operator which nodes to leave out, and naming the disks of the kept chain: a confirmed `recover` still kept the
+abandoned log. Always preferring the quorum's chain is wrong for three rolled-back hosts beside a current one.
 
-**Rejected.** Preferring the quorum's chain. The abandoned checkpoint is above it in round and height, so nothing proves a conflict. Three
-rolled-back hosts beside one current disk without its record give the same files, and there the higher chain is the right one.
+**Fix.** Those cases differ in whether the quorum has committed something else. A committed block conflicts with the highest chain if that has
+another block at its height, or if the chain's checkpoint lacks one of its requests, which the session heads show without the blocks between.
+A quorum stored the history that ran last, so `recover` keeps the one that more than n - q current disks hold. If neither or both do, or if disks that
+have forgotten votes cannot be linked to the chain, it refuses even with `--accept-data-loss`, and lists the directories for `--restore`.
 
-**Test.** `test_recovery_names_unrecorded_data_that_is_ahead_of_the_other_disks`,
-`test_recovery_names_the_disks_of_the_kept_history_in_a_conflict`. **Cost.** None.
+**Limit.** If the late host's checkpoint has more requests of every session, and the other nodes have since voted in its rounds, the files
+equal those of lagging nodes. A late host whose log has already replaced the others' leaves only one history.
+
+**Tests.** `tests/cli/test_cluster_histories.py`, `test_recovery_names_unrecorded_data_that_is_ahead_of_the_other_disks`.
+
+**Cost.** 0.3 ms per recovery of the stored cluster of 66a7e1c. More than f hosts that were rolled back to before a checkpoint now need `--restore`.

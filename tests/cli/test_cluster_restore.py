@@ -346,22 +346,6 @@ def test_record_without_a_vote_does_not_make_restored_data_intact(tmp_path, rele
         assert "nodes 2-3 have lost their disks" in error
 
 
-def test_recovery_names_the_disks_of_the_kept_history_in_a_conflict(tmp_path):
-    with stop_on_exit(tmp_path / "cluster") as directory:
-        run_command(directory, "cluster", "up", "--advisor=none", *SHORT_ROUNDS)
-    other = shutil.copytree(directory, tmp_path / "other")
-    for path in (directory, other):
-        with stop_on_exit(path):
-            run_command(path, "cluster", "up")
-            put_value(path, path.name)
-    shutil.rmtree(directory / "nodes/3")
-    for name in ("nodes/3", "keys/3.signed"):
-        (other / name).rename(directory / name)
-    error = run_command(directory, "cluster", "recover", expected_status=2)
-    assert "conflicting histories" in error
-    assert re.search(r"last block is in the data of (node 3|nodes? [-,0-2]+)\.", error)
-
-
 def test_copies_of_the_first_release_count_without_signing_records(tmp_path):
     shutil.unpack_archive(ROOT / "tests/compatibility/fixtures/cluster-99cec7e.tar.xz", tmp_path)
     with ExitStack() as stack, stop_on_exit(tmp_path / "cluster") as directory:

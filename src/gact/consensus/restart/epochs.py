@@ -8,7 +8,7 @@ The new epoch has another cluster id and other node keys. What a node signed and
 it, so no disk has to be trusted to remember its votes.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 from msgspec import Struct
@@ -32,6 +32,7 @@ from gact.core.environment import Signer
 from gact.core.views import get_view
 from gact.crypto.bitmaps import build_bitmap
 from gact.state import snapshots
+from gact.state.commands import SessionHead
 from gact.state.requests import NO_REQUESTS
 
 
@@ -101,6 +102,54 @@ class SurvivingBlocks:
             for node in self._shared.list_signers(qc.voters)
         }
 
+    def classify_blocks(self, kept: KeptChain) -> tuple[set[bytes], set[bytes]]:
+        """Return the digests of the known blocks of `kept`, and of committed ones that conflict.
+
+        A block below the chain's checkpoint may be in neither set, if no disk links the two.
+        """
+        headers = {digest: proposal.header for digest, proposal in self._proposals.items()}
+        heads_by_digest: dict[bytes, Iterable[tuple[int, SessionHead]]] = {
+            digest: (
+                (item.session, SessionHead(item.sequence, item.digest))
+                for item in proposal.requests
+            )
+            for digest, proposal in self._proposals.items()
+        }
+        for offer in self._offers:
+            headers |= {item.digest: item for item in (offer.anchor, offer.certified_header)}
+            heads_by_digest[offer.anchor.digest] = enumerate(offer.heads)
+        chain = _collect_ancestors(headers, [kept.tip.block.digest])
+        digests_by_height = {item.height - 1: item.parent_qc.block_digest for item in chain}
+        digests_by_height[kept.tip.block.height] = kept.tip.block.digest
+        committed_digests = [offer.anchor.digest for offer in self._offers]
+        for qc in {certificates.high_qc for certificates in self._certificates}:
+            child = headers.get(qc.block_digest)
+            if (
+                child
+                and child.round == child.parent_qc.round + 1
+                and self._shared.verifier.is_valid_qc(qc)
+            ):
+                committed_digests.append(child.parent_qc.block_digest)
+        conflicting_digests = {
+            header.digest
+            for header in _collect_ancestors(headers, committed_digests)
+            if digests_by_height.get(header.height, header.digest) != header.digest
+            or self._contradicts_checkpoint(header.height, heads_by_digest.get(header.digest, ()))
+        }
+        return set(digests_by_height.values()), conflicting_digests
+
+    def _contradicts_checkpoint(
+        self, height: int, heads: Iterable[tuple[int, SessionHead]]
+    ) -> bool:
+        """Return whether the checkpoint lacks a request that was committed at or below `height`."""
+        if self._checkpoint is None or height > self._checkpoint.snapshot.height:
+            return False
+        stored = self._checkpoint.offer.heads
+        return any(
+            head.sequence >= stored[session].sequence and head != stored[session]
+            for session, head in heads
+        )
+
     def _has_conflict(self, certified: list[Header]) -> bool:
         """Return whether a certified block fails to extend a block that was committed before it.
 
@@ -146,6 +195,17 @@ class SurvivingBlocks:
             offer.anchor.digest,
             offer.chunk_digests,
         ) and is_valid_offer(offer, self._shared)
+
+
+def _collect_ancestors(headers: dict[bytes, Header], digests: Iterable[bytes]) -> list[Header]:
+    """Return the headers of `digests` and of their ancestors, as far as `headers` links them."""
+    found: dict[bytes, Header] = {}
+    for first_digest in digests:
+        digest = first_digest
+        while digest in headers and digest not in found:
+            found[digest] = headers[digest]
+            digest = headers[digest].parent_qc.block_digest
+    return list(found.values())
 
 
 def count_guaranteed_copies(config: ClusterConfig, intact_count: int) -> int:

@@ -50,6 +50,11 @@ from gact.runtime.launcher.standing.disk_copies import (
 from gact.runtime.launcher.standing.fences import has_epoch_fence, has_fence
 from gact.runtime.launcher.standing.first_start import compute_rounds, read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
+from gact.runtime.launcher.standing.histories import (
+    DiskHistory,
+    collect_block_digests,
+    find_later_history,
+)
 from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
     PREVIOUS_MEMBERSHIP_FILE,
@@ -89,7 +94,8 @@ class RecoveryResult(Struct, frozen=True):
 class _DiskSummary(NamedTuple):
     statuses: list[str]  # each node's best
     entered_round: int  # the highest that a signing record shows
-    nodes_by_block: dict[bytes, list[int]]
+    histories: list[DiskHistory]
+    stale_nodes: list[int]
     voted_rounds: dict[int, int]  # of the intact disks, by node
 
 
@@ -99,13 +105,11 @@ def recover_cluster(
     """`copy_paths` hold copies of the other hosts' data directories and signing records."""
     with ExitStack() as locks:
         cluster = _lock_stopped_cluster(cluster.path, locks)
-        blocks = SurvivingBlocks(SharedWork(cluster.config, cluster.membership.create_scheme()))
-        with suppress(InputError):  # each disk of the epoch has this state or a later one
-            blocks.add_disk(read_initial_state(cluster))
-        statuses, entered_round, nodes_by_block, voted_rounds = _read_disks(
+        blocks = _create_epoch_blocks(cluster)
+        statuses, entered_round, histories, stale_nodes, voted_rounds = _read_disks(
             cluster, copy_paths, blocks
         )
-        kept = blocks.execute_highest_chain()
+        kept = _execute_last_history(cluster, blocks, histories, stale_nodes)
         summary = _summarize_disks(statuses, kept)
         if risk := _describe_risk(cluster, statuses.count("intact"), kept, entered_round):
             summary.append(risk)
@@ -116,12 +120,13 @@ def recover_cluster(
             )
         else:
             summary.append("No acknowledged command is lost.")
-        if kept.has_conflict and (holders := nodes_by_block.get(kept.tip.block.digest)):
+        holders = {item.disk.node for item in histories if kept.tip.block.digest in item.digests}
+        if kept.has_conflict and holders:
             summary.append(
-                f"That chain's last block is in the data of {name_nodes(set(holders))}. "
-                "To keep another history, leave out the disks of this one."
+                f"That chain's last block is in the data of {name_nodes(holders)}. "
+                "To keep another history, pass --restore for its data directories."
             )
-        if _STALE_STATUS in statuses and _UNRECORDED_STATUS in statuses:
+        elif _STALE_STATUS in statuses and _UNRECORDED_STATUS in statuses:
             nodes = [node for node, status in enumerate(statuses) if status == _UNRECORDED_STATUS]
             summary.append(
                 "If a restore by an earlier release deleted the missing signing records, this "
@@ -175,6 +180,29 @@ def _lock_stopped_cluster(path: Path, stack: ExitStack) -> ClusterDirectory:
     return cluster
 
 
+def _create_epoch_blocks(cluster: ClusterDirectory) -> SurvivingBlocks:
+    blocks = SurvivingBlocks(SharedWork(cluster.config, cluster.membership.create_scheme()))
+    with suppress(InputError):  # each disk of the epoch has this state or a later one
+        blocks.add_disk(read_initial_state(cluster))
+    return blocks
+
+
+def _execute_last_history(
+    cluster: ClusterDirectory,
+    blocks: SurvivingBlocks,
+    histories: list[DiskHistory],
+    stale_nodes: list[int],
+) -> KeptChain:
+    kept = blocks.execute_highest_chain()
+    later = find_later_history(cluster.config, blocks, kept, histories, stale_nodes)
+    if not 0 < len(later) < len(histories):
+        return kept
+    blocks = _create_epoch_blocks(cluster)
+    for disk in (item.disk for item in later):
+        blocks.add_disk(read_disk(disk.path, cluster.get_disk_identity(disk.node), SignedRounds()))
+    return replace(_execute_last_history(cluster, blocks, later, []), has_conflict=True)
+
+
 def _read_disks(
     cluster: ClusterDirectory, copy_paths: Sequence[Path], blocks: SurvivingBlocks
 ) -> _DiskSummary:
@@ -201,17 +229,12 @@ def _read_disks(
     current_rounds = _read_signed_rounds(cluster, current_paths)
     statuses = ["not found"] * cluster.config.node_count
     voted_rounds: dict[int, int] = {}  # of the intact disks
-    nodes_by_block: dict[bytes, list[int]] = defaultdict(list)
+    histories = []
     original_nodes: set[int] = set()  # whose intact disks are not copies
     for disk in files.disks:
         signed = signed_rounds.get(disk.node)
         state = _read_copy(disk, cluster.get_disk_identity(disk.node), signed or SignedRounds())
         status: str = state.status if state else "unreadable"
-        if state:
-            blocks.add_disk(state)
-            for record in state.records:
-                if not isinstance(record, SafetyRecord):
-                    nodes_by_block[record.header.digest].append(disk.node)
         if status == "intact" and disk.is_stale:
             status = "copied from another host"
         elif state and status == "intact" and _hides_truncation(disk, state):
@@ -225,6 +248,9 @@ def _read_disks(
             status = _UNRECORDED_STATUS if has_unrecorded_votes(state.records, current) else status
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
+        if state:
+            blocks.add_disk(state)
+            histories.append(DiskHistory(disk, collect_block_digests(state), status == "intact"))
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
             voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
@@ -243,7 +269,7 @@ def _read_disks(
             statuses[node] = _STALE_STATUS
             del voted_rounds[node]
     entered_round = max((item.entered_round for item in signed_rounds.values()), default=0)
-    return _DiskSummary(statuses, entered_round, nodes_by_block, voted_rounds)
+    return _DiskSummary(statuses, entered_round, histories, stale_nodes, voted_rounds)
 
 
 def _hides_truncation(disk: DiskCopy, state: RecoveredState) -> bool:
