@@ -1,18 +1,26 @@
 """The rows of `gact log`. The trace has no command bytes, so they are rebuilt from the seed."""
 
 import sys
+from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import suppress
 from itertools import count
+from pathlib import Path
 
 from msgspec import Struct
 
-from gact.cli.rows import SelectedTrace
-from gact.errors import InputError, RunError
+from gact.cli.rows import SelectedTrace, print_gap
+from gact.errors import GactError, InputError, RunError
 from gact.evidence.clients import get_evidence_path
-from gact.evidence.entries import CommittedBlock
+from gact.evidence.entries import BlockHeader, CommittedBlock
 from gact.load.catalog import RequestCatalog
+from gact.report.formatting import escape_line
 from gact.state.columns import read_commands
-from gact.trace.queries import select_commits
+from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
+from gact.storage.disk import DiskDirectory
+from gact.trace.histories import ChainBlock, NodeHistory
+from gact.trace.queries import select_starts_and_commits
+from gact.transport.membership import ClusterDirectory, is_cluster_directory
 
 
 class BlockRow(Struct, gc=False):
@@ -42,21 +50,59 @@ class CommandRow(Struct, gc=False):
 def _iterate_commits(
     trace: SelectedTrace, node: int | None
 ) -> Iterator[tuple[int, CommittedBlock, int]]:
-    """Warn wherever a node's heights are not consecutive."""
-    last_heights: dict[int, int] = {}
-    for row_node, block, time_us in select_commits(trace.segments, node):
-        height = block.header.height
-        last_height = last_heights.get(row_node, height - 1)
-        last_heights[row_node] = height
-        if height != last_height + 1:
-            description = (
-                f"heights {last_height + 1} to {height - 1} have no row, as after a snapshot"
-                if height > last_height
-                else f"the earlier rows of heights {height} to {last_height} are superseded, as "
-                "after a restore or a lost disk"
+    """After the last commit, warn of each node's superseded and missing heights."""
+    current_anchor, anchors = _read_anchors(trace.directory)
+    histories: defaultdict[int, NodeHistory] = defaultdict(NodeHistory)
+    blocks: dict[bytes, ChainBlock] = {}  # all nodes share one object per digest
+    for row_node, entry, time_us in select_starts_and_commits(trace.segments, node):
+        if isinstance(entry, CommittedBlock):
+            if (block := blocks.get(entry.header.digest)) is None:
+                block = blocks[entry.header.digest] = _convert_header(entry.header)
+            histories[row_node].add_commit(block)
+            yield row_node, entry, time_us
+        elif anchor := anchors.get(entry.block_digests):
+            histories[row_node].start_epoch(anchor)
+    for row_node, history in sorted(histories.items()):
+        for description in history.iterate_warnings(current_anchor):
+            print_gap(row_node, description)
+
+
+def _convert_header(header: BlockHeader) -> ChainBlock:
+    return ChainBlock(
+        height=header.height,
+        digest=header.digest,
+        parent_digest=header.parent_digest,
+        round=header.round,
+        first_position=header.first_position,
+        end_position=header.first_position + header.command_count,
+    )
+
+
+def _read_anchors(directory: Path) -> tuple[ChainBlock | None, dict[tuple[bytes, ...], ChainBlock]]:
+    """Return the current epoch's anchor, and each epoch's by its first `Start.block_digests`."""
+    if not is_cluster_directory(directory):
+        return None, {}
+    cluster, current_anchor = ClusterDirectory(directory), None
+    anchors: dict[tuple[bytes, ...], ChainBlock] = {}
+    for epoch in range(1, cluster.membership.epoch + 1):
+        path, stored = cluster.get_epoch_path(epoch) / CHECKPOINT_NAME, None
+        with suppress(OSError, GactError):
+            stored = read_checkpoint(DiskDirectory(path.parent)) if path.exists() else None
+        if stored is not None:
+            header, child = stored.checkpoint.offer.anchor, stored.checkpoint.offer.certified_header
+            anchors[child.digest,] = anchor = ChainBlock(
+                height=header.height,
+                digest=header.digest,
+                parent_digest=header.parent_qc.block_digest,
+                round=header.round,
+                first_position=header.first_position,
+                end_position=child.first_position,
             )
-            print(f"warning: node {row_node}: {description}", file=sys.stderr)
-        yield row_node, block, time_us
+            current_anchor = anchor if epoch == cluster.membership.epoch else None
+        elif epoch == cluster.membership.epoch:
+            message = f"warning: cannot read {path}, so superseded rows may not be reported"
+            print(escape_line(message), file=sys.stderr)
+    return current_anchor, anchors
 
 
 def iterate_block_rows(trace: SelectedTrace, node: int | None) -> Iterator[BlockRow]:

@@ -18,7 +18,11 @@ from gact.evidence.segment import Segment
 from gact.report.formatting import escape_line
 from gact.spec.experiment import ExperimentSpec
 from gact.trace.queries import ClosedRange, get_guard_level
-from gact.trace.standing.files import read_earlier_level
+from gact.trace.standing.files import (
+    get_node_directory,
+    list_unindexed_journals,
+    read_earlier_level,
+)
 from gact.trace.standing.reader import StandingReader
 from gact.transport.membership import ClusterDirectory, is_cluster_directory
 
@@ -46,9 +50,10 @@ def open_trace(
     if is_cluster_directory(directory) and not is_control:
         from gact.runtime.launcher.standing.directory import read_settings
 
-        spec = read_settings(ClusterDirectory(directory)).spec
+        spec = read_settings(cluster := ClusterDirectory(directory)).spec
+        _report_absent_trace(cluster, node)
         nodes = range(spec.cluster.node_count) if node is None else [node]
-        reader = StandingReader(directory, _print_gap, rounds, time_range_us)
+        reader = StandingReader(directory, print_gap, rounds, time_range_us)
         level = read_earlier_level(directory, spec.guard.level)
         segments = _report_ablations(reader.iterate_segments(nodes), spec.guard.level, level)
     else:
@@ -59,6 +64,14 @@ def open_trace(
         level = spec.guard.level
     _check_selection(spec, node)
     return SelectedTrace(directory, spec, segments, level)
+
+
+def _report_absent_trace(cluster: ClusterDirectory, node: int | None) -> None:
+    if node is None or not 0 <= node < cluster.config.node_count:
+        return
+    path, host = cluster.path, cluster.membership.endpoints[node].host
+    if not (get_node_directory(path, node).exists() or list_unindexed_journals(path, node)):
+        print_gap(node, f"{path} has no trace of this node, which writes it on the host {host}")
 
 
 def _report_ablations(
@@ -73,7 +86,7 @@ def _report_ablations(
         yield segment
 
 
-def _print_gap(node: int, description: str) -> None:
+def print_gap(node: int, description: str) -> None:
     print(f"warning: node {node}: {escape_line(description)}", file=sys.stderr)
 
 

@@ -14,9 +14,11 @@ from gact.core.structs import add_hint_attributes, list_trace_attributes
 from gact.evidence.entries import (
     NO_WINDOW_BYTES,
     Balance,
+    BlockHeader,
     CommittedBlock,
     Observation,
     RecordedOutcome,
+    Start,
 )
 from gact.evidence.manifest import Manifest
 from gact.evidence.packed_lines import unpack_lines
@@ -155,23 +157,42 @@ def _build_outcome_columns(default_level: str, outcome: RecordedOutcome) -> dict
 def iterate_commits(
     run_directory: Path, manifest: Manifest, node: int | None = None
 ) -> Iterator[tuple[int, CommittedBlock, int]]:
-    return select_commits(iterate_segments(run_directory, manifest.trace), node)
+    segments = iterate_segments(run_directory, manifest.trace)
+    for row_node, entry, time_us in select_starts_and_commits(segments, node):
+        if isinstance(entry, CommittedBlock):
+            yield row_node, entry, time_us
 
 
-def select_commits(
+def select_starts_and_commits(
     segments: Iterable[Segment], node: int | None = None
-) -> Iterator[tuple[int, CommittedBlock, int]]:
-    """Yield (node, block, time_us). A block that a node commits again at recovery appears once."""
+) -> Iterator[tuple[int, Start | CommittedBlock, int]]:
+    """Yield (node, entry, time_us), except for the commits that a node repeats after a start.
+
+    The trace may have lost a block's first commit. A repetition then shows in that the node has
+    read both the block and its last committed one, of a greater height, from its disk.
+    """
     committer_bitmaps: dict[bytes, int] = {}
+    last_headers: dict[int, BlockHeader] = {}
+    recovered_digests: dict[int, set[bytes]] = {}
     for segment in segments:
-        rows = segment.find_rows(CommittedBlock)
+        rows = segment.select_rows(segment.match_entries((Start, CommittedBlock)))
         if node is not None:
             rows = rows[segment.nodes[rows] == node]
-        for row_node, block, time_us in segment.iterate_records(_sort_by_time(segment, rows)):
-            bitmap = committer_bitmaps.get(block.header.digest, 0)
-            if not bitmap >> row_node & 1:
-                committer_bitmaps[block.header.digest] = bitmap | 1 << row_node
-                yield row_node, block, time_us
+        for row_node, entry, time_us in segment.iterate_records(_sort_by_time(segment, rows)):
+            if isinstance(entry, Start):
+                recovered_digests[row_node] = set(entry.block_digests)
+                yield row_node, entry, time_us
+                continue
+            header, last_header = entry.header, last_headers.get(row_node, entry.header)
+            bitmap = committer_bitmaps.get(header.digest, 0)
+            committer_bitmaps[header.digest] = bitmap | 1 << row_node
+            is_repeated = bitmap >> row_node & 1 or (
+                header.height < last_header.height
+                and {header.digest, last_header.digest} <= recovered_digests.get(row_node, set())
+            )
+            if not is_repeated:
+                last_headers[row_node] = header
+                yield row_node, entry, time_us
 
 
 def _group_balances(segment: Segment, observation_rows: IntArray) -> dict[int, dict[str, int]]:
