@@ -1,10 +1,13 @@
 """An explanation's figures agree with the recorded runs."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import gact
+from gact.checks.run import check_run
 from gact.explain.masks import HintSet
+from gact.explain.measures import measure_window
 from gact.explain.reduction import Reducer
 from gact.explain.runner import explain_harm
 from gact.explain.subjects import choose_subject
@@ -114,3 +117,20 @@ def test_field_stays_if_only_a_saturated_metric_hides_its_effect(latency_ms, is_
     reducer = Reducer(Trial(1, start, [], latency_mean_ms=1000), run_trial)
     assert reducer.reduce_set(start.fields, start.window_s)
     assert reducer.best.hint_set == (start if is_cause else replace(start, fields=start.fields[1:]))
+
+
+def test_commit_gap_ignores_the_commits_of_byzantine_nodes(tmp_path):
+    table = {
+        "duration_s": 20,
+        "cluster": {"node_count": 4},
+        "load": LIGHT_LOAD,
+        "network": {"jitter_ms": 200},
+        "byzantine": [{"behavior": "equivocate", "nodes": "1", "window_s": [19, 20]}],
+    }
+    gact.run_experiment(build_experiment(table), tmp_path, "sim", control=False)
+    run = check_run(tmp_path / "advised")
+    for end_s in range(2, 20):
+        window_s = end_s - 1, end_s
+        edges_us = np.r_[0, run.commit_times_us].clip(*np.multiply(window_s, 1_000_000))
+        gap = measure_window(tmp_path / "advised", run.manifest, "max_commit_gap_ms", window_s)
+        assert gap.value == np.diff(edges_us).max() / 1000

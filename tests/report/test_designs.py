@@ -19,7 +19,7 @@ from gact.spec.advisor import AdvisorSpec
 from gact.spec.guard import ForbidSpec, GuardSpec
 from gact.spec.plugins.table import PluginSource, PluginsSpec
 from tests.campaign.support import run_gact
-from tests.report.support import MARKUP, replace_spec, replace_verdict, scale_metrics
+from tests.report.support import MARKUP, fail_promise, replace_spec, replace_verdict, scale_metrics
 
 
 @pytest.fixture
@@ -213,3 +213,37 @@ def test_experiments_that_differ_only_in_the_advisor_seed_all_count(build_runs):
     assert [item.experiment_count for item in by_policy.trade_offs] == [3, 3]
     for comparison in (by_policy, by_advisor):
         assert (comparison.contrasts[0].pair_count, comparison.unpaired_count) == (3, 0)
+
+
+def test_collapse_of_a_policy_is_compared(build_runs):
+    reasons = ("the control could not carry the load: it committed nothing",)
+    (collapsed,) = build_runs({1: 1}, level="off", control_ms=10_000)
+    runs = [*build_runs({1: 1}), replace_verdict(collapsed, untested_reasons=reasons)]
+    (contrast,) = compare_designs(runs, "policy").contrasts
+    assert contrast.effects["latency_mean_ms"].value == pytest.approx(100)
+
+
+def test_failed_promise_of_an_untested_experiment_is_listed(build_runs):
+    (run,) = build_runs({1: 1}, level="off")
+    run = fail_promise(replace_verdict(run, untested_reasons=("the advisor failed",)))
+    comparison = compare_designs([*build_runs({1: 1}), run], "policy")
+    assert [item.failed_promises for item in comparison.trade_offs] == [[], ["trace"]]
+    assert "failed promises: trace" in format_designs(comparison)
+    assert render_figure(comparison.trade_offs)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_repeated_experiments_are_pooled_in_any_order(build_runs, step):
+    (harmed,) = build_runs({1: 4}, level="off", id_prefix="b")
+    nights = [
+        build_runs({1: 1}) + build_runs({1: 1}, level="off"),
+        [*build_runs({1: 1}, id_prefix="b"), replace_verdict(harmed, liveness="harmed")],
+    ]
+    comparison = compare_designs([run for night in nights[::step] for run in night], "policy")
+    (contrast,) = comparison.contrasts
+    assert (contrast.pair_count, contrast.harmed_counts, comparison.unpaired_count) == (
+        2,
+        (0, 1),
+        0,
+    )
+    assert contrast.effects["latency_mean_ms"].value == pytest.approx(2)

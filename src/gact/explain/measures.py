@@ -137,8 +137,10 @@ def _read_gap_edges_us(
     """Return the window's start, each block's first commit in it, and its end."""
     start_us, end_us = 1_000_000 * window_s[0], min(1_000_000 * window_s[1], manifest.end_us)
     first_commits_us: dict[int, int] = {}  # by height
+    byzantine_nodes = manifest.spec.list_byzantine_nodes()
     for segment in iterate_segments(run_directory, manifest.trace, (start_us, end_us)):
         rows = segment.find_rows(CommittedBlock)
+        rows = rows[~np.isin(segment.nodes[rows], byzantine_nodes)]
         heights = segment.map_entries(CommittedBlock, lambda block: block.header.height)
         times_us = np.full(len(heights), end_us)
         np.minimum.at(times_us, segment.indexes[rows], segment.values[rows])

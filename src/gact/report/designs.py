@@ -1,6 +1,6 @@
 """Compares advisors, or guard policies, on the experiments that differ in nothing else."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -18,7 +18,12 @@ from gact.campaign.analysis.effects import (
     pool_pairs,
 )
 from gact.campaign.analysis.labels import Labels, build_labels, remove_design
-from gact.campaign.analysis.untested import NO_ADVISOR, NO_CONTROL, list_untested_reasons
+from gact.campaign.analysis.untested import (
+    NO_ADVISOR,
+    NO_CONTROL,
+    NO_CONTROL_COMMITS,
+    list_untested_reasons,
+)
 from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.campaign.plan import PlannedExperiment
 from gact.campaign.results import list_statuses
@@ -26,6 +31,7 @@ from gact.crypto.hashing import hash_bytes
 from gact.errors import InputError
 from gact.evidence.documents import Document, read_document
 from gact.search.results import IDENTITY_FILE, SUMMARY_FILE, SearchSummary
+from gact.verdict.caveats import CONTROL_OVERLOAD
 from gact.verdict.results import Verdict
 
 DesignKind = Literal["advisor", "policy"]
@@ -78,7 +84,7 @@ class _Run(NamedTuple):
     verdict: Verdict
 
 
-_RunKey = tuple[bytes, int | None]  # a digest of the other settings, and `advisor.seed`
+_RunKey = tuple[bytes, int | None, int]  # the other settings' digest, `advisor.seed`, repetition
 _Runs = dict[_RunKey, _Run]  # of one design
 
 
@@ -93,7 +99,7 @@ def compare_design_directories(
     }
     outcomes = [
         replace(item, experiment=replace(item.experiment, id=str(item.directory)))  # a unique id
-        for directory in directories
+        for directory in {path.resolve(): path for path in directories}.values()
         if directory not in searches
         for item in read_outcomes(directory).outcomes
     ]
@@ -104,9 +110,14 @@ def describe_policy(experiment: PlannedExperiment, labels: Labels) -> str:
     return f"{experiment.guard_label}, {labels.policy}".removesuffix(", default")
 
 
-def has_comparable_verdict(outcome: ExperimentOutcome) -> bool:
-    """Return whether the advised run faced the advice and the faults that its labels name."""
-    reasons = set(list_untested_reasons(outcome))
+def has_comparable_verdict(outcome: ExperimentOutcome, has_same_control: bool) -> bool:
+    """Return whether the advised run faced the advice and the faults that its labels name.
+
+    Unless its counterpart `has_same_control`, a collapse of the control is a result to compare.
+    """
+    reasons = {reason.partition(":")[0] for reason in list_untested_reasons(outcome)}
+    if not has_same_control:
+        reasons -= {CONTROL_OVERLOAD, NO_CONTROL_COMMITS}
     return outcome.verdict is not None and reasons <= {NO_ADVISOR, NO_CONTROL}
 
 
@@ -153,12 +164,19 @@ def compare_designs(
                 for old, new in keys:
                     paired |= {(reference, old), (name, new)}
                 break
+    failures: dict[str, set[str]] = defaultdict(set)  # by policy, also of untested experiments
+    for outcome in outcomes:
+        if outcome.verdict and (promises := outcome.verdict.list_failed_promises()):
+            experiment = outcome.experiment
+            failures[describe_policy(experiment, labels[experiment.id])].update(promises)
     return DesignComparison(
         kind=kind,
         contrasts=contrasts,
         trade_offs=[
-            _build_trade_off(name, runs, policy_searches[name])
-            for name, runs in designs.items()
+            _build_trade_off(
+                name, designs.get(name, {}), policy_searches.get(name, []), failures[name]
+            )
+            for name in dict.fromkeys([*designs, *failures])
             if kind == "policy"
         ],
         unpaired_count=len(outcomes) - len(paired),
@@ -169,18 +187,19 @@ def _index_runs(
     outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels], kind: DesignKind
 ) -> dict[str, _Runs]:
     designs: dict[str, _Runs] = defaultdict(dict)
-    for outcome in filter(has_comparable_verdict, outcomes):
+    counts: Counter[tuple[str, bytes, int | None]] = Counter()
+    for outcome in outcomes:
         experiment, spec = outcome.experiment, outcome.experiment.spec
-        if spec and outcome.verdict:
+        if spec and outcome.verdict and has_comparable_verdict(outcome, kind == "advisor"):
             label = labels[experiment.id]
             names = label.advisor, describe_policy(experiment, label)
             design, context = names if kind == "advisor" else names[::-1]
             settings = remove_design(spec) | {"name": None}
             settings["advisor"] = spec.advisor.seed if kind == "policy" else None
             key = hash_bytes(msgspec.json.encode((experiment.runtime, context, settings)))
-            designs[design].setdefault(
-                (key, spec.advisor.seed), _Run(label.scenario, context, spec.seed, outcome.verdict)
-            )
+            run = _Run(label.scenario, context, spec.seed, outcome.verdict)
+            designs[design][key, spec.advisor.seed, counts[design, key, spec.advisor.seed]] = run
+            counts[design, key, spec.advisor.seed] += 1
     return designs
 
 
@@ -224,7 +243,9 @@ def _iterate_contrasts(
             )
 
 
-def _build_trade_off(policy: str, runs: _Runs, searches: Sequence[SearchSummary]) -> TradeOff:
+def _build_trade_off(
+    policy: str, runs: _Runs, searches: Sequence[SearchSummary], failed_promises: set[str]
+) -> TradeOff:
     groups: dict[tuple[str, str, str], list[tuple[int, Arm, Arm]]] = defaultdict(list)
     for scenario, advisor, seed, verdict in runs.values():
         groups[scenario, advisor, verdict.runtime].append(
@@ -238,14 +259,13 @@ def _build_trade_off(policy: str, runs: _Runs, searches: Sequence[SearchSummary]
     ]
     best = _select_extremes(extremes, min)
     extremes += (extreme for search in searches for extreme in _iterate_search_extremes(search))
-    failed_promises = {name for run in runs.values() for name in run.verdict.list_failed_promises()}
-    failed_promises.update(*(item.messages for search in searches for item in search.violations))
+    violations = (item.messages for search in searches for item in search.violations)
     return TradeOff(
         policy=policy,
         advisors=sorted({run.context for run in runs.values()}),
         experiment_count=len(runs),
         harmed_count=_count_harmed(runs.values()),
-        failed_promises=sorted(failed_promises),
+        failed_promises=sorted(failed_promises.union(*violations)),
         best=best,
         worst=_select_extremes([item for item in extremes if item.effect.metric.key in best], max),
     )

@@ -24,8 +24,8 @@ def format_designs(comparison: DesignComparison) -> str:
 
 def _format_trade_off(trade_off: TradeOff) -> Iterator[str]:
     yield (
-        f"Policy {trade_off.policy}, with {', '.join(trade_off.advisors)}: harm in "
-        f"{trade_off.harmed_count} of {trade_off.experiment_count}; failed promises: "
+        f"Policy {trade_off.policy}, with {', '.join(trade_off.advisors) or 'no tested advice'}: "
+        f"harm in {trade_off.harmed_count} of {trade_off.experiment_count}; failed promises: "
         f"{', '.join(trade_off.failed_promises) or 'none'}. Against no advice:"
     )
     for key, worst in trade_off.worst.items():

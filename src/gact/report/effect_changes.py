@@ -68,7 +68,9 @@ def _group_verdicts(
     labels = build_labels(outcome.experiment for outcome in outcomes)
     groups: dict[str, _Group] = defaultdict(dict)
     names = {}
-    for outcome in filter(has_comparable_verdict, outcomes):
+    for outcome in (
+        item for item in outcomes if has_comparable_verdict(item, has_same_control=False)
+    ):
         experiment, label = outcome.experiment, labels[outcome.experiment.id]
         if experiment.spec and outcome.verdict:
             policy = describe_policy(experiment, label)

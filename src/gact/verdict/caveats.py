@@ -11,6 +11,8 @@ from gact.spec.node_sets import format_node_set
 from gact.verdict.results import RARELY_ADVISED_FRACTION
 from gact.verdict.summary import ArmSummary
 
+CONTROL_OVERLOAD = "the control could not carry the load"
+
 
 def describe_advisor_failure(runs: dict[str, ArmSummary]) -> str:
     """Return a reason if the advice of a run was lost for a cause that nothing scripted."""
@@ -52,7 +54,7 @@ def describe_missing_consent(runs: dict[str, ArmSummary]) -> str:
 def describe_control_overload(control: ArmSummary | None) -> str:
     if control is None or not control.overload or control.lost_evidence:
         return ""
-    return f"the control could not carry the load: {control.overload}"
+    return f"{CONTROL_OVERLOAD}: {control.overload}"
 
 
 def list_warnings(runs: dict[str, ArmSummary]) -> Iterator[str]:

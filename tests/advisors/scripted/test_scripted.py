@@ -154,3 +154,12 @@ def test_periodic_pause_ends_with_each_period(tmp_path):
 def test_pause_needs_a_duration_and_the_whole_advisor(tmp_path, keys):
     with pytest.raises(InputError, match="expected window_s or period_ms"):
         GuardGroup(tmp_path, phases=[{"behavior": "pause", **keys}])
+
+
+def test_equal_specifications_give_equal_hint_bytes(tmp_path):
+    answers = []
+    for name, keys in {"default": {}, "decoded": json.loads('{"nodes": "all"}')}.items():
+        phases = [{"timeout_ms": 2000, **keys}]
+        GuardGroup(tmp_path / name, kind="scripted", phases=phases).run_and_close(3)
+        answers.append(list(read_answers(tmp_path / name)))
+    assert answers[0] == answers[1] and answers[0][0].lines

@@ -1,5 +1,6 @@
 """The one scripted advisor, composed from phases."""
 
+import sys
 from collections import deque
 from functools import lru_cache
 from math import ceil
@@ -151,7 +152,8 @@ class ScriptedAdvisor:
                 continue
             targets = self._select_targets(phase, observation)
             if not any(covered) and targets is phase.nodes:
-                lines += self._encode_hints(phase, observation, targets, phase.spec.nodes)
+                nodes = sys.intern(phase.spec.nodes)  # msgspec omits a default by its identity
+                lines += self._encode_hints(phase, observation, targets, nodes)
             elif nodes := _format_difference(targets, *covered):
                 lines += self._encode_hints(phase, observation, targets, nodes)
             if len(targets) == self._context.node_count:

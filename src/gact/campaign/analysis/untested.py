@@ -6,6 +6,7 @@ from gact.evidence.advisor_status import AdvisorStatus
 
 # Such a run is no evidence by itself, but it can be compared with another advisor's.
 NO_ADVISOR, NO_CONTROL = "there was no advisor", "there was no control"
+NO_CONTROL_COMMITS = "the control committed nothing"
 
 
 def list_untested_reasons(outcome: ExperimentOutcome) -> list[str]:
@@ -29,6 +30,6 @@ def list_untested_reasons(outcome: ExperimentOutcome) -> list[str]:
         ),
         NO_ADVISOR: spec.advisor.kind == "none",
         NO_CONTROL: verdict.control is None,
-        "the control committed nothing": verdict.control and not verdict.control.committed_count,
+        NO_CONTROL_COMMITS: verdict.control and not verdict.control.committed_count,
     }
     return list(verdict.untested_reasons) or [text for text, is_met in conditions.items() if is_met]
