@@ -8,3 +8,5 @@ class nor lets it accept work.
 **Fix.** In that state the kernels load one after another.
 
 **Test.** `test_client_works_after_the_main_thread_has_returned`.
+
+**Cost.** Only such a client starts more slowly, by the lost parallelism. It was not measured.

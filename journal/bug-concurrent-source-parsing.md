@@ -8,3 +8,5 @@ calls of `ast.parse` can raise "AST constructor recursion depth mismatch".
 **Fix.** The calling thread parses the sources first, and the others find them cached.
 
 **Test.** `test_parallel_load_parses_sources_in_the_calling_thread_only`.
+
+**Cost.** None is expected, because parsing holds the interpreter's lock anyway. It was not measured.

@@ -8,3 +8,5 @@
 than 16,384 from the array's length. That bound is higher so that stored traces of earlier clients still decode.
 
 **Test.** `test_submit_has_a_bounded_number_of_requests`.
+
+**Cost.** None for gact's clients, which stay below the bound.

@@ -13,3 +13,5 @@ assertions are unchanged.
 their limits are the promises' own, so none was loosened.
 
 **Also.** A new file beside an advisor cannot change the replay sample, whose key omits the advisor's files.
+
+**Cost.** None: only tests changed.

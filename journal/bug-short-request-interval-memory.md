@@ -8,3 +8,5 @@ next garbage collection, and there were thousands of inputs per second.
 **Fix.** An input that names a small part of its table gets a copy of that part. The case now peaks at 0.3 GB.
 
 **Test.** `test_short_request_interval_takes_little_memory_in_the_simulator`.
+
+**Cost.** One copy of at most that part per input. Its time was not measured.
