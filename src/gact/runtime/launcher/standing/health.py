@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.inspection import NodeReport
+from gact.runtime.launcher.standing.directory import read_settings
 from gact.runtime.live.status import read_status
 from gact.spec.node_sets import format_node_set
 from gact.storage.inspection import read_disk_status
@@ -23,6 +24,7 @@ RESTORE_ADVICE = (
 HALT_PREFIX = "The cluster is halted"
 _STALL_TIMEOUT_COUNT = 5  # base timeouts without a commit
 _MIN_CONNECT_TIMEOUT_S = 2.0
+_MIN_START_ROUND_TRIP_COUNT = 4  # TCP, authentication, and the two rounds of a commit
 _GREETING_TIMEOUT_S = 2.0  # after one round trip
 _PROBE_THREAD_COUNT = 128
 _logger = logging.getLogger(__name__)
@@ -81,10 +83,10 @@ def lacks_quorum(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> bo
 
 def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> str | None:
     """Return the cause and the remedy, or None if this host commits or has simply been stopped."""
-    config = cluster.config
+    config, probe_timeout_s = cluster.config, read_probe_timeout_s(cluster)
     # Several hosts may be addresses of this machine, each with its own copy of the directory.
     absent_nodes = [report.node for report in reports if not report.pid and report.disk == "empty"]
-    foreign_nodes = find_listening_nodes(cluster, absent_nodes)
+    foreign_nodes = find_listening_nodes(cluster, absent_nodes, probe_timeout_s)
     reports = [report for report in reports if report.node not in foreign_nodes]
     lost_nodes = [report.node for report in reports if report.disk != "intact"]
     max_lost_count = config.node_count - config.quorum
@@ -108,10 +110,11 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
     if not running_nodes or not (is_stalled or lacks_quorum(cluster, reports)):
         return None
     remote_nodes = set(range(config.node_count)) - {report.node for report in reports}
+    reachable_nodes = find_listening_nodes(cluster, remote_nodes, probe_timeout_s)
     causes = {
         "lost disks": lost_nodes,
         "stopped": [report.node for report in reports if not report.pid],
-        "unreachable": sorted(remote_nodes - find_listening_nodes(cluster, remote_nodes)),
+        "unreachable": sorted(remote_nodes - reachable_nodes),
     }
     listing = "; ".join(f"{name}: {format_node_set(ids)}" for name, ids in causes.items() if ids)
     may_be_cut_off = len(remote_nodes) >= config.quorum  # they can commit without this host
@@ -126,14 +129,25 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
     return f"{text} If more than {max_lost_count} of all disks are lost, {remedy}."
 
 
-def get_connect_timeout_s(cluster: ClusterDirectory) -> float:
+def _get_connect_timeout_s(cluster: ClusterDirectory) -> float:
     """No round completes on a round trip above `max_timeout_us`."""
     return max(_MIN_CONNECT_TIMEOUT_S, cluster.config.max_timeout_us / 1e6)
 
 
-def find_listening_nodes(cluster: ClusterDirectory, nodes: Iterable[int]) -> set[int]:
+def read_probe_timeout_s(cluster: ClusterDirectory) -> float:
+    """Return the longest round trip over which `up` could succeed within `live.start_timeout_s`."""
+    timeout_s = _get_connect_timeout_s(cluster)
+    with suppress(GactError):  # `status` needs no settings
+        start_timeout_s = read_settings(cluster).spec.live.start_timeout_s
+        timeout_s = min(timeout_s, start_timeout_s / _MIN_START_ROUND_TRIP_COUNT)
+    return max(_MIN_CONNECT_TIMEOUT_S, timeout_s)
+
+
+def find_listening_nodes(
+    cluster: ClusterDirectory, nodes: Iterable[int], probe_timeout_s: float | None = None
+) -> set[int]:
     """Return those of `nodes` at whose addresses a node listens, which may be paused."""
-    timeout_s = get_connect_timeout_s(cluster)
+    timeout_s = probe_timeout_s or _get_connect_timeout_s(cluster)
 
     def is_listening(node: int) -> bool:
         endpoint = cluster.membership.endpoints[node]
