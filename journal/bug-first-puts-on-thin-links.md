@@ -11,9 +11,21 @@ of redirects and 1.4 MB of unused results. Votes waited behind these, views fail
 wait in the node, where a later submit can cancel them. Each node begins with another quarter of the sessions. Redirects and unasked
 results beyond the budget are omitted. The client no longer queries results that no call awaits.
 
-All 500 puts now take 61 to 66 s, and 41 s on real links of 0.5 Mbit/s. With half of the link they took 76 s.
+All 500 puts now take 59 to 73 s in six of seven runs, and 41 s on real links of 0.5 Mbit/s. With half of the link they took 76 s.
 
-**Tests.** `tests/client/test_reply_pacing.py`.
+**Undeclared links.** On real links of 0.5 Mbit/s that `[network]` did not declare, the same clients stopped all commits for 149 s.
+A stall now lowers the reply budget to 32 KiB/s, and separate clients back off as for a link of 64 KiB/s. The puts then took 55 s, with a
+commit gap of 20 s. The backoff alone gave 122 s and a gap of 64 s. Halving the budget after each slow round was dropped: a cluster with
+long round trips would never have left the minimum.
 
-**Cost.** None where one reply of each kind to all sessions fits into 0.5 s, as with the defaults, and none for the load generator's
-groups. Beyond the budget, a get waits one retry interval for its result.
+**Still open.** The seventh run, with three such clusters on two cores, took 92 s. A retry interval of at most 20 s instead of 38 s gave
+63 and 67 s, but real links need the longer one.
+On real links of 0.25 Mbit/s, where TCP's own packets count, the puts took 104 s with a commit gap of 44 s. Undeclared,
+nothing committed in 150 s. A backoff as for 32 KiB/s ended that case in 123 s, but the case above in 72 s, and doubles the cost below.
+
+**Tests.** `tests/client/test_reply_pacing.py`. In `tests/known_issues/`, `test_many_clients_on_undeclared_links.py` is expected to fail,
+and `test_first_puts_on_thin_links.py` may.
+
+**Cost.** None with the default sessions and links, and none for the load generator's groups. Beyond the budget, a get waits one retry
+interval for its result. With 500 sessions on fast links, the budget needs about 20 blocks to recover from a stall, and a client notices
+the end of an outage up to 18 s late instead of 1.2 s.

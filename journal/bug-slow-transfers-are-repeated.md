@@ -18,7 +18,9 @@ time, or it supersedes no other: a faulty node could otherwise seem almost finis
 which replaces the pause after cancelled gets. A result that does not advance gets the timeout of the declared rate, for the smallest
 size that any node has announced.
 
-The first case now moves 36 to 39 MB. Its puts took 80 s, and its gets 78 to 92 s.
+A node's `TCP_USER_TIMEOUT` of 10 s also closed up to 16 of the 30 lossy connections in the middle of a result. Toward sessions, which
+reconnect by their own timeout, it is now 60 s. The first case moves 35 to 40 MB: puts took 77 s, and gets 81 to 82 s in three runs.
+The replaced pause had also let one node's false notice block small calls for 40 s. With that tester's script they take at most 2.8 s.
 
 **Failed attempt.** A comparison every 20 s moved 40 MB, in 82 to 88 s. The interval now grows to 60 s.
 

@@ -6,6 +6,7 @@ from msgspec.msgpack import encode
 
 from gact.consensus.messages import Acknowledgement, Reply, Submit
 from gact.core.effects import Send
+from tests.support.client_network import ClientNetwork, add_command
 from tests.support.scripted_network import ScriptedNetwork
 
 SESSION_COUNT, BYTES_PER_S = 200, 31_250
@@ -41,3 +42,29 @@ def test_waiting_acknowledgement_is_sent_unless_its_session_has_it():
     network.transcript.clear()
     network.run_for(20)
     assert sorted(list_acknowledged_addresses(network)) == sorted(waiting)
+
+
+def test_stall_lowers_the_budget_of_a_declared_fast_link_until_blocks_raise_it():
+    network = ScriptedNetwork(session_count=SESSION_COUNT)
+
+    def count_redirects():
+        addresses = range(4, 4 + SESSION_COUNT)
+        return sum(len(network.deliver(item, 0, Submit((), 0, 0, 0))) for item in addresses)
+
+    network.run_for(2)
+    assert count_redirects() == SESSION_COUNT
+    network.drop_messages(lambda *delivery: True)
+    network.run_for(5)
+    assert 0 < count_redirects() < SESSION_COUNT // 4
+    network.drop_messages(lambda *delivery: False)
+    network.run_until_commits(10)
+    assert count_redirects() == SESSION_COUNT
+
+
+def test_retries_of_500_separate_clients_fit_into_an_undeclared_half_megabit():
+    network = ClientNetwork(session_count=500)
+    network.drop_messages(lambda *delivery: True)
+    add_command(network.attach_queue(), b"k")
+    network.run_for(60)
+    sent_bytes = sum(len(encode(send.message)) for send in network.list_effects(Send, 4))
+    assert 500 * sent_bytes / 4 < 60 * 62_500 / 4

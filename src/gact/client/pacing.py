@@ -28,12 +28,16 @@ RETRY_MESSAGE_BYTES = 600
 """A session's retry and its answers on one node's link, with their frames and packet headers."""
 
 MAX_ASSUMED_BYTES_PER_S = 1 << 20
+MAX_SEPARATE_BYTES_PER_S = 64 << 10
+"""Separate clients share no replies, so they allow for a link that is slower still."""
+
 MAX_RETRY_US = 40_000_000
 
 
-def compute_max_retry_us(config: ClusterConfig) -> int:
+def compute_max_retry_us(config: ClusterConfig, is_grouped: bool) -> int:
     """Return the interval at which all sessions' retries take a quarter of a node's link."""
-    bytes_per_s = min(config.egress_bytes_per_s, MAX_ASSUMED_BYTES_PER_S)
+    max_bytes_per_s = MAX_ASSUMED_BYTES_PER_S if is_grouped else MAX_SEPARATE_BYTES_PER_S
+    bytes_per_s = min(config.egress_bytes_per_s, max_bytes_per_s)
     return min(4_000_000 * config.session_count * RETRY_MESSAGE_BYTES // bytes_per_s, MAX_RETRY_US)
 
 

@@ -93,7 +93,9 @@ class Router:
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
         self._redirect_delay_us = shared.config.round_interval_us // 40
         self._retry_interval_us = retry_interval_us
-        self._max_backoff_us = max(compute_max_retry_us(shared.config) - retry_interval_us, 0)
+        is_grouped = bool((sessions.rows[:, session_row.GROUP] > 0).any())
+        max_retry_us = compute_max_retry_us(shared.config, is_grouped)
+        self._max_backoff_us = max(max_retry_us - retry_interval_us, 0)
         self._bytes_per_s = shared.config.egress_bytes_per_s
         self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener

@@ -51,7 +51,7 @@ class ClientService:
     ) -> None:
         self._shared, self._environment, self._effects = shared, environment, effects
         self._replica, self._tree = replica, (tree := replica.tree)
-        self._pacer = ReplyPacer(shared.config, environment)
+        self._pacer = ReplyPacer(shared.config, environment, tree.tip.height)
         stored = environment.load_slot(_SUBSCRIPTIONS)
         if stored is None:
             shape = shared.config.session_count, subscription_row.WIDTH
