@@ -17,7 +17,7 @@ from gact.consensus.messages import (
     Vote,
 )
 from gact.consensus.orphans import MAX_UNCERTIFIED_COUNT, OrphanPool
-from gact.consensus.sync.source import MAX_QUERY_COUNT
+from gact.consensus.sync.source import MAX_QUERY_COUNT, NO_CHUNK
 from gact.core.effects import Send
 from gact.core.views import get_view
 from gact.transport.packets import decode_packet, encode_packet
@@ -89,6 +89,8 @@ def test_transfer_moves_to_a_newer_snapshot_after_the_leases_expire():
 
 def test_slow_transfer_is_restarted_with_longer_deadlines_until_it_finishes():
     network = build_network_with_snapshot(bytes(MEBIBYTE), 13, egress_bytes_per_s=100_000)
+    # Without keepalives, the idle sources prune the snapshot and offer newer ones.
+    network.drop_messages(lambda _, __, item: type(item) is ChunkQuery and item.index == NO_CHUNK)
     network.start_node(0)
     run_until_installed(network, timeout_s=150)
     # The transfer needs 42 s, so two deadlines expire. Each switch may try one stale offer first.

@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import ChunkResponse, SyncResponse
+from gact.consensus.messages import ChunkQuery, ChunkResponse, SyncResponse
 from gact.transport.connection import get_response_key
 from gact.transport.packets import encode_packet
 from tests.consensus.test_sync_limits import build_network_with_snapshot
@@ -48,8 +48,9 @@ class IngressLink:
 class LoadedCluster:
     """Node 0 starts behind an `IngressLink` and needs a snapshot, while a client keeps putting."""
 
-    def __init__(self, mbit_per_s, store_bytes, value_bytes, interval_s):
-        network = ScriptedNetwork(max_run_bytes=8 << 20, snapshot_interval_bytes=1 << 20)
+    def __init__(self, mbit_per_s, store_bytes, value_bytes, interval_s, **settings):
+        settings = {"max_run_bytes": 8 << 20, "snapshot_interval_bytes": 1 << 20, **settings}
+        network = ScriptedNetwork(**settings)
         self.network, self._value_bytes, self._interval_s = network, value_bytes, interval_s
         network.stop_node(0)
         request = network.build_request(1, 1, random.Random(1).randbytes(store_bytes))
@@ -66,13 +67,17 @@ class LoadedCluster:
 
     def _put_value(self, size_bytes):
         request = self.network.build_request(command_count=1, value=bytes(size_bytes))
-        self.network.submit_requests(request, nodes=[1, 2, 3])
+        self.network.submit_requests(request, nodes=sorted({1, 2, 3} & set(self.network.nodes)))
 
     def run_until_caught_up(self, timeout_s):
         network = self.network
         deadline_us = network.now_us + timeout_s * SECOND
         while network.get_height(0) < network.get_height(1):
             assert network.now_us < deadline_us, f"node 0 is at height {network.get_height(0)}"
+            self.run_step()
+
+    def run_for(self, duration_s):
+        for _ in range(round(duration_s / STEP_S)):
             self.run_step()
 
     def run_step(self):
@@ -98,6 +103,53 @@ def test_catch_up_uses_a_third_of_the_free_bandwidth(
     free_bytes_per_s = mbit_per_s * 125_000 - value_bytes / interval_s
     cluster = LoadedCluster(mbit_per_s, store_bytes, value_bytes, interval_s)
     cluster.run_until_caught_up(timeout_s=3 * store_bytes / free_bytes_per_s)
+
+
+@pytest.mark.parametrize(
+    ("mbit_per_s", "value_bytes", "interval_s"), [(1.1, 200_000, 2), (4, 200_000, 0.6)]
+)
+def test_catch_up_awaits_proposals_that_queue_on_one_connection(
+    mbit_per_s, value_bytes, interval_s
+):
+    """The leader after node 0's failed view proposes most of the load."""
+    store_bytes, free_bytes_per_s = 8_000_000, mbit_per_s * 125_000 - value_bytes / interval_s
+    settings = {"node_count": 7, "snapshot_interval_bytes": 12 << 20}
+    cluster = LoadedCluster(mbit_per_s, store_bytes, value_bytes, interval_s, **settings)
+    cluster.run_until_caught_up(timeout_s=3 * store_bytes / free_bytes_per_s)
+
+
+@pytest.mark.parametrize("stopped_node", [1, 2, 3])
+@pytest.mark.parametrize(
+    ("mbit_per_s", "interval_s", "duration_s"), [(1, 10, 60), (1, 10, 90), (0.7, 14, 120)]
+)
+def test_cluster_commits_after_a_slow_link_becomes_fast_and_a_source_stops(
+    mbit_per_s, interval_s, duration_s, stopped_node
+):
+    cluster = LoadedCluster(mbit_per_s, 100_000, 1_000_000, interval_s)
+    cluster.run_for(duration_s)
+    network = cluster.network
+    network.drop_messages(lambda *_: False)  # the queued messages are lost
+    network.stop_node(stopped_node)
+    network.run_for(1)
+    network.run_until_commits(timeout_s=25)  # half of the progress deadline with one faulty leader
+
+
+def test_leases_outlast_responses_that_queue_on_a_slow_link():
+    network = build_network_with_snapshot(random.Random(1).randbytes(7 << 20))
+    queued = []
+
+    def queue_message(*delivery):
+        if is_queued := delivery[1] == 0 and type(delivery[2]) is ChunkResponse:
+            queued.append(delivery)
+        return is_queued
+
+    network.drop_messages(queue_message)
+    network.start_node(0)
+    for _ in range(5):
+        network.run_for(14)  # a lease lasts 8 s
+        for _ in range(len(queued)):
+            network.deliver(*queued.pop(0))
+    assert len({query.height for query in network.list_sent(ChunkQuery)}) == 1
 
 
 def test_one_stall_of_a_fast_link_delays_no_later_query():

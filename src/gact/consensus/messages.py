@@ -204,7 +204,7 @@ class SnapshotOffer(WireStruct, frozen=True, tag=11):
 
 class ChunkQuery(WireStruct, frozen=True, tag=12):
     height: int
-    index: int
+    index: int  # -1 in a keepalive
     offset: int = 0
     size_bytes: int = 1 << 20
     query_id: int = 0

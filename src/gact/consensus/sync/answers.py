@@ -14,6 +14,7 @@ from gact.consensus.messages import (
 )
 from gact.consensus.replica import Replica
 from gact.consensus.sync.retention import CURRENT_GENERATION, renew_lease
+from gact.consensus.sync.source import NO_CHUNK
 from gact.state.digests import Snapshot
 
 MAX_RESPONSE_BLOCK_COUNT = 64
@@ -57,8 +58,13 @@ def answer_sync_query(replica: Replica, query: SyncQuery) -> SyncResponse | Snap
 
 
 def answer_chunk_query(replica: Replica, query: ChunkQuery) -> ChunkResponse | SnapshotOffer | None:
-    """Return the requested byte range or, if its snapshot is pruned, an offer of a newer one."""
+    """Return the requested byte range or, if its snapshot is pruned, an offer of a newer one.
+
+    A query for NO_CHUNK is a keepalive: it renews the snapshot's lease, and gets an empty response.
+    """
     snapshot = _lease_snapshot(replica, query.height)
+    if query.index == NO_CHUNK:
+        return ChunkResponse(query.height, NO_CHUNK, b"", query.query_id)
     if snapshot is None:
         is_pruned = query.height < replica.tree.checkpoint_height
         return _offer_snapshot(replica) if is_pruned else None

@@ -50,6 +50,8 @@ def record_relayed_progress(replica: Replica) -> None:
     if is_near and replica.shared.relay_tree.has_shared_links:
         _stop_download(replica)
         update_timer(replica)
+    elif has_download(replica):
+        open_download(replica).pool.record_late_proposal()
 
 
 def _stop_download(replica: Replica) -> None:

@@ -18,7 +18,13 @@ from gact.consensus.sync import short as sync_short
 from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
 from gact.consensus.sync.pool import SourcePool
 from gact.consensus.sync.snapshot_transfer import SnapshotTransfer, is_valid_offer
-from gact.consensus.sync.source import HEADER_BYTES, MIN_QUERY_BYTES, PendingQuery, SyncSource
+from gact.consensus.sync.source import (
+    HEADER_BYTES,
+    MIN_QUERY_BYTES,
+    NO_CHUNK,
+    PendingQuery,
+    SyncSource,
+)
 from gact.consensus.sync.state import DownloadState
 from gact.consensus.sync.window import MAX_INITIAL_BYTES_PER_S, DownloadWindow
 from gact.core.effects import Send
@@ -43,21 +49,24 @@ class _MissingHeights:
         # A round adds at most one block, so only the first height above `top` is sure to exist.
         is_full = orphans.is_full(replica.config.max_block_bytes)
         round_count = 0 if is_full else max(0, high_qc_round - top.round)
-        self._max_height = top.height + round_count
+        self.max_height = top.height + round_count
         self._max_known_height = top.height + min(1, round_count)
         self._min_height = self.base_height + 1
         if transfer is not None:
             # Sources lease these blocks together with the snapshot, so a long gap can follow it.
             gap_start = next(item for item in count(self._min_height) if item not in self.covered)
             above_gap = (item for item in self.covered if item > gap_start)
-            gap_end = min(above_gap, default=self._max_height + 1)
+            gap_end = min(above_gap, default=self.max_height + 1)
             if gap_end - gap_start > _MAX_PREFETCHED_GAP_BLOCK_COUNT:
                 self._min_height = gap_end
         else:
             # An orphan at this height is on another branch than the tip.
             self.covered.discard(self.base_height + 1)
             self._max_known_height = max(self._max_known_height, self.base_height + 1)
-            self._max_height = max(self._max_height, self._max_known_height)
+            self.max_height = max(self.max_height, self._max_known_height)
+
+    def limit_heights(self, max_height: int) -> None:
+        self.max_height = min(self.max_height, max_height)
 
     def find_range(self, max_count: int, snapshot_height: int = 0, tip_height: int = 0) -> range:
         """Return the lowest missing heights that a source with these two heights can send."""
@@ -66,7 +75,7 @@ class _MissingHeights:
             start += 1
         if start > max(self._max_known_height, tip_height):
             return range(0)
-        heights = range(start, min(start + max_count, self._max_height + 1))
+        heights = range(start, min(start + max_count, self.max_height + 1))
         return heights[: len(list(takewhile(lambda item: item not in self.covered, heights)))]
 
 
@@ -80,6 +89,7 @@ def create_download_state(replica: Replica) -> DownloadState:
         backoff=1 + read_exact(replica.environment[sync_short.ATTEMPT_COUNT]),
         switch_delay_us=_INITIAL_SWITCH_TIMEOUT_COUNT * config.base_timeout_us,
         probe_us=read_exact(replica.environment.now_us) + config.base_timeout_us,
+        keepalive_us=read_exact(replica.environment.now_us) + config.max_query_timeout_us,
         window=DownloadWindow(bytes_per_s, config.base_timeout_us),
     )
 
@@ -88,8 +98,7 @@ class Download:
     """Operates on `state` during one step.
 
     Blocks precede chunks, so that those after a snapshot are held when it is complete. A long gap
-    waits for the snapshot, because its blocks could not be committed before that. While
-    block queries are postponed, chunks get the whole window.
+    waits for the snapshot, because its blocks could not be committed before that.
     """
 
     def __init__(self, replica: Replica, state: DownloadState) -> None:
@@ -100,18 +109,32 @@ class Download:
         self.pool = SourcePool(replica, state)
 
     def send_queries(self) -> None:
+        self.pool.record_high_qc()
         self._update_transfer()
         pool, transfer = self.pool, self._state.transfer
         missing = _MissingHeights(self._replica, transfer)
+        pool.record_height(missing.max_height)
+        missing.limit_heights(pool.compute_height_limit())
         probed = pool.probe_source(missing.base_height)
-        active = pool.list_active()
+        self._assign_queries(missing, pool.list_active(), probed)
+        if overdue := pool.list_overdue():
+            # Their responses may be in transit, so only the remaining capacity duplicates them.
+            others = [source for source in pool.list_active() if source not in overdue]
+            self._assign_queries(_MissingHeights(self._replica, transfer), others, None)
+        pool.send_keepalives()
+
+    def _assign_queries(
+        self, missing: _MissingHeights, active: list[SyncSource], probed: SyncSource | None
+    ) -> None:
+        """Request what no source of `active` was asked for, from those sources and new ones."""
+        pool, transfer = self.pool, self._state.transfer
         for source in active:
             missing.covered.update(*[query.heights for query in source.queries])
         for source in sorted(active, key=lambda source: source is not probed):
             self._fill_window(source, active, missing, is_probe=source is probed)
         new_sources = pool.iterate_new_sources()
         while pool.has_capacity() and (
-            (pool.may_request_blocks() and missing.find_range(1))
+            missing.find_range(1)
             or (transfer is not None and transfer.find_unassigned_chunk(active) is not None)
         ):
             if (new_source := next(new_sources, None)) is None:
@@ -197,6 +220,9 @@ class Download:
     def record_chunk(self, sender: int, response: ChunkResponse) -> Checkpoint | None:
         """Return the checkpoint to install, if `response` completes it."""
         source, transfer = self.pool.sources.get(sender), self._state.transfer
+        if source is not None and response.index == NO_CHUNK:
+            self.pool.record_keepalive(source, response.query_id)
+            return None
         if source is None or transfer is None:
             return None
         if (query := source.find_query(response.query_id)) is None:
@@ -277,6 +303,8 @@ class Download:
         is_probe: bool = False,
     ) -> None:
         """A probe's first query may exceed the common window, which slow sources could fill."""
+        if source in self.pool.list_overdue():
+            return
         while source.has_capacity and (
             self.pool.has_capacity() or (is_probe and not source.queries)
         ):
@@ -291,7 +319,7 @@ class Download:
         max_bytes = min(source.query_bytes, replica.config.max_block_bytes)
         max_count = min(max(1, max_bytes // self._state.block_bytes), MAX_RESPONSE_BLOCK_COUNT)
         heights = missing.find_range(max_count, source.snapshot_height, source.tip_height)
-        if not heights or not self.pool.may_request_blocks():
+        if not heights:
             return None
         missing.covered.update(heights)
         message = SyncQuery(

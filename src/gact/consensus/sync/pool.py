@@ -1,11 +1,16 @@
 """The sources of one catch-up: which get queries, and when one is replaced."""
 
+import sys
+from bisect import bisect_right
 from collections.abc import Iterator
+from operator import itemgetter
 
 from gact.consensus import sources
+from gact.consensus.messages import ChunkQuery
 from gact.consensus.replica import Replica
 from gact.consensus.sync.source import (
     MIN_QUERY_BYTES,
+    NO_CHUNK,
     PendingQuery,
     SyncSource,
     compute_initial_window_bytes,
@@ -13,8 +18,10 @@ from gact.consensus.sync.source import (
 from gact.consensus.sync.state import DownloadState
 from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
 from gact.core.config import ClusterConfig
+from gact.core.effects import Send
 from gact.core.local import read_exact
 
+_NO_QUERY = -1
 _MAX_ACTIVE_COUNT = 8
 _MAX_KNOWN_COUNT = 32
 _RETRIES_PER_TIMEOUT = 8
@@ -23,7 +30,8 @@ _MAX_HEDGE_COUNT = 3
 _LINK_SHARE_DIVISOR = 8
 _MAX_LINK_QUEUE_BYTES = 16 << 20
 _SHARED_LINK_RETRY_COUNT = 4
-_MAX_TRANSFER_TIMEOUT_COUNT = 5  # the progress deadline is at least this many longest timeouts
+_MAX_BLOCK_DELAY_FACTOR = 8  # a proposal can queue behind many responses
+_MAX_TRANSFER_TIMEOUT_COUNT = 5  # the progress deadline is at least this many failed views
 
 
 def get_retry_us(config: ClusterConfig) -> int:
@@ -38,7 +46,9 @@ class SourcePool:
         self._state = state
         self._now_us = read_exact(replica.environment.now_us)
         self._has_shared_links = replica.shared.relay_tree.has_shared_links
-        self._max_transfer_us = _MAX_TRANSFER_TIMEOUT_COUNT * replica.config.max_query_timeout_us
+        view_us = replica.config.max_timeout_us + replica.config.base_timeout_us
+        timeout_us = min(replica.config.max_query_timeout_us, view_us)
+        self._max_transfer_us = _MAX_TRANSFER_TIMEOUT_COUNT * timeout_us
         self.retry_us = get_retry_us(replica.config)
         self.sources = state.sources
 
@@ -51,7 +61,18 @@ class SourcePool:
         return sum(query.size_bytes for item in self.sources.values() for query in item.queries)
 
     def has_capacity(self) -> bool:
-        return self.count_queued_bytes() < self._state.window.size_bytes
+        overdue_bytes = sum(
+            query.size_bytes for item in self.list_overdue() for query in item.queries
+        )
+        return self.count_queued_bytes() - overdue_bytes < self._state.window.size_bytes
+
+    def list_overdue(self) -> list[SyncSource]:
+        """Return the sources that only a slow link's timeout keeps, while no QC forms.
+
+        The quorum may need this node, and the measurement of its link may be stale. Their queries
+        stay pending, but must not keep other sources idle.
+        """
+        return [source for source, due_us in self._list_overdue_times() if due_us <= self._now_us]
 
     def estimate_transfer_us(self, size_bytes: int) -> int:
         """The node's own link or a source's rate limit may be the bottleneck."""
@@ -60,9 +81,8 @@ class SourcePool:
 
     def has_delivering_source(self, base_height: int) -> bool:
         """Return whether a source that has not pruned `base_height` has delivered recently."""
-        now_us = self._now_us
         return any(
-            source.is_active or now_us < source.response_us + 2 * self._compute_timeout_us(source)
+            self._is_delivering(source)
             for source in self.sources.values()
             if source.latency_us and source.snapshot_height <= base_height
         )
@@ -124,7 +144,7 @@ class SourcePool:
         source.abandon_queries([item for item in source.queries if item.start == query.start])
         source.response_us = self._now_us
         if size_bytes >= MIN_QUERY_BYTES:
-            self._state.large_response_us = self._now_us
+            self._state.link_sample_us = self._now_us
         latency_us = self._now_us - query.sent_us
         source.record_response(latency_us, size_bytes, self._get_max_queueing_us())
         sources.record_delay(self._replica, source.peer, source.min_latency_us)
@@ -134,18 +154,38 @@ class SourcePool:
     def has_slow_link(self) -> bool:
         return self._estimate_link_delay_us() > 0
 
-    def may_request_blocks(self) -> bool:
-        return self._now_us >= self._state.block_query_us
+    def record_high_qc(self) -> None:
+        if self._state.qc_round != (qc_round := self._replica.entry.high_qc.round):
+            self._state.qc_round, self._state.qc_us = qc_round, self._now_us
+
+    def record_height(self, max_height: int) -> None:
+        """Sample `max_height`, the highest height that the block of the highest QC can have."""
+        now_us, samples = self._now_us, self._state.height_samples
+        if not samples or now_us >= samples[-1][0] + self.retry_us:
+            oldest_us = now_us - _MAX_BLOCK_DELAY_FACTOR * self._max_transfer_us
+            retained = samples[self._find_sample_index(oldest_us) :]
+            self._state.height_samples = (*retained, (now_us, max_height))
+
+    def compute_height_limit(self) -> int:
+        """Return the height above which a missing proposal may still be queued on the link."""
+        state = self._state
+        if self._is_stalled() or not state.block_delay_us or not self.has_slow_link():
+            return sys.maxsize
+        delay_us = min(state.block_delay_us, self._estimate_full_queue_us())
+        return state.height_samples[self._find_sample_index(self._now_us - delay_us)][1]
 
     def record_duplicates(self, size_bytes: int) -> None:
-        """On a slow link, postpone block queries after `size_bytes` of blocks that were held.
+        """On a slow link, await proposals for longer after `size_bytes` of blocks that were held.
 
         Proposals that queue on the node's link look like missing blocks. Fetching them lengthens
-        that queue, so duplicates may take only a small share of the link.
+        that queue, so that more of them look missing.
         """
-        state, now_us = self._state, self._now_us
-        due_us = max(state.block_query_us, now_us) + self.compute_slow_link_us(size_bytes)
-        state.block_query_us = min(due_us, now_us + self._max_transfer_us)
+        self._state.block_delay_us += self.compute_slow_link_us(size_bytes)
+
+    def record_late_proposal(self) -> None:
+        """A queued proposal has advanced the tip, so a slow link is still slow."""
+        if self.has_slow_link():
+            self._state.link_sample_us = self._now_us
 
     def compute_slow_link_us(self, size_bytes: int) -> int:
         """Return the time of `size_bytes` on a small share of the link, or 0 if it is not slow."""
@@ -183,7 +223,54 @@ class SourcePool:
 
     def compute_deadline_us(self) -> int:
         deadlines_us = [due_us for _, due_us in self._list_deadlines()]
-        return min(deadlines_us, default=self._now_us + self.retry_us)
+        deadlines_us += [item for _, item in self._list_overdue_times() if item > self._now_us]
+        deadline_us = min(deadlines_us, default=self._now_us + self.retry_us)
+        return min(deadline_us, self._state.keepalive_us)
+
+    def send_keepalives(self) -> None:
+        """Renew the snapshot's leases and, while no QC forms, detect lost queries.
+
+        On a slow link, both a timeout and the time between a source's queries outlast a lease.
+        """
+        config, transfer, now_us = self._replica.config, self._state.transfer, self._now_us
+        if now_us < self._state.keepalive_us:
+            return
+        self._state.keepalive_us = now_us + config.max_query_timeout_us
+        height = transfer.offer.anchor.height if transfer else 0
+        for source in self.sources.values():
+            queries, has_lease = source.queries, transfer and source.snapshot_height <= height
+            if any(not item.heights and now_us < item.sent_us + self.retry_us for item in queries):
+                continue  # that chunk query renews the lease
+            if has_lease or source in self.list_overdue():
+                query_id = queries[0].query_id if queries else _NO_QUERY
+                keepalive = ChunkQuery(height, NO_CHUNK, 0, 0, query_id)
+                self._replica.effects.append(Send(source.peer, keepalive))
+
+    def record_keepalive(self, source: SyncSource, query_id: int) -> None:
+        """A source answers in order, so the query `query_id` was likely lost if it is pending."""
+        if self._is_stalled() and source.find_query(query_id) in source.queries:
+            self.record_failure(source)
+
+    def _is_stalled(self) -> bool:
+        return self._now_us >= self._state.qc_us + self._replica.config.max_query_timeout_us
+
+    def _is_delivering(self, source: SyncSource) -> bool:
+        silence_us = self._now_us - source.response_us
+        if self._is_stalled():
+            return silence_us < self._replica.config.max_query_timeout_us
+        return source.is_active or silence_us < 2 * self._compute_timeout_us(source)
+
+    def _find_sample_index(self, time_us: int) -> int:
+        """Return the index of the last height sample until `time_us`, or 0 if there is none."""
+        return max(0, bisect_right(self._state.height_samples, time_us, key=itemgetter(0)) - 1)
+
+    def _list_overdue_times(self) -> list[tuple[SyncSource, int]]:
+        timeout_us = self._replica.config.max_query_timeout_us
+        return [
+            (source, max(source.queries[0].sent_us, self._state.qc_us) + timeout_us)
+            for source in self.sources.values()
+            if source.queries
+        ]
 
     def _postpone_probe(self) -> None:
         interval_us = max(self._replica.config.base_timeout_us, 4 * self._estimate_latency_us())
@@ -216,17 +303,20 @@ class SourcePool:
     def _estimate_link_delay_us(self) -> int:
         """Return how long the node's own link delays a large response, or 0 if it is not slow.
 
-        One fast source disproves a slow link, so faulty sources cannot raise the result past it.
+        One fast large response disproves it, so faulty sources cannot raise the result past that.
         """
-        if self._now_us > self._state.large_response_us + 2 * self._max_transfer_us:
+        if self._now_us > self._state.link_sample_us + 2 * self._max_transfer_us:
             return 0
-        peaks_us = [item.peak_latency_us for item in self.sources.values() if item.latency_us]
+        peaks_us = [peak_us for item in self.sources.values() if (peak_us := item.peak_latency_us)]
         if len(peaks_us) < 2:
             return 0
         window = self._state.window
         # A delay that no queue explains was a pause or an outage.
-        delay_us = min(*peaks_us, _MAX_LINK_QUEUE_BYTES * 1_000_000 // window.fastest_bytes_per_s)
+        delay_us = min(*peaks_us, self._estimate_full_queue_us())
         return delay_us if delay_us > window.round_trip_us + self._get_max_queueing_us() else 0
+
+    def _estimate_full_queue_us(self) -> int:
+        return _MAX_LINK_QUEUE_BYTES * 1_000_000 // self._state.window.fastest_bytes_per_s
 
     def _get_max_queueing_us(self) -> int:
         """Even on an idle link, a response beyond TCP's congestion window adds a round trip."""

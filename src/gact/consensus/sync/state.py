@@ -15,11 +15,15 @@ class DownloadState(Struct, kw_only=True):
     block_bytes: int  # the expected size
     switch_delay_us: int
     probe_us: int
+    keepalive_us: int  # when the next keepalives are due
     window: DownloadWindow
     sources: dict[int, SyncSource] = {}
     backoff: int = 1  # grows with each timeout
-    block_query_us: int = 0  # no block is requested before this time
-    large_response_us: int = 0  # when the last response of MIN_QUERY_BYTES or more arrived
+    qc_round: int = 0  # of the node's highest QC
+    qc_us: int = 0  # when the download first saw that QC
+    block_delay_us: int = 0  # on a slow link, a block is requested only after missing this long
+    height_samples: tuple[tuple[int, int], ...] = ()  # (time_us, highest height), oldest first
+    link_sample_us: int = 0  # the time of the last large response, or late proposal on a slow link
     transfer: SnapshotTransfer | None = None
     newer_offer: SnapshotOffer | None = None
     newer_offer_us: int = 0  # when a source first refused what is being fetched

@@ -1,0 +1,29 @@
+# A node stayed at height 0 behind 1.5 Mbit/s
+
+**Found by** a model's independent test of the fix in bug-catch-up-under-load.md.
+
+**Symptom.** With 200 kB put every 2 s and a store of 10 MB, a live node with an empty disk was at height 0 after 470 s.
+
+**Cause.** Of the link's 178 kB/s, proposals took 100, and the client's own requests to the node 41. The node still fetched proposals
+that were queued for up to 25 s on another connection. Postponing block queries only limited these duplicates to a share of the link,
+which was about half of the rest, and the queue never drained.
+
+**Fix.** On a slow link, each duplicate lengthens the time for which a block must have been missing before it is requested, as TCP's
+reordering window does. Older blocks are never postponed. A source that has sent only small responses no longer disproves a slow link,
+and a queued proposal that advances the tip keeps the measurement valid.
+
+A snapshot's lease of 8 s also expired while a response queued, or while other sources had the window. A keepalive every 6 s now
+renews it at each source.
+
+**Failed attempts.** Limits of 30 and 60 s for that time: at 7 nodes, one leader proposes most of the load, and its connection lagged
+by 200 s. The limit is now the time of a full send queue.
+
+**Result.** The live node rejoins after 370 s, at about the free bandwidth; the finder allowed 360 s.
+In virtual time, all of 27 loaded catch-ups end, 24 of them within three times what the free bandwidth allows, and the
+slowest within nine. Before, six had not ended within six times that.
+
+**Tests.** `test_catch_up_awaits_proposals_that_queue_on_one_connection`, `test_leases_outlast_responses_that_queue_on_a_slow_link`.
+`test_slow_transfer_is_restarted_with_longer_deadlines_until_it_finishes` now drops keepalives, because with them its transfer never restarts.
+
+**Cost.** On a link that was measured as slow, a lost proposal can wait 60 s for its query, instead of 30 s, while the cluster commits
+without the node. A snapshot transfer sends one small query per source and 6 s.
