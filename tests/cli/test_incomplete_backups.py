@@ -120,3 +120,14 @@ def test_complete_log_has_its_end_at_a_block_boundary_and_after_a_restart(tmp_pa
 
     boundary_bytes = 1000 + BLOCK_BYTES - write_log(1000)
     assert BLOCK_BYTES in [write_log(boundary_bytes + offset) for offset in range(-6, 3)]
+
+
+def test_restore_does_not_skip_a_host_whose_data_is_of_an_earlier_epoch(tmp_path, directory):
+    recover_cluster(ClusterDirectory(directory), [], False)
+    for name in ("started", "refused"):
+        shutil.copytree(directory, tmp_path / "copies" / name)
+    shutil.rmtree(tmp_path / "copies/refused/epochs/1/nodes")
+    with pytest.raises(InputError, match="refused/nodes is of an earlier epoch"):
+        restore_cluster(directory, [tmp_path / "copies"], True)
+    result = restore_cluster(directory, [tmp_path / "copies/refused/nodes"], True)
+    assert "intact: 0-3" in result.summary[0]

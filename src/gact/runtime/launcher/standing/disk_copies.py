@@ -35,6 +35,7 @@ class DiskCopy(Struct, frozen=True):
 class NodeFiles(Struct, frozen=True):
     disks: list[DiskCopy] = field(default_factory=list)
     signing_paths: list[Path] = field(default_factory=list)
+    skipped_paths: list[Path] = field(default_factory=list)  # see `_list_earlier_data`
 
 
 def find_own_nodes(cluster: ClusterDirectory) -> set[int]:
@@ -76,6 +77,7 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
             own_files = list_cluster_files(copy)
             files.disks.extend(disk for disk in own_files.disks if disk.node < node_count)
             files.signing_paths.extend(own_files.signing_paths)
+            files.skipped_paths.extend(() if own_files.disks else _list_earlier_data(copy))
             continue
         marked = (path / name for name in names if name.endswith((".signed", FENCE_SUFFIX)))
         files.signing_paths.extend({item.with_suffix(".signed") for item in marked})
@@ -88,6 +90,13 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
                 )
             files.disks.append(DiskCopy(node, path))
     return files
+
+
+def _list_earlier_data(copy: ClusterDirectory) -> list[Path]:
+    """Return the data roots of a copy that has no data of the epoch in its `cluster.json`."""
+    epochs = range(copy.membership.epoch)
+    paths = (copy.get_epoch_path(epoch) / copy.membership.data_root for epoch in epochs)
+    return [path for path in paths if any(map(has_store, path.glob("*")))]
 
 
 def _check_single_copy(path: Path, directory_names: Sequence[str]) -> None:

@@ -329,10 +329,15 @@ def _read_copy(disk: DiskCopy, identity: bytes, signed: SignedRounds) -> Recover
 def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[list[str], KeptChain]:
     disks: list[DiskCopy] = []
     for root in paths:
-        found = find_node_files(root, cluster).disks
-        if not any(has_store(disk.path) for disk in found):
+        found = find_node_files(root, cluster)
+        if found.skipped_paths:
+            raise InputError(
+                f"--restore {root}: {found.skipped_paths[-1]} is of an earlier epoch than its "
+                "cluster directory; pass --restore for each data directory of the epoch to keep"
+            )
+        if not any(has_store(disk.path) for disk in found.disks):
             raise InputError(f"--restore {root}: expected data directories named by node id in it")
-        disks += found
+        disks += found.disks
     cluster_id = read_cluster_id(disks, len(cluster.config.cluster_id))
     config = replace(cluster.config, cluster_id=cluster_id)
     source = ClusterDirectory(cluster.path, replace(cluster.membership, config=config))
