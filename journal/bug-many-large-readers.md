@@ -13,7 +13,10 @@ the send queue (`byte_ranges.py`, `transport/send_queue.py`), and are copied 128
 or dropped, so slow readers cannot block others, and the bytes on the wire are the same. A reference keeps its snapshot in memory, so each
 sweep copies the results that are smaller than the old snapshot that only they may need.
 
-With the tester's script on four cores, the largest node fell from 12,178 to 334 MiB, and the commit gap from 43 to 17 s.
+With the tester's script on four cores, the largest node fell from 12,178 to 334 MiB, and the commit gap from 43 to 17 s. Its one client
+process still cannot take 6.4 GB in time: 10% of the gets time out at 120 s, against 86% before. With the readers in four processes, the
+slowest get took 47 s. The remaining gap is execution, in which each node hashes all results of a block, at about 20 ms per 8 MB. So a
+block with several thousand such readers would still exceed the progress deadline; that was not run.
 
 **Cost.** The values are read twice, once for the frame's digest and once for the socket.
 
@@ -30,7 +33,6 @@ at a time, held them while over 512 MiB for sessions were unsent, and dropped la
 
 Memory was bounded, but 400 readers that had met the session deadline of 85.5 s now missed it, so the change was not kept. The cause of
 the delay was not established. A session whose notice or fetch is lost backs off for up to 40 s, which is the first thing to examine.
-The remaining gap may be execution, in which each node hashes all results.
 
 **Test.** `tests/transport/test_deferred_results.py`. It replaces an expected failure that limited the bytes pushed in one step to
 64 MiB, as the attempt did. It limits the allocated memory instead, to 8 MiB for 64 MiB of results.

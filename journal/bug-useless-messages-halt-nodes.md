@@ -36,6 +36,12 @@ was decoded. The live test took 26 s instead of 17 s.
 **Rejected.** A fixed limit on each peer's share would throttle a correct leader on a saturated host. An unlimited charge
 would starve the peer whose vote causes the execution of a large block.
 
-**Cost.** A flood may now use all of a node's idle time, also if its messages are invalid.
+**Cost.** A flood may now use all of a node's idle time, also if its messages are invalid. With 100 nodes and
+20,000 commands/s on four saturated cores, the mean latency was 915 to 1,030 ms in 11 runs before, with a median of 958 ms.
+It was 911 to 1,173 ms in 17 runs after, with a median of 981 ms. Those runs precede the two corrections below, and 11 of
+them include other commits.
+
+**Corrections.** A timer could overtake a payload that was read but awaited its time slice, and fetch it again. A sweep could
+reject a session as stalled while its complete frame waited. `test_driver.py` and `test_connection_limits.py` cover these.
 
 **Tests.** `tests/transport/test_scheduler.py`, `tests/runtime/live/test_invalid_messages.py`.

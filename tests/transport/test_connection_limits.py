@@ -231,3 +231,24 @@ async def test_sweep_closes_a_connection_that_cannot_be_half_closed(directory, l
     for _ in range(tcp.IDLE_SWEEP_COUNT + 1):
         sender._sweep_connections()
     assert connection.is_closed
+
+
+@run_in_event_loop
+async def test_session_is_not_stalled_while_its_complete_frame_awaits_the_node(
+    directory, listeners
+):
+    node = await start_node(directory, listeners, 0)
+    message = build_message(1, node.max_body_bytes - 100)
+    peers = [
+        await send_partial_frame(directory, node, address, lambda peer: peer.build_frame(message))
+        for address in SESSIONS[:5]
+    ]
+    node.pause_reading()
+    for peer in peers:
+        peer.writer.write(peer.frame[1000:])
+    await wait_until(lambda: not node._inbound[SESSIONS[0]].count_missing_bytes())
+    node._sweep_connections()
+    node._sweep_connections()
+    assert node.rejected_connection_count == 0
+    node.resume_reading()
+    assert {(await node.received.get())[0] for _ in peers} == set(SESSIONS[:5])

@@ -83,6 +83,8 @@ class SessionReserve:
 
     def reject_stalled_senders(self) -> None:
         """After a whole sweep without an admission, reject the frames that lack the most bytes."""
+        if not all(connection.count_missing_bytes() for connection in self._reserved):
+            return  # a complete frame awaits the scheduler, so this member causes the delay
         while self._is_stalled and self._waiting:
             self._reject_connection(max(self._reserved, key=Connection.count_missing_bytes))
         self._is_stalled = bool(self._waiting)

@@ -210,3 +210,22 @@ async def test_thread_that_cannot_start_stops_the_node(tmp_path, monkeypatch, ef
         patch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("no thread")))
         process.deliver_event([effect])
         await asyncio.wait_for(process.driver.stopped, 5)
+
+
+@run_in_event_loop
+async def test_timer_follows_the_packets_that_await_the_next_time_slice(tmp_path):
+    process, loop = ScriptedProcess(tmp_path), asyncio.get_running_loop()
+    node, message_counts = process.node, []
+
+    def handle_timer(now_us):
+        node.deadline_us = NEVER
+        message_counts.append(node.handle_message.call_count)
+        return []
+
+    node.deadline_us = process.driver._clock.get_time_us() + 200_000
+    node.handle_timer = handle_timer
+    loop.call_later(0.001, loop.call_soon, process.deliver_event, [])
+    process.deliver_event([])
+    threading.Event().wait(0.3)  # blocks the loop, so that both timers expire in one iteration
+    await wait_until(lambda: message_counts)
+    assert message_counts == [2]

@@ -254,7 +254,10 @@ class NodeDriver:
                 self._timer.cancel()
             self._timer_deadline_us = deadline_us
             delay_ms = min((deadline_us - self._clock.get_time_us() + 999) // 1000, _MAX_TIMER_MS)
-            self._timer = self._loop.call_later(delay_ms / 1000, self._fire_timer)
+            # `call_soon` lets a pending time slice first deliver packets that were already read.
+            self._timer = self._loop.call_later(
+                delay_ms / 1000, self._loop.call_soon, self._fire_timer
+            )
 
     def _fire_timer(self) -> None:
         self._timer_deadline_us = None
