@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, fields, replace
 
-from gact.advisors.hosting.copies import AdvisorCopier, rebase_copy
+from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root, rebase_copy
 from gact.advisors.hosting.trial import try_advisor
 from gact.crypto.bls import verify_possession
 from gact.durable_files import sync_path
@@ -130,6 +130,8 @@ def prepare_advisor(cluster: ClusterDirectory, spec: ExperimentSpec) -> Experime
     """Try and copy an advisor other than the stored one, whose failure must not stop a restart."""
     if spec.advisor == read_settings(cluster).spec.advisor:
         return spec
+    if get_copy_root(spec.advisor):  # the trial would report a file outside the copy as missing
+        AdvisorCopier().compute_digest(spec.advisor)
     try_advisor(spec)
     return _copy_advisor(spec, cluster.path)
 
