@@ -11,6 +11,7 @@ epochs/E/           after E recoveries: the nodes' keys/ and nodes/, and the ini
 import fcntl
 import os
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import BinaryIO
@@ -43,7 +44,7 @@ class _Versioned(Struct, frozen=True, kw_only=True):
 
 class Membership(_Versioned, frozen=True, kw_only=True):
     config: ClusterConfig
-    endpoints: tuple[Endpoint, ...]  # per node; it listens on exactly this address
+    endpoints: tuple[Endpoint, ...]  # per node; see `resolve_listen_address`
     public_keys: tuple[PublicKeys, ...]  # per address: nodes, then sessions
     data_root: str = "nodes"  # relative to the epoch's directory, or absolute
     epoch: int = 0  # each recovery raises it
@@ -103,8 +104,11 @@ class ClusterDirectory:
 
     def acquire_lock(self, name: str) -> BinaryIO | None:
         """Return a file that holds the lock until it is closed, or None if the lock is held."""
-        (self.path / "locks").mkdir(exist_ok=True)
-        lock_file = open_lock_file(self.path / "locks" / f"{name}.lock")
+        path = self.path / "locks" / f"{name}.lock"
+        path.parent.mkdir(exist_ok=True)
+        if os.geteuid() == 0:
+            _create_for_directory_owner(path)
+        lock_file = open_lock_file(path)
         try:
             fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
@@ -114,9 +118,14 @@ class ClusterDirectory:
 
     def acquire_session(self) -> tuple[int, BinaryIO]:
         """Lock the first free session whose key is in this directory; return it and its lock."""
+        permission_note = ""
         for session in range(self.config.session_count):
             if self.get_key_path(self.config.node_count + session).exists():
-                lock_file = self.acquire_lock(f"session-{session}")
+                try:
+                    lock_file = self.acquire_lock(f"session-{session}")
+                except PermissionError as error:
+                    permission_note = f" or has an unwritable lock file, such as {error.filename}"
+                    continue
                 if lock_file is not None:
                     try:
                         self.check_private_key(self.config.node_count + session)
@@ -125,9 +134,17 @@ class ClusterDirectory:
                         raise
                     return session, lock_file
         raise RunError(
-            f"{self.path}: every session with a key in this directory is in use; close a client, "
+            f"{self.path}: every session with a key in this directory is in use"
+            f"{permission_note}; close a client, "
             f"or create the cluster with load.session_count above {self.config.session_count}"
         )
+
+
+def _create_for_directory_owner(path: Path) -> None:
+    """An existing file keeps its owner, because it may be a link to any other file."""
+    with suppress(OSError), path.open("xb") as file:
+        status = path.parent.stat()
+        os.fchown(file.fileno(), status.st_uid, status.st_gid)
 
 
 def is_cluster_directory(path: Path) -> bool:

@@ -1,17 +1,20 @@
 """Explains why a standing cluster, or one of its nodes, does not commit."""
 
 import logging
+import os
 import socket
 import time
 from collections.abc import Collection, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.inspection import NodeReport
 from gact.runtime.launcher.standing.directory import read_settings
 from gact.runtime.live.status import read_status
 from gact.spec.node_sets import format_node_set
+from gact.storage.genesis import GENESIS_NAME
 from gact.storage.inspection import read_disk_status
 from gact.storage.signing_file import read_signing_record
 from gact.transport.authentication import CHALLENGE_BYTES, PROTOCOL_NAME
@@ -68,16 +71,26 @@ def list_node_warnings(cluster: ClusterDirectory, reports: Sequence[NodeReport])
     warnings = []
     for report in reports:
         try:
-            if not report.pid and cluster.get_key_path(report.node).exists():
+            if not report.pid and os.path.exists(cluster.get_key_path(report.node)):
                 cluster.check_private_key(report.node)
         except InputError as error:
             warnings.append(f"node {report.node} cannot start: {error}")
     return warnings
 
 
+def _has_lost_disk(report: NodeReport) -> bool:
+    """Data that this user has no permission to read may be intact."""
+    if report.disk == "unreadable":
+        try:
+            Path(report.data_directory, GENESIS_NAME).read_bytes()
+        except OSError as error:
+            return not isinstance(error, PermissionError)
+    return report.disk != "intact"
+
+
 def lacks_quorum(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> bool:
     """Return whether this host's stopped nodes and lost disks alone leave less than a quorum."""
-    absent_count = sum(not report.pid or report.disk != "intact" for report in reports)
+    absent_count = sum(not report.pid or _has_lost_disk(report) for report in reports)
     return cluster.config.node_count - absent_count < cluster.config.quorum
 
 
@@ -88,7 +101,7 @@ def describe_halt(cluster: ClusterDirectory, reports: Sequence[NodeReport]) -> s
     absent_nodes = [report.node for report in reports if not report.pid and report.disk == "empty"]
     foreign_nodes = find_listening_nodes(cluster, absent_nodes, probe_timeout_s)
     reports = [report for report in reports if report.node not in foreign_nodes]
-    lost_nodes = [report.node for report in reports if report.disk != "intact"]
+    lost_nodes = [report.node for report in reports if _has_lost_disk(report)]
     max_lost_count = config.node_count - config.quorum
     running_nodes = [report.node for report in reports if report.pid]
     remedy = "stop every node and run `gact cluster recover`"
