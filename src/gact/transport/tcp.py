@@ -14,6 +14,7 @@ from gact.errors import RunError
 from gact.transport.connecting import open_stream
 from gact.transport.connection import Connection
 from gact.transport.host_names import get_host_addresses
+from gact.transport.listen_addresses import resolve_listen_address
 from gact.transport.membership import ClusterDirectory, Endpoint
 from gact.transport.packets import (
     MessageDecoder,
@@ -53,11 +54,9 @@ class Shaper(Protocol):
 
 def bind_listener(endpoint: Endpoint, node: int) -> socket.socket:
     try:
-        results = socket.getaddrinfo(endpoint.host, None, type=socket.SOCK_STREAM)
-        has_ipv4 = any(result[0] == socket.AF_INET for result in results)
-        family = socket.AF_INET if has_ipv4 else socket.AF_INET6
+        family, address = resolve_listen_address(endpoint.host)
         listener = socket.create_server(
-            (endpoint.host, endpoint.port), family=family, backlog=socket.SOMAXCONN
+            (address, endpoint.port), family=family, backlog=socket.SOMAXCONN
         )
     except OSError as error:
         raise RunError(

@@ -11,6 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from gact.errors import RunError
 from gact.runtime.launcher.inspection import NodeReport, inspect_nodes
 from gact.runtime.launcher.monitor import measure_disk_usage
+from gact.transport.listen_addresses import resolve_listen_address
 from gact.transport.membership import ClusterDirectory, Endpoint
 
 _DESCRIPTIONS = {
@@ -50,7 +51,7 @@ def start_metrics_server(
     registry = CollectorRegistry()
     registry.register(NodeCollector(cluster, nodes))
     try:
-        start_http_server(endpoint.port, endpoint.host, registry)
+        start_http_server(endpoint.port, resolve_listen_address(endpoint.host)[1], registry)
     except OSError as error:
         raise RunError(f"live.metrics_port = {endpoint.port}: {error.strerror}") from error
 
