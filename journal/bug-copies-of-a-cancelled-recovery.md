@@ -41,8 +41,9 @@ The vote limits stay, for a fence that is deleted by hand.
 **Also rejected.** Refusing `--first-start` on a host without its previous epoch's files. It keeps the cancellation, but not for n > 3f + 2,
 and it would refuse a recovery onto new hosts.
 
-**Limit.** Hosts can be fenced, copied and unfenced or replaced in turn. A later copy's QCs then show that earlier ones are stale, unless at most
-n - q of the counted nodes signed them. That is impossible for n <= 3f + 2. For larger n, only the vote limits notice it.
+**Copies in turn.** Hosts can be fenced, copied and unfenced or replaced one after another. For n <= 3f + 2, a later copy's QCs then show that an
+earlier one is stale. For larger n they need not, so `recover` also requires a confirmation unless more than n - q intact disks voted in the
+chain's last two views.
 
 **Tests.** `tests/cli/test_cluster_fences.py`, which replaces the tests that cancelled a procedure,
 `test_recovery_counts_no_directory_of_a_replaced_host`, `test_hosts_refuse_an_epoch_that_was_recovered_from_outdated_copies`.

@@ -111,7 +111,10 @@ def recover_cluster(
         )
         kept = _execute_last_history(cluster, blocks, histories, stale_nodes)
         summary = _summarize_disks(statuses, kept)
-        if risk := _describe_risk(cluster, statuses.count("intact"), kept, entered_round):
+        risk = _describe_risk(cluster, statuses.count("intact"), kept, entered_round)
+        if copy_paths and not risk:
+            risk = _describe_rejoin_risk(cluster, voted_rounds, kept)
+        if risk:
             summary.append(risk)
         elif copy_paths or not is_one_host(cluster):
             summary.append(
@@ -424,6 +427,24 @@ def _describe_risk(
             f"{kept.last_round}, but a signing record shows round {entered_round}."
         )
     return None
+
+
+def _describe_rejoin_risk(
+    cluster: ClusterDirectory, voted_rounds: dict[int, int], kept: KeptChain
+) -> str | None:
+    """Fences end the epoch only if more than n - q nodes were stopped at the same time.
+
+    A replaced or unfenced node rejoins once a block is certified two views after its last one.
+    """
+    min_view = get_view(kept.tip.block.round) - 1
+    early_nodes = [node for node, item in voted_rounds.items() if get_view(item) < min_view]
+    stopped_count = len(voted_rounds) - len(early_nodes)
+    if is_one_host(cluster) or stopped_count > cluster.config.node_count - cluster.config.quorum:
+        return None
+    return (
+        f"Acknowledged commands may be lost: {name_nodes(early_nodes)} stopped before the others, "
+        "and may have rejoined since these disks were copied."
+    )
 
 
 def _choose_epoch(cluster: ClusterDirectory) -> int:
