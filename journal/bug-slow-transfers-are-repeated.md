@@ -28,3 +28,7 @@ The replaced pause had also let one node's false notice block small calls for 40
 
 **Cost.** Each comparison takes about 1 s of the client's link, and a node builds the result once more. A reset loses the small replies
 behind the frame, until the next retry. A value that needs more than the session deadline on its link still misses it.
+
+**Still open.** Nodes do not forward requests, so an upload that outlasts a view waits until its node leads. In virtual time, puts that
+need 63 s of the link take up to 79 s with 7 nodes, 83 s with 13 and 132 s with 31; before, each size exceeded 230 s.
+`tests/known_issues/test_slow_upload_to_many_nodes.py` is expected to fail.
