@@ -30,6 +30,9 @@ Three nodes and the sender shared two cores, for 12 s per case. Without a flood,
 | `Submit` with 16,384 requests | Session | 29 | 0.5 |
 | Empty `Submit` | Session | 26 | 2.1 |
 
+The original case now commits 154 blocks in 70 s, with a gap of 2.9 s. While 40 sessions flooded four nodes on two cores, a
+put and a get of another client took 2.1 to 3.0 s together.
+
 **Tried.** Without the poll before a large body, a vote stayed in the loop's write buffer while the next useless proposal
 was decoded. The live test took 26 s instead of 17 s.
 
