@@ -139,3 +139,40 @@ def test_nearby_cities_share_the_groups_of_the_relay_tree(node_count):
     assert max(sizes.values()) <= config.fan_out and len(sizes) <= 1.2 * config.fan_out
     times_ms = [rows[zone][node % 217] for node, (zone, _) in enumerate(config.locations)]
     assert np.mean(times_ms) < np.mean(rows) / 5
+
+
+@pytest.mark.parametrize("keys", [{"round_trip_fill": True}, {"regions": ["a", "b"]}])
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "a        70 200\nb    70     120\nc   200 120\n",
+        "a     2  70 200\nb         2 120\nc             2\n",
+        "a     2  70 200\nb         2 120\nc   200 120   2\n",
+    ],
+)
+def test_empty_cell_between_spaces_is_rejected(load_file, rows, keys):
+    with pytest.raises(InputError, match=r'row [23]: found 2 times; expected 3, with "-"'):
+        load_file("rtt   a   b   c\n" + rows, **keys)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "rtt a b c\na - 70 200\nb - - 120\nc - - 2\n",
+        "rtt a b c\na - 70 200\nb - - 120\nc - - -\n",
+        "rtt a b c\na - - -\nb 70 - -\nc 200 120 -\n",
+        "rtt a b c\na 2\nb 70 2\nc 200 120 2\n",
+        "2\n70 2\n200 120 2\n",
+        "2 ms,70 ms,200 ms\n70 ms,2 ms,120 ms\n200 ms,120 ms,2 ms\n",
+    ],
+)
+def test_unambiguous_matrix_with_spaces_is_read(load_file, content):
+    settings = load_file(content, regions=["a", "b", "c"]).network.resolve_settings()
+    assert settings.round_trip_ms == ((2, 70, 200), (70, 2, 120), (200, 120, 2))
+
+
+@pytest.mark.parametrize(("cell", "expected_ms"), [("200 ms", 200), ("200ms", 200), ("N/A", 20)])
+def test_first_pair_is_not_a_header(load_file, cell, expected_ms):
+    spec = load_file(f"a,b,{cell}\nb,a,20 ms\n", round_trip_columns=["1", "2", "3"])
+    settings = spec.network.resolve_settings()
+    assert (settings.regions, settings.round_trip_ms) == (("a", "b"), ((2, expected_ms), (20, 2)))

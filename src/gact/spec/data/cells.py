@@ -54,13 +54,18 @@ def is_number(cell: str) -> bool:
     return any(pattern.fullmatch(cell) for pattern in _NUMBER_PATTERNS.values())
 
 
+def is_quantity(cell: str) -> bool:
+    """Whether the cell is a number, with or without the suffix "ms"."""
+    return is_number(cell.removesuffix("ms").rstrip())
+
+
 def is_timestamp(cell: str) -> bool:
     """Whether the cell starts with a date or a time of day, in any format."""
     return _TIMESTAMP_START.match(cell) is not None
 
 
 def is_value(cell: str) -> bool:
-    return is_number(cell) or is_timestamp(cell)
+    return is_quantity(cell) or is_timestamp(cell)
 
 
 def parse_block(

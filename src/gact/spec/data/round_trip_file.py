@@ -10,9 +10,9 @@ from unicodedata import normalize
 import numpy as np
 from msgspec import Struct
 
-from gact.spec.data.cells import Block, DataError, is_number, parse_numbers
+from gact.spec.data.cells import Block, DataError, is_quantity, parse_numbers
 from gact.spec.data.names import UNIT_WORDS, UNITS_US, list_units, list_words, match_columns
-from gact.spec.data.tables import SUMMARY_WORDS, Table
+from gact.spec.data.tables import SUMMARY_WORDS, Row, Table
 from gact.spec.round_trips import (
     MAX_REGION_COUNT,
     MAX_ROUND_TRIP_MS,
@@ -127,7 +127,7 @@ def _is_unnamed(table: Table) -> bool:
     """Numbers are names only if they count the columns."""
     corner, *names = cells = [table.first.cells[index] for index in table.names]
     numbers = [str(number) for number in range(len(cells))]
-    is_numeric = all(is_number(cell) or cell.lower() in _MISSING_VALUES for cell in cells)
+    is_numeric = all(is_quantity(cell) or cell.lower() in _MISSING_VALUES for cell in cells)
     return is_numeric and (bool(corner) or names not in (numbers[:-1], numbers[1:]))
 
 
@@ -162,9 +162,28 @@ def _read_matrix(table: Table, options: RoundTripOptions, regions: _Regions) -> 
         for index in set(range(len(row.cells))).difference(columns, [corner]):
             if row.cells[index]:
                 raise DataError("that column belongs to no region", row.number, index)
+    if table.delimiter == " ":
+        _refuse_shifted_rows(rows, sources, columns)
     cells = [row.get_cell(index) for row in rows for index in columns]
     times = Block(cells, [row.number for row in rows], columns)
     return list(product(sources, destinations)), times, label
+
+
+def _refuse_shifted_rows(rows: list[Row], sources: list[int], columns: list[int]) -> None:
+    """Spaces do not delimit an empty cell, so only a lower triangle may have short rows."""
+    counts = [
+        max((count for count, index in enumerate(columns, 1) if row.get_cell(index)), default=0)
+        for row in rows
+    ]
+    if {count - source for count, source in zip(counts, sources, strict=True)} in ({0}, {1}):
+        return
+    for row, count in zip(rows, counts, strict=True):
+        if count < len(columns):
+            raise DataError(
+                f'found {count} times; expected {len(columns)}, with "-" for each missing one, '
+                "because spaces do not delimit an empty cell",
+                row.number,
+            )
 
 
 def _read_pairs(table: Table, options: RoundTripOptions, regions: _Regions) -> _Measurements:
@@ -172,13 +191,18 @@ def _read_pairs(table: Table, options: RoundTripOptions, regions: _Regions) -> _
     indexes = [table.find_column(name, "network.round_trip_columns") for name in selected]
     *end_indexes, time_index = indexes or _find_columns(table)
     names, times = table.read_blocks(end_indexes, [time_index])
+    first_names = [table.first.get_cell(index) for index in end_indexes]
+    if table.first.get_cell(time_index).lower() in _MISSING_VALUES and any(
+        name in names.cells for name in first_names
+    ):  # `Table` takes a first pair without a time for a header
+        _add_regions(regions, Block(first_names, [table.first.number], end_indexes), False)
     ends = _add_regions(regions, names, are_distinct=False)
     return list(zip(ends[::2], ends[1::2], strict=True)), times, table.names[time_index]
 
 
 def _find_columns(table: Table) -> list[int]:
     names, get_cell = table.names, table.first.get_cell
-    if [*names.values()] == [""] * 3 and not any(map(is_number, map(get_cell, [*names][:2]))):
+    if [*names.values()] == [""] * 3 and not any(map(is_quantity, map(get_cell, [*names][:2]))):
         return [*names]
     candidates = match_columns(names, _ROUND_TRIP_WORDS) or match_columns(names, _QUALIFIERS)
     known_words = _ROUND_TRIP_WORDS | _QUALIFIERS | {"time"}

@@ -107,7 +107,10 @@ def _select_delimiter(lines: list[str]) -> str:
         reader = csv.reader(_blank_comments(lines), delimiter=delimiter, skipinitialspace=True)
         rows = [cells for cells in reader if cells]
         # A space also separates a date from a time.
-        is_split = [len(row) > 1 and (delimiter != " " or is_number(row[-1])) for row in rows]
+        is_split = [
+            len(row) > 1 and (delimiter != " " or row[-1] == "-" or is_number(row[-1]))
+            for row in rows
+        ]
         if 2 * sum(is_split) > len(rows):
             return delimiter
     return ","
