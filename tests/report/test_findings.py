@@ -156,3 +156,16 @@ def test_command_fails_on_a_harm_that_only_the_pooled_seeds_show(tmp_path):
     # A second value beside the effect's, from other runs, would contradict it.
     line = Markup(page.partition("Pooled: ")[2].partition("</td>")[0]).striptags()
     assert "_ms" in line and "against" not in line
+
+
+@pytest.mark.parametrize("seed_count", [4, 10])
+@pytest.mark.parametrize("untested_reasons", [(), ("the advisor failed",)])
+def test_valid_seeds_do_not_clear_an_unpooled_seed(build_runs, seed_count, untested_reasons):
+    runs, reasons = build_runs([1] * seed_count), {"liveness": "a host was saturated"}
+    runs[3:] = [
+        replace_verdict(
+            run, liveness="inconclusive", reasons=reasons, untested_reasons=untested_reasons
+        )
+        for run in runs[3:]
+    ]
+    assert decide_liveness(runs) == "inconclusive"

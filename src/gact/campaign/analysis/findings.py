@@ -214,8 +214,13 @@ def _decide_subset(
         is_pooled = True
         results = list(_test_statistics(usable, dimension, node_count, probability))
         harms += [harm for _, harm in results if harm]
-        # Pooling can settle an experiment's `inconclusive`, but never its harm or a defect.
-        kept = [status for status in own_statuses if status != "inconclusive"]
+        # Pooling settles only the `inconclusive` of an experiment whose measurements it includes.
+        # The advice may be what invalidated the others, so the usable ones do not represent them.
+        kept = [
+            status
+            for status, item in zip(own_statuses, experiments, strict=True)
+            if status != "inconclusive" or not _is_usable(item.verdict, dimension)
+        ]
         statuses[dimension] = _find_worst(["unharmed", *kept, *(status for status, _ in results)])
     return PooledStatuses(statuses, harms, is_pooled)
 
