@@ -1,16 +1,24 @@
 """The pages of a single run and of a search, and the commands that they print."""
 
+import re
 import shlex
 
+from markupsafe import Markup
 from playwright.sync_api import expect
 
 import gact
+from gact.checks.results import PromiseResult
+from gact.report import commands
 from gact.report.page import write_report
+from gact.report.ranking import rank_harms
 from gact.report.search import write_search_report
 from gact.search.runner import run_search
 from gact.spec.loading import build_experiment
+from gact.verdict.harms import find_promise_harms
+from gact.verdict.summary import load_summary
 from tests.campaign.support import run_gact
 from tests.search.support import load_scenario
+from tests.verdict.test_intermittent_harms import build_spec
 
 
 def run_printed_commands(text, directory, expected_names):
@@ -59,3 +67,20 @@ def test_unconfirmed_search_says_so_and_offers_no_upload(page, tmp_path):
     ]
     run_printed_commands(page.locator("pre").first.inner_text(), tmp_path, ["run"])
     assert (tmp_path / "worst-run/verdict.json").exists()
+
+
+def test_trace_command_selects_the_replicate_pair_of_the_harm(tmp_path):
+    spec = build_spec(6000, seed=1)
+    verdict = gact.run_experiment(spec, tmp_path, "sim")
+    harm = rank_harms(verdict, spec)[0]
+    page = write_report(tmp_path).read_text("utf-8")
+    arguments = shlex.split(
+        Markup(re.search(r"gact trace (.* --time \d+-\d+)", page)[1]).unescape()
+    )
+    assert arguments[0] == str(tmp_path / f"replicates/{harm.pair_index}-advised")
+    assert '"timeout_ms":6000' in run_gact("trace", *arguments).stdout
+
+    failures = {"progress": PromiseResult("fail", 1, violations=("replicate 3: no commit",))}
+    harms = find_promise_harms("liveness", failures, load_summary(tmp_path / "advised"))
+    arguments = shlex.split(commands.format_trace_arguments(tmp_path, spec, list(harms)))
+    assert arguments[0] == str(tmp_path / "replicates/3-advised")

@@ -1,6 +1,5 @@
 """Renders the self-contained HTML report."""
 
-import shlex
 from functools import partial
 from importlib import resources
 from itertools import chain
@@ -18,7 +17,7 @@ from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.summary import summarize_outcomes
 from gact.checks.results import RECOVERY_METRICS
 from gact.explain.results import read_explanation
-from gact.report.commands import format_trace_options
+from gact.report.commands import format_shell_path, format_trace_arguments
 from gact.report.designs import compare_designs
 from gact.report.effect_text import describe_harm, format_effect_change, format_interval
 from gact.report.filters import build_filter_fields
@@ -159,7 +158,7 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         counted=format_count,
         duration=format_duration,
         axis_percent=_compute_axis_percent,
-        shell_path=lambda path: shlex.quote(str(path.absolute())),
+        shell_path=format_shell_path,
         toml=lambda spec: abbreviate_data(spec, format_experiment(spec)),
         displayed_status=get_displayed_status,
         finding_status=get_finding_status,
@@ -169,7 +168,7 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
             verdict.thresholds or spec.verdict, spec
         ),
         untested_reasons=list_untested_reasons,
-        trace_options=format_trace_options,
+        trace_arguments=format_trace_arguments,
         described=describe_harm,
         ranked_harms=rank_harms,
         trade_off_svg=render_figure,
