@@ -1,6 +1,5 @@
 """What changed between two runs, or between two campaigns."""
 
-from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +16,7 @@ from gact.evidence.documents import Document
 from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.evidence.manifest import read_manifest
 from gact.report.effect_changes import EffectChange, list_effect_changes
+from gact.report.matching import KeyedExperiment, match_experiments
 from gact.spec.data.urls import abbreviate_data_url, is_data_url
 from gact.spec.overrides import flatten_table
 from gact.spec.redaction import redact_argv
@@ -51,28 +51,27 @@ def compare_directories(first_directory: Path, second_directory: Path) -> Result
             f"{first_directory} and {second_directory}: found a run and a campaign; "
             "expected two runs or two campaigns"
         )
-    first, second = _index_outcomes(first_set), _index_outcomes(second_set)
-    pairs = [(first[key], second[key]) for key in first if key in second]
+    first, second = dict(enumerate(first_set.outcomes)), dict(enumerate(second_set.outcomes))
+    matches = match_experiments(_list_keys(first_set), _list_keys(second_set))
+    pairs = [(first.pop(old), second.pop(new)) for old, new in matches]
     return ResultComparison(
         is_campaign=first_set.is_campaign,
         pairs=[_compare_outcomes(*pair) for pair in pairs],
         effects=list_effect_changes(first_set.outcomes, second_set.outcomes, pairs),
-        only_in_first=[first[key].experiment.id for key in first if key not in second],
-        only_in_second=[second[key].experiment.id for key in second if key not in first],
+        only_in_first=[outcome.experiment.id for outcome in first.values()],
+        only_in_second=[outcome.experiment.id for outcome in second.values()],
     )
 
 
-def _index_outcomes(outcome_set: OutcomeSet) -> dict[object, ExperimentOutcome]:
-    """Experiments correspond by name, labels and sweep values, then by order."""
-    counts: Counter[object] = Counter()
-    outcomes: dict[object, ExperimentOutcome] = {}
+def _list_keys(outcome_set: OutcomeSet) -> list[KeyedExperiment]:
+    """Corresponding experiments have the same name, labels and sweep values."""
+    keys: list[KeyedExperiment] = []
     for outcome in outcome_set.outcomes:
         experiment = outcome.experiment
         name = experiment.name if outcome_set.is_campaign else ""
         key = name, frozenset(experiment.labels.items()), frozenset(experiment.parameters.items())
-        counts[key] += 1
-        outcomes[key, counts[key]] = outcome
-    return outcomes
+        keys.append((key, experiment))
+    return keys
 
 
 def _compare_outcomes(first: ExperimentOutcome, second: ExperimentOutcome) -> ExperimentComparison:

@@ -17,10 +17,11 @@ from gact.campaign.analysis.effects import (
     compare_arms,
     pool_pairs,
 )
-from gact.campaign.analysis.labels import build_labels
+from gact.campaign.analysis.labels import build_labels, remove_variant_numbers
 from gact.campaign.outcomes import ExperimentOutcome
-from gact.campaign.plan import FULL_GUARD
+from gact.campaign.plan import FULL_GUARD, PlannedExperiment
 from gact.report.designs import describe_policy, has_comparable_verdict
+from gact.report.matching import match_experiments
 from gact.verdict.results import Verdict
 
 MIN_RELATIVE_CHANGE = 0.05
@@ -42,14 +43,23 @@ def list_effect_changes(
     second: Sequence[ExperimentOutcome],
     pairs: Sequence[tuple[ExperimentOutcome, ExperimentOutcome]],
 ) -> list[EffectChange]:
-    """Groups correspond if they have the same label or share one of `pairs`. Largest first."""
+    """Groups correspond by label, or by one of `pairs` if the label changed. Largest first."""
     (first_groups, first_names), (second_groups, second_names) = map(
         _group_verdicts, (first, second)
     )
-    matches = {(name, name) for name in first_groups if name in second_groups} | {
+    first_members, second_members = (
+        {names[item.experiment.id]: item.experiment for item in side if item.experiment.id in names}
+        for side, names in ((first, first_names), (second, second_names))
+    )
+    paired_names = {
         (first_names[old.experiment.id], second_names[new.experiment.id])
         for old, new in pairs
         if old.experiment.id in first_names and new.experiment.id in second_names
+    }
+    matches = _match_labels(first_members, second_members) | {
+        (old, new)
+        for old, new in paired_names
+        if remove_variant_numbers(old) != remove_variant_numbers(new)
     }
     changes = [
         change
@@ -59,6 +69,19 @@ def list_effect_changes(
     return sorted(
         changes, key=lambda item: (item.quantity != "effect", -_measure_size(item.change))
     )
+
+
+def _match_labels(
+    first: dict[str, PlannedExperiment], second: dict[str, PlannedExperiment]
+) -> set[tuple[str, str]]:
+    """The arguments have one member of each group, by the group's label."""
+    first_keys, second_keys = (
+        [(remove_variant_numbers(name), member) for name, member in side.items()]
+        for side in (first, second)
+    )
+    first_names, second_names = list(first), list(second)
+    matches = match_experiments(first_keys, second_keys)
+    return {(first_names[old], second_names[new]) for old, new in matches}
 
 
 def _group_verdicts(

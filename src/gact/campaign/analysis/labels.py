@@ -1,5 +1,6 @@
 """Names each experiment's scenario, advisor and guard policy. Equal labels mean equal settings."""
 
+import re
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
@@ -47,6 +48,11 @@ def remove_design(spec: ExperimentSpec) -> dict[str, Any]:
     """Return the settings of `spec` other than its advisor and its guard policy."""
     plugins = spec.plugins.checkers, spec.plugins.metrics
     return asdict(spec) | {"advisor": None, "guard": None, "plugins": plugins}
+
+
+def remove_variant_numbers(text: str) -> str:
+    """The numbers follow the order of one campaign's entries, so they identify nothing outside."""
+    return re.sub(r" \(variant \d+\)", "", text)
 
 
 def _number_variants(descriptions: Sequence[_Description]) -> list[str]:
