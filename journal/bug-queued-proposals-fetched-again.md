@@ -19,8 +19,11 @@ renews it at each source.
 by 200 s. The limit is now the time of a full send queue.
 
 **Result.** The live node rejoins after 370 s, at about the free bandwidth; the finder allowed 360 s.
-In virtual time, all of 27 loaded catch-ups end, 24 of them within three times what the free bandwidth allows, and the
-slowest within nine. Before, six had not ended within six times that.
+In virtual time, 23 of 27 loaded catch-ups end within three times what the free bandwidth allows; before, 19 did.
+
+**Still open.** Two cases with 7 nodes, at 67% and 80% of 1 Mbit/s, commit but stay hundreds of blocks behind. In the one that was traced, the measurement
+expired while the lowest missing proposal was still queued; the node then fetched a snapshot, which lengthened that queue.
+Renewing the measurement at each late proposal ended only one of them. `tests/known_issues/test_backlog_of_a_slow_link.py` shows it.
 
 **Tests.** `test_catch_up_awaits_proposals_that_queue_on_one_connection`, `test_leases_outlast_responses_that_queue_on_a_slow_link`.
 `test_slow_transfer_is_restarted_with_longer_deadlines_until_it_finishes` now drops keepalives, because with them its transfer never restarts.

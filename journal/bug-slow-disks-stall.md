@@ -23,4 +23,9 @@ some of 24 seeds. In the two runs that were examined, one node also led two view
 the second began. Commits then continue. Faster growth is what [stretching leaders](timeout-schedule.md) exploit, so it
 needs evidence that no leader can feign, such as the node's own sync time.
 
+**Failed attempt.** A leader that had given up a view, and led the next one, proposed no more in it. With syncs of 2.4 to 2.8 s, that
+lowered the misses in 96 runs from 5 to 4, and with a restart of all nodes from 22 to 14. In the two remaining runs that were examined, the next
+leader was syncing its own timeout when the certificate formed. A node handles no event during a sync, so that view's first round took
+up to three syncs, beyond even the largest timeout.
+
 **Test.** `tests/faults/test_slow_disks.py`.

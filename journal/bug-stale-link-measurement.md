@@ -16,7 +16,8 @@ one ordinary timeout, 6 s by default.
 | Duplicates postponed block queries, also on an idle link. | Nothing is postponed while stalled. |
 | With a largest timeout below two base timeouts, one wait alone could exceed the deadline. | It is at most five failed views. |
 
-In virtual time, over 108 cases with 4 and 7 nodes, the longest gap fell from 87 to 25 s.
+In virtual time, over 108 cases with 4 and 7 nodes, the longest gap fell from 87 to 25 s. Live, none of 24 runs misses the
+deadline, and the longest gap is 15 s.
 
 **Failed attempts.** Ignoring only the link's delay once the round was old changed nothing: the timeout from `large_bytes_per_s`
 remained, and rounds keep advancing by timeout certificates. The first fix of the table alone left gaps of 65 s, and the first two of 35 s.

@@ -6,7 +6,13 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import ChunkQuery, PayloadResponse, Proposal, SyncResponse
+from gact.consensus.messages import (
+    ChunkQuery,
+    ChunkResponse,
+    PayloadResponse,
+    Proposal,
+    SyncResponse,
+)
 from gact.consensus.orphans import OrphanPool
 from tests.consensus.test_sync_limits import (
     MEBIBYTE,
@@ -125,3 +131,45 @@ def test_block_that_needs_longer_than_any_timeout_is_awaited():
         request_counts.append(len(responses))
         network.deliver(missing[0][0], 0, missing[0][1])
     assert request_counts[-1] - request_counts[-2] <= 2  # it has measured the link by then
+
+
+@pytest.mark.parametrize("repeats_failure", [False, True])
+def test_faulty_sources_cannot_prevent_the_probe_of_a_correct_one(repeats_failure):
+    """One sends an invalid response. The other sends single blocks, just before each timeout."""
+    network, faulty_nodes = ScriptedNetwork(7), (5, 6)
+    network.stop_node(0)
+    network.run_until_commits(45)
+    for node in range(1, 5):
+        network.stop_node(node)
+    invalid, delayed, delays_us = [], [], [100_000]
+
+    def hold_response(sender, destination, message):
+        if sender not in faulty_nodes or destination != 0 or type(message) is not SyncResponse:
+            return sender in faulty_nodes and type(message) is ChunkResponse
+        first, *others = message.proposals
+        message = replace(message, proposals=(first,))
+        if not invalid or sender == invalid[0][0]:
+            invalid.append((sender, 0, replace(message, last_qc=first.header.parent_qc)))
+            delayed.append((network.now_us, invalid[-1]))
+        else:
+            delays_us.append(min(1.6 * delays_us[-1], 5_000_000))
+            qc = others[0].header.parent_qc if others else message.last_qc
+            delivery = (sender, 0, replace(message, last_qc=qc))
+            delayed.append((network.now_us + delays_us[-1], delivery))
+        return True
+
+    network.drop_messages(hold_response)
+    network.start_node(0)
+    for step in range(450):
+        if step == 200:
+            assert invalid
+            assert 0 < network.get_height(0) < 20
+            for node in range(1, 5):
+                network.start_node(node)
+        network.run_for(0.1)
+        for item in [item for item in delayed if item[0] <= network.now_us]:
+            delayed.remove(item)
+            network.deliver(*item[1])
+        if repeats_failure and invalid:
+            network.deliver(*invalid[0])
+    assert network.get_height(0) >= 45

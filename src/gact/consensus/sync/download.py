@@ -115,23 +115,21 @@ class Download:
         missing = _MissingHeights(self._replica, transfer)
         pool.record_height(missing.max_height)
         missing.limit_heights(pool.compute_height_limit())
-        probed = pool.probe_source(missing.base_height)
-        self._assign_queries(missing, pool.list_active(), probed)
+        pool.probe_source(missing.base_height)
+        self._assign_queries(missing, pool.list_active())
         if overdue := pool.list_overdue():
             # Their responses may be in transit, so only the remaining capacity duplicates them.
             others = [source for source in pool.list_active() if source not in overdue]
-            self._assign_queries(_MissingHeights(self._replica, transfer), others, None)
+            self._assign_queries(_MissingHeights(self._replica, transfer), others)
         pool.send_keepalives()
 
-    def _assign_queries(
-        self, missing: _MissingHeights, active: list[SyncSource], probed: SyncSource | None
-    ) -> None:
+    def _assign_queries(self, missing: _MissingHeights, active: list[SyncSource]) -> None:
         """Request what no source of `active` was asked for, from those sources and new ones."""
         pool, transfer = self.pool, self._state.transfer
         for source in active:
             missing.covered.update(*[query.heights for query in source.queries])
-        for source in sorted(active, key=lambda source: source is not probed):
-            self._fill_window(source, active, missing, is_probe=source is probed)
+        for source in sorted(active, key=lambda source: not source.is_probed):
+            self._fill_window(source, active, missing, is_probe=source.is_probed)
         new_sources = pool.iterate_new_sources()
         while pool.has_capacity() and (
             missing.find_range(1)
@@ -312,6 +310,7 @@ class Download:
             if query is None:
                 return
             source.queries.append(query)
+            source.is_probed = False
             self._state.query_id += 1
 
     def _request_blocks(self, source: SyncSource, missing: _MissingHeights) -> PendingQuery | None:

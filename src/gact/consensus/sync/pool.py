@@ -125,18 +125,21 @@ class SourcePool:
                 source.is_active = True
                 yield source
 
-    def probe_source(self, base_height: int) -> SyncSource | None:
-        """Return a new source once per base timeout, so that slow sources cannot keep all work.
+    def probe_source(self, base_height: int) -> None:
+        """Try another source once per base timeout, so that slow sources cannot keep all work.
 
         In a full pool it replaces a source that has pruned `base_height`, or else the slowest.
         """
         if self._now_us < self._state.probe_us:
-            return None
+            return
         self._postpone_probe()
+        self._state.is_probe_postponed = False
         active = sorted(self.list_active(), key=lambda item: item.snapshot_height > base_height)
         for source in active[_MAX_ACTIVE_COUNT - 1 :]:
             source.mark_inactive()
-        return next(self.iterate_new_sources(), None)
+        # It stays marked until it has a query: a slow source may hold all heights at present.
+        if probed := next(self.iterate_new_sources(), None):
+            probed.is_probed = True
 
     def record_response(self, source: SyncSource, query: PendingQuery, size_bytes: int) -> None:
         source.remove_query(query)
@@ -205,7 +208,9 @@ class SourcePool:
         source.mark_inactive()
         source.failure_count += 1
         # Its queries go to the other sources. A probe could give them to a failed one again.
-        self._postpone_probe()
+        if not self._state.is_probe_postponed:  # a faulty source can fail at any rate
+            self._postpone_probe()
+            self._state.is_probe_postponed = True
         sources.record_timeout(self._replica, source.peer)
 
     def expire_sources(self) -> None:
@@ -274,6 +279,8 @@ class SourcePool:
 
     def _postpone_probe(self) -> None:
         interval_us = max(self._replica.config.base_timeout_us, 4 * self._estimate_latency_us())
+        if self._is_stalled():
+            interval_us = min(interval_us, self._replica.config.max_query_timeout_us)
         self._state.probe_us = self._now_us + interval_us
 
     def _list_deadlines(self) -> list[tuple[SyncSource, int]]:

@@ -49,6 +49,7 @@ class SyncSource(Struct):
     peer: int
     window_bytes: int
     is_active: bool = True  # False after a timeout or an invalid response, until a valid one
+    is_probed: bool = False  # it gets the next query, before any faster source
     queries: list[PendingQuery] = []  # oldest first
     abandoned_queries: list[PendingQuery] = []  # reassigned, but a late response still counts
     partial_chunks: dict[int, tuple[bytes, ...]] = {}  # the received ranges, by chunk index
@@ -111,7 +112,7 @@ class SyncSource(Struct):
         self.queries = [query for query in self.queries if query not in queries]
 
     def mark_inactive(self) -> None:
-        self.is_active = False
+        self.is_active = self.is_probed = False
         if self.latency_us:  # otherwise the timeout may have been shorter than the round trip
             self.window_bytes = max(self.window_bytes // 2, MIN_QUERY_BYTES)
         self.abandon_queries(self.queries)

@@ -18,6 +18,7 @@ class DownloadState(Struct, kw_only=True):
     keepalive_us: int  # when the next keepalives are due
     window: DownloadWindow
     sources: dict[int, SyncSource] = {}
+    is_probe_postponed: bool = False  # by a failure since the last probe
     backoff: int = 1  # grows with each timeout
     qc_round: int = 0  # of the node's highest QC
     qc_us: int = 0  # when the download first saw that QC
