@@ -14,6 +14,10 @@ end the advisor. The same run now acknowledges every command.
 too late. A limit of two sessions per core let four sessions stop the commits. A fixed `SCHED_IDLE` was not tried: it
 would make every advisor late on a busy host.
 
+A model's independent test of the fix found that a demoted advisor kept a whole core through its autogroup, and that
+scanning 3,500 sleeping threads took another. The advisor's host now lowers that autogroup too, and scans pause so that
+they take 5% of a core.
+
 **Test.** tests/advisors/hosting/test_cpu_limit.py.
 
 **Cost.** One directory listing per process every 50 ms. Below the limits, an advisor still competes as an equal, and a

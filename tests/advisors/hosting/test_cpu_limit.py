@@ -1,10 +1,14 @@
 import asyncio
 import json
 import os
+import threading
+import time
 
+import psutil
 import pytest
 
 from gact.advisors.answers import read_answers
+from gact.advisors.hosting.cpu_limit import CpuLimit
 from tests.advisors.builders import create_command, create_spec, read_status, start_advisor_host
 from tests.advisors.hosting.test_host import exchange_rounds
 from tests.advisors.hosting.test_sandbox import mechanisms  # noqa: F401
@@ -70,3 +74,33 @@ def test_advisor_that_takes_a_cpu_share_per_session_is_ended(tmp_path):
     finally:
         host.stop()
     assert "limit of 2 runnable process sessions" in read_status(tmp_path)["message"]
+
+
+@pytest.mark.skipif(not os.path.exists("/proc/self/autogroup"), reason="it needs autogroups")
+def test_autogroup_of_an_oversubscribing_advisor_loses_its_priority(tmp_path):
+    source = SPINNING_COMMAND.format(process_count=6, timeout_s=20, has_sessions=False)
+    source = source.replace(
+        "os.sched_getscheduler(0) != os.SCHED_IDLE", "'nice 19' not in open(PATH).read()"
+    ).replace("json.dumps(state)", "open(PATH).read().split()[-1]")
+    spec = create_spec(tmp_path, **create_command("PATH = '/proc/self/autogroup'" + source))
+    host = start_advisor_host(spec, tmp_path)
+    try:
+        asyncio.run(exchange_rounds(tmp_path, 2))
+    finally:
+        host.stop()
+    assert list(read_answers(tmp_path))[-1].lines == [b"19"]
+
+
+def test_scan_of_many_threads_takes_a_small_fraction_of_a_core():
+    limit, is_finished = CpuLimit(2), threading.Event()
+    limit._max_runnable_count = 1000  # this process must keep its priority
+    for _ in range(500):
+        threading.Thread(target=is_finished.wait, daemon=True).start()
+    time.sleep(0.5)
+    durations_s = []
+    for _ in range(5):
+        start_s = time.thread_time()
+        limit.enforce_limit([psutil.Process()])
+        durations_s.append(time.thread_time() - start_s)
+    is_finished.set()
+    assert sum(durations_s[1:]) < durations_s[0] / 2

@@ -227,6 +227,20 @@ while input(): print(hint + "\\n")
     assert late_hint.call_age_ms >= 2200 > timeout_hint.call_age_ms
 
 
+def test_command_that_polls_its_input_gets_the_call_of_a_timeout(tmp_path, start_host):
+    source = """
+import json, select, time
+print(json.dumps(dict(observed_round=0)))
+while True:
+    while not select.select([0], [], [], 0)[0]:
+        time.sleep(0.01)
+    print(json.dumps(dict(observed_round=json.loads(input())["round"])) + "\\n")
+"""
+    start_host(**create_command(source))
+    hint = asyncio.run(asyncio.wait_for(receive_hints_around_timeout(tmp_path, 3), 20))[2]
+    assert hint.call_age_ms <= 800 < hint.call_delay_ms
+
+
 def test_punctual_hint_without_an_empty_line_answers_the_timeout(tmp_path, start_host):
     start_host(**create_command(ECHO_COMMAND), latency={"p50_ms": 50, "p99_ms": 50, "p999_ms": 50})
     hint = asyncio.run(receive_hints_around_timeout(tmp_path, 2))[1]

@@ -2,12 +2,15 @@
 
 import os
 import random
+import time
 from contextlib import suppress
+from pathlib import Path
 
 import psutil
 
 _MAX_RUNNABLE_PER_CORE = 2
 _MAX_SESSION_COUNT = 2
+_SCAN_TIME_FRACTION = 0.05
 
 
 class CpuLimit:
@@ -17,9 +20,18 @@ class CpuLimit:
         self._max_runnable_count = _MAX_RUNNABLE_PER_CORE * core_count
         # Idle time still counts toward a container's quota, which the affinity protects.
         self._cores = random.sample(sorted(os.sched_getaffinity(0)), max(1, core_count // 2))
+        self._next_scan_s = 0.0
 
     def enforce_limit(self, processes: list[psutil.Process]) -> str:
         """Return why the advisor must end, or an empty string."""
+        if time.monotonic() < self._next_scan_s:
+            return ""
+        start_s = time.thread_time()
+        cause = self._scan_threads(processes)
+        self._next_scan_s = time.monotonic() + (time.thread_time() - start_s) / _SCAN_TIME_FRACTION
+        return cause
+
+    def _scan_threads(self, processes: list[psutil.Process]) -> str:
         thread_ids: list[int] = []
         for process in processes:
             with suppress(OSError):  # it has exited
@@ -40,3 +52,11 @@ class CpuLimit:
                     os.sched_setscheduler(thread_id, os.SCHED_IDLE, os.sched_param(0))
                     os.sched_setaffinity(thread_id, self._cores)
         return ""
+
+
+def demote_autogroups(processes: list[psutil.Process]) -> None:
+    """SCHED_IDLE ranks threads only within their autogroup, which a sandbox cannot change."""
+    for process in processes:
+        with suppress(OSError):
+            if os.sched_getscheduler(process.pid) == os.SCHED_IDLE and process.is_running():
+                Path(f"/proc/{process.pid}/autogroup").write_text("19")

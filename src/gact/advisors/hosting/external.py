@@ -13,6 +13,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import psutil
 from msgspec.structs import replace
 
 from gact.advisors.context import AdvisorContext
@@ -202,6 +203,9 @@ class ExternalAdvisor:
         is_overdue = since_s is not None and time.monotonic() - since_s >= timeout_s
         if is_overdue and not self.is_idle(has_answered=False):
             self.report_hang(timeout_s)
+
+    def list_processes(self) -> list[psutil.Process]:
+        return self._process.list_descendants()
 
     def measure_memory_bytes(self) -> int:
         return self._process.measure_memory_bytes()

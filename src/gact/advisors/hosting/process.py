@@ -72,10 +72,13 @@ class AdvisorProcess:
                 self._connection.send(b"?")
         return self._receive_message() or ProcessActivity()
 
+    def list_descendants(self) -> list[psutil.Process]:
+        return psutil.Process(self._supervisor.pid).children(recursive=True)
+
     def measure_memory_bytes(self) -> int:
         """Return the proportional set size of the supervisor and its descendants."""
         total_bytes = 0
-        for process in psutil.Process(self._supervisor.pid).children(recursive=True):
+        for process in self.list_descendants():
             with suppress(psutil.Error):
                 total_bytes += process.memory_full_info().pss
         return total_bytes

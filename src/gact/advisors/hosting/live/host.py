@@ -19,6 +19,7 @@ from gact.advisors.answers import AnswerWriter
 from gact.advisors.calls.scheduler import CallScheduler
 from gact.advisors.context import build_context
 from gact.advisors.hosting.builtin import create_builtin_advisor
+from gact.advisors.hosting.cpu_limit import demote_autogroups
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.live.callers import BuiltinCaller, ExternalCaller, LiveCaller
@@ -38,6 +39,7 @@ from gact.system import count_available_cores
 _RESPONSE_TIMEOUT_S = 3.0
 _CHECK_INTERVAL_S = 2.0
 _CHECK_TIME_FRACTION = 0.01
+_PRIORITY_INTERVAL_S = 0.5
 
 
 def serve_advisor(launch: AdvisorLaunch, wait_for_start: Callable[[], int]) -> None:
@@ -126,6 +128,7 @@ def _create_caller(
         resources.callback(caller.check_responsiveness, timeout_s)
         watchdog = caller.watch_response_time(timeout_s, is_failure_permanent=launch.is_recorded)
         resources.callback(asyncio.create_task(watchdog).cancel)
+        resources.callback(asyncio.create_task(_watch_priority(advisor)).cancel)
         if not launch.is_recorded:
             resources.callback(asyncio.create_task(_watch_in_place_files(advisor)).cancel)
         return caller
@@ -144,6 +147,13 @@ async def _retry_status_writes(tracker: StatusTracker) -> None:
         await asyncio.sleep(_CHECK_INTERVAL_S)
         if tracker.is_status_stale:
             tracker.publish_status()
+
+
+async def _watch_priority(advisor: ExternalAdvisor) -> None:
+    processes = advisor.list_processes()
+    while advisor.is_running:
+        demote_autogroups(processes)
+        await asyncio.sleep(_PRIORITY_INTERVAL_S)
 
 
 async def _watch_in_place_files(advisor: ExternalAdvisor) -> None:
