@@ -7,7 +7,7 @@
 
 **Cause.** A start synced only the last segment, and assumed that gact had written, and so synced, every other file.
 
-**Fix.** Before a node of a standing cluster starts, the command syncs its data, the settings, every epoch's keys and files, the advisor's copy,
+**Fix.** Before a node of a standing cluster starts, the command syncs its data, its trace, the settings, every epoch's keys and files, the advisor's copy,
 and all directories and links that lead to them. An experiment's files are always written by gact.
 
 **Rejected.** `syncfs` also waits for every other program's data.

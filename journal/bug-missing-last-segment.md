@@ -15,6 +15,6 @@ so it counts no backup with an ended last segment as intact, and refuses unless 
 
 **Limits.** bug-truncated-backups.md extends the rule for restores. A log that retains no safety record is not compared with its checkpoint.
 
-**Tests.** `test_incomplete_backup_needs_an_intact_one_or_an_acceptance`, `test_checkpoint_does_not_hide_a_missing_last_segment`.
+**Tests.** `test_incomplete_backup_needs_an_acceptance`, `test_checkpoint_does_not_hide_a_missing_last_segment`.
 
 **Cost.** To restore only a backup that was taken after such a crash, the operator creates the empty file that the message names.

@@ -9,8 +9,11 @@ checkpoint had the node's last vote.
 **Cause.** A truncated log looked like a shorter one, and the refusal listed single kinds of damage.
 
 **Fix.** Every release pads its writes with zeros to whole blocks. The padding now has at least 4 bytes, also after a start's repair, so it marks the
-log's end. A backup without it, or whose blocks start above height 1 without a checkpoint, is not intact. Any backup that is not intact needs an intact
-one that is as recent, or a file `accept-incomplete`.
+log's end. A backup without it, or whose heights have a gap that no checkpoint covers, is not intact. Any backup that is not intact needs a
+file `accept-incomplete`.
+
+**Missed at first.** A model's independent test of this fix lost puts twice. An intact backup that seemed as recent excused a truncated one, whose
+readable part only bounds its age. And only a gap before the first block counted, but a node that fetched a snapshot keeps its earlier blocks.
 
 **Rejected.** Storing the log's length at `down`: it does not cover earlier releases' backups. Requiring the padding at a start or of every disk in
 `recover`: a power loss can tear every node's last write, and there the signing record shows any lost vote.
@@ -18,8 +21,7 @@ one that is as recent, or a file `accept-incomplete`.
 **Failed attempt.** Calling data without a checkpoint damaged at a start. The store does not require linked blocks, and such a node keeps its
 votes and fetches a snapshot.
 
-**Limits.** Earlier releases' logs can end without padding, so a cut exactly between two of their records is not noticed. A backup that lost
-all rounds after another's is only named in the summary.
+**Limits.** Earlier releases' logs can end without padding, so a cut exactly between two of their records is not noticed.
 
 **Tests.** `tests/cli/test_incomplete_backups.py`.
 

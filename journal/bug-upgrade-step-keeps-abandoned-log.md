@@ -15,7 +15,11 @@ another block at its height, or if the chain's checkpoint lacks one of its reque
 A quorum stored the history that ran last, so `recover` keeps the one that more than n - q current disks hold. If neither or both do, or if disks that
 have forgotten votes cannot be linked to the chain, it refuses even with `--accept-data-loss`, and lists the directories for `--restore`.
 
-**Limit.** If the late host's checkpoint has more requests of every session, and the other nodes have since voted in its rounds, the files
+**Missed at first.** A model's independent test of this fix ran the quorum until its rounds passed the late host's, but its heights did not. A block
+now also conflicts if too few rounds lie between it and the chain. That test also had one old copy refused; f stale disks are now tolerated beside
+any disk of the chain that has a signing record.
+
+**Limit.** If the late host's checkpoint has more requests of every session and has skipped as many rounds, and the other nodes have since voted in its rounds, the files
 equal those of lagging nodes. A late host whose log has already replaced the others' leaves only one history.
 
 **Tests.** `tests/cli/test_cluster_histories.py`, `test_recovery_names_unrecorded_data_that_is_ahead_of_the_other_disks`.

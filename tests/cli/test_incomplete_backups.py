@@ -49,14 +49,14 @@ def directory(tmp_path):
 
 
 @pytest.mark.parametrize("fault", SEGMENT_FAULTS)
-def test_incomplete_backup_needs_an_intact_one_or_an_acceptance(tmp_path, directory, fault):
+def test_incomplete_backup_needs_an_acceptance(tmp_path, directory, fault):
     backup = shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
     SEGMENT_FAULTS[fault](max(backup.glob("log-*")))
-    with pytest.raises(InputError, match="no intact backup") as error:
+    with pytest.raises(InputError, match="backups are incomplete") as error:
         restore_cluster(directory, [backup], True)
     assert str(backup) in str(error.value) and not (directory / "epochs").exists()
-    result = restore_cluster(directory, [backup, directory / "nodes/1"], True)
-    assert "intact: 1;" in result.summary[0]
+    with pytest.raises(InputError, match="backups are incomplete"):  # the other may be older
+        restore_cluster(directory, [backup, directory / "nodes"], True)
     (backup / "accept-incomplete").touch()
     assert "intact" not in restore_cluster(directory, [backup], True).summary[0]
 
@@ -67,7 +67,7 @@ def test_older_backup_does_not_excuse_a_truncated_one(tmp_path, directory):
         store.initialize()
     backup = shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
     halve_content(max(backup.glob("log-*")))
-    with pytest.raises(InputError, match="no intact backup is as recent"):
+    with pytest.raises(InputError, match="backups are incomplete"):
         restore_cluster(directory, [tmp_path / "backup"], True)
 
 
@@ -127,7 +127,17 @@ def test_restore_does_not_skip_a_host_whose_data_is_of_an_earlier_epoch(tmp_path
     for name in ("started", "refused"):
         shutil.copytree(directory, tmp_path / "copies" / name)
     shutil.rmtree(tmp_path / "copies/refused/epochs/1/nodes")
+    (tmp_path / "copies/refused/epochs/1/nodes/0").mkdir(parents=True)  # its volume is still empty
     with pytest.raises(InputError, match="refused/nodes is of an earlier epoch"):
         restore_cluster(directory, [tmp_path / "copies"], True)
     result = restore_cluster(directory, [tmp_path / "copies/refused/nodes"], True)
     assert "intact: 0-3" in result.summary[0]
+
+
+def test_backup_is_refused_without_the_snapshot_that_its_node_fetched(tmp_path, directory):
+    identity = ClusterDirectory(directory).get_disk_identity(1)
+    with closing(NodeStore(DiskDirectory(tmp_path / "backup/1"), identity)) as store:
+        store.initialize()
+        append_rounds(store, [1, 2, 300, 301])
+    with pytest.raises(InputError, match="without the checkpoint: 1"):
+        restore_cluster(directory, [tmp_path / "backup"], True)

@@ -22,11 +22,13 @@ def test_start_syncs_keys_settings_and_linked_data_with_their_directories(tmp_pa
         (volume := tmp_path / "volume/data").mkdir(parents=True)
         link = cluster.get_data_directory(0).parent
         link.symlink_to(link.rename(volume / "nodes"))
+        (directory / "trace/node-0").mkdir(parents=True, exist_ok=True)
+        (directory / "trace/node-0/segment").touch()
         synced_inodes = set()
         monkeypatch.setattr(os, "fsync", lambda item: synced_inodes.add(os.fstat(item).st_ino))
         prepare_start(cluster, range(4))
     paths = [tmp_path, directory, volume.parent, *volume.parent.rglob("*")]
-    for pattern in ("*.json", "keys", "keys/*", "epochs", "epochs/**/*"):
+    for pattern in ("*.json", "keys", "keys/*", "epochs", "epochs/**/*", "trace/**/*"):
         paths += directory.glob(pattern)
     assert volume / "nodes/3/checkpoint" in paths
     assert [path for path in paths if path.stat().st_ino not in synced_inodes] == []

@@ -130,10 +130,13 @@ class SurvivingBlocks:
                 and self._shared.verifier.is_valid_qc(qc)
             ):
                 committed_digests.append(child.parent_qc.block_digest)
+        first = min(chain, key=attrgetter("height"), default=kept.tip.block.header)
         conflicting_digests = {
             header.digest
             for header in _collect_ancestors(headers, committed_digests)
             if digests_by_height.get(header.height, header.digest) != header.digest
+            # Each block from `header` to `first` needs a round of its own.
+            or first.height - header.height > max(0, first.round - header.round)
             or self._contradicts_checkpoint(header.height, heads_by_digest.get(header.digest, ()))
         }
         return set(digests_by_height.values()), conflicting_digests

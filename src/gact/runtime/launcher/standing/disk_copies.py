@@ -77,7 +77,8 @@ def find_node_files(root: Path, cluster: ClusterDirectory) -> NodeFiles:
             own_files = list_cluster_files(copy)
             files.disks.extend(disk for disk in own_files.disks if disk.node < node_count)
             files.signing_paths.extend(own_files.signing_paths)
-            files.skipped_paths.extend(() if own_files.disks else _list_earlier_data(copy))
+            if not any(has_store(disk.path) for disk in own_files.disks):
+                files.skipped_paths.extend(_list_earlier_data(copy))
             continue
         marked = (path / name for name in names if name.endswith((".signed", FENCE_SUFFIX)))
         files.signing_paths.extend({item.with_suffix(".signed") for item in marked})

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from gact.durable_files import sync_path
 from gact.storage.disk import translate_errors
+from gact.trace.standing.files import get_node_directory
 from gact.transport.membership import ClusterDirectory
 
 _THREAD_COUNT = 8
@@ -20,7 +21,9 @@ def sync_start_files(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
     directories = [*map(cluster.get_data_directory, nodes)]
     for path in {cluster.path, *map(cluster.get_epoch_path, cluster.list_epochs())}:
         directories += path, path / "keys"
-    directories += (Path(parent) for parent, _, _ in os.walk(cluster.path / "advisors"))
+    trace_directories = (get_node_directory(cluster.path, node) for node in nodes)
+    for root in (cluster.path / "advisors", *trace_directories):
+        directories += root.parent, *(Path(parent) for parent, _, _ in os.walk(root))
     paths: set[Path] = set()
     for directory in filter(os.path.isdir, directories):
         paths.update(_iterate_ancestors(directory))

@@ -19,6 +19,7 @@ class DiskHistory(Struct, frozen=True):
     disk: DiskCopy
     digests: set[bytes]  # see `collect_block_digests`
     is_current: bool  # by its node's last signing record
+    has_record: bool  # the restore deleted it, and a host that has not started since has none
 
 
 def collect_block_digests(state: RecoveredState) -> set[bytes]:
@@ -49,10 +50,12 @@ def find_later_history(
             conflicting.append(item)
         elif item.digests & kept_digests:
             holders.append(item)
-        elif item.digests and item.is_current and item.disk.node in stale_nodes:
+        elif item.digests:
             unlinked.append(item)
-    if len(stale_nodes) <= config.f and _count_current_nodes(holders):
-        unlinked = []  # they are among the tolerated faults
+    if not kept.has_conflict:
+        unlinked = [item for item in unlinked if item.is_current and item.disk.node in stale_nodes]
+        if len(stale_nodes) <= config.f and any(item.has_record for item in holders):
+            unlinked = []  # they are among the tolerated faults
     max_absent_count = config.node_count - config.quorum
     is_kept_last = _count_current_nodes(holders) > max_absent_count
     is_other_last = _count_current_nodes(conflicting) > max_absent_count

@@ -9,7 +9,6 @@ import shutil
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
-from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
@@ -48,7 +47,7 @@ from gact.runtime.launcher.standing.disk_copies import (
     read_cluster_id,
 )
 from gact.runtime.launcher.standing.fences import has_epoch_fence, has_fence
-from gact.runtime.launcher.standing.first_start import compute_rounds, read_initial_state
+from gact.runtime.launcher.standing.first_start import read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
 from gact.runtime.launcher.standing.histories import (
     DiskHistory,
@@ -253,7 +252,8 @@ def _read_disks(
             statuses[disk.node] = status
         if state:
             blocks.add_disk(state)
-            histories.append(DiskHistory(disk, collect_block_digests(state), status == "intact"))
+            digests = collect_block_digests(state)
+            histories.append(DiskHistory(disk, digests, status == "intact", signed is not None))
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
             voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
@@ -345,7 +345,7 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
     config = replace(cluster.config, cluster_id=cluster_id)
     source = ClusterDirectory(cluster.path, replace(cluster.membership, config=config))
     statuses, blocks = ["not found"] * config.node_count, None
-    intact_round, incomplete_rounds = -inf, dict[Path, int]()
+    refusals = []  # an incomplete backup may be the latest, whatever its readable part shows
     for disk in disks:
         state = _read_copy(disk, source.get_disk_identity(disk.node), SignedRounds())
         status: str = state.status if state else "unreadable"
@@ -353,11 +353,8 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
             status = _TRUNCATED_STATUS
         elif state and status == "intact" and _lacks_checkpoint(state):
             status = "without the checkpoint"
-        entered_round = compute_rounds(state).entered_round if state else 0
-        if status == "intact":
-            intact_round = max(intact_round, entered_round)
-        elif not (disk.path / _ACCEPTANCE_FILE).exists():
-            incomplete_rounds[disk.path] = entered_round
+        if status != "intact" and not (disk.path / _ACCEPTANCE_FILE).exists():
+            refusals.append(f"{disk.path}: {status}")
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
         if state and blocks is None and (shared := find_epoch(cluster, cluster_id, state)):
@@ -367,23 +364,20 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
     if blocks is None:
         raise InputError(f"--restore: no backup is readable and of an epoch of {cluster.path}")
     kept = blocks.execute_highest_chain()
-    # Nodes that are stopped together may be one round apart.
-    if later_paths := [
-        str(path) for path, item in incomplete_rounds.items() if item > intact_round + 1
-    ]:
+    if refusals:
         message = (
-            f"Nothing was changed: no intact backup is as recent as {', '.join(later_paths)}. Add "
-            "another node's backup. To restore what is readable instead, create an empty file "
-            f"{_ACCEPTANCE_FILE} in each such directory."
+            "Nothing was changed: these backups are incomplete. Leave each one out, or create an "
+            f"empty file {_ACCEPTANCE_FILE} in it to use its readable part."
         )
-        raise InputError("\n".join([*_summarize_disks(statuses, kept), message]))
+        raise InputError("\n".join([*_summarize_disks(statuses, kept), *refusals, message]))
     return statuses, kept
 
 
 def _lacks_checkpoint(state: RecoveredState) -> bool:
     """A proposal is stored after its parent, or after a checkpoint that replaces the parent."""
-    heights = (item.header.height for item in state.records if not isinstance(item, SafetyRecord))
-    return state.checkpoint is None and min(heights, default=1) > 1
+    heights = {item.header.height for item in state.records if not isinstance(item, SafetyRecord)}
+    first_height = state.checkpoint.snapshot.height + 1 if state.checkpoint else 1
+    return any(height > first_height and height - 1 not in heights for height in heights)
 
 
 def _summarize_disks(statuses: list[str], kept: KeptChain) -> list[str]:
