@@ -11,4 +11,4 @@ the answer.
 
 **Test.** `test_throttled_first_answer_stays_with_its_call`.
 
-**Cost.** A first answer that pauses with an empty pipe still looks like that of a program without empty lines.
+**Cost.** None. [A first answer that pauses](bug-paused-first-answer.md) needed another fix.

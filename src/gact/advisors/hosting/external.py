@@ -66,7 +66,7 @@ class ExternalAdvisor:
         self._has_started = False
         self._is_closed = False
         self._has_answered = False
-        self._is_answering = False
+        self._open_answer_count = 0  # each needs an empty line
         self._unanswered_since_s: float | None = None
         self._unsent = b""
         self._partial_line = b""
@@ -104,7 +104,7 @@ class ExternalAdvisor:
 
     def is_busy(self) -> bool:
         """Whether the previous observation is unread or, if answers have an end, unanswered."""
-        is_answering = self.ends_answers and self._is_answering
+        is_answering = self.ends_answers and self._open_answer_count > 0
         return not self.is_running or is_answering or self.has_unread_input()
 
     def has_unread_input(self) -> bool:
@@ -138,10 +138,13 @@ class ExternalAdvisor:
     def output_descriptor(self) -> int:
         return self._process.output_descriptor
 
-    def send_observation(self, observation: Observation) -> None:
-        """Never block: `read_lines` writes what the pipe cannot take yet."""
+    def send_observation(self, observation: Observation, is_overlapping: bool = False) -> None:
+        """Never block: `read_lines` writes what the pipe cannot take yet.
+
+        `is_overlapping`: the next empty line ends the previous observation's answer.
+        """
         self._unsent = self._unsent or encode_observation(observation) + b"\n"
-        self._is_answering = True
+        self._open_answer_count = 1 + is_overlapping
         self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
         self.write_input()
 
@@ -169,8 +172,9 @@ class ExternalAdvisor:
         lines = [b"" if line.isspace() else line.removeprefix(BOM_UTF8) for line in lines]
         self._has_answered |= self._has_started and bool(lines)
         if b"" in lines:
-            self.ends_answers, self._is_answering = True, False
-        if lines and not (self.ends_answers and self._is_answering):
+            self.ends_answers = True
+            self._open_answer_count -= lines.count(b"")
+        if lines and not (self.ends_answers and self._open_answer_count > 0):
             self._unanswered_since_s = None
         return lines
 
