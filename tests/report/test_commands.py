@@ -81,6 +81,8 @@ def test_trace_command_selects_the_replicate_pair_of_the_harm(tmp_path):
     assert '"timeout_ms":6000' in run_gact("trace", *arguments).stdout
 
     failures = {"progress": PromiseResult("fail", 1, violations=("replicate 3: no commit",))}
-    harms = find_promise_harms("liveness", failures, load_summary(tmp_path / "advised"))
+    advised = load_summary(tmp_path / "advised")
+    advised.promises.update(failures)
+    harms = find_promise_harms("liveness", failures, [advised])
     arguments = shlex.split(commands.format_trace_arguments(tmp_path, spec, list(harms)))
     assert arguments[0] == str(tmp_path / "replicates/3-advised")

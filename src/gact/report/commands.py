@@ -18,7 +18,7 @@ def format_shell_path(path: Path) -> str:
 
 
 def _find_pair_index(harm: Harm) -> int:
-    """A failed promise names its replicate pair only in the text of its violation."""
+    """Before format version 4, a failed promise names its replicate pair only in its text."""
     match = re.match(r"\w+ fails in the advised run only: replicate (\d+): ", harm.description)
     return int(match[1]) if match else harm.pair_index
 

@@ -108,7 +108,7 @@ class Assessment:
         }
         differences = (item for item in self.differences if item.dimension == dimension)
         harms = [
-            *find_promise_harms(dimension, failures, self.advised),
+            *find_promise_harms(dimension, failures, self._advised_runs),
             *find_measured_harms(differences, self._advised_runs),
         ]
         min_pair_count = MIN_PAIR_COUNT if self._is_at_limit else MIN_HARM_PAIR_COUNT

@@ -22,10 +22,12 @@ _LOOKBACK_S = 30
 
 
 def find_promise_harms(
-    dimension: Dimension, failures: dict[str, PromiseResult], advised: ArmSummary
+    dimension: Dimension, failures: dict[str, PromiseResult], advised_runs: Sequence[ArmSummary]
 ) -> Iterator[Harm]:
     """`failures` has the promises that fail under advice only."""
     for name, result in failures.items():
+        pair_index = [run.promises[name].status for run in advised_runs].index("fail")
+        advised = advised_runs[pair_index]
         window_s = (result.first_violation_us or 0) / 1e6, advised.manifest.end_us / 1e6
         yield Harm(
             dimension=dimension,
@@ -35,6 +37,7 @@ def find_promise_harms(
             threshold=0,
             window_s=window_s,
             description=f"{name} fails in the advised run only: {result.violations[0]}",
+            pair_index=pair_index,
             advice_in_force=_find_advice_in_force(advised, *window_s),
         )
 
