@@ -8,8 +8,8 @@ caused a gap of 41 s, and old proposals with 65,536 empty requests allowed one b
 **Cause.** A connection handled every frame of each read at once, and the event loop reads a socket up to 32 times in a row.
 So 30,000 messages of one sender preceded each message of another, and each timer.
 
-**Fix.** `transport/scheduler.py` runs one frame at a time, by start-time fair queuing on the thread's processor time: first
-between nodes and sessions, then among the senders of each group. A job covers the frame's MAC, its decoding and the node's
+**Fix.** `transport/scheduler.py` runs one frame at a time, by start-time fair queuing on the thread's processor time, among
+nodes and among sessions. [Sessions have a bounded priority](bug-scheduler-starves-sessions.md). A job covers the frame's MAC, its decoding and the node's
 step, so it also covers heartbeats. A connection is not read while its job waits. The loop polls after every 10 ms, and
 before each body above 256 KiB. Nothing is delivered during a sync, because its handling would not be charged. Clients use the
 same scheduler.

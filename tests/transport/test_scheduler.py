@@ -8,7 +8,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from gact.transport.scheduler import MAX_CHARGE_S, TIME_SLICE_S, PeerScheduler
+from gact.transport.scheduler import MAX_CHARGE_S, MAX_SESSION_CREDIT_S, TIME_SLICE_S, PeerScheduler
 from tests.transport.support import Member, RawPeer, build_message, run_in_event_loop, wait_until
 
 NODE_COUNT = 4
@@ -17,7 +17,10 @@ NODE_COUNT = 4
 class VirtualLoop:
     def __init__(self, monkeypatch):
         self.now_s, self.callbacks, self.used_s = 0.0, [], Counter()
-        monkeypatch.setattr("gact.transport.scheduler.time", Mock(thread_time=lambda: self.now_s))
+        monkeypatch.setattr(
+            "gact.transport.scheduler.time",
+            Mock(thread_time=lambda: self.now_s, monotonic=lambda: self.now_s),
+        )
         loop = Mock(call_soon=self.callbacks.append)
         monkeypatch.setattr("gact.transport.scheduler.asyncio", Mock(get_running_loop=lambda: loop))
         self.scheduler = PeerScheduler(NODE_COUNT)
@@ -42,13 +45,39 @@ def loop(monkeypatch):
     return VirtualLoop(monkeypatch)
 
 
-def test_backlogged_nodes_get_equal_time_and_all_sessions_get_half(loop):
+def test_backlogged_nodes_get_equal_time_and_sessions_leave_them_a_quarter(loop):
     loop.add_job(1, 0.0005, is_repeated=True)
     for peer in (2, *range(NODE_COUNT, 104)):
         loop.add_job(peer, 0.02, is_repeated=True)
     loop.run_until(lambda: loop.now_s > 20)
-    assert [loop.used_s.pop(1), loop.used_s.pop(2)] == pytest.approx([5, 5], abs=0.05)
-    assert list(loop.used_s.values()) == pytest.approx([0.1] * 100, abs=0.021)
+    first_s, second_s = loop.used_s.pop(1), loop.used_s.pop(2)
+    assert first_s == pytest.approx(second_s, abs=0.05) and 4.7 < first_s + second_s <= 10
+    assert len(loop.used_s) == 100
+    assert max(loop.used_s.values()) - min(loop.used_s.values()) < 0.021
+
+
+def test_requests_that_waited_for_a_sync_precede_a_vote(loop):
+    for round_count in range(1, 11):
+        loop.scheduler.pause_jobs()
+        loop.now_s += 0.4
+        loop.used_s.pop(1, None)
+        for peer in (1, *range(NODE_COUNT, 204)):
+            loop.add_job(peer, 0.002)
+        loop.scheduler.resume_jobs()
+        assert loop.scheduler.has_priority_jobs()
+        loop.run_until(lambda: 1 in loop.used_s)
+        assert loop.used_s[203] == pytest.approx(0.002 * round_count)
+        while loop.callbacks:
+            loop.callbacks.pop()()
+
+
+@pytest.mark.parametrize("poll_s", [0, 0.002, 0.1])
+def test_flooding_session_delays_a_timer_by_a_bounded_time(loop, poll_s):
+    loop.add_job(NODE_COUNT, 0.001, is_repeated=True)
+    while loop.scheduler.has_priority_jobs():
+        assert loop.now_s < 1.2 * MAX_SESSION_CREDIT_S
+        loop.callbacks.pop()()
+        loop.now_s += poll_s
 
 
 def test_light_peer_overtakes_the_backlogged_peers_of_its_group(loop):
@@ -107,7 +136,7 @@ def delay_receiver(on_packet):
 async def test_message_overtakes_a_flood_that_was_read_earlier(
     directory, listeners, monkeypatch, kind
 ):
-    clock = Mock(thread_time=partial(next, count(step=0.001)))
+    clock = Mock(thread_time=partial(next, count(step=0.001)), monotonic=lambda: 0)
     monkeypatch.setattr("gact.transport.scheduler.time", clock)
     node = Member(directory, 0, Mock(wrap_receiver=delay_receiver) if "shaped" in kind else None)
     await node.accept_connections(listeners[0].dup())

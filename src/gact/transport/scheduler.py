@@ -1,7 +1,10 @@
 """Shares the event loop's processor time among peers, by start-time fair queuing.
 
 No job is dropped, and none waits while the loop is idle, so a correct peer may use all of the time
-that no other peer needs. All sessions together have the same share as all nodes.
+that no other peer needs.
+
+Sessions precede nodes and timers while they have credit. A vote or a timer can start a proposal and
+its sync, so requests that it overtook would miss the block, and again each later one.
 """
 
 import asyncio
@@ -17,6 +20,11 @@ TIME_SLICE_S = 0.01
 
 MAX_CHARGE_S = 0.25
 """A correct peer's message can cause the execution of a block, which must not starve that peer."""
+
+SESSION_CREDIT_RATIO = 3
+"""Each second without priority jobs earns the sessions this many seconds of priority."""
+
+MAX_SESSION_CREDIT_S = 1.0
 
 
 class _Job(NamedTuple):
@@ -58,8 +66,10 @@ class PeerScheduler:
     def __init__(self, node_count: int) -> None:
         self._node_count = node_count
         self._loop = asyncio.get_running_loop()
-        self._groups = _FairQueue()  # its keys are the indexes of `_peers`
-        self._peers = _FairQueue(), _FairQueue()  # nodes, then sessions
+        self._nodes, self._sessions = _FairQueue(), _FairQueue()
+        self._credit_s, self._credit_time_s = MAX_SESSION_CREDIT_S, time.monotonic()
+        # After the credit is exhausted, nodes and timers come first through the next slice.
+        self._slice_index = self._priority_slice_index = 0
         self._jobs: dict[int, deque[_Job]] = {}  # by queued peer
         self._used_s = 0.0  # of the current time slice
         self._is_paused = self._is_running = False
@@ -70,23 +80,40 @@ class PeerScheduler:
         A job with `is_long` starts its own time slice, after the loop has flushed and polled.
         """
         if peer not in self._jobs:
-            group = int(peer >= self._node_count)
-            if not self._peers[group].entries:
-                self._groups.push_key(group)
-            self._peers[group].push_key(peer)
+            self._update_credit()
+            (self._nodes if peer < self._node_count else self._sessions).push_key(peer)
             self._jobs[peer] = deque()
         self._jobs[peer].append(_Job(function, is_long))
         self._run_jobs()
 
+    def has_priority_jobs(self) -> bool:
+        """Return whether sessions have runnable jobs and credit."""
+        is_eligible = self._slice_index >= self._priority_slice_index and not self._is_paused
+        return is_eligible and bool(self._sessions.entries) and self._credit_s > 0
+
     def pause_jobs(self) -> None:
+        self._update_credit()
         self._is_paused = True
 
     def resume_jobs(self) -> None:
+        self._update_credit()
         self._is_paused = False
         self._run_jobs()
 
+    def _update_credit(self) -> None:
+        """Account for the elapsed time. Call this before `has_priority_jobs` changes."""
+        now_s = time.monotonic()
+        rate = -1 if self.has_priority_jobs() else SESSION_CREDIT_RATIO
+        credit_s = self._credit_s + rate * (now_s - self._credit_time_s)
+        self._credit_s = min(max(credit_s, -MAX_CHARGE_S), MAX_SESSION_CREDIT_S)
+        self._credit_time_s = now_s
+        if credit_s <= 0 and rate < 0:
+            self._priority_slice_index = self._slice_index + 2
+
     def _start_time_slice(self) -> None:
         self._used_s = 0.0
+        self._update_credit()
+        self._slice_index += 1
         self._run_jobs(is_slice_start=True)
 
     def _run_jobs(self, is_slice_start: bool = False) -> None:
@@ -94,12 +121,13 @@ class PeerScheduler:
             return
         self._is_running = True
         try:
-            while self._groups.entries and not self._is_paused and self._used_s < TIME_SLICE_S:
-                peer = self._peers[self._groups.get_first_key()].get_first_key()
-                if self._jobs[peer][0].is_long and not is_slice_start:
+            while self._jobs and not self._is_paused and self._used_s < TIME_SLICE_S:
+                is_node = self._nodes.entries and not self.has_priority_jobs()
+                peers = self._nodes if is_node else self._sessions
+                if self._jobs[peers.get_first_key()][0].is_long and not is_slice_start:
                     self._used_s = TIME_SLICE_S
                 else:
-                    self._run_next_job()
+                    self._run_next_job(peers)
                 is_slice_start = False
         except BaseException:
             self._used_s = TIME_SLICE_S  # the other jobs run after the loop has reported this
@@ -109,8 +137,7 @@ class PeerScheduler:
             if self._used_s >= TIME_SLICE_S:
                 self._loop.call_soon(self._start_time_slice)
 
-    def _run_next_job(self) -> None:
-        peers = self._peers[self._groups.select_key()]
+    def _run_next_job(self, peers: _FairQueue) -> None:
         peer, start_s = peers.select_key(), time.thread_time()
         jobs = self._jobs[peer]
         try:
@@ -118,7 +145,7 @@ class PeerScheduler:
         finally:
             cost_s = min(time.thread_time() - start_s, MAX_CHARGE_S)
             self._used_s += cost_s
+            self._update_credit()
             peers.charge_key(cost_s, bool(jobs))
-            self._groups.charge_key(cost_s, bool(peers.entries))
             if not jobs:
                 del self._jobs[peer]

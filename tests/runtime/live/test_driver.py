@@ -55,6 +55,7 @@ class ScriptedProcess:
             publish_status=Mock(),
         )
         self.transport = Mock(send_packet=self.io.send_packet)
+        self.transport.scheduler.has_priority_jobs.return_value = False
         self.driver.start(self.transport, Mock(), RecoveredState(), None)
         self.io.reset_mock()
 
@@ -229,3 +230,19 @@ async def test_timer_follows_the_packets_that_await_the_next_time_slice(tmp_path
     threading.Event().wait(0.3)  # blocks the loop, so that both timers expire in one iteration
     await wait_until(lambda: message_counts)
     assert message_counts == [2]
+
+
+@run_in_event_loop
+async def test_timer_waits_for_the_priority_jobs_of_sessions(tmp_path):
+    process = ScriptedProcess(tmp_path)
+    node, has_priority_jobs = process.node, process.transport.scheduler.has_priority_jobs
+    has_priority_jobs.side_effect = lambda: has_priority_jobs.call_count < 20
+
+    def handle_timer(now_us):
+        node.deadline_us = NEVER
+        return []
+
+    node.deadline_us, node.handle_timer = 0, handle_timer
+    process.deliver_event([])
+    await wait_until(lambda: node.deadline_us == NEVER)
+    assert has_priority_jobs.call_count == 20

@@ -260,5 +260,8 @@ class NodeDriver:
             )
 
     def _fire_timer(self) -> None:
+        if self._transport.scheduler.has_priority_jobs():
+            self._loop.call_soon(self._fire_timer)
+            return
         self._timer_deadline_us = None
         self._process_events(has_timer_fired=True)
