@@ -1,6 +1,5 @@
 """The sources of one catch-up: which get queries, and when one is replaced."""
 
-import sys
 from bisect import bisect_right
 from collections.abc import Iterator
 from operator import itemgetter
@@ -19,6 +18,7 @@ from gact.consensus.sync.state import DownloadState
 from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
 from gact.core.config import ClusterConfig
 from gact.core.effects import Send
+from gact.core.environment import NEVER
 from gact.core.local import read_exact
 
 _NO_QUERY = -1
@@ -173,7 +173,7 @@ class SourcePool:
         """Return the height above which a missing proposal may still be queued on the link."""
         state = self._state
         if self._is_stalled() or not state.block_delay_us or not self.has_slow_link():
-            return sys.maxsize
+            return NEVER
         delay_us = min(state.block_delay_us, self._estimate_full_queue_us())
         return state.height_samples[self._find_sample_index(self._now_us - delay_us)][1]
 
