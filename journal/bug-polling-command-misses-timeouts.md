@@ -6,11 +6,14 @@
 
 **Cause.** A timeout's call waited until the command blocked on its input, which it never does.
 
-**Fix.** The call does not wait if the command answered the previous one within a round interval without having blocked.
+**Fix.** The host sends only the observation's opening brace, and the rest once the command has read that. Any earlier hint
+is then in the pipe, and keeps its date.
 
-**Failed attempt.** Waiting only for a command that had ever blocked missed one that blocks for its first line.
+**Failed attempts.** Waiting only for a command that had ever blocked missed one that blocks for its first line. Taking a
+prompt answer without blocking for polling let late hints pass again, and its query per call was slow with 1,000 threads.
+A model's independent test found the last two.
 
-**Test.** `test_command_that_polls_its_input_gets_the_call_of_a_timeout`.
+**Test.** `test_command_that_polls_its_input_gets_the_call_of_a_timeout`,
+`test_command_that_was_busy_at_its_call_has_no_late_hint_accepted`.
 
-**Cost.** One query of /proc per call. A hint that a polling command writes after its empty line cannot be told
-from its answer to an observation that has already been sent.
+**Cost.** Such a call takes up to two of the command's polling intervals, and its line arrives in two reads.

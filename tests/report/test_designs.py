@@ -247,3 +247,10 @@ def test_repeated_experiments_are_pooled_in_any_order(build_runs, step):
         0,
     )
     assert contrast.effects["latency_mean_ms"].value == pytest.approx(2)
+
+
+def test_harm_counts_once_although_its_counterpart_is_repeated(build_runs):
+    (harmed,) = build_runs({1: 4}, level="off")
+    runs = [*build_runs({1: 1}), *build_runs({1: 1}, id_prefix="b")]
+    comparison = compare_designs([*runs, replace_verdict(harmed, liveness="harmed")], "policy")
+    assert comparison.contrasts[0].harmed_counts == (0, 1)

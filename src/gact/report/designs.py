@@ -289,4 +289,5 @@ def _select_extremes(
 
 
 def _count_harmed(runs: Iterable[_Run]) -> int:
-    return sum("harmed" in list_statuses(run.verdict) for run in runs)
+    """A run that is in several pairs counts once."""
+    return len({id(run) for run in runs if "harmed" in list_statuses(run.verdict)})

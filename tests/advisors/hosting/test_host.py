@@ -213,6 +213,23 @@ while input(): pass
     assert asyncio.run(receive_hints_around_timeout(tmp_path, 2))[1].call_age_ms >= 2200
 
 
+def test_command_that_was_busy_at_its_call_has_no_late_hint_accepted(tmp_path, start_host):
+    source = """
+import json, select, time
+print(json.dumps(dict(observed_round=0)))
+while not select.select([0], [], [], 0)[0]:
+    time.sleep(0.01)
+hint = json.dumps(dict(observed_round=json.loads(input())["round"]))
+print(hint + "\\n")
+time.sleep(2.2)
+print(hint)
+while input(): print(hint + "\\n")
+"""
+    start_host(**create_command(source))
+    *_, late_hint, timeout_hint = asyncio.run(receive_hints_around_timeout(tmp_path, 4))
+    assert late_hint.call_age_ms >= 2200 > timeout_hint.call_age_ms
+
+
 def test_hint_that_precedes_the_reading_of_a_timeout_does_not_answer_it(tmp_path, start_host):
     source = """
 import json, time

@@ -69,6 +69,7 @@ class ExternalAdvisor:
         self._open_answer_count = 0  # each needs an empty line
         self._unanswered_since_s: float | None = None
         self._unsent = b""
+        self._sent_prefix = b""  # of the next observation
         self._partial_line = b""
         self._early_lines: list[bytes] = []  # written before the first observation
         tracker.status.is_sandboxed = spec.sandbox
@@ -128,6 +129,20 @@ class ExternalAdvisor:
             return True
         return self.has_unread_output()
 
+    def probe_input(self) -> bool:
+        """Return whether the advisor is reading. Call it only while it is not busy.
+
+        One that polls shows this only by taking a byte, so the next observation's first is sent.
+        """
+        if self._sent_prefix:
+            return True
+        activity = self.query_activity()
+        if activity.is_polling_input or activity.is_quiescent:
+            return True
+        self._unsent = self._sent_prefix = b"{"
+        self.write_input()
+        return False
+
     def query_activity(self) -> ProcessActivity:
         return self._process.query_activity()
 
@@ -143,7 +158,8 @@ class ExternalAdvisor:
 
         `is_overlapping`: the next empty line ends the previous observation's answer.
         """
-        self._unsent = self._unsent or encode_observation(observation) + b"\n"
+        line = encode_observation(observation).removeprefix(self._sent_prefix) + b"\n"
+        self._unsent, self._sent_prefix = self._unsent or line, b""
         self._open_answer_count = 1 + is_overlapping
         self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
         self.write_input()

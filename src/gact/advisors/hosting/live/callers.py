@@ -163,7 +163,6 @@ class ExternalCaller(LiveCaller):
         self._retry_timer: asyncio.TimerHandle | None = None  # of the waiting call's start
         self._response_s: float | None = None  # of the latest call, once its answer has ended
         self._call_start_us = 0
-        self._was_waiting = True  # for input, at the latest call
         self._sent_s: float | None = None  # of the latest observation, until its answer ends
         self._stopwatch = Stopwatch()  # since the latest observation, or pause in a flood
 
@@ -203,15 +202,8 @@ class ExternalCaller(LiveCaller):
             return bool(self._calls) and advisor.has_unread_output()
         if not (advisor.is_command and waiting and waiting[1].round in self._calls):
             return False
-        was_prompt = self._response_s is not None and self._response_s < self._throttle_interval_s
-        if was_prompt and not self._was_waiting:  # it polls its input
-            return advisor.has_unread_output()
         # A hint that precedes the reading of a timeout's observation must not pass as its answer.
-        return not self._is_waiting_for_input() or advisor.has_unread_output()
-
-    def _is_waiting_for_input(self) -> bool:
-        activity = self._advisor.query_activity()
-        return activity.is_polling_input or activity.is_quiescent
+        return not advisor.probe_input() or advisor.has_unread_output()
 
     def _start_waiting_call(self) -> None:
         """Poll while a timeout's call waits: no output signals that the advisor reads again."""
@@ -223,7 +215,6 @@ class ExternalCaller(LiveCaller):
             self._retry_timer = self._loop.call_later(_IDLE_POLL_S, self._start_waiting_call)
 
     def _start_call(self, call: Call, observation: Observation) -> None:
-        self._was_waiting = not self._advisor.is_command or self._is_waiting_for_input()
         self._end_first_answer()
         is_overlapping = self._is_first_answer_open()
         self._is_reading_first_answer = self._is_routing_first_answer = is_overlapping
