@@ -15,7 +15,7 @@ too late. A limit of two sessions per core let four sessions stop the commits. A
 would make every advisor late on a busy host.
 
 A model's independent test of the fix found that a demoted advisor kept a whole core through its autogroup, and that
-scanning 3,500 sleeping threads took another. The advisor's host now lowers that autogroup too, and scans pause so that
+scanning 3,500 sleeping threads took another. The advisor's host now lowers all its autogroups, and scans pause so that
 they take 5% of a core.
 
 **Test.** tests/advisors/hosting/test_cpu_limit.py.

@@ -34,6 +34,14 @@ for line in sys.stdin:
     state = os.sched_getscheduler(0) == os.SCHED_IDLE, len(os.sched_getaffinity(0))
     print(json.dumps(state), end="\\n\\n")
 """
+LATER_SESSION = """
+import os
+print(input()[:1], end="\\n\\n")
+if os.fork():
+    os.wait()
+    os._exit(0)
+os.setsid()
+"""
 
 
 @pytest.fixture
@@ -77,12 +85,15 @@ def test_advisor_that_takes_a_cpu_share_per_session_is_ended(tmp_path):
 
 
 @pytest.mark.skipif(not os.path.exists("/proc/self/autogroup"), reason="it needs autogroups")
-def test_autogroup_of_an_oversubscribing_advisor_loses_its_priority(tmp_path):
+@pytest.mark.parametrize("prefix", ["", LATER_SESSION], ids=["first", "later"])
+def test_autogroup_of_an_oversubscribing_advisor_loses_its_priority(tmp_path, prefix):
     source = SPINNING_COMMAND.format(process_count=6, timeout_s=20, has_sessions=False)
     source = source.replace(
         "os.sched_getscheduler(0) != os.SCHED_IDLE", "'nice 19' not in open(PATH).read()"
     ).replace("json.dumps(state)", "open(PATH).read().split()[-1]")
-    spec = create_spec(tmp_path, **create_command("PATH = '/proc/self/autogroup'" + source))
+    spec = create_spec(
+        tmp_path, **create_command("PATH = '/proc/self/autogroup'" + prefix + source)
+    )
     host = start_advisor_host(spec, tmp_path)
     try:
         asyncio.run(exchange_rounds(tmp_path, 2))

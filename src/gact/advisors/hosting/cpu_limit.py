@@ -54,9 +54,16 @@ class CpuLimit:
         return ""
 
 
-def demote_autogroups(processes: list[psutil.Process]) -> None:
-    """SCHED_IDLE ranks threads only within their autogroup, which a sandbox cannot change."""
+def demote_autogroups(processes: list[psutil.Process]) -> bool:
+    """SCHED_IDLE ranks threads only within their autogroup, which a sandbox cannot change.
+
+    Return whether one of `processes` has that policy.
+    """
+    is_demoted = False
     for process in processes:
         with suppress(OSError):
             if os.sched_getscheduler(process.pid) == os.SCHED_IDLE and process.is_running():
-                Path(f"/proc/{process.pid}/autogroup").write_text("19")
+                is_demoted, path = True, Path(f"/proc/{process.pid}/autogroup")
+                if "nice 19" not in path.read_text():  # the kernel allows ten writes per second
+                    path.write_text("19")
+    return is_demoted

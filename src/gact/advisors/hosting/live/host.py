@@ -152,7 +152,8 @@ async def _retry_status_writes(tracker: StatusTracker) -> None:
 async def _watch_priority(advisor: ExternalAdvisor) -> None:
     processes = advisor.list_processes()
     while advisor.is_running:
-        demote_autogroups(processes)
+        if demote_autogroups(processes):
+            processes = advisor.list_processes()
         await asyncio.sleep(_PRIORITY_INTERVAL_S)
 
 
