@@ -6,6 +6,7 @@ from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from gact.cli import log_rows
 from gact.cli.log import LogFormat, show_log
@@ -44,17 +45,32 @@ def directory(tmp_path):
     return create_standing_cluster(tmp_path / "cluster", ExperimentSpec()).path
 
 
+def write_epochs(directory, monkeypatch, *anchors):
+    """Each anchor is (height, position). Equal ones share a digest, unlike their children."""
+    checkpoints = []
+    for epoch, (height, position) in enumerate(anchors, 1):
+        digest = build_digest(anchors.index((height, position)) + 1, height)
+        anchor = Mock(height=height, round=height, first_position=position, digest=digest)
+        child = Mock(first_position=position, digest=build_digest(epoch, height + 1))
+        checkpoints.append(Mock(checkpoint=Mock(offer=Mock(anchor=anchor, certified_header=child))))
+        (directory / f"epochs/{epoch}").mkdir(parents=True)
+        (directory / f"epochs/{epoch}/checkpoint").touch()
+    monkeypatch.setattr(log_rows, "read_checkpoint", Mock(side_effect=checkpoints))
+    path = directory / "cluster.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"epoch": len(anchors)}))
+
+
+def build_epoch(epoch, anchor, last):
+    """Return a node's first start in `epoch`, and its commits up to the height `last`."""
+    height, position = anchor
+    commits = build_commits(height + 1, last, epoch, height - position)
+    return build_start(height + 1, height + 1, epoch) + commits
+
+
 @pytest.fixture
 def restored_directory(directory, monkeypatch):
     """Epoch 1 keeps the blocks up to height 3, and has its anchor at height 16."""
-    anchor = Mock(height=16, round=16, first_position=3, digest=build_digest(1, 16))
-    child = Mock(first_position=3, digest=build_digest(1, 17))
-    stored = Mock(checkpoint=Mock(offer=Mock(anchor=anchor, certified_header=child)))
-    monkeypatch.setattr(log_rows, "read_checkpoint", lambda _: stored, raising=False)
-    (directory / "epochs/1").mkdir(parents=True)
-    (directory / "epochs/1/checkpoint").touch()
-    path = directory / "cluster.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"epoch": 1}))
+    write_epochs(directory, monkeypatch, (16, 3))
     return directory
 
 
@@ -113,6 +129,26 @@ def test_restore_supersedes_each_later_block(
 def test_node_that_missed_the_start_of_the_epoch_reports_the_restore(restored_directory, capsys):
     entries = build_commits(1, 9) + build_commits(49, 50, 1, 13)
     assert query_log(restored_directory, capsys, entries)[1:] == ([(0, 4, 9)], [(0, 4, 48)])
+
+
+@pytest.mark.parametrize("has_start", [True, False])
+@pytest.mark.parametrize("has_commit", [True, False])
+def test_second_restore_of_one_backup_supersedes_both_earlier_epochs(
+    directory, monkeypatch, capsys, has_start, has_commit
+):
+    restored, recovered = (16, 3), (32, 7)
+    write_epochs(directory, monkeypatch, restored, recovered, restored)
+    start, commit = build_epoch(3, restored, 17)
+    commit = replace(commit, header=replace(commit.header, parent_digest=build_digest(1, 16)))
+    entries = build_commits(1, 3) + build_epoch(1, restored, 20) + build_epoch(2, recovered, 36)
+    entries += [start] * has_start + [commit] * has_commit
+    expected = [(0, 17, 20), (0, 33, 36)], [(0, 4, 16)] * has_commit
+    assert query_log(directory, capsys, entries)[1:] == expected
+
+
+def test_repeated_first_start_of_an_epoch_supersedes_nothing(restored_directory, capsys):
+    entries = build_epoch(1, (16, 3), 20) + build_epoch(1, (16, 3), 18)
+    assert query_log(restored_directory, capsys, entries) == ([17, 18, 19, 20], [], [])
 
 
 @pytest.mark.parametrize("show_rows", [show_log, show_trace])

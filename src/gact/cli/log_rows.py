@@ -18,7 +18,7 @@ from gact.report.formatting import escape_line
 from gact.state.columns import read_commands
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.disk import DiskDirectory
-from gact.trace.histories import ChainBlock, NodeHistory
+from gact.trace.histories import ChainBlock, EpochAnchor, NodeHistory
 from gact.trace.queries import select_starts_and_commits
 from gact.transport.membership import ClusterDirectory, is_cluster_directory
 
@@ -58,7 +58,7 @@ def _iterate_commits(
         if isinstance(entry, CommittedBlock):
             if (block := blocks.get(entry.header.digest)) is None:
                 block = blocks[entry.header.digest] = _convert_header(entry.header)
-            histories[row_node].add_commit(block)
+            histories[row_node].add_commit(block, anchors.get((block.digest,)))
             yield row_node, entry, time_us
         elif anchor := anchors.get(entry.block_digests):
             histories[row_node].start_epoch(anchor)
@@ -78,19 +78,24 @@ def _convert_header(header: BlockHeader) -> ChainBlock:
     )
 
 
-def _read_anchors(directory: Path) -> tuple[ChainBlock | None, dict[tuple[bytes, ...], ChainBlock]]:
-    """Return the current epoch's anchor, and each epoch's by its first `Start.block_digests`."""
+def _read_anchors(
+    directory: Path,
+) -> tuple[EpochAnchor | None, dict[tuple[bytes, ...], EpochAnchor]]:
+    """Return the current epoch's anchor, and each epoch's by its first `Start.block_digests`.
+
+    That tuple has only the digest of the anchor's child, which is the epoch's first commit.
+    """
     if not is_cluster_directory(directory):
         return None, {}
     cluster, current_anchor = ClusterDirectory(directory), None
-    anchors: dict[tuple[bytes, ...], ChainBlock] = {}
+    anchors: dict[tuple[bytes, ...], EpochAnchor] = {}
     for epoch in range(1, cluster.membership.epoch + 1):
         path, stored = cluster.get_epoch_path(epoch) / CHECKPOINT_NAME, None
         with suppress(OSError, GactError):
             stored = read_checkpoint(DiskDirectory(path.parent)) if path.exists() else None
         if stored is not None:
             header, child = stored.checkpoint.offer.anchor, stored.checkpoint.offer.certified_header
-            anchors[child.digest,] = anchor = ChainBlock(
+            block = ChainBlock(
                 height=header.height,
                 digest=header.digest,
                 parent_digest=header.parent_qc.block_digest,
@@ -98,6 +103,7 @@ def _read_anchors(directory: Path) -> tuple[ChainBlock | None, dict[tuple[bytes,
                 first_position=header.first_position,
                 end_position=child.first_position,
             )
+            anchors[child.digest,] = anchor = EpochAnchor(epoch, block)
             current_anchor = anchor if epoch == cluster.membership.epoch else None
         elif epoch == cluster.membership.epoch:
             message = f"warning: cannot read {path}, so superseded rows may not be reported"

@@ -22,9 +22,23 @@ class ChainBlock(Struct, frozen=True, gc=False):
     end_position: int
 
 
+class EpochAnchor(Struct, frozen=True):
+    """The block of an epoch's checkpoint. Epochs that restore one backup have the same block."""
+
+    epoch: int
+    block: ChainBlock
+
+
 class _Run(Struct, frozen=True):
     blocks: list[ChainBlock]  # each is the parent of the next
+    epoch: int | None = None  # known for an anchor, and for the run that extends it
     starts_epoch: bool = False  # it is an epoch's anchor, and every earlier run predates the epoch
+
+    def predates_epoch(self, anchor: EpochAnchor) -> bool:
+        """Return False if that is unknown."""
+        if self.epoch is None:
+            return self.blocks[0].height <= anchor.block.height
+        return self.epoch < anchor.epoch
 
 
 class NodeHistory:
@@ -33,20 +47,20 @@ class NodeHistory:
     def __init__(self) -> None:
         self._runs: list[_Run] = []
 
-    def add_commit(self, block: ChainBlock) -> None:
+    def add_commit(self, block: ChainBlock, parent_anchor: EpochAnchor | None) -> None:
+        """`parent_anchor` is None unless `block` is the first commit of an epoch."""
         last = self._runs[-1] if self._runs else None
         if last and not last.starts_epoch and last.blocks[-1].digest == block.parent_digest:
             last.blocks.append(block)
         else:
-            self._runs.append(_Run([block]))
+            self._runs.append(_Run([block], parent_anchor.epoch if parent_anchor else None))
 
-    def start_epoch(self, anchor: ChainBlock) -> None:
-        """Record a start from the initial data of the epoch whose checkpoint is of `anchor`."""
-        firsts = (run.blocks[0] for run in self._runs)
-        if not any(anchor.digest in (block.digest, block.parent_digest) for block in firsts):
-            self._runs.append(_Run([anchor], starts_epoch=True))
+    def start_epoch(self, anchor: EpochAnchor) -> None:
+        """Record a start from an epoch's initial data, unless the node has run in it before."""
+        if all(run.epoch != anchor.epoch for run in self._runs):
+            self._runs.append(_Run([anchor.block], anchor.epoch, starts_epoch=True))
 
-    def iterate_warnings(self, current_anchor: ChainBlock | None) -> Iterator[str]:
+    def iterate_warnings(self, current_anchor: EpochAnchor | None) -> Iterator[str]:
         """Describe the superseded heights, and then the missing ones."""
         ranges = []
         for run, count in zip(self._runs, self._count_current_blocks(current_anchor), strict=True):
@@ -66,15 +80,17 @@ class NodeHistory:
                     "history, as after a snapshot or a recovery"
                 )
 
-    def _count_current_blocks(self, current_anchor: ChainBlock | None) -> list[int]:
+    def _count_current_blocks(self, current_anchor: EpochAnchor | None) -> list[int]:
         """Return the length of each run's prefix that is not superseded."""
-        chain = [current_anchor] if current_anchor else []  # by height
+        chain = [current_anchor.block] if current_anchor else []  # by height
         counts, end_height = [0] * len(self._runs), inf
 
         def is_current(block: ChainBlock) -> bool:
             return block.height < end_height and _fits_chain(block, chain)
 
         for index, run in reversed(list(enumerate(self._runs))):
+            if current_anchor and run.predates_epoch(current_anchor):
+                end_height = min(end_height, current_anchor.block.height)
             if blocks := list(takewhile(is_current, run.blocks)):
                 counts[index] = len(blocks)
                 start = _find_index(chain, blocks[0].height)
