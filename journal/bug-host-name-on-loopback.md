@@ -15,3 +15,14 @@ host's own nodes and clients still connect to 127.0.1.1.
 **Test.** `tests/transport/test_listen_addresses.py`.
 
 **Cost.** A cluster on one host that names its machine was private by accident, and is now reachable. CHANGELOG.md says so.
+
+## Two defects of that fix
+
+A model's independent test of it found both. The same test file covers them, and neither correction adds a lookup.
+
+- Ports were reserved at 127.0.1.1 while the nodes bound 0.0.0.0, so `up` could select and store a port in use on 127.0.0.1. A reservation
+  now binds the listen address. That also corrects a name whose first result is IPv6, while the nodes bind IPv4.
+- A name at both 127.0.1.1 and an IPv6 address bound 0.0.0.0, because the family was selected before loopback results were skipped. The
+  order is now the reverse. Link-local IPv6 results are skipped too, and a name at only `::1` binds `::`.
+
+**Rejected.** A dual-stack listener for a name at only 127.0.1.1: it would expose a cluster over IPv6, past firewall rules for IPv4.

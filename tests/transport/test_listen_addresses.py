@@ -1,13 +1,20 @@
 """The address that a host's nodes and its metrics server bind."""
 
 import socket
+from contextlib import ExitStack
 from unittest.mock import Mock
 
 import pytest
 
+from gact.errors import RunError
 from gact.runtime.launcher import metrics
+from gact.runtime.launcher.ports import reserve_ports
 from gact.transport.membership import Endpoint
 from gact.transport.tcp import bind_listener
+
+
+def get_family(address):
+    return socket.AF_INET6 if ":" in address else socket.AF_INET
 
 
 @pytest.mark.parametrize(
@@ -17,6 +24,12 @@ from gact.transport.tcp import bind_listener
         ("alias", ["127.0.1.1", "10.0.0.1"], "10.0.0.1"),
         ("Host0.example", ["127.0.0.1"], "0.0.0.0"),
         ("host0", ["10.0.0.1", "10.0.0.2"], "10.0.0.1"),
+        ("alias", ["127.0.1.1", "fd00::1"], "fd00::1"),
+        ("alias", ["fd00::1", "127.0.1.1", "10.0.0.1"], "10.0.0.1"),
+        ("alias", ["::1", "fe80::1", "127.0.1.1"], "0.0.0.0"),
+        ("host0", ["::1", "fd00::1"], "fd00::1"),
+        ("host0", ["::1"], "::"),
+        ("localhost", ["::1"], "::1"),
         ("alias", ["127.0.0.2"], "127.0.0.2"),
         ("localhost", ["127.0.0.1", "127.0.1.1"], "127.0.0.1"),
         ("127.0.1.1", ["127.0.1.1"], "127.0.1.1"),
@@ -25,7 +38,7 @@ from gact.transport.tcp import bind_listener
 def test_only_the_machines_own_name_skips_its_loopback_address(
     monkeypatch, host, addresses, expected_address
 ):
-    results = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", (item, 0)) for item in addresses]
+    results = [(get_family(item), socket.SOCK_STREAM, 0, "", (item, 0)) for item in addresses]
     monkeypatch.setattr(socket, "getaddrinfo", Mock(return_value=results))
     monkeypatch.setattr(socket, "gethostname", lambda: "host0")
     monkeypatch.setattr(socket, "create_server", create_server := Mock())
@@ -34,3 +47,19 @@ def test_only_the_machines_own_name_skips_its_loopback_address(
     metrics.start_metrics_server(Mock(), [], Endpoint(host, 2))
     for bound in (create_server.call_args.args[0][0], start_http_server.call_args.args[1]):
         assert (addresses[0] if bound == host else bound) == expected_address
+    assert create_server.call_args.kwargs["family"] == get_family(expected_address)
+
+
+@pytest.mark.parametrize("addresses", [["127.0.1.1"], ["::1", "127.0.0.1"]])
+def test_ports_are_reserved_at_the_listen_address(monkeypatch, addresses):
+    resolve_numeric = socket.getaddrinfo
+
+    def resolve_host(host, *arguments, **options):
+        items = addresses if host == "alias" else [host]
+        return [resolve_numeric(item, *arguments, **options)[0] for item in items]
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
+    with ExitStack() as stack:
+        port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        with pytest.raises(RunError, match=f"port {port} on alias is in use"):
+            reserve_ports("alias", port, 1, stack)

@@ -13,13 +13,20 @@ def resolve_listen_address(host: str) -> tuple[socket.AddressFamily, str]:
     other address of that name, it must listen on all.
     """
     results = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
-    addresses = [str(result[4][0]) for result in results if result[0] == socket.AF_INET]
-    if not addresses:
-        return socket.AF_INET6, host
+    addresses = [str(result[4][0]) for result in results]
+    addresses.sort(key=lambda item: ip_address(item).version)
+    is_ipv4 = ip_address(addresses[0]).version == 4
     labels = host.lower().split(".")
     is_own_name = (
         _DEBIAN_HOST_ADDRESS in addresses or labels[0] == socket.gethostname().lower().split(".")[0]
     )
     if is_own_name and host not in addresses and "localhost" not in labels:
-        addresses = [item for item in addresses if not ip_address(item).is_loopback] or ["0.0.0.0"]
-    return socket.AF_INET, addresses[0]
+        address = next(filter(_is_reachable_by_peers, addresses), "0.0.0.0" if is_ipv4 else "::")
+        return socket.AF_INET if ip_address(address).version == 4 else socket.AF_INET6, address
+    return (socket.AF_INET, addresses[0]) if is_ipv4 else (socket.AF_INET6, host)
+
+
+def _is_reachable_by_peers(text: str) -> bool:
+    """A link-local IPv6 address needs a scope id, which a peer's lookup does not return."""
+    address = ip_address(text)
+    return not (address.is_loopback or (address.version == 6 and address.is_link_local))

@@ -11,6 +11,7 @@ import psutil
 
 from gact.errors import RunError
 from gact.system import get_cache_directory
+from gact.transport.listen_addresses import resolve_listen_address
 
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _PREFERRED_PORTS = range(20_000, 32_768)  # between Ray's workers and the default ephemeral range
@@ -106,10 +107,10 @@ def _parse_address(text: str) -> IPv4Address | IPv6Address:
 def _bind_port(host: str, port: int, stack: ExitStack, is_exclusive: bool) -> bool:
     """Return False if the port is in use. With `is_exclusive`, a reserved port is in use too."""
     try:
-        family, kind, _, _, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        reservation = stack.enter_context(socket.socket(family, kind))
+        family, address = resolve_listen_address(host)
+        reservation = stack.enter_context(socket.socket(family, socket.SOCK_STREAM))
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, not is_exclusive)
-        reservation.bind(address)
+        reservation.bind((address, port))
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
     except OSError as error:
         if error.errno != errno.EADDRINUSE:
