@@ -1,13 +1,20 @@
-"""`up --set advisor.target=...` with a file that the cluster has not copied."""
+"""`up --set advisor.target=...` or `advisor.argv=...` with a file outside the cluster's copy."""
 
 import pytest
 
 from gact.advisors.hosting.copies import get_copy_root
-from gact.errors import InputError
+from gact.errors import InputError, RunError
 from gact.runtime.launcher.standing import directory
 from gact.spec.loading import build_experiment, override_stored_experiment
 
 SOURCE = "import gact\nclass A(gact.Advisor):\n    def advise(self, observation): return {}\n"
+COMMAND_SOURCE = "#!/bin/sh\nwhile read line; do echo; done\n"
+
+
+def change_advisor(cluster, overrides):
+    stored = directory.read_settings(cluster).spec
+    changed = override_stored_experiment(stored, overrides, "command line")
+    return directory.prepare_advisor(cluster, changed).advisor
 
 
 def test_target_outside_the_copy_is_refused_with_a_remedy_that_works(tmp_path):
@@ -17,14 +24,37 @@ def test_target_outside_the_copy_is_refused_with_a_remedy_that_works(tmp_path):
     table = {"advisor": {"kind": "python", "target": "first.py:A", "sandbox": False}}
     spec = build_experiment(table, base_directory=tmp_path / "first")
     cluster = directory.create_standing_cluster(tmp_path / "cluster", spec)
-
-    def change_advisor(overrides):
-        stored = directory.read_settings(cluster).spec
-        changed = override_stored_experiment(stored, overrides, "command line")
-        return directory.prepare_advisor(cluster, changed).advisor
-
     overrides = {"advisor.target": "second.py:A"}
     with pytest.raises(InputError, match=r"does not contain 'second\.py'; set advisor\.directory"):
-        change_advisor(overrides)
-    advisor = change_advisor(overrides | {"advisor.directory": str(tmp_path / "second")})
+        change_advisor(cluster, overrides)
+    advisor = change_advisor(cluster, overrides | {"advisor.directory": str(tmp_path / "second")})
     assert list(get_copy_root(advisor).rglob("second.py"))
+
+
+@pytest.fixture
+def command_cluster(tmp_path):
+    (tmp_path / "first.sh").write_text(COMMAND_SOURCE)
+    table = {"advisor": {"kind": "command", "argv": ["sh", "first.sh"], "sandbox": False}}
+    spec = build_experiment(table, base_directory=tmp_path)
+    return directory.create_standing_cluster(tmp_path / "cluster", spec)
+
+
+@pytest.mark.parametrize("argv", [["sh", "second.sh"], ["env", "sh", "second.sh"], ["./second"]])
+def test_script_outside_the_copy_is_refused_with_a_remedy(tmp_path, command_cluster, argv):
+    (tmp_path / argv[-1]).write_text(COMMAND_SOURCE)
+    (tmp_path / argv[-1]).chmod(0o755)
+    overrides = {"advisor.argv": argv}
+    with pytest.raises(InputError, match=f"does not contain '{argv[-1]}'; set advisor.directory"):
+        change_advisor(command_cluster, overrides)
+    advisor = change_advisor(command_cluster, overrides | {"advisor.directory": str(tmp_path)})
+    assert list(get_copy_root(advisor).rglob("second*"))
+
+
+def test_argument_with_a_script_suffix_need_not_exist(command_cluster):
+    argv = ["sh", "first.sh", "output.py"]
+    assert change_advisor(command_cluster, {"advisor.argv": argv}).argv == tuple(argv)
+
+
+def test_other_trial_failure_keeps_its_error(command_cluster):
+    with pytest.raises(RunError):
+        change_advisor(command_cluster, {"advisor.argv": ["sh", "-c", "exit 1 # second.sh"]})

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import re
 import shutil
 import stat
 import sys
@@ -26,7 +27,7 @@ from gact.pinning.copies import (
     iterate_differences,
     read_index,
 )
-from gact.pinning.installations import is_installed_program
+from gact.pinning.installations import SOURCE_SUFFIXES, is_installed_program
 from gact.pinning.packages import PYTHON_PATH, SEARCH_PATH_VARIABLES
 from gact.pinning.program import Program
 from gact.pinning.sources import (
@@ -34,6 +35,7 @@ from gact.pinning.sources import (
     Sources,
     find_sources,
     require_pinned_parameters,
+    translate_path,
 )
 from gact.spec.advisor import COPY_NAME_LENGTH, AdvisorSpec, encode_directory
 from gact.spec.advisor_consent import grant_advisor_consent
@@ -41,6 +43,7 @@ from gact.spec.loading import FILE_ADVISOR_KINDS
 
 COPIES_DIRECTORY = "advisors"
 _RECORDED_SOURCE = "recorded"  # the value of `advisor.source` in the copy of a "recorded" advisor
+_PLAIN_PATH = re.compile(r"[\w./][\w./ +@-]*")  # neither a flag nor inline code
 _logger = logging.getLogger(__name__)
 
 
@@ -234,10 +237,30 @@ def _require_copied_files(spec: AdvisorSpec, root: Path) -> None:
     for name in names.get(spec.kind, spec.files):
         path = Path(os.path.normpath(Path(spec.directory_path, name)))
         if name not in index.aliases and not (path.is_relative_to(root) and path.exists()):
-            raise InputError(
-                f"advisor.digest = {spec.digest!r}: the copy at {root} does not contain {name!r}; "
-                "set advisor.directory to use other files"
-            )
+            raise _build_missing_file_error(spec, root, name)
+
+
+def require_copied_scripts(spec: AdvisorSpec) -> None:
+    """Raise InputError if a command runs a copy that lacks a script in `argv`.
+
+    An argument may only resemble a script's name, so call this only after the command has failed.
+    """
+    if spec.kind != "command" or (root := get_copy_root(spec)) is None:
+        return
+    aliases = read_index(root).aliases
+    for index, name in enumerate(spec.argv):
+        has_script_name = Path(name).suffix in SOURCE_SUFFIXES and _PLAIN_PATH.fullmatch(name)
+        is_script = has_script_name if index else "/" in name
+        path = Path(spec.directory_path, name)
+        if is_script and not (os.path.exists(path) or translate_path(name, aliases)):
+            raise _build_missing_file_error(spec, root, name)
+
+
+def _build_missing_file_error(spec: AdvisorSpec, root: Path, name: str) -> InputError:
+    return InputError(
+        f"advisor.digest = {spec.digest!r}: the copy at {root} does not contain {name!r}; "
+        "set advisor.directory to use other files"
+    )
 
 
 def _resolve_uncopied_paths(spec: AdvisorSpec) -> AdvisorSpec:

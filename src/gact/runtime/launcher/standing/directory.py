@@ -13,7 +13,12 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, fields, replace
 
-from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root, rebase_copy
+from gact.advisors.hosting.copies import (
+    AdvisorCopier,
+    get_copy_root,
+    rebase_copy,
+    require_copied_scripts,
+)
 from gact.advisors.hosting.trial import try_advisor
 from gact.crypto.bls import verify_possession
 from gact.durable_files import sync_path
@@ -132,7 +137,11 @@ def prepare_advisor(cluster: ClusterDirectory, spec: ExperimentSpec) -> Experime
         return spec
     if get_copy_root(spec.advisor):  # the trial would report a file outside the copy as missing
         AdvisorCopier().compute_digest(spec.advisor)
-    try_advisor(spec)
+    try:
+        try_advisor(spec)
+    except GactError:
+        require_copied_scripts(spec.advisor)
+        raise
     return _copy_advisor(spec, cluster.path)
 
 
