@@ -15,7 +15,9 @@ each block names its parent, and positions, rounds and epochs never decrease. Th
 
 **Limits.** Nothing stores the height that a recovery kept, so discarded empty blocks before the first discarded command are named only if
 their rounds show it. If a second restore returns to the history that a first one discarded, and the rows between them fit below its anchor,
-the log still shows the first restore's outcome.
+the log still shows the first restore's outcome. Rows do not store their epoch, so those above the current anchor, of a node without a start from
+it or the first rows of their own epoch, count as current until the new history passes their heights or positions.
+`tests/known_issues/test_log_after_restores.py` has an expected failure for each of the three.
 
 **Failed attempt.** Finding the kept block by its state digest: even an empty block changes that digest. Storing the epoch and the kept
 height in the trace was rejected, because it would not help existing traces.
