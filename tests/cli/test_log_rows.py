@@ -83,12 +83,16 @@ def query_log(directory, capsys, *entries_by_node):
     show_log(directory, output_format=LogFormat.jsonl)
     output, warnings = capsys.readouterr()
 
-    def find_ranges(text):
-        matches = re.findall(rf"warning: node (\d+): .*heights (\d+) to (\d+) {text}", warnings)
+    def find_ranges(prefix, suffix):
+        pattern = rf"^warning: node (\d+): {prefix}heights (\d+) to (\d+) {suffix}"
+        matches = re.findall(pattern, warnings, re.MULTILINE)
         return [tuple(map(int, match)) for match in matches]
 
     heights = [json.loads(line)["height"] for line in output.splitlines()]
-    return heights, find_ranges("are superseded"), find_ranges("have no row")
+    superseded = find_ranges("the earlier rows of ", "are superseded")
+    missing = find_ranges("", "have no row")
+    assert len(warnings.splitlines()) == len(superseded) + len(missing)
+    return heights, superseded, missing
 
 
 def test_log_reports_missing_and_abandoned_heights(directory, capsys):
