@@ -66,3 +66,14 @@ def test_every_call_is_answered_soon_after_an_outage_that_outlasts_the_timeout()
     network.drop_messages(lambda *delivery: False)
     client.offer_puts(10, rate_per_s=300)
     assert client.offer_puts(8, rate_per_s=300) == 8 * 300
+
+
+def test_burst_is_answered_after_an_outage_under_a_light_continuous_load():
+    network = ClientNetwork()
+    client = OpenLoopClient(network, timeout_s=4)
+    network.execute_command(client.queue, b"k", b"0")
+    network.drop_messages(lambda sender, destination, _: 4 in (sender, destination))
+    client.offer_puts(6, rate_per_s=10)
+    network.drop_messages(lambda *delivery: False)
+    client.offer_puts(8, rate_per_s=10)
+    assert client.offer_puts(1, rate_per_s=900) + client.offer_puts(1, rate_per_s=0) >= 900

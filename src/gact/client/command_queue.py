@@ -111,6 +111,10 @@ class CommandQueue:
         ((_, last_sequence, request_count, *_),) = outcomes.tolist()
         if self._replaced:
             self._resolve_replaced_requests()
+        if self._unsigned:
+            open_bytes = sum(request.timing.size_bytes for request in self._signed)
+            if open_bytes >= self._shedder.window_bytes:
+                self._shedder.record_blocked_command(now_us)
         for sequence in range(last_sequence - request_count + 1, last_sequence + 1):
             request = self._signed.popleft()
             self._shedder.record_acknowledgement(now_us, request.timing)

@@ -29,6 +29,7 @@ class LoadShedder:
         self.window_bytes = self._max_bytes = max_bytes
         self._min_bytes = min(min_bytes, max_bytes)
         self._latencies_us = deque([0, 0], maxlen=2)  # of first requests; an outage lengthens one
+        self._blocked_us = 0  # when a command was last seen to wait for the window
 
     @property
     def is_overloaded(self) -> bool:
@@ -37,10 +38,15 @@ class LoadShedder:
     def reset_window(self) -> None:
         self.window_bytes = self._max_bytes
 
+    def record_blocked_command(self, now_us: int) -> None:
+        self._blocked_us = now_us
+
     def record_acknowledgement(self, now_us: int, request: RequestTiming) -> None:
         if request.is_first:
             self._latencies_us.append(now_us - request.signed_us)
-        if now_us < request.deadline_us:
+        if now_us < request.deadline_us and self._blocked_us < request.signed_us:
+            self.reset_window()  # the load has fitted into the window for a whole round trip
+        elif now_us < request.deadline_us:
             self.window_bytes = min(self.window_bytes + request.size_bytes, self._max_bytes)
         elif request.is_first:
             self.window_bytes = self._min_bytes
