@@ -28,4 +28,4 @@ and `test_first_puts_on_thin_links.py` may.
 
 **Cost.** None with the default sessions and links, and none for the load generator's groups. Beyond the budget, a get waits one retry
 interval for its result. With 500 sessions on fast links, the budget needs about 20 blocks to recover from a stall, and a client notices
-the end of an outage up to 18 s late instead of 1.2 s.
+the end of an outage up to 18 s late instead of 1.2 s. `bug-lone-client-backs-off.md` limits that to clusters with many active clients.

@@ -2,14 +2,23 @@
 
 from collections import Counter
 
+import pytest
 from msgspec.msgpack import encode
 
-from gact.consensus.messages import Acknowledgement, Reply, Submit
+from gact.consensus.messages import (
+    Acknowledgement,
+    LoadNotice,
+    ReadResults,
+    Redirect,
+    Reply,
+    Submit,
+)
 from gact.core.effects import Send
 from tests.support.client_network import ClientNetwork, add_command
 from tests.support.scripted_network import ScriptedNetwork
 
 SESSION_COUNT, BYTES_PER_S = 200, 31_250
+EMPTY_SUBMIT = Submit((), 0, 0, 0)
 
 
 def build_network(nodes):
@@ -49,7 +58,8 @@ def test_stall_lowers_the_budget_of_a_declared_fast_link_until_blocks_raise_it()
 
     def count_redirects():
         addresses = range(4, 4 + SESSION_COUNT)
-        return sum(len(network.deliver(item, 0, Submit((), 0, 0, 0))) for item in addresses)
+        sends = [send for item in addresses for send in network.deliver(item, 0, EMPTY_SUBMIT)]
+        return sum(type(send.message) is Redirect for send in sends)
 
     network.run_for(2)
     assert count_redirects() == SESSION_COUNT
@@ -61,10 +71,50 @@ def test_stall_lowers_the_budget_of_a_declared_fast_link_until_blocks_raise_it()
     assert count_redirects() == SESSION_COUNT
 
 
+def activate_sessions(network, session_count):
+    """Session 0 submits last."""
+    for session in reversed(range(session_count)):
+        network.deliver(4 + session, 0, EMPTY_SUBMIT)
+    network.run_for(0.1)
+
+
 def test_retries_of_500_separate_clients_fit_into_an_undeclared_half_megabit():
     network = ClientNetwork(session_count=500)
+    queue = network.attach_queue()
+    activate_sessions(network, 500)
     network.drop_messages(lambda *delivery: True)
-    add_command(network.attach_queue(), b"k")
+    add_command(queue, b"k")
     network.run_for(60)
     sent_bytes = sum(len(encode(send.message)) for send in network.list_effects(Send, 4))
     assert 500 * sent_bytes / 4 < 60 * 62_500 / 4
+
+
+@pytest.mark.parametrize(("active_count", "idle_s"), [(1, 0), (40, 0), (1024, 121)])
+def test_inactive_sessions_do_not_delay_a_call_after_an_outage(active_count, idle_s):
+    network = ClientNetwork(session_count=1024)
+    queue = network.attach_queue()
+    activate_sessions(network, active_count)
+    network.run_for(idle_s)
+    network.execute_command(queue, b"k", b"0")
+    network.drop_messages(lambda sender, destination, _: 4 in (sender, destination))
+    put = add_command(queue, b"k", b"1")
+    network.run_for(27)
+    network.drop_messages(lambda *delivery: False)
+    network.run_until(put.done, 8)
+
+
+def test_inactive_sessions_do_not_delay_the_repetition_of_a_get():
+    network = ClientNetwork(session_count=1024)
+    network.drop_messages(lambda sender, destination, message: type(message) is ReadResults)
+    add_command(network.attach_queue(), b"k")
+    network.run_for(25)
+    assert len(network.list_committed_commands()) > 1
+
+
+def test_load_notice_is_renewed_once_before_it_expires():
+    network = ScriptedNetwork(session_count=40)
+    for _ in range(4):
+        activate_sessions(network, 40)
+        network.run_for(25)
+    messages = [send.message for send in network.list_effects(Send) if send.destination == 4]
+    assert [item for item in messages if type(item) is LoadNotice] == [LoadNotice(0, 40)] * 2

@@ -34,11 +34,15 @@ MAX_SEPARATE_BYTES_PER_S = 64 << 10
 MAX_RETRY_US = 40_000_000
 
 
-def compute_max_retry_us(config: ClusterConfig, is_grouped: bool) -> int:
-    """Return the interval at which all sessions' retries take a quarter of a node's link."""
-    max_bytes_per_s = MAX_ASSUMED_BYTES_PER_S if is_grouped else MAX_SEPARATE_BYTES_PER_S
-    bytes_per_s = min(config.egress_bytes_per_s, max_bytes_per_s)
-    return min(4_000_000 * config.session_count * RETRY_MESSAGE_BYTES // bytes_per_s, MAX_RETRY_US)
+def compute_max_retry_us(config: ClusterConfig, active_count: int = 0) -> int:
+    """Return the interval at which all sessions' retries take a quarter of a node's link.
+
+    `active_count` is that of a `LoadNotice`.
+    """
+    bytes_per_s = min(config.egress_bytes_per_s, MAX_ASSUMED_BYTES_PER_S)
+    configured_us = 4_000_000 * config.session_count * RETRY_MESSAGE_BYTES // bytes_per_s
+    active_us = 4_000_000 * active_count * RETRY_MESSAGE_BYTES // MAX_SEPARATE_BYTES_PER_S
+    return min(max(configured_us, active_us), MAX_RETRY_US)
 
 
 def compute_batch_bytes(config: ClusterConfig) -> int:

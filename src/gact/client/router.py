@@ -29,7 +29,9 @@ from gact.client.transfer_timer import TransferTimer
 from gact.client.uploads import Uploads
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import (
+    LOAD_NOTICE_LIFETIME_US,
     Acknowledgement,
+    LoadNotice,
     ReadResults,
     Redirect,
     Refusal,
@@ -93,9 +95,7 @@ class Router:
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
         self._redirect_delay_us = shared.config.round_interval_us // 40
         self._retry_interval_us = retry_interval_us
-        is_grouped = bool((sessions.rows[:, session_row.GROUP] > 0).any())
-        max_retry_us = compute_max_retry_us(shared.config, is_grouped)
-        self._max_backoff_us = max(max_retry_us - retry_interval_us, 0)
+        self._load_notices: dict[int, tuple[int, int]] = {}  # by node: active count and expiry
         self._bytes_per_s = shared.config.egress_bytes_per_s
         self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener
@@ -157,6 +157,9 @@ class Router:
                 self._get_downloads(reply.session).handle_notice(now_us, sender, reply)
                 self._schedule_check(now_us)
                 self._has_unsent = True
+            elif isinstance(reply, LoadNotice):
+                active_count = min(reply.active_count, self._shared.config.session_count)
+                self._load_notices[sender] = active_count, now_us + LOAD_NOTICE_LIFETIME_US
             elif not isinstance(reply, Refusal) or reply.reason == "too-large":
                 self._deferred_replies.append((sender, reply))
             elif sender == self._tracker.leader:
@@ -238,7 +241,7 @@ class Router:
         self._block_bytes //= 2
         # The acknowledgements of the other groups are just behind the first redirect.
         resume_us: int | IntArray = now_us + self._redirect_delay_us
-        if self._max_backoff_us:  # this process's sessions do not all send at once
+        if self._compute_max_backoff_us(now_us):  # this process's sessions do not all send at once
             ranks = (rows[:, session_row.GROUP] != session_row.NOT_OWNED).cumsum()
             turns = (ranks + 89 * self._tracker.view) % ranks[-1]
             resume_us += rows[:, session_row.BACKOFF_US] * turns // ranks[-1]
@@ -343,7 +346,7 @@ class Router:
     def _resend_overdue_requests(self, now_us: int, session: int) -> None:
         """The earlier copies may be in transit, so a retry offers all but small requests."""
         sessions, tracker, row = self._sessions, self._tracker, self._sessions.rows[session]
-        row[session_row.RETRY_US] = self._schedule_retry(now_us + self._back_off(row))
+        row[session_row.RETRY_US] = self._schedule_retry(self._back_off(now_us, row))
         row[session_row.REFUSED_SEQUENCE] = NEVER
         first_index = sessions.get_range(session, session_row.OPEN_COUNT).start
         size_bytes, uploads = sessions.get_size_bytes(first_index), self._get_uploads(session)
@@ -377,7 +380,7 @@ class Router:
         if deadline_us := downloads.find_deadline_us(now_us, sequence):
             row[session_row.RESULT_RETRY_US] = deadline_us
             return
-        row[session_row.RESULT_RETRY_US] = self._schedule_retry(now_us + self._back_off(row))
+        row[session_row.RESULT_RETRY_US] = self._schedule_retry(self._back_off(now_us, row))
         if row[session_row.RESULT_QUERY_COUNT] == RESULT_QUERY_LIMIT:
             for lost in sessions.take_awaited(session, row.item(session_row.OVERDUE_SEQUENCE)):
                 self._listener.handle_lost_results(session, lost)
@@ -397,11 +400,17 @@ class Router:
         for node in dict.fromkeys(nodes):
             self._outbox.add_submit(session, node)[submit_row.OVERDUE_RESULT_SEQUENCE] = sequence
 
-    def _back_off(self, row: IntArray) -> int:
-        """Quadruple the session's retry interval. Return its excess over the configured one."""
+    def _back_off(self, now_us: int, row: IntArray) -> int:
+        """Quadruple the retry interval. Return `now_us` plus its excess over the configured one."""
         backoff_us = 4 * row.item(session_row.BACKOFF_US) + 3 * self._retry_interval_us
-        row[session_row.BACKOFF_US] = backoff_us = min(backoff_us, self._max_backoff_us)
-        return backoff_us
+        row[session_row.BACKOFF_US] = min(backoff_us, self._compute_max_backoff_us(now_us))
+        return now_us + int(row[session_row.BACKOFF_US])
+
+    def _compute_max_backoff_us(self, now_us: int) -> int:
+        """One node's notice suffices, because a session contacts fewer than f of many nodes."""
+        counts = [count for count, expiry_us in self._load_notices.values() if now_us < expiry_us]
+        max_retry_us = compute_max_retry_us(self._shared.config, max(counts, default=0))
+        return max(max_retry_us - self._retry_interval_us, 0)
 
     def _schedule_retry(self, now_us: int) -> int:
         retry_us = now_us + self._retry_interval_us

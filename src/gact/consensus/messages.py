@@ -328,6 +328,16 @@ class ResultNotice(WireStruct, frozen=True, tag=32):
     is_sent: bool
 
 
+LOAD_NOTICE_LIFETIME_US = 120_000_000
+
+
+class LoadNotice(WireStruct, frozen=True, tag=45):
+    """Many sessions without a group have recently submitted to the node."""
+
+    session: int
+    active_count: int  # an upper bound of their number
+
+
 PeerMessage = (
     Header
     | Proposal
@@ -369,6 +379,6 @@ class TimeZero(WireStruct, frozen=True, tag=40):
 
 
 # These name one session, and have no proof.
-SessionReply = Refusal | UploadGrant | UploadReceipt | ResultNotice
+SessionReply = Refusal | UploadGrant | UploadReceipt | ResultNotice | LoadNotice
 Reply = Acknowledgement | ReadResults | Redirect | SessionReply
 Message = PeerMessage | Encapsulated | TimeZero | Submit | Reply

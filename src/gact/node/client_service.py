@@ -17,6 +17,7 @@ from gact.core.local import read_exact
 from gact.native.loader import KernelModule
 from gact.node import subscription_row
 from gact.node.inputs import Submissions
+from gact.node.load_notices import build_load_notices
 from gact.node.reply_pacing import REDIRECT_BYTES, ReplyPacer
 from gact.node.result_delivery import QueryBudget, build_result_replies
 from gact.node.upload_grants import answer_offers, renew_grants
@@ -70,6 +71,8 @@ class ClientService:
         session_count = self._shared.config.session_count
         if len(submits) and submits.item(-1, submit_row.SESSION) >= session_count:
             submits = submits[submissions.sessions < session_count]
+        for notice in build_load_notices(self._shared.config, environment, submits):
+            self._send_reply(notice.session, notice)
         if not self._replica.restart.is_caught_up:
             for session, _, submit in Submissions(submits, requests).iterate_messages():
                 sequence = submit.requests[0].sequence if submit.requests else 0
