@@ -22,6 +22,7 @@ readable part only bounds its age. And only a gap before the first block counted
 votes and fetches a snapshot.
 
 **Limits.** Earlier releases' logs can end without padding, so a cut exactly between two of their records is not noticed.
+See `tests/known_issues/test_backup_truncated_between_records.py`.
 
 **Tests.** `tests/cli/test_incomplete_backups.py`.
 

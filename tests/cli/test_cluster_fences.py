@@ -10,7 +10,7 @@ import pytest
 from gact.core.views import get_last_round, get_view
 from gact.runtime.live.status import read_status
 from tests.campaign.support import read_files
-from tests.runtime.launcher.processes import wait_until
+from tests.runtime.launcher.processes import list_processes, wait_until
 from tests.support.standing import (
     SHORT_ROUNDS,
     Hosts,
@@ -30,13 +30,18 @@ def test_fenced_hosts_cannot_commit_after_their_copies(tmp_path):
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
         directory = hosts.directories[0]
         hosts.start_first_time()
-        for node in range(4):
+        for node in (0, 1):
+            hosts.run_command(node, "down", "--fence")
+        error = hosts.run_command(0, "up", "--unfence", "--no-wait", expected_status=2).stderr
+        assert "2 answered" in error  # one fewer than the quorum
+        for node in (2, 3):
             hosts.run_command(node, "down", "--fence")
         for node in (1, 2, 3):
             shutil.copytree(hosts.directories[node], tmp_path / f"copies/{node}")
         files = read_files(hosts.directories[1] / "keys")
         error = hosts.run_command(1, "up", "--unfence", "--no-wait", expected_status=2).stderr
         assert "0 answered" in error and read_files(hosts.directories[1] / "keys") == files
+        assert not list_processes(hosts.directories[1])
         source = f"--from={tmp_path / 'copies'}"
         nested = shutil.copytree(hosts.directories[1], tmp_path / "copies/1/host-1")  # by `cp -a`
         error = run_command(directory, "cluster", "recover", source, expected_status=2)

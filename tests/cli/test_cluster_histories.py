@@ -9,7 +9,6 @@ import gact
 from gact.consensus.messages import Proposal
 from gact.core.views import get_last_round
 from gact.errors import InputError
-from gact.runtime.launcher.standing.first_start import read_initial_state
 from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
 from gact.runtime.live.status import read_status
 from gact.storage.files import StorageError
@@ -17,6 +16,7 @@ from gact.storage.inspection import read_disk
 from gact.storage.signing import SignedRounds
 from gact.transport.membership import ClusterDirectory
 from tests.runtime.launcher.processes import wait_until
+from tests.support.scripted_disks import read_initial_snapshot
 from tests.support.standing import SHORT_ROUNDS, kill_nodes, read_values, run_command, stop_on_exit
 
 pytestmark = pytest.mark.live
@@ -77,10 +77,6 @@ def create_histories(tmp_path, abandoned_values, later_values, *options, skipped
     return directory
 
 
-def read_initial_snapshot(result):
-    return b"".join(read_initial_state(result.cluster).checkpoint.snapshot.chunks)
-
-
 @pytest.mark.parametrize("options", [[], [SNAPSHOTS]], ids=["blocks", "checkpoint"])
 def test_recovery_keeps_the_history_of_the_quorum_over_a_higher_one(tmp_path, options):
     directory = create_histories(tmp_path, [b"abandoned"], [b"later"], *options)
@@ -94,6 +90,7 @@ def test_recovery_does_not_guess_if_a_checkpoint_hides_the_conflict(tmp_path):
     directory = create_histories(tmp_path, [b"abandoned"] * 4, [b"later"], SNAPSHOTS)
     try:
         result = recover_cluster(ClusterDirectory(directory), [], True)  # a timeout can expose it
+        assert "the disks hold conflicting histories" in "\n".join(result.summary)
     except InputError as error:
         assert "may hold conflicting histories" in str(error)
         paths = [directory / f"nodes/{node}" for node in (1, 2, 3)]

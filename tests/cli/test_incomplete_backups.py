@@ -16,7 +16,7 @@ from gact.storage.signing_file import SigningFile
 from gact.storage.store import NodeStore
 from gact.transport.membership import ClusterDirectory
 from tests.storage.builders import append_rounds, build_proposal
-from tests.support.standing import assign_free_ports
+from tests.support.standing import assign_free_ports, run_command
 
 FIXTURES = Path(__file__).parents[1] / "compatibility/fixtures"
 
@@ -55,10 +55,20 @@ def test_incomplete_backup_needs_an_acceptance(tmp_path, directory, fault):
     with pytest.raises(InputError, match="backups are incomplete") as error:
         restore_cluster(directory, [backup], True)
     assert str(backup) in str(error.value) and not (directory / "epochs").exists()
+    assert error.match("(without the end of the log|damaged): 0;")
     with pytest.raises(InputError, match="backups are incomplete"):  # the other may be older
         restore_cluster(directory, [backup, directory / "nodes"], True)
+    assert "intact: 1." in restore_cluster(directory, [directory / "nodes/1"], True).summary[0]
     (backup / "accept-incomplete").touch()
     assert "intact" not in restore_cluster(directory, [backup], True).summary[0]
+
+
+def test_command_refuses_a_backup_without_its_last_segment(tmp_path, directory):
+    backup = shutil.copytree(directory / "nodes/0", tmp_path / "backup/0")
+    max(backup.glob("log-*")).unlink()
+    arguments = "cluster", "recover", f"--restore={backup.parent}", "--accept-data-loss"
+    error = run_command(directory, *arguments, expected_status=2)
+    assert f"{backup}: without the end of the log" in error
 
 
 def test_older_backup_does_not_excuse_a_truncated_one(tmp_path, directory):

@@ -1,0 +1,58 @@
+"""Writes the disks of a standing cluster from nodes that ran in virtual time with its keys."""
+
+import shutil
+from copy import copy
+from unittest.mock import patch
+
+from gact.consensus.messages import Proposal
+from gact.consensus.records import RecoveredState
+from gact.runtime.launcher.node_disks import initialize_disk
+from gact.runtime.launcher.standing.first_start import read_initial_state
+from gact.transport.membership import ClusterDirectory
+from tests.support import scripted_network
+from tests.support.standing import assign_free_ports, run_command
+
+
+def create_network(cluster):
+    scheme = copy(cluster.membership.create_scheme())
+    scheme.get_signer = cluster.load_private_keys
+    with patch.multiple(
+        scripted_network, ClusterConfig=lambda **_: cluster.config, TokenScheme=lambda *_: scheme
+    ):
+        return scripted_network.ScriptedNetwork(cluster.config.node_count)
+
+
+def run_scripted_history(cluster, values, round_number, stopped_nodes=()):
+    network = create_network(cluster)
+    for node in stopped_nodes:
+        network.stop_node(node)
+    network.submit_requests(*(network.build_request(value=value) for value in values))
+    network.run_to_round(round_number, timeout_s=600)
+    return network
+
+
+def write_disk(cluster, network, node):
+    """Write the data and signing record of `node`, without the log that its checkpoint covers."""
+    checkpoint, records = network.disks[node].checkpoint, network.disks[node].records
+    height = checkpoint.snapshot.height if checkpoint else 0
+    first_index = next(
+        index
+        for index, record in enumerate(records)
+        if isinstance(record, Proposal) and record.header.height > height
+    )
+    shutil.rmtree(cluster.get_data_directory(node), ignore_errors=True)
+    cluster.get_signing_path(node).unlink(missing_ok=True)
+    initialize_disk(
+        cluster, node, RecoveredState("intact", checkpoint, tuple(records[first_index:]))
+    )
+
+
+def create_cluster(directory, stack, *options):
+    setting = "--set=cluster.snapshot_interval_block_count=8"
+    run_command(directory, "cluster", "create", "--advisor=none", setting, *options)
+    assign_free_ports(directory, stack)
+    return ClusterDirectory(directory)
+
+
+def read_initial_snapshot(result):
+    return b"".join(read_initial_state(result.cluster).checkpoint.snapshot.chunks)
