@@ -14,7 +14,12 @@ hints for the first round are logged with the first call.
 **Not chosen.** Delaying the second call: a program that never waits for input would get none, and a hang would be reported
 later. Sorting hints by `observed_round` in the export: it would move deliberately stale hints, and leave the host ahead.
 
-**Test.** `test_each_hint_is_logged_with_its_own_call`.
+A model's independent test found two faults in the first version. It took a `poll` of any descriptor for a wait for input, and it
+never called a command again that had skipped its first answer. Now only an identified wait counts, and the next observation's
+first byte shows whether the command reads on.
 
-**Cost.** One query of the supervisor per run. A slow first answer without an empty line, from a command that ends its later
-ones, now counts as a hang. Not covered: a command whose reader thread waits while another thread answers.
+**Test.** tests/advisors/hosting/test_first_answer.py.
+
+**Cost.** One query of the supervisor per run, and at most one more skipped call.
+
+**Open.** A command whose reader thread waits while another thread answers is still logged one call late.

@@ -67,6 +67,7 @@ class ExternalAdvisor:
         self._is_closed = False
         self._has_answered = False
         self._open_answer_count = 0  # each needs an empty line
+        self._is_overlapping = False  # of the latest observation
         self._unanswered_since_s: float | None = None
         self._unsent = b""
         self._sent_prefix = b""  # of the next observation
@@ -129,6 +130,21 @@ class ExternalAdvisor:
             return True
         return self.has_unread_output()
 
+    def end_skipped_answer(self) -> None:
+        """A command that reads on after one empty line for two observations has skipped one."""
+        if not (self._is_overlapping and self.ends_answers and self._open_answer_count > 0):
+            return
+        if self.has_unread_input() or self.has_unread_output():
+            return
+        if self._sent_prefix:
+            self._open_answer_count, self._unanswered_since_s = 0, None
+        else:
+            self._send_prefix()
+
+    def _send_prefix(self) -> None:
+        self._unsent = self._sent_prefix = b"{"
+        self.write_input()
+
     def probe_input(self) -> bool:
         """Return whether the advisor is reading. Call it only while it is not busy.
 
@@ -139,8 +155,7 @@ class ExternalAdvisor:
         activity = self.query_activity()
         if activity.is_polling_input or activity.is_quiescent:
             return True
-        self._unsent = self._sent_prefix = b"{"
-        self.write_input()
+        self._send_prefix()
         return False
 
     def query_activity(self) -> ProcessActivity:
@@ -160,7 +175,7 @@ class ExternalAdvisor:
         """
         line = encode_observation(observation).removeprefix(self._sent_prefix) + b"\n"
         self._unsent, self._sent_prefix = self._unsent or line, b""
-        self._open_answer_count = 1 + is_overlapping
+        self._open_answer_count, self._is_overlapping = 1 + is_overlapping, is_overlapping
         self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
         self.write_input()
 

@@ -196,6 +196,7 @@ class ExternalCaller(LiveCaller):
 
     def _is_busy(self) -> bool:
         advisor, waiting = self._advisor, self._queue.waiting
+        advisor.end_skipped_answer()
         if self._is_paused or advisor.is_busy():
             return True
         if not advisor.ends_answers:
@@ -244,12 +245,11 @@ class ExternalCaller(LiveCaller):
     def _is_first_answer_open(self) -> bool:
         if self._advisor.ends_answers or not self._calls or self._latest is not self._first_call:
             return False
-        return not self._advisor.query_activity().is_polling_input
+        return not self._advisor.query_activity().is_wait_identified
 
     def _end_first_answer(self) -> None:
         if self._is_routing_first_answer:
             self._is_routing_first_answer = False
-            self._call_start_us = self._router.get_time_us()
             self._open_answer(self._latest[1])
 
     def _end_answer_when_idle(self, call: Call) -> None:
@@ -342,7 +342,7 @@ class ExternalCaller(LiveCaller):
                 self._route_line(line)
             elif self._is_routing_first_answer:
                 self._end_first_answer()
-                self._is_in_answer = True
+                self._is_in_answer, self._call_start_us = True, self._router.get_time_us()
             elif not self._has_answer_ended:  # a record per empty line would overrun the links
                 self._is_in_answer, self._has_answer_ended = False, True
                 self._flush_excess()
