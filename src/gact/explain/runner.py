@@ -79,8 +79,8 @@ def explain_harm(
     with open_unsynced_directory("gact-explain-") as scratch_directory, ExitStack() as stack:
         stack.callback(gc.unfreeze)
         pair_directory = directory
-        if harm.pair_index:  # the first pair does not have this harm
-            pair_directory = _link_pair(directory, harm.pair_index, Path(scratch_directory))
+        if pair_index := harm.find_pair_index():  # the first pair does not have this harm
+            pair_directory = _link_pair(directory, pair_index, Path(scratch_directory))
             manifest = read_manifest(pair_directory / ADVISED_DIRECTORY)
         _Investigation(pair_directory, manifest, harm, budget).fill_explanation(
             explanation, Path(scratch_directory)

@@ -1,6 +1,5 @@
 """The arguments of the commands that an experiment's page suggests."""
 
-import re
 import shlex
 from collections.abc import Sequence
 from pathlib import Path
@@ -17,17 +16,11 @@ def format_shell_path(path: Path) -> str:
     return shlex.quote(str(path.absolute()))
 
 
-def _find_pair_index(harm: Harm) -> int:
-    """Before format version 4, a failed promise names its replicate pair only in its text."""
-    match = re.match(r"\w+ fails in the advised run only: replicate (\d+): ", harm.description)
-    return int(match[1]) if match else harm.pair_index
-
-
 def format_trace_arguments(directory: Path, spec: ExperimentSpec, harms: Sequence[Harm]) -> str:
     """Select the run and time of `harms[0]`, and a correct node that ran longest then."""
     time_s, run_directory = 5, directory / ADVISED_DIRECTORY
     if harms:
-        if pair_index := _find_pair_index(harms[0]):
+        if pair_index := harms[0].find_pair_index():
             directory = run_directory = directory / get_pair_paths(pair_index)[0]
         advice = harms[0].advice_in_force
         time_s = int(advice.time_s if advice else harms[0].window_s[0])

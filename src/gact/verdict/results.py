@@ -1,5 +1,6 @@
 """The content of verdict.json."""
 
+import re
 from itertools import chain
 from typing import Any, Literal, get_args
 
@@ -75,6 +76,11 @@ class Harm(_Comparison, frozen=True, kw_only=True):
     advice_in_force: AdviceInForce | None = None
     noise_bound: float | None = None  # only in format version 2
     is_confirmed: bool = True  # False: undecided, and listed beside a confirmed harm
+
+    def find_pair_index(self) -> int:
+        """Before format version 4, a failed promise names its replicate pair only in its text."""
+        match = re.match(r"\w+ fails in the advised run only: replicate (\d+): ", self.description)
+        return int(match[1]) if match else self.pair_index
 
 
 class PairedEffect(Struct, frozen=True):

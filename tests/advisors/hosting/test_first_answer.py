@@ -57,6 +57,7 @@ def assert_hints_match_calls(tmp_path, request, parameters, prefix=""):
         for line in answer.lines
     ]
     assert len(rounds) >= 4 and {first for first, second in rounds if second == 1} == {1}
+    assert parameters[0] != EARLY_HINT or rounds[:2] == [(1, 1)] * 2
     if parameters[-1] == "\n\n":  # without empty lines, any later call may overlap an answer
         assert all(first == second for first, second in rounds), rounds
     assert read_status(tmp_path)["state"] == "ok"
