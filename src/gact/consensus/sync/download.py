@@ -122,10 +122,13 @@ class Download:
             others = [source for source in pool.list_active() if source not in overdue]
             self._assign_queries(_MissingHeights(self._replica, transfer), others)
         pool.send_keepalives()
+        pool.poll_unresponsive_sources()
 
     def _assign_queries(self, missing: _MissingHeights, active: list[SyncSource]) -> None:
         """Request what no source of `active` was asked for, from those sources and new ones."""
         pool, transfer = self.pool, self._state.transfer
+        awaited_heights = pool.list_awaited_heights()
+        missing.covered.update(awaited_heights)
         for source in active:
             missing.covered.update(*[query.heights for query in source.queries])
         for source in sorted(active, key=lambda source: not source.is_probed):
@@ -139,7 +142,8 @@ class Download:
                 break
             active.append(new_source)
             self._fill_window(new_source, active, missing)
-        for new_source in islice(new_sources, pool.count_missing_hedges()):
+        hedge_count = 0 if awaited_heights else pool.count_missing_hedges()
+        for new_source in islice(new_sources, hedge_count):
             missing.covered.discard(missing.base_height + 1)
             self._fill_window(new_source, active, missing, is_probe=True)
 

@@ -31,6 +31,7 @@ _LINK_SHARE_DIVISOR = 8
 _MAX_LINK_QUEUE_BYTES = 16 << 20
 _SHARED_LINK_RETRY_COUNT = 4
 _MAX_BLOCK_DELAY_FACTOR = 8  # a proposal can queue behind many responses
+_BUSY_LINK_TIMEOUT_FACTOR = 4  # several copies of a block share the link
 _MAX_TRANSFER_TIMEOUT_COUNT = 5  # the progress deadline is at least this many failed views
 
 
@@ -97,9 +98,11 @@ class SourcePool:
         """Activate one more source at each step, up to the limit.
 
         Those that have failed most come last. The selection is periodic, so otherwise the same
-        faulty source could get the lowest heights at every retry.
+        faulty source could get the lowest heights at every retry. While no QC forms, an
+        unresponsive one must first answer a keepalive.
         """
         failed: dict[int, SyncSource] = {}
+        unresponsive = self._find_unresponsive_sources() if self._is_stalled() else {}
         for attempt in range(_MAX_ACTIVE_COUNT - len(self.list_active())):
             attempt_index = self._state.backoff - 1 + attempt
             peer = read_exact(
@@ -113,7 +116,7 @@ class SourcePool:
                 egress_bytes_per_s = self._replica.config.egress_bytes_per_s
                 window_bytes = compute_initial_window_bytes(egress_bytes_per_s, self.retry_us)
                 source = self.sources[peer] = SyncSource(peer, window_bytes)
-            elif source.is_active:
+            elif source.is_active or peer in unresponsive:
                 continue
             elif source.failure_count:
                 failed[peer] = source
@@ -143,6 +146,7 @@ class SourcePool:
 
     def record_response(self, source: SyncSource, query: PendingQuery, size_bytes: int) -> None:
         source.remove_query(query)
+        source.answered_id = max(source.answered_id, query.query_id)
         # The source drops its response to a retry while this one is in transit.
         source.abandon_queries([item for item in source.queries if item.start == query.start])
         source.response_us = self._now_us
@@ -247,14 +251,55 @@ class SourcePool:
             if any(not item.heights and now_us < item.sent_us + self.retry_us for item in queries):
                 continue  # that chunk query renews the lease
             if has_lease or source in self.list_overdue():
-                query_id = queries[0].query_id if queries else _NO_QUERY
-                keepalive = ChunkQuery(height, NO_CHUNK, 0, 0, query_id)
-                self._replica.effects.append(Send(source.peer, keepalive))
+                self._send_keepalive(source.peer, queries[0].query_id if queries else _NO_QUERY)
+
+    def list_awaited_heights(self) -> list[int]:
+        """Return the heights that may be in transit on a busy link, which get no further query."""
+        unresponsive = self._find_unresponsive_sources() if self._is_link_busy() else {}
+        return [query.heights.start for queries in unresponsive.values() for query in queries]
+
+    def poll_unresponsive_sources(self) -> None:
+        """Send keepalives to the sources whose silence withholds queries, to detect a loss."""
+        if self._now_us < self._state.poll_us or not (self._is_stalled() or self._is_link_busy()):
+            return
+        self._state.poll_us = self._now_us + self._replica.config.base_timeout_us
+        for peer, queries in self._find_unresponsive_sources().items():
+            if queries[-1] in self.sources[peer].abandoned_queries:
+                self._send_keepalive(peer, queries[-1].query_id)
 
     def record_keepalive(self, source: SyncSource, query_id: int) -> None:
         """A source answers in order, so the query `query_id` was likely lost if it is pending."""
+        source.answered_id = max(source.answered_id, query_id)
         if self._is_stalled() and source.find_query(query_id) in source.queries:
             self.record_failure(source)
+
+    def _send_keepalive(self, peer: int, query_id: int) -> None:
+        height = self._state.transfer.offer.anchor.height if self._state.transfer else 0
+        self._replica.effects.append(Send(peer, ChunkQuery(height, NO_CHUNK, 0, 0, query_id)))
+
+    def _find_unresponsive_sources(self) -> dict[int, list[PendingQuery]]:
+        """Return the unanswered block queries of each peer that may be down or still sending."""
+        timeout_us = self._replica.config.base_timeout_us + self._estimate_latency_us()
+        return {
+            peer: queries
+            for peer, source in self.sources.items()
+            if (queries := source.list_unanswered_block_queries())
+            and queries[0].sent_us + timeout_us <= self._now_us
+        }
+
+    def _is_link_busy(self) -> bool:
+        """Return whether no QC forms, and more sources are unresponsive than a quorum can omit.
+
+        A correct one is then still sending, and a copy of its block would only share the link.
+        The result expires, because that many nodes can also be down.
+        """
+        config = self._replica.config
+        if self._now_us < self._state.qc_us + config.base_timeout_us:
+            return False
+        times_us = sorted(item[0].sent_us for item in self._find_unresponsive_sources().values())
+        excess_times_us = times_us[config.node_count - config.quorum :]
+        timeout_us = _BUSY_LINK_TIMEOUT_FACTOR * self._max_transfer_us
+        return bool(excess_times_us) and self._now_us < excess_times_us[0] + timeout_us
 
     def _is_stalled(self) -> bool:
         return self._now_us >= self._state.qc_us + self._replica.config.max_query_timeout_us

@@ -15,7 +15,7 @@ from gact.consensus.messages import (
 )
 from gact.consensus.replica import Replica
 from gact.consensus.sync.answers import answer_chunk_query, answer_sync_query
-from gact.consensus.sync.source import HEADER_BYTES, MAX_QUERY_COUNT
+from gact.consensus.sync.source import HEADER_BYTES, MAX_QUERY_COUNT, NO_CHUNK
 from gact.core.effects import Send
 from gact.core.environment import NEVER, Register, Slot, Table, Timer
 from gact.core.local import get_maximum, read_exact
@@ -46,7 +46,12 @@ def serve_query(replica: Replica, query: SyncQuery | ChunkQuery) -> None:
         _send_answer(replica, environment.sender, query)
         return
     queues, sender = dict(environment.load_slot(_QUEUES)), read_exact(environment.sender)
-    queues[sender] = (*queues.get(sender, ()), query)[-MAX_QUERY_COUNT:]
+    queue = [*queues.get(sender, ()), query]
+    # Keepalives have their own limit, because a correct member sends them beyond MAX_QUERY_COUNT.
+    same_kind = [item for item in queue if _is_keepalive(item) == _is_keepalive(query)]
+    if len(same_kind) > (1 if _is_keepalive(query) else MAX_QUERY_COUNT):
+        queue.remove(same_kind[0])
+    queues[sender] = tuple(queue)
     environment.store_slot(_QUEUES, queues)
     send_answers(replica)
 
@@ -70,6 +75,10 @@ def send_answers(replica: Replica) -> None:
             queues[member] = tuple(others)
         _send_answer(replica, member, query)
     environment.store_slot(_QUEUES, queues)
+
+
+def _is_keepalive(query: SyncQuery | ChunkQuery) -> bool:
+    return isinstance(query, ChunkQuery) and query.index == NO_CHUNK
 
 
 def _get_due_us(replica: Replica, member: int) -> int:

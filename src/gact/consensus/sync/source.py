@@ -52,6 +52,7 @@ class SyncSource(Struct):
     is_probed: bool = False  # it gets the next query, before any faster source
     queries: list[PendingQuery] = []  # oldest first
     abandoned_queries: list[PendingQuery] = []  # reassigned, but a late response still counts
+    answered_id: int = -1  # the highest query ID in its responses, including those to keepalives
     partial_chunks: dict[int, tuple[bytes, ...]] = {}  # the received ranges, by chunk index
     ended_chunks: set[int] = set()  # a range that reaches the end of these was requested
     failure_count: int = 0  # its timeouts and invalid responses
@@ -85,6 +86,12 @@ class SyncSource(Struct):
     def find_query(self, query_id: int) -> PendingQuery | None:
         queries = self.queries + self.abandoned_queries
         return next((query for query in queries if query.query_id == query_id), None)
+
+    def list_unanswered_block_queries(self) -> list[PendingQuery]:
+        """Return those that no later query's response has overtaken, oldest first."""
+        queries = self.abandoned_queries + self.queries
+        queries = [item for item in queries if item.heights and item.query_id > self.answered_id]
+        return sorted(queries, key=lambda query: query.query_id)
 
     def remove_query(self, query: PendingQuery) -> None:
         (self.queries if query in self.queries else self.abandoned_queries).remove(query)

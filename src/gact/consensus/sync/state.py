@@ -16,6 +16,7 @@ class DownloadState(Struct, kw_only=True):
     switch_delay_us: int
     probe_us: int
     keepalive_us: int  # when the next keepalives are due
+    poll_us: int = 0  # the same for unresponsive sources
     window: DownloadWindow
     sources: dict[int, SyncSource] = {}
     is_probe_postponed: bool = False  # by a failure since the last probe
