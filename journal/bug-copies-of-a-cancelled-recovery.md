@@ -43,7 +43,7 @@ and it would refuse a recovery onto new hosts.
 
 **Copies in turn.** Hosts can be fenced, copied and unfenced or replaced one after another. For n <= 3f + 2, a later copy's QCs then show that an
 earlier one is stale. For larger n they need not, so `recover` also requires a confirmation unless more than n - q intact disks voted in the
-chain's last two views.
+last two views that a certificate entered.
 
 **Tests.** `tests/cli/test_cluster_fences.py`, which replaces the tests that cancelled a procedure,
 `test_recovery_counts_no_directory_of_a_replaced_host`, `test_hosts_refuse_an_epoch_that_was_recovered_from_outdated_copies`.

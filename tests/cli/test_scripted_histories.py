@@ -5,7 +5,10 @@ from contextlib import ExitStack
 
 import pytest
 
+from gact.consensus.messages import Proposal
+from gact.core.views import get_last_round
 from gact.errors import InputError
+from gact.runtime.launcher.standing.fences import write_fences
 from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
 from gact.transport.membership import ClusterDirectory
 from tests.support.scripted_disks import (
@@ -23,6 +26,25 @@ def cluster(tmp_path):
         yield create_cluster(tmp_path / "cluster", stack)
 
 
+def create_host_directories(cluster):
+    """Give each node its own host, and return each host's directory, without node data."""
+    path, nodes = cluster.path / "cluster.json", range(cluster.config.node_count)
+    for node in nodes:
+        path.write_text(path.read_text().replace("127.0.0.1", f"127.0.0.{node + 2}", 1))
+    ignore_state = shutil.ignore_patterns("nodes", "*.signed")
+    targets = (cluster.path.with_name(f"host-{node}") for node in nodes)
+    return [
+        ClusterDirectory(shutil.copytree(cluster.path, target, ignore=ignore_state))
+        for target in targets
+    ]
+
+
+def write_fenced_disks(hosts, network, nodes):
+    for node in nodes:
+        write_disk(hosts[node], network, node)
+        write_fences(hosts[node], [node])
+
+
 def test_recovery_is_refused_if_a_checkpoint_hides_the_conflict(cluster):
     write_disk(cluster, run_scripted_history(cluster, [b"abandoned"] * 4, 40), 0)
     later = run_scripted_history(cluster, [b"later"], 14)
@@ -35,15 +57,8 @@ def test_recovery_is_refused_if_a_checkpoint_hides_the_conflict(cluster):
     assert b"later" in read_initial_snapshot(restore_cluster(cluster.path, paths, True))
 
 
-def test_recovery_accepts_unfenced_copies_of_one_history_that_differ_in_age(tmp_path, cluster):
-    path = cluster.path / "cluster.json"
-    for node in range(4):
-        path.write_text(path.read_text().replace("127.0.0.1", f"127.0.0.{node + 2}", 1))
-    ignore_state = shutil.ignore_patterns("nodes", "*.signed")
-    older, newer = (
-        ClusterDirectory(shutil.copytree(cluster.path, tmp_path / name, ignore=ignore_state))
-        for name in ("older", "newer")
-    )
+def test_recovery_accepts_unfenced_copies_of_one_history_that_differ_in_age(cluster):
+    older, newer, _, _ = create_host_directories(cluster)
     network = run_scripted_history(cluster, [b"earlier"], 14)
     write_disk(older, network, 0)
     network.stop_node(3)  # each later QC has the vote of node 0
@@ -65,3 +80,35 @@ def test_conflict_names_the_disks_of_the_kept_history(cluster, abandoned_round):
         write_disk(cluster, later, node)
     error = run_command(cluster.path, "cluster", "recover", expected_status=2)
     assert "conflicting histories" in error and "last block is in the data of nodes 1-3." in error
+
+
+def test_nodes_may_have_rejoined_on_a_qc_that_no_copy_has(tmp_path):
+    with ExitStack() as stack:
+        cluster = create_cluster(tmp_path / "cluster", stack, "--nodes=6")  # f = 1, q = 4
+        hosts = create_host_directories(cluster)
+        network = run_scripted_history(cluster, [b"value"], get_last_round(3) - 1)
+        leaders = {network.get_leader(view) for view in (3, 4, 5)}
+        nodes = sorted(range(6), key=lambda node: node in leaders)
+        early_nodes, late_nodes = nodes[:2], nodes[2:4]
+        write_fenced_disks(hosts, network, early_nodes)
+        for node in early_nodes:
+            network.stop_node(node)
+        rejoin_round = get_last_round(4) + 1
+        network.run_until(
+            lambda: all(
+                network.get_replica(node).safety.voted_round == rejoin_round for node in late_nodes
+            )
+        )
+        write_fenced_disks(hosts, network, late_nodes)
+        with pytest.raises(InputError, match="may have rejoined"):
+            recover_cluster(hosts[nodes[3]], [hosts[node].path for node in nodes[:3]], False)
+
+
+def test_bare_quorum_needs_no_confirmation_after_views_without_a_block(cluster):
+    hosts = create_host_directories(cluster)
+    network = run_scripted_history(cluster, [b"value"], 10)
+    network.drop_messages(lambda sender, destination, message: isinstance(message, Proposal))
+    network.run_to_round(30, timeout_s=600)
+    write_fenced_disks(hosts, network, [0, 1, 2])
+    result = recover_cluster(hosts[0], [hosts[1].path, hosts[2].path], False)
+    assert b"value" in read_initial_snapshot(result)

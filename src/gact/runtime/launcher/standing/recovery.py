@@ -429,8 +429,9 @@ def _describe_rejoin_risk(
     """Fences end the epoch only if more than n - q nodes were stopped at the same time.
 
     A replaced or unfenced node rejoins once a block is certified two views after its last one.
+    That block's voters have stored the certificate that entered its round, but perhaps not its QC.
     """
-    min_view = get_view(kept.tip.block.round) - 1
+    min_view = get_view(kept.last_round) - 1
     early_nodes = [node for node, item in voted_rounds.items() if get_view(item) < min_view]
     stopped_count = len(voted_rounds) - len(early_nodes)
     if is_one_host(cluster) or stopped_count > cluster.config.node_count - cluster.config.quorum:
