@@ -58,3 +58,9 @@ def test_argument_with_a_script_suffix_need_not_exist(command_cluster):
 def test_other_trial_failure_keeps_its_error(command_cluster):
     with pytest.raises(RunError):
         change_advisor(command_cluster, {"advisor.argv": ["sh", "-c", "exit 1 # second.sh"]})
+
+
+def test_remedy_follows_the_commands_own_error(command_cluster):
+    argv = ["sh", "-c", "echo invalid option >&2; exit 1", "output.py"]
+    with pytest.raises(InputError, match="invalid option"):
+        change_advisor(command_cluster, {"advisor.argv": argv})

@@ -139,8 +139,11 @@ def prepare_advisor(cluster: ClusterDirectory, spec: ExperimentSpec) -> Experime
         AdvisorCopier().compute_digest(spec.advisor)
     try:
         try_advisor(spec)
-    except GactError:
-        require_copied_scripts(spec.advisor)
+    except GactError as error:
+        try:
+            require_copied_scripts(spec.advisor)
+        except InputError as cause:
+            raise InputError(f"{error}\nA possible cause: {cause}") from error
         raise
     return _copy_advisor(spec, cluster.path)
 
