@@ -1,4 +1,4 @@
-# A first answer that outlasted a round went to the second call
+# A first answer that outlasted a round went to the second call (open)
 
 **Found by** the fixer of [the throttled first answer](bug-throttled-first-answer.md).
 
@@ -8,18 +8,16 @@ every hint was logged with the next observation: rounds 1, 2, 3 and 5 with the c
 **Cause.** Before its first empty line a command is not busy, so the second call started. That line then ended the second
 answer, and the host stayed one call ahead for as long as the command was slower than a round.
 
-**Fix.** If no thread waits for input when the second call starts, the host expects two empty lines. Until the first,
-hints for the first round are logged with the first call.
+**Failed attempts.** The host expected two empty lines if the second call began while the command was not waiting for input. That
+took a `poll` of any descriptor for such a wait, and never called a command again that had skipped its first answer. A second
+version identified the wait, and probed with one byte. Models' independent tests then showed a late hint accepted when the second
+call was a timeout, a false hang with 2 s rounds, and no gain for Node.js or a reader thread. That is worse than the bug, so both
+were undone.
 
-**Not chosen.** Delaying the second call: a program that never waits for input would get none, and a hang would be reported
-later. Sorting hints by `observed_round` in the export: it would move deliberately stale hints, and leave the host ahead.
+**Not tried.** Delaying the second call: a program that never waits for input would get none. Sorting hints by `observed_round` in
+the export: it would move deliberately stale hints. Logging each line with the call that routed it needs no guess about the process.
 
-A model's independent test found two faults in the first version. It took a `poll` of any descriptor for a wait for input, and it
-never called a command again that had skipped its first answer. Now only an identified wait counts, and the next observation's
-first byte shows whether the command reads on.
+**Also.** While input is unread, an invalid line opens the answer of a waiting call that may never be made, so the export omits it
+and the hints after it.
 
-**Test.** tests/advisors/hosting/test_first_answer.py.
-
-**Cost.** One query of the supervisor per run, and at most one more skipped call.
-
-**Open.** A command whose reader thread waits while another thread answers is still logged one call late.
+**Test.** tests/advisors/hosting/test_first_answer.py has the expected failures.

@@ -63,3 +63,14 @@ def test_ports_are_reserved_at_the_listen_address(monkeypatch, addresses):
         port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
         with pytest.raises(RunError, match=f"port {port} on alias is in use"):
             reserve_ports("alias", port, 1, stack)
+
+
+@pytest.mark.xfail(strict=True, reason="a host listens on one family", raises=AssertionError)
+@pytest.mark.parametrize("addresses", [["127.0.1.1"], ["127.0.1.1", "fd00::1"]])
+def test_own_name_is_reachable_in_both_families(monkeypatch, addresses):
+    results = [(get_family(item), socket.SOCK_STREAM, 0, "", (item, 0)) for item in addresses]
+    monkeypatch.setattr(socket, "getaddrinfo", Mock(return_value=results))
+    monkeypatch.setattr(socket, "create_server", create_server := Mock())
+    bind_listener(Endpoint("alias", 1), 0)
+    options = [call.kwargs for call in create_server.call_args_list]
+    assert len({item["family"] for item in options}) == 2 or options[0].get("dualstack_ipv6")

@@ -244,6 +244,7 @@ while input(): print(hint + "\\n")
     assert late_hint.call_age_ms >= 2200 > timeout_hint.call_age_ms
 
 
+@pytest.mark.xfail(reason="journal/bug-polling-command-misses-timeouts.md", raises=TimeoutError)
 def test_command_that_polls_its_input_gets_the_call_of_a_timeout(tmp_path, start_host):
     source = """
 import json, select, time

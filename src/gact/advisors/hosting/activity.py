@@ -34,10 +34,6 @@ def measure_activity(list_pids: Callable[[], list[int]], input_inode: int) -> Pr
         has_sleeping_thread=any(item.call.endswith(_SLEEP_CALLS) for item in threads),
         is_polling_input=any(is_polling for is_polling, _ in waits),
         is_blocked_on_input=(True, False) in waits,
-        is_wait_identified=any(
-            wait[0] and not thread.call.endswith(("poll", "select", "select6"))
-            for thread, wait in zip(threads, waits, strict=True)
-        ),
     )
 
 

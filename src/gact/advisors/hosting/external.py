@@ -66,11 +66,9 @@ class ExternalAdvisor:
         self._has_started = False
         self._is_closed = False
         self._has_answered = False
-        self._open_answer_count = 0  # each needs an empty line
-        self._is_overlapping = False  # of the latest observation
+        self._is_answering = False
         self._unanswered_since_s: float | None = None
         self._unsent = b""
-        self._sent_prefix = b""  # of the next observation
         self._partial_line = b""
         self._early_lines: list[bytes] = []  # written before the first observation
         tracker.status.is_sandboxed = spec.sandbox
@@ -106,7 +104,7 @@ class ExternalAdvisor:
 
     def is_busy(self) -> bool:
         """Whether the previous observation is unread or, if answers have an end, unanswered."""
-        is_answering = self.ends_answers and self._open_answer_count > 0
+        is_answering = self.ends_answers and self._is_answering
         return not self.is_running or is_answering or self.has_unread_input()
 
     def has_unread_input(self) -> bool:
@@ -130,34 +128,6 @@ class ExternalAdvisor:
             return True
         return self.has_unread_output()
 
-    def end_skipped_answer(self) -> None:
-        """A command that reads on after one empty line for two observations has skipped one."""
-        if not (self._is_overlapping and self.ends_answers and self._open_answer_count > 0):
-            return
-        if self.has_unread_input() or self.has_unread_output():
-            return
-        if self._sent_prefix:
-            self._open_answer_count, self._unanswered_since_s = 0, None
-        else:
-            self._send_prefix()
-
-    def _send_prefix(self) -> None:
-        self._unsent = self._sent_prefix = b"{"
-        self.write_input()
-
-    def probe_input(self) -> bool:
-        """Return whether the advisor is reading. Call it only while it is not busy.
-
-        One that polls shows this only by taking a byte, so the next observation's first is sent.
-        """
-        if self._sent_prefix:
-            return True
-        activity = self.query_activity()
-        if activity.is_polling_input or activity.is_quiescent:
-            return True
-        self._send_prefix()
-        return False
-
     def query_activity(self) -> ProcessActivity:
         return self._process.query_activity()
 
@@ -168,14 +138,10 @@ class ExternalAdvisor:
     def output_descriptor(self) -> int:
         return self._process.output_descriptor
 
-    def send_observation(self, observation: Observation, is_overlapping: bool = False) -> None:
-        """Never block: `read_lines` writes what the pipe cannot take yet.
-
-        `is_overlapping`: the next empty line ends the previous observation's answer.
-        """
-        line = encode_observation(observation).removeprefix(self._sent_prefix) + b"\n"
-        self._unsent, self._sent_prefix = self._unsent or line, b""
-        self._open_answer_count, self._is_overlapping = 1 + is_overlapping, is_overlapping
+    def send_observation(self, observation: Observation) -> None:
+        """Never block: `read_lines` writes what the pipe cannot take yet."""
+        self._unsent = self._unsent or encode_observation(observation) + b"\n"
+        self._is_answering = True
         self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
         self.write_input()
 
@@ -203,9 +169,8 @@ class ExternalAdvisor:
         lines = [b"" if line.isspace() else line.removeprefix(BOM_UTF8) for line in lines]
         self._has_answered |= self._has_started and bool(lines)
         if b"" in lines:
-            self.ends_answers = True
-            self._open_answer_count -= lines.count(b"")
-        if lines and not (self.ends_answers and self._open_answer_count > 0):
+            self.ends_answers, self._is_answering = True, False
+        if lines and not (self.ends_answers and self._is_answering):
             self._unanswered_since_s = None
         return lines
 

@@ -44,7 +44,6 @@ class ProcessActivity(Struct, frozen=True, tag=True):
     has_sleeping_thread: bool = False
     is_polling_input: bool = False  # a thread waits for standard input
     is_blocked_on_input: bool = False  # it does so without a timeout
-    is_wait_identified: bool = False  # unlike in poll and select, its descriptor is known
 
 
 class AdvisorExit(Struct, frozen=True, tag=True):

@@ -157,9 +157,6 @@ class ExternalCaller(LiveCaller):
         self._held_lines: deque[bytes] = deque()  # read, and not yet routed
         self._is_in_answer = False  # the next routed line is known to answer the latest call
         self._has_answer_ended = False  # an empty line was routed since the latest call
-        # The second call can start before an empty line shows that the command ends its answers.
-        self._first_call: tuple[Call, Observation] | None = None
-        self._is_reading_first_answer = self._is_routing_first_answer = False  # in the second call
         self._retry_timer: asyncio.TimerHandle | None = None  # of the waiting call's start
         self._response_s: float | None = None  # of the latest call, once its answer has ended
         self._call_start_us = 0
@@ -190,13 +187,11 @@ class ExternalCaller(LiveCaller):
         self._advisor.restart_response_timer()
 
     def record_last_answer(self) -> None:
-        self._end_first_answer()
         if self._answer is not None:
             self._router.record_answer(self._answer)
 
     def _is_busy(self) -> bool:
         advisor, waiting = self._advisor, self._queue.waiting
-        advisor.end_skipped_answer()
         if self._is_paused or advisor.is_busy():
             return True
         if not advisor.ends_answers:
@@ -204,7 +199,9 @@ class ExternalCaller(LiveCaller):
         if not (advisor.is_command and waiting and waiting[1].round in self._calls):
             return False
         # A hint that precedes the reading of a timeout's observation must not pass as its answer.
-        return not advisor.probe_input() or advisor.has_unread_output()
+        activity = advisor.query_activity()
+        is_waiting = activity.is_polling_input or activity.is_quiescent
+        return not is_waiting or advisor.has_unread_output()
 
     def _start_waiting_call(self) -> None:
         """Poll while a timeout's call waits: no output signals that the advisor reads again."""
@@ -216,13 +213,8 @@ class ExternalCaller(LiveCaller):
             self._retry_timer = self._loop.call_later(_IDLE_POLL_S, self._start_waiting_call)
 
     def _start_call(self, call: Call, observation: Observation) -> None:
-        self._end_first_answer()
-        is_overlapping = self._is_first_answer_open()
-        self._is_reading_first_answer = self._is_routing_first_answer = is_overlapping
-        if not is_overlapping:
-            self._open_answer(observation)
+        self._open_answer(observation)
         self._latest = call, observation
-        self._first_call = self._first_call or self._latest
         self._is_in_answer, self._has_answer_ended = self._advisor.ends_answers, False
         if observation.round not in self._calls:
             self._calls[observation.round] = self._latest
@@ -232,25 +224,13 @@ class ExternalCaller(LiveCaller):
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
         self._sent_s, self._stopwatch = time.monotonic(), Stopwatch()
-        self._response_s = None
-        if not is_overlapping:
-            self._call_start_us = self._router.get_time_us()
-        self._advisor.send_observation(observation, is_overlapping)
+        self._response_s, self._call_start_us = None, self._router.get_time_us()
+        self._advisor.send_observation(observation)
         self._write_input()
         self._pause_reading(self._latency.draw_latency_us() / 1e6)
         self._loop.add_reader(
             self._advisor.output_descriptor, self._hold_output, LineBudget(self._context)
         )
-
-    def _is_first_answer_open(self) -> bool:
-        if self._advisor.ends_answers or not self._calls or self._latest is not self._first_call:
-            return False
-        return not self._advisor.query_activity().is_wait_identified
-
-    def _end_first_answer(self) -> None:
-        if self._is_routing_first_answer:
-            self._is_routing_first_answer = False
-            self._open_answer(self._latest[1])
 
     def _end_answer_when_idle(self, call: Call) -> None:
         """Supply the empty line that the advisor omits, where the simulator would.
@@ -291,14 +271,7 @@ class ExternalCaller(LiveCaller):
 
     def _read_lines(self) -> list[bytes]:
         lines = self._advisor.read_lines(0)
-        end_count = lines.count(b"")
-        if end_count and self._is_reading_first_answer:  # the second call's response time starts
-            self._is_reading_first_answer, end_count = False, end_count - 1
-            if self._sent_s is not None:
-                self._router.tracker.count_response(time.monotonic() - self._sent_s)
-            self._sent_s, self._response_s = time.monotonic(), None
-            self._restart_response_timers()
-        has_ended = end_count > 0 if self._advisor.ends_answers else bool(lines)
+        has_ended = b"" in lines if self._advisor.ends_answers else bool(lines)
         if has_ended and self._sent_s is not None and self._response_s is None:
             self._response_s = time.monotonic() - self._sent_s
         return lines
@@ -340,9 +313,6 @@ class ExternalCaller(LiveCaller):
             self._read_budget.charge_line(line := self._held_lines.popleft())
             if line:
                 self._route_line(line)
-            elif self._is_routing_first_answer:
-                self._end_first_answer()
-                self._is_in_answer, self._call_start_us = True, self._router.get_time_us()
             elif not self._has_answer_ended:  # a record per empty line would overrun the links
                 self._is_in_answer, self._has_answer_ended = False, True
                 self._flush_excess()
@@ -356,8 +326,6 @@ class ExternalCaller(LiveCaller):
         answered = None if hint is None else self._calls.get(hint.observed_round)
         if self._is_in_answer and hint is not None and hint.observed_round == self._latest[1].round:
             answered = self._latest
-        if answered is not self._first_call:
-            self._end_first_answer()
         waiting = self._queue.waiting if self._advisor.has_unread_input() else None
         call, observation = answered or waiting or self._latest
         answer = self._open_answer(observation)
@@ -374,8 +342,7 @@ class ExternalCaller(LiveCaller):
     def _open_answer(self, observation: Observation) -> Answer:
         """Return the log's open answer, which is that of the newest observation so far."""
         if self._answer is None or self._answer.time_us < observation.time_us:
-            if self._answer is not None:
-                self._router.record_answer(self._answer)
+            self.record_last_answer()
             self._answer = Answer(observation.time_us, observation.round, 0, [])
             self._answer_budget = LineBudget(self._context)
         return self._answer
