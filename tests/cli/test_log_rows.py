@@ -102,6 +102,11 @@ def test_log_reports_missing_and_abandoned_heights(directory, capsys):
     replaced[3] = CommittedBlock(header, (), b"", b"")
     expected = [1, 1, 2, 2, 6, 3, 2, 3], [(1, 2, 3)], [(0, 3, 5)]
     assert query_log(directory, capsys, skipping, replaced) == expected
+    show_log(directory, output_format=LogFormat.jsonl)
+    output, warnings = capsys.readouterr()
+    rows = [(row["node"], row["time_us"]) for row in map(json.loads, output.splitlines())]
+    assert rows == [(0, 0), (1, 0), (0, 1), (1, 1), (0, 2), (1, 2), (1, 3), (1, 4)]
+    assert re.findall(r"warning: node (\d+)", warnings) == ["0", "1"]
 
 
 def test_restart_repeats_no_row_that_retention_has_removed(directory, capsys):
