@@ -36,3 +36,5 @@ A lower limit would let silent Byzantine sources stop a catch-up. The transport 
 
 **Cost.** While no QC forms, one keepalive per unresponsive source and base timeout. With no node stopped, so that commits continue,
 the first row took 137 s instead of 114 s. Of 12 loaded catch-ups, one rose from 431 to 769 s, two fell, and nine were unchanged.
+A model's independent test found a further cost beyond the fault bound: with f nodes down and one more link cut, commits resumed after
+106-117 s instead of 8-28 s (`tests/known_issues/test_cut_link_to_a_source.py`). A wait of 30 s gave 17-20 s, but the first row 62-80 s.

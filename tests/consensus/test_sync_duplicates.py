@@ -11,16 +11,16 @@ from tests.support.scripted_network import SECOND, ScriptedNetwork
 DEADLINE_S = 75.6  # the progress deadline with four faulty leaders
 
 
-def build_halted_network():
+def build_halted_network(node_count=13):
     """The quorum needs node 0, which is stopped and lacks three blocks of 1 MB."""
-    network = ScriptedNetwork(13, snapshot_interval_bytes=12 << 20)
+    network = ScriptedNetwork(node_count, snapshot_interval_bytes=12 << 20)
     network.run_until_commits(3)
     network.stop_node(0)
     for _ in range(3):
         network.submit_requests(network.build_request(command_count=1, value=bytes(1_000_000)))
         network.run_until_commits(3)
     network.run_until_commits(10)
-    for node in range(2, 6):
+    for node in range(2, 2 + (node_count - 1) // 3):
         network.stop_node(node)
     network.run_for(1)
     return network

@@ -87,10 +87,13 @@ def test_transfer_moves_to_a_newer_snapshot_after_the_leases_expire():
     assert network.get_height(0) >= network.get_height(1) - 1
 
 
-def test_slow_transfer_is_restarted_with_longer_deadlines_until_it_finishes():
+@pytest.mark.parametrize("drops_keepalives", [False, True])
+def test_slow_transfer_is_restarted_with_longer_deadlines_until_it_finishes(drops_keepalives):
     network = build_network_with_snapshot(bytes(MEBIBYTE), 13, egress_bytes_per_s=100_000)
-    # Without keepalives, the idle sources prune the snapshot and offer newer ones.
-    network.drop_messages(lambda _, __, item: type(item) is ChunkQuery and item.index == NO_CHUNK)
+    if drops_keepalives:  # the idle sources then prune the snapshot and offer newer ones
+        network.drop_messages(
+            lambda _, __, item: type(item) is ChunkQuery and item.index == NO_CHUNK
+        )
     network.start_node(0)
     run_until_installed(network, timeout_s=150)
     # The transfer needs 42 s, so two deadlines expire. Each switch may try one stale offer first.
