@@ -60,13 +60,14 @@ LEGAL_MESSAGES = {
         (build_proposal(MAX_REQUEST_COUNT // MAX_RESPONSE_BLOCK_COUNT),) * MAX_RESPONSE_BLOCK_COUNT,
         QC,
     ),
-    "heads": messages.SnapshotOffer(HEADER, (SessionHead(),), (), HEADER, QC),
+    "heads": messages.SnapshotOffer(HEADER, (SessionHead(),) * 4096, (), HEADER, QC),
     "chunk digests": messages.SnapshotOffer(HEADER, (), (bytes(32),) * 10**5, HEADER, QC),
-    "shares": messages.Accusation((messages.SignedShare(0, bytes(32), b"", b""),) * 8),
+    "shares": messages.Accusation((messages.SignedShare(0, bytes(32), b"", b""),) * 1000),
     "submitted requests": messages.Submit(
         (replace(EMPTY_REQUEST, previous_digest=bytes(32)),) * 1000, 0, 0, 0
     ),
 }
+LEGAL_CONFIG_FIELDS = {"heads": {"session_count": 4096}, "shares": {"node_count": 1000}}
 
 
 @pytest.mark.parametrize("name", PADDED_MESSAGES)
@@ -78,7 +79,14 @@ def test_overlong_tuple_is_padding(directory, name):
 @pytest.mark.parametrize("name", LEGAL_MESSAGES)
 def test_long_legal_tuple_is_not_padding(directory, name):
     packet = encode_packet(LEGAL_MESSAGES[name])
-    assert not is_padded(packet.message, len(packet.body), directory.config)
+    config = replace(directory.config, **LEGAL_CONFIG_FIELDS.get(name, {}))
+    assert not is_padded(packet.message, len(packet.body), config)
+
+
+def test_one_head_above_session_count_is_padding(directory):
+    packet = encode_packet(LEGAL_MESSAGES["heads"])
+    config = replace(directory.config, session_count=len(packet.message.heads) - 1)
+    assert is_padded(packet.message, len(packet.body), config)
 
 
 @pytest.mark.parametrize("sender", [2, 8], ids=["node", "session"])

@@ -50,9 +50,9 @@ def test_backlogged_nodes_get_equal_time_and_sessions_leave_them_a_quarter(loop)
     for peer in (2, *range(NODE_COUNT, 104)):
         loop.add_job(peer, 0.02, is_repeated=True)
     loop.run_until(lambda: loop.now_s > 20)
-    first_s, second_s = loop.used_s.pop(1), loop.used_s.pop(2)
-    assert first_s == pytest.approx(second_s, abs=0.05) and 4.7 < first_s + second_s <= 10
-    assert len(loop.used_s) == 100
+    # The initial credit is 1 s. Nodes get a quarter of the other 19 s.
+    assert [loop.used_s.pop(1), loop.used_s.pop(2)] == pytest.approx([2.375, 2.375], abs=0.025)
+    assert list(loop.used_s.values()) == pytest.approx([0.1525] * 100, abs=0.021)
     assert max(loop.used_s.values()) - min(loop.used_s.values()) < 0.021
 
 
