@@ -82,11 +82,12 @@ def test_conflict_names_the_disks_of_the_kept_history(cluster, abandoned_round):
     assert "conflicting histories" in error and "last block is in the data of nodes 1-3." in error
 
 
-def test_nodes_may_have_rejoined_on_a_qc_that_no_copy_has(tmp_path):
+@pytest.mark.parametrize("round_offset", [-1, 1])
+def test_nodes_may_have_rejoined_on_a_qc_that_no_copy_has(tmp_path, round_offset):
     with ExitStack() as stack:
         cluster = create_cluster(tmp_path / "cluster", stack, "--nodes=6")  # f = 1, q = 4
         hosts = create_host_directories(cluster)
-        network = run_scripted_history(cluster, [b"value"], get_last_round(3) - 1)
+        network = run_scripted_history(cluster, [b"value"], get_last_round(3) + round_offset)
         leaders = {network.get_leader(view) for view in (3, 4, 5)}
         nodes = sorted(range(6), key=lambda node: node in leaders)
         early_nodes, late_nodes = nodes[:2], nodes[2:4]

@@ -71,7 +71,9 @@ def _list_harm_windows(
     factor = (verdict.thresholds or spec.verdict).mean_latency_factor
     excesses_ms = np.nan_to_num(advised[:count] - factor * control[:count]).clip(0).sum(axis=1)
     windows_s: list[tuple[float, float]] = []
-    for harm in (item for item in verdict.harms if item.is_confirmed and not item.pair_index):
+    for harm in (
+        item for item in verdict.harms if item.is_confirmed and not item.find_pair_index()
+    ):
         start_s, end_s = harm.window_s
         inside_ms = excesses_ms[int(start_s) : ceil(end_s)]
         if harm.window_s in (harm.phase_s, (0, spec.duration_s)) and inside_ms.any():

@@ -428,13 +428,16 @@ def _describe_rejoin_risk(
 ) -> str | None:
     """Fences end the epoch only if more than n - q nodes were stopped at the same time.
 
-    A replaced or unfenced node rejoins once a block is certified two views after its last one.
-    That block's voters have stored the certificate that entered its round, but perhaps not its QC.
+    A replaced or unfenced node rejoins once a block is certified two views after its peers',
+    which may be one view behind it. That block's voters have stored the certificate that entered
+    its round, but perhaps not its QC. With over 2(n - q) disks, a rejoined node's later vote
+    shows in another disk's QCs, so a stop at a view boundary can be tolerated.
     """
-    min_view = get_view(kept.last_round) - 1
+    max_absent_count = cluster.config.node_count - cluster.config.quorum
+    min_view = get_view(kept.last_round) - (len(voted_rounds) > 2 * max_absent_count)
     early_nodes = [node for node, item in voted_rounds.items() if get_view(item) < min_view]
     stopped_count = len(voted_rounds) - len(early_nodes)
-    if is_one_host(cluster) or stopped_count > cluster.config.node_count - cluster.config.quorum:
+    if is_one_host(cluster) or stopped_count > max_absent_count:
         return None
     return (
         f"Acknowledged commands may be lost: {name_nodes(early_nodes)} stopped before the others, "
