@@ -151,3 +151,11 @@ def test_backup_is_refused_without_the_snapshot_that_its_node_fetched(tmp_path, 
         append_rounds(store, [1, 2, 300, 301])
     with pytest.raises(InputError, match="without the checkpoint: 1"):
         restore_cluster(directory, [tmp_path / "backup"], True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new segment looks truncated")
+def test_log_of_a_node_that_is_killed_after_starting_a_segment_has_its_end(tmp_path):
+    with closing(NodeStore(DiskDirectory(tmp_path), segment_bytes=1)) as store:
+        store.initialize()
+        append_rounds(store, [1])
+        assert has_log_end(tmp_path)

@@ -91,6 +91,12 @@ def test_nodes_may_have_rejoined_on_a_qc_that_no_copy_has(tmp_path, round_offset
         leaders = {network.get_leader(view) for view in (3, 4, 5)}
         nodes = sorted(range(6), key=lambda node: node in leaders)
         early_nodes, late_nodes = nodes[:2], nodes[2:4]
+        network.run_until(
+            lambda: all(
+                network.get_replica(node).safety.voted_round >= get_last_round(3) + round_offset
+                for node in early_nodes
+            )
+        )
         write_fenced_disks(hosts, network, early_nodes)
         for node in early_nodes:
             network.stop_node(node)
@@ -113,3 +119,11 @@ def test_bare_quorum_needs_no_confirmation_after_views_without_a_block(cluster):
     write_fenced_disks(hosts, network, [0, 1, 2])
     result = recover_cluster(hosts[0], [hosts[1].path, hosts[2].path], False)
     assert b"value" in read_initial_snapshot(result)
+
+
+def test_fenced_host_refuses_a_first_start_before_any_change(cluster):
+    hosts = create_host_directories(cluster)
+    write_fenced_disks(hosts, run_scripted_history(cluster, [b"value"], 10), [0])
+    options = "--host=127.0.0.2", "--unfence", "--first-start"
+    error = run_command(hosts[0].path, "cluster", "up", *options, expected_status=2)
+    assert "cannot be combined" in error and hosts[0].get_signing_path(0).exists()

@@ -30,6 +30,7 @@ from gact.runtime.launcher.standing.directory import (
     check_compatibility,
     check_public_keys,
     has_advisor_failed,
+    is_one_host,
     read_settings,
     update_network_constants,
     write_settings,
@@ -75,6 +76,8 @@ def start_cluster(
     check_compatibility(cluster, spec)
     if not is_new:
         check_public_keys(cluster)
+        if is_first_start and should_unfence and not is_one_host(cluster):
+            raise InputError("--first-start cannot be combined with --unfence on several hosts")
     prepare_start(cluster, nodes, should_unfence)
     with closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group:
         settings = read_settings(cluster)
