@@ -15,6 +15,10 @@ The whole night, run once at 1f6518d on a busy host, took 14.2 core-hours and st
 took at most 5.7 core-hours and stored 3.2 GB. `examples/worst-case.toml` took 8.5 core-hours at c144a41, with 475 pairs. The harmed
 findings stayed at 0 of 40 and 2 of 17, and two findings of the worst case are inconclusive.
 
+The fixes from 891bfaf to 3ef19f1, among them the fair scheduling of connections, cost about 4% live. With 150 nodes and 20,000 commands
+per second for 20 s, three alternating runs on that idle host had a median mean latency of 760 ms (752 to 771) before and 792 ms (764 to
+793) after. CPU time rose from 128 to 134 s.
+
 Two tests show smaller costs. After a restart of all simulated nodes under gets, a height is executed up to four times instead of
 three, so `test_nodes_that_restart_together` has a weaker bound in that case. The last case of
 `test_stretched_timeouts_cost_little_more_than_under_a_fixed_timeout` had a ratio of 1.49995 against its limit of 1.5 at c901cd1.
