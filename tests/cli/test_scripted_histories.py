@@ -2,6 +2,7 @@
 
 import shutil
 from contextlib import ExitStack
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,7 +10,11 @@ from gact.consensus.messages import Proposal
 from gact.core.views import get_last_round
 from gact.errors import InputError
 from gact.runtime.launcher.standing.fences import write_fences
-from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
+from gact.runtime.launcher.standing.recovery import (
+    _describe_rejoin_risk,
+    recover_cluster,
+    restore_cluster,
+)
 from gact.transport.membership import ClusterDirectory
 from tests.support.scripted_disks import (
     create_cluster,
@@ -127,3 +132,9 @@ def test_fenced_host_refuses_a_first_start_before_any_change(cluster):
     options = "--host=127.0.0.2", "--unfence", "--first-start"
     error = run_command(hosts[0].path, "cluster", "up", *options, expected_status=2)
     assert "cannot be combined" in error and hosts[0].get_signing_path(0).exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view boundary is tolerated")
+def test_three_copies_of_different_views_need_a_confirmation(cluster):
+    host, voted_rounds = create_host_directories(cluster)[3], {1: 6, 2: 17, 3: 21}
+    assert _describe_rejoin_risk(host, voted_rounds, Mock(last_round=21))

@@ -431,7 +431,7 @@ def _describe_rejoin_risk(
     A replaced or unfenced node rejoins once a block is certified two views after its peers',
     which may be one view behind it. That block's voters have stored the certificate that entered
     its round, but perhaps not its QC. With over 2(n - q) disks, a rejoined node's later vote
-    shows in another disk's QCs, so a stop at a view boundary can be tolerated.
+    usually shows in another disk's QCs, so a stop at a view boundary is tolerated.
     """
     max_absent_count = cluster.config.node_count - cluster.config.quorum
     min_view = get_view(kept.last_round) - (len(voted_rounds) > 2 * max_absent_count)
