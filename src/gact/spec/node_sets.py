@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable
-from fractions import Fraction
 from functools import lru_cache
 
 from gact.spec.placement import assign_node_regions
@@ -10,6 +9,7 @@ from gact.spec.round_trips import suggest_region
 
 _ID_RANGE = re.compile(r"([0-9]{1,9})(?:\s*-\s*([0-9]{1,9})(?:\s*/\s*([0-9]{1,9}))?)?")
 _PERCENTAGE = r"([0-9]{1,3}(?:\.[0-9]{1,6})?)\s*%"
+_UNITS_PER_PERCENT = 10**6  # exact for the six decimals of `_PERCENTAGE`
 _PERCENTAGE_RANGE = re.compile(rf"{_PERCENTAGE}\s*-\s*{_PERCENTAGE}")
 _COUNT = re.compile(rf"(last:\s*)?(?:f([+-][0-9]{{1,9}})?|{_PERCENTAGE})")
 _SYNTAX = (
@@ -27,11 +27,11 @@ def resolve_node_set(
     region_weights: tuple[float, ...] = (),
 ) -> tuple[int, ...]:
     """Return the sorted ids, or raise ValueError. `region_weights` defaults to equal ones."""
-    nodes: set[int] = set()
+    mask = 0
     is_one_region = text.startswith("region:") and text.removeprefix("region:") in regions
-    for term in [text] if is_one_region else dict.fromkeys(text.split(",")):
-        nodes.update(_resolve_term(term.strip(), node_count, f, regions, region_weights))
-    return tuple(sorted(nodes))
+    for term in [text] if is_one_region else dict.fromkeys(map(str.strip, text.split(","))):
+        mask |= _resolve_term(term, node_count, f, regions, region_weights)
+    return tuple(map(re.Match.start, re.finditer("1", f"{mask:b}"[::-1])))
 
 
 def format_node_set(nodes: Iterable[int]) -> str:
@@ -47,38 +47,44 @@ def format_node_set(nodes: Iterable[int]) -> str:
 
 def _resolve_term(
     term: str, node_count: int, f: int, regions: tuple[str, ...], weights: tuple[float, ...]
-) -> Iterable[int]:
+) -> int:
+    """Return a bit mask, so that a term's cost does not grow with the nodes that it selects."""
     if term == "all":
-        return range(node_count)
+        return _build_mask(0, node_count)
     if term.startswith("region:"):
         name = term.removeprefix("region:").strip()
         if name not in regions:
             raise ValueError(f"unknown region {name!r}; {suggest_region(name, regions)}")
         index = regions.index(name)
         node_regions = assign_node_regions(node_count, weights or (1.0,) * len(regions))
-        return [node for node, region in enumerate(node_regions) if region == index]
+        return sum(1 << node for node, region in enumerate(node_regions) if region == index)
     if match := _ID_RANGE.fullmatch(term):
         first, last, step = int(match[1]), int(match[2] or match[1]), int(match[3] or 1)
         if first > last or step == 0:
             raise ValueError(f"range {term!r}: expected FIRST-LAST/STEP, FIRST <= LAST, STEP >= 1")
         if last >= node_count:
             raise ValueError(f"unknown node id {last}; expected ids from 0 to {node_count - 1}")
-        return range(first, last + 1, step)
+        return _build_mask(first, last + 1, min(step, node_count))
     if match := _PERCENTAGE_RANGE.fullmatch(term):
-        if Fraction(match[1]) > Fraction(match[2]):
+        if float(match[1]) > float(match[2]):
             raise ValueError(f"range {term!r}: expected the smaller percentage first")
-        return range(_count_nodes(match[1], node_count), _count_nodes(match[2], node_count))
+        return _build_mask(_count_nodes(match[1], node_count), _count_nodes(match[2], node_count))
     if match := _COUNT.fullmatch(term):
         count = _count_nodes(match[3], node_count) if match[3] else f + int(match[2] or 0)
         if not 0 <= count <= node_count:
             raise ValueError(f"{term!r} is {count} nodes; expected 0 to {node_count}")
-        return range(node_count - count, node_count) if match[1] else range(count)
+        return _build_mask(node_count - count, node_count) if match[1] else _build_mask(0, count)
     raise ValueError(f"invalid node set term {term[:100]!r}; {_SYNTAX}")
+
+
+def _build_mask(start: int, stop: int, step: int = 1) -> int:
+    """Return the bits of `range(start, stop, step)`, which are a geometric series."""
+    return ((1 << step * len(range(start, stop, step))) - 1) // ((1 << step) - 1) << start
 
 
 def _count_nodes(percentage: str, node_count: int) -> int:
     """Round down, except that a positive percentage is at least one node."""
-    value = Fraction(percentage)
-    if value > 100:
+    value = round(float(percentage) * _UNITS_PER_PERCENT)
+    if value > 100 * _UNITS_PER_PERCENT:
         raise ValueError(f"{percentage}%: expected a percentage from 0 to 100")
-    return max(value * node_count // 100, 1 if value else 0)
+    return max(value * node_count // (100 * _UNITS_PER_PERCENT), 1 if value else 0)

@@ -1,7 +1,7 @@
 """Bounds the time, memory and disk that an external advisor can take per call or interval."""
 
 from gact.advisors.context import AdvisorContext
-from gact.guard.hints import MAX_HINT_BYTES
+from gact.guard.hints import MAX_HINT_BYTES, decode_hint
 
 _MIN_BYTE_LIMIT = 1 << 20
 _MIN_THROTTLE_INTERVAL_US = 100_000
@@ -24,5 +24,8 @@ class LineBudget:
         return self._line_count <= 0 or self._byte_count <= 0
 
     def charge_line(self, line: bytes) -> None:
-        self._line_count -= 1
+        """Count each term of a node set as a line, because it takes as long to resolve."""
+        hint = decode_hint(line).hint
+        nodes = None if hint is None else hint.nodes
+        self._line_count -= 1 + (nodes.count(",") if isinstance(nodes, str) else 0)
         self._byte_count -= len(line)
