@@ -11,4 +11,4 @@ the answer.
 
 **Test.** `test_throttled_first_answer_stays_with_its_call`.
 
-**Cost.** None. [A first answer that pauses](bug-paused-first-answer.md) is still open.
+**Cost.** None. [A first answer that pauses](bug-paused-first-answer.md) had another cause.

@@ -24,7 +24,7 @@ from gact.evidence.documents import read_document
 from gact.evidence.manifest import Manifest
 from gact.experiment.reward import compute_default_reward
 from gact.guard.hint_compaction import compact_hint
-from gact.guard.hints import decode_hint
+from gact.guard.hints import TRACED_PREFIX_BYTES, decode_hint, split_original
 from gact.load.outcomes import read_request_outcomes
 from gact.load.workload import build_recorded_workload, list_schedules
 from gact.transport.client_status import ClientStatus
@@ -73,11 +73,8 @@ def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
     answers = merge_parts(read_answers(run_directory))
     if get_log_path(run_directory).exists():
         observations = list(read_observations(run_directory))
-        # A live advisor that hung or died has no answer to its last observation.
-        by_call = {(answer.time_us, answer.round): answer for answer in answers}
-        calls = [(row["time_us"], row["round"]) for row in observations]
-        if len(calls) != len(answers):
-            answers = [by_call.get(call) or Answer(*call, 0, []) for call in calls]
+        if manifest.runtime != "sim":
+            answers = _align_answers(answers, observations)
     else:
         observations = _rebuild_observations(run_directory, manifest, answers)
     if (
@@ -94,6 +91,23 @@ def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
     )
     columns = [column for table in tables for column in table]
     return pl.DataFrame([pl.Series("call_index", range(len(answers)), pl.Int64), *columns])
+
+
+def _align_answers(answers: list[Answer], observations: list[Row]) -> list[Answer]:
+    """Return one answer per observation, although an advisor that hung or died may have none.
+
+    Lines that were logged with a skipped call belong to the call before it.
+    """
+    calls = [(row["time_us"], row["round"]) for row in observations]
+    by_call = {call: Answer(*call, 0, []) for call in calls}
+    target = next(iter(by_call.values()), Answer(0, 0, 0, []))
+    for answer in answers:
+        if (call := (answer.time_us, answer.round)) in by_call:
+            target = by_call[call] = answer
+        else:
+            target.lines += answer.lines
+            target.discarded_count += answer.discarded_count
+    return [by_call[call] for call in calls]
 
 
 def _build_table(rows: list[Row], schema: dict[str, Any]) -> pl.DataFrame:
@@ -158,16 +172,16 @@ def _list_decisions(
     """A traced hint belongs to the latest call before its arrival that has an equal hint."""
 
     @lru_cache(1 << 16)
-    def identify_hint(line: bytes) -> Hint | None:
+    def identify_hint(line: bytes) -> Hint | bytes | None:
         """Ignore what the advisor's host may have rewritten."""
         received = decode_hint(line)
         if received.hint is None:
-            return None
+            return split_original(line)[0][:TRACED_PREFIX_BYTES]
         hint = replace(received.hint, nodes="all", call_delay_ms=0, call_age_ms=0)
         received = replace(received, hint=hint)
         return compact_hint(manifest.spec, received).hint
 
-    calls_by_hint: dict[Hint | None, list[int]] = defaultdict(list)
+    calls_by_hint: dict[Hint | bytes | None, list[int]] = defaultdict(list)
     for index, answer in enumerate(answers):
         for hint in set(map(identify_hint, set(answer.lines))):
             calls_by_hint[hint].append(index)

@@ -5,9 +5,21 @@ import json
 
 import pytest
 
+import gact
 from gact.advisors.answers import merge_parts, read_answers
-from tests.advisors.builders import create_command, create_spec, read_status, start_advisor_host
+from gact.advisors.hosting.live.link import AdvisorLink
+from gact.evidence.manifest import read_manifest
+from gact.experiment.calls import tabulate_calls
+from gact.spec.loading import build_experiment
+from tests.advisors.builders import (
+    NODES,
+    create_command,
+    create_spec,
+    read_status,
+    start_advisor_host,
+)
 from tests.advisors.hosting.test_host import receive_flood
+from tests.guard.builders import GuardDriver
 
 PAUSING_COMMAND = """
 import json, os, select, sys, time
@@ -23,21 +35,16 @@ lines = queue.Queue()
 threading.Thread(target=list, args=[map(lines.put, sys.stdin)], daemon=True).start()
 sys.stdin = iter(lines.get, "")
 """
-IS_LOGGED_LATE = pytest.mark.xfail(
-    reason="journal/bug-paused-first-answer.md", raises=AssertionError
-)
 EARLY_HINT = "print(json.dumps(hint | {'timeout_ms': 900}), flush=True)"
 
 
 @pytest.mark.parametrize(
     "parameters",
     [
-        pytest.param((EARLY_HINT, "index == 0", "\n\n"), marks=IS_LOGGED_LATE),
-        pytest.param((EARLY_HINT, "index == 0", "\n"), marks=IS_LOGGED_LATE),
-        pytest.param(("pass", "1", "\n\n"), marks=IS_LOGGED_LATE),
-        pytest.param(
-            ("select.select(os.pipe()[:1], [], [], 1)", "0", "\n\n"), marks=IS_LOGGED_LATE
-        ),
+        (EARLY_HINT, "index == 0", "\n\n"),
+        (EARLY_HINT, "index == 0", "\n"),
+        ("pass", "1", "\n\n"),
+        ("select.select(os.pipe()[:1], [], [], 1)", "0", "\n\n"),
     ],
     ids=["paused", "without_empty_lines", "always_slow", "other_descriptor"],
 )
@@ -45,7 +52,6 @@ def test_each_hint_is_logged_with_its_own_call(tmp_path, request, parameters):
     assert_hints_match_calls(tmp_path, request, parameters)
 
 
-@IS_LOGGED_LATE
 def test_hints_of_a_command_with_a_reader_thread_are_logged_with_their_calls(tmp_path, request):
     assert_hints_match_calls(tmp_path, request, ("pass", "1", "\n\n"), READER_THREAD)
 
@@ -75,3 +81,58 @@ def test_command_that_skips_its_first_answer_is_called_again(tmp_path, request):
     asyncio.run(asyncio.wait_for(receive_flood(tmp_path, 4), 30))
     host.stop()
     assert read_status(tmp_path)["call_count"] >= 5
+
+
+def test_late_answer_to_a_round_entry_does_not_answer_its_timeout(tmp_path, request):
+    source = READER_THREAD + PAUSING_COMMAND % ("pass", "1.2", "\n\n")
+    host = start_advisor_host(create_spec(tmp_path, **create_command(source)), tmp_path)
+    request.addfinalizer(host.stop)
+
+    async def receive_second_hint():
+        drivers, queues = [GuardDriver(node) for node in NODES], [asyncio.Queue() for _ in NODES]
+        links = [AdvisorLink(tmp_path, node, queues[node].put_nowait) for node in NODES]
+        while any(link._stream is None for link in links):
+            await asyncio.sleep(0.01)
+        for next_trigger, delay_s in [("qc", 0.4), ("timeout", 1.5), ("timeout", 0)]:
+            for driver, link in zip(drivers, links, strict=True):
+                link.send_decision(driver.decision)
+                driver.evaluate(next_trigger)
+            await asyncio.sleep(delay_s)
+        return [(await queues[0].get()).hint for _ in range(2)][1]
+
+    hint = asyncio.run(asyncio.wait_for(receive_second_hint(), 30))
+    assert hint.observed_round == 2 and hint.call_age_ms > 1500
+
+
+def export_live_calls(directory, source):
+    table = {
+        "duration_s": 5,
+        "drain_timeout_s": 1,
+        "cluster": {"node_count": 4},
+        "load": {"rate_per_s": 20},
+        "advisor": create_command(source),
+    }
+    spec, run_directory = build_experiment(table, "test", directory), directory / "output/advised"
+    gact.run_experiment(spec, run_directory.parent, "live", control=False)
+    return tabulate_calls(run_directory, read_manifest(run_directory)).to_dicts()
+
+
+@pytest.mark.live
+def test_export_has_each_invalid_line_and_its_verdicts_with_its_call(tmp_path):
+    source = PAUSING_COMMAND % ("time.sleep(1); print('call', index)", "0.2", "\n\n")
+    for index, row in enumerate(export_live_calls(tmp_path, source)[:2]):
+        assert row["hints"] == [f"call {index}", json.dumps({"observed_round": row["round"]})]
+        assert "malformed" in row["rejection_rules"]
+
+
+@pytest.mark.live
+def test_export_has_the_lines_of_a_command_that_never_reads(tmp_path):
+    source = """
+import select, time
+select.select([0], [], [])
+for index in range(6):
+    print('{"observed_round":%d}' % -index, flush=True)
+    time.sleep(0.4)
+time.sleep(60)
+"""
+    assert [row["hint_count"] for row in export_live_calls(tmp_path, source)] == [6]

@@ -6,8 +6,6 @@ from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from gact.advisors.answers import Answer
 from gact.advisors.calls.call import Call
 from gact.advisors.calls.scheduler import CallQueue
@@ -16,6 +14,7 @@ from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.external import ExternalAdvisor, describe_hang
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.line_budget import LineBudget, get_throttle_interval_us
+from gact.advisors.hosting.live.open_answers import OpenAnswers
 from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.observation import Observation
 from gact.advisors.scripted.advisor import ScriptedFailure
@@ -150,8 +149,7 @@ class ExternalCaller(LiveCaller):
         # By round, the call from which a hint is dated unless it is inside a later call's answer.
         self._calls: dict[int, tuple[Call, Observation]] = {}
         self._latest: tuple[Call, Observation]
-        self._answer: Answer | None = None  # of the latest call; more lines may follow
-        self._answer_budget = LineBudget(context)
+        self._answers = OpenAnswers(context, router.record_answer)
         self._read_budget = LineBudget(context)  # since reading last resumed
         self._is_paused = False
         self._held_lines: deque[bytes] = deque()  # read, and not yet routed
@@ -159,7 +157,6 @@ class ExternalCaller(LiveCaller):
         self._has_answer_ended = False  # an empty line was routed since the latest call
         self._retry_timer: asyncio.TimerHandle | None = None  # of the waiting call's start
         self._response_s: float | None = None  # of the latest call, once its answer has ended
-        self._call_start_us = 0
         self._sent_s: float | None = None  # of the latest observation, until its answer ends
         self._stopwatch = Stopwatch()  # since the latest observation, or pause in a flood
 
@@ -187,8 +184,7 @@ class ExternalCaller(LiveCaller):
         self._advisor.restart_response_timer()
 
     def record_last_answer(self) -> None:
-        if self._answer is not None:
-            self._router.record_answer(self._answer)
+        self._answers.close()
 
     def _is_busy(self) -> bool:
         advisor, waiting = self._advisor, self._queue.waiting
@@ -213,7 +209,7 @@ class ExternalCaller(LiveCaller):
             self._retry_timer = self._loop.call_later(_IDLE_POLL_S, self._start_waiting_call)
 
     def _start_call(self, call: Call, observation: Observation) -> None:
-        self._open_answer(observation)
+        self._answers.open_answer(observation, self._router.get_time_us())
         self._latest = call, observation
         self._is_in_answer, self._has_answer_ended = self._advisor.ends_answers, False
         if observation.round not in self._calls:
@@ -224,7 +220,7 @@ class ExternalCaller(LiveCaller):
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
         self._sent_s, self._stopwatch = time.monotonic(), Stopwatch()
-        self._response_s, self._call_start_us = None, self._router.get_time_us()
+        self._response_s = None
         self._advisor.send_observation(observation)
         self._write_input()
         self._pause_reading(self._latency.draw_latency_us() / 1e6)
@@ -313,7 +309,10 @@ class ExternalCaller(LiveCaller):
             self._read_budget.charge_line(line := self._held_lines.popleft())
             if line:
                 self._route_line(line)
-            elif not self._has_answer_ended:  # a record per empty line would overrun the links
+                continue
+            if self._advisor.ends_answers:  # otherwise the host has supplied the line
+                self._answers.end_answer(self._router.get_time_us())
+            if not self._has_answer_ended:  # a record per empty line would overrun the links
                 self._is_in_answer, self._has_answer_ended = False, True
                 self._flush_excess()
 
@@ -323,26 +322,23 @@ class ExternalCaller(LiveCaller):
         If the advisor does not read its input, that is the latest due call.
         """
         hint = decode_hint(line).hint
-        answered = None if hint is None else self._calls.get(hint.observed_round)
-        if self._is_in_answer and hint is not None and hint.observed_round == self._latest[1].round:
-            answered = self._latest
+        observed_round = None if hint is None else hint.observed_round
+        latest_round, now_us = self._latest[1].round, self._router.get_time_us()
+        is_in_latest_answer = (
+            self._is_in_answer
+            and observed_round == latest_round
+            and not self._answers.is_earlier_answer_open()
+        )
         waiting = self._queue.waiting if self._advisor.has_unread_input() else None
-        call, observation = answered or waiting or self._latest
-        answer = self._open_answer(observation)
-        if not answer.lines:  # as in the simulator, without the wait for the previous answer
-            start_us = max(answer.time_us, self._call_start_us)
-            answer.latency_us = self._router.get_time_us() - start_us
-        if self._answer_budget.is_exhausted:
-            self._router.record_answer(replace(answer, is_partial=True))
-            self._answer = answer = replace(answer, lines=[])
-            self._answer_budget = LineBudget(self._context)
-        self._answer_budget.charge_line(line)
-        answer.lines += self._route_lines(call, [line])
-
-    def _open_answer(self, observation: Observation) -> Answer:
-        """Return the log's open answer, which is that of the newest observation so far."""
-        if self._answer is None or self._answer.time_us < observation.time_us:
-            self.record_last_answer()
-            self._answer = Answer(observation.time_us, observation.round, 0, [])
-            self._answer_budget = LineBudget(self._context)
-        return self._answer
+        call, observation = waiting or self._latest
+        if is_in_latest_answer:
+            call = self._latest[0]
+        elif observed_round in self._calls:
+            call = self._calls[observed_round][0]
+        elif waiting and (
+            self._router.tracker.status.call_count == 1
+            or latest_round < (observed_round or 0) <= observation.round
+        ):  # the command writes without reading, and a "recorded" advisor needs each line's time
+            self._answers.open_answer(observation, now_us)
+        (compact_line,) = self._route_lines(call, [line])
+        self._answers.add_line(compact_line, observed_round, is_in_latest_answer, now_us)

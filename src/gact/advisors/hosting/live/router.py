@@ -74,6 +74,8 @@ class HintRouter:
 
     def record_call(self, observation: Observation) -> None:
         self.tracker.count_call(observation.time_us)
+        if self.tracker.status.call_count % _STATUS_CALL_COUNT == 0:
+            self.tracker.publish_status()
         if self._observation_writer is not None:
             with _exit_on_write_error():
                 self._observation_writer.append_observation(observation)
@@ -103,5 +105,3 @@ class HintRouter:
         self.tracker.count_discarded(answer.discarded_count)
         if not answer.is_partial:
             self.tracker.count_latency(answer.latency_us)
-        if self.tracker.status.call_count % _STATUS_CALL_COUNT == 0:
-            self.tracker.publish_status()
