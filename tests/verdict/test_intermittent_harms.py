@@ -1,10 +1,14 @@
 """Harms that the first pair of runs does not meet."""
 
+from functools import partial
+
+import polars as pl
 import pytest
 from msgspec.structs import replace
 
 from gact.experiment.runner import run_experiment
 from gact.explain.runner import explain_harm
+from gact.report.charts import _LATENCY_COLUMNS, _list_harm_windows
 from gact.report.page import write_report
 from gact.spec.loading import build_experiment
 from gact.verdict.experiment import assess_directory, compute_verdict
@@ -45,6 +49,18 @@ def test_harm_of_a_later_pair_is_explained_and_reported(short_stall):
     explanation = explain_harm(directory, harm)
     assert (explanation.status, explanation.fields) == ("explained", ("timeout_ms",))
     assert f"in pair {harm.pair_index}" in write_report(directory).read_text("utf-8")
+
+
+def test_pair_that_only_an_earlier_verdicts_text_names_is_explained_and_not_charted(short_stall):
+    directory, verdict = short_stall
+    [harm] = (item for item in verdict.harms if item.metric == "max_commit_gap_ms")
+    text = f"progress fails in the advised run only: replicate {harm.pair_index}: no commit"
+    stored_harm = replace(harm, pair_index=0, description=text)
+    assert explain_harm(directory, stored_harm).status == "explained"
+    seconds = pl.DataFrame({"arm": ["advised", "control"]} | dict.fromkeys(_LATENCY_COLUMNS, 1.0))
+    list_windows = partial(_list_harm_windows, seconds, build_spec(6000))
+    assert list_windows(replace(verdict, harms=(stored_harm,))) == []
+    assert list_windows(replace(verdict, harms=(replace(harm, pair_index=0),)))
 
 
 def test_risky_advice_is_not_unharmed_before_its_pairs_have_run(short_stall, tmp_path):
