@@ -25,7 +25,4 @@ A model's independent test of it found both. The same test file covers them, and
 - A name at both 127.0.1.1 and an IPv6 address bound 0.0.0.0, because the family was selected before loopback results were skipped. The
   order is now the reverse. Link-local IPv6 results are skipped too, and a name at only `::1` binds `::`.
 
-**Rejected.** A dual-stack listener for a name at only 127.0.1.1: it would expose a cluster over IPv6, past firewall rules for IPv4.
-
-**Open.** A model's independent test showed that the choice of one family is a guess: peers may know the host only in the other.
-`test_own_name_is_reachable_in_both_families` is expected to fail. One listener per family was not tried.
+The choice of one family was still a guess: see [one listener per family](bug-one-address-family.md).

@@ -1,16 +1,18 @@
 """The address that a host's nodes and its metrics server bind."""
 
+import errno
 import socket
 from contextlib import ExitStack
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
 from gact.errors import RunError
 from gact.runtime.launcher import metrics
 from gact.runtime.launcher.ports import reserve_ports
+from gact.transport.listen_addresses import list_listen_hosts
 from gact.transport.membership import Endpoint
-from gact.transport.tcp import bind_listener
+from gact.transport.tcp import bind_listener, bind_listeners
 
 
 def get_family(address):
@@ -50,8 +52,7 @@ def test_only_the_machines_own_name_skips_its_loopback_address(
     assert create_server.call_args.kwargs["family"] == get_family(expected_address)
 
 
-@pytest.mark.parametrize("addresses", [["127.0.1.1"], ["::1", "127.0.0.1"]])
-def test_ports_are_reserved_at_the_listen_address(monkeypatch, addresses):
+def define_alias(monkeypatch, addresses):
     resolve_numeric = socket.getaddrinfo
 
     def resolve_host(host, *arguments, **options):
@@ -59,18 +60,56 @@ def test_ports_are_reserved_at_the_listen_address(monkeypatch, addresses):
         return [resolve_numeric(item, *arguments, **options)[0] for item in items]
 
     monkeypatch.setattr(socket, "getaddrinfo", resolve_host)
+
+
+@pytest.mark.parametrize("addresses", [["127.0.1.1"], ["::1", "127.0.0.1"]])
+def test_ports_are_reserved_at_the_listen_address(monkeypatch, addresses):
+    define_alias(monkeypatch, addresses)
     with ExitStack() as stack:
         port = stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
         with pytest.raises(RunError, match=f"port {port} on alias is in use"):
             reserve_ports("alias", port, 1, stack)
 
 
-@pytest.mark.xfail(strict=True, reason="a host listens on one family", raises=AssertionError)
 @pytest.mark.parametrize("addresses", [["127.0.1.1"], ["127.0.1.1", "fd00::1"]])
 def test_own_name_is_reachable_in_both_families(monkeypatch, addresses):
-    results = [(get_family(item), socket.SOCK_STREAM, 0, "", (item, 0)) for item in addresses]
-    monkeypatch.setattr(socket, "getaddrinfo", Mock(return_value=results))
+    monkeypatch.setattr(socket, "socket", MagicMock())
+    define_alias(monkeypatch, addresses)
     monkeypatch.setattr(socket, "create_server", create_server := Mock())
-    bind_listener(Endpoint("alias", 1), 0)
+    bind_listeners(Endpoint("alias", 1), 0, Mock())
     options = [call.kwargs for call in create_server.call_args_list]
     assert len({item["family"] for item in options}) == 2 or options[0].get("dualstack_ipv6")
+
+
+@pytest.mark.parametrize(
+    ("addresses", "expected_others"),
+    [
+        (["127.0.1.1"], ["::"]),
+        (["127.0.1.1", "fe80::1"], ["::"]),
+        (["127.0.1.1", "fd00::1"], ["0.0.0.0"]),
+        (["fd00::1", "10.0.0.1"], ["fd00::1"]),
+        (["127.0.1.1", "10.0.0.1", "fe80::1"], []),
+        (["127.0.0.1", "::1"], []),
+        (["10.0.0.1"], []),
+    ],
+)
+def test_second_listener_is_only_where_peers_may_connect(monkeypatch, addresses, expected_others):
+    define_alias(monkeypatch, addresses)
+    monkeypatch.setattr(socket, "socket", MagicMock())
+    assert list_listen_hosts("alias") == ["alias", *expected_others]
+
+
+def test_machine_without_ipv6_listens_on_ipv4(monkeypatch):
+    define_alias(monkeypatch, ["127.0.1.1"])
+    monkeypatch.setattr(socket, "socket", Mock(side_effect=OSError(errno.EAFNOSUPPORT, "")))
+    assert list_listen_hosts("alias") == ["alias"]
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="the machine has no IPv6")
+def test_ports_are_reserved_in_both_families(monkeypatch):
+    define_alias(monkeypatch, ["127.0.1.1"])
+    with ExitStack() as stack, socket.socket(socket.AF_INET6) as other:
+        (port,) = reserve_ports("alias", None, 1, stack)
+        other.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
+        with pytest.raises(OSError, match="in use"):
+            other.bind(("::", port))

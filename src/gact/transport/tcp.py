@@ -4,7 +4,7 @@ import asyncio
 import math
 import socket
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Protocol
 
@@ -14,7 +14,7 @@ from gact.errors import RunError
 from gact.transport.connecting import open_stream
 from gact.transport.connection import Connection
 from gact.transport.host_names import get_host_addresses
-from gact.transport.listen_addresses import resolve_listen_address
+from gact.transport.listen_addresses import list_listen_hosts, resolve_listen_address
 from gact.transport.membership import ClusterDirectory, Endpoint
 from gact.transport.packets import (
     MessageDecoder,
@@ -63,6 +63,12 @@ def bind_listener(endpoint: Endpoint, node: int) -> socket.socket:
             f"node {node} cannot listen on {endpoint.host} port {endpoint.port}: {error.strerror}"
         ) from error
     return listener
+
+
+def bind_listeners(endpoint: Endpoint, node: int, stack: ExitStack) -> list[socket.socket]:
+    """Listen in each address family of `endpoint.host`, until `stack` closes."""
+    endpoints = [Endpoint(host, endpoint.port) for host in list_listen_hosts(endpoint.host)]
+    return [stack.enter_context(bind_listener(item, node)) for item in endpoints]
 
 
 def _abort_open_handshake(connection: Connection) -> None:
@@ -114,7 +120,7 @@ class TcpTransport:
         self._host_addresses: dict[Connection, str] = {}  # of outbound connections
         self._retry_times: dict[int, float] = {}
         self._connect_tasks: set[asyncio.Task[None]] = set()
-        self._server: asyncio.Server | None = None
+        self._servers: list[asyncio.Server] = []
         self._is_closed = False
         self._sweep_timer = self._loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
 
@@ -133,9 +139,10 @@ class TcpTransport:
         return self._routes[peer].measure_transfers() if peer in self._routes else (0, 0)
 
     async def accept_connections(self, listener: socket.socket) -> None:
-        self._server = await self._loop.create_server(
+        server = await self._loop.create_server(
             self._create_inbound_connection, sock=listener, backlog=socket.SOMAXCONN
         )
+        self._servers.append(server)
 
     def send(self, destination: int, message: Message) -> None:
         self.send_packet(destination, encode_packet(message))
@@ -156,8 +163,8 @@ class TcpTransport:
     def close(self) -> None:
         self._is_closed = True
         self._sweep_timer.cancel()
-        if self._server is not None:
-            self._server.close()
+        for server in self._servers:
+            server.close()
         for task in self._connect_tasks:
             task.cancel()
         for connection in list(self._connections):

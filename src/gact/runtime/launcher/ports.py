@@ -11,7 +11,7 @@ import psutil
 
 from gact.errors import RunError
 from gact.system import get_cache_directory
-from gact.transport.listen_addresses import resolve_listen_address
+from gact.transport.listen_addresses import list_listen_hosts, resolve_listen_address
 
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _PREFERRED_PORTS = range(20_000, 32_768)  # between Ray's workers and the default ephemeral range
@@ -26,13 +26,14 @@ def reserve_ports(host: str, first_port: int | None, count: int, stack: ExitStac
     automatic selection skips it, even while that node is down. That selection also skips the
     ports of `register_ports`, unless the first half of its attempts find no others.
     """
+    hosts, is_exclusive = list_listen_hosts(host), first_port is None
     for attempt_index in range(_ATTEMPT_COUNT):
         should_skip_registered = first_port is None and attempt_index < _ATTEMPT_COUNT // 2
         start = first_port or secrets.choice(list_automatic_ports(count)[:-count])
         ports = range(start, start + count)
         with ExitStack() as attempt:
             for port in ports:
-                if not _bind_port(host, port, attempt, is_exclusive=first_port is None):
+                if not all(_bind_port(item, port, attempt, is_exclusive) for item in hosts):
                     break
             else:
                 # Read after binding, because a cluster registers its ports before releasing them.
@@ -110,6 +111,8 @@ def _bind_port(host: str, port: int, stack: ExitStack, is_exclusive: bool) -> bo
         family, address = resolve_listen_address(host)
         reservation = stack.enter_context(socket.socket(family, socket.SOCK_STREAM))
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, not is_exclusive)
+        if family == socket.AF_INET6:  # as `socket.create_server` does
+            reservation.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
         reservation.bind((address, port))
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
     except OSError as error:

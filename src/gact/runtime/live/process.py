@@ -39,7 +39,7 @@ from gact.transport.fault_tracker import FaultTracker
 from gact.transport.membership import ClusterDirectory
 from gact.transport.packets import Packet, decode_session_message
 from gact.transport.shaping import LinkShaper
-from gact.transport.tcp import TcpTransport, bind_listener
+from gact.transport.tcp import TcpTransport, bind_listeners
 
 _NONCE_BYTES = 16
 
@@ -62,9 +62,10 @@ def run_node(
     """
     tune_process()
     directory, shared = load_cluster(launch.cluster_directory)
-    with bind_listener(directory.membership.endpoints[launch.node], launch.node) as listener:
+    with ExitStack() as stack:
+        listeners = bind_listeners(directory.membership.endpoints[launch.node], launch.node, stack)
         try:
-            uvloop.run(_serve_node(launch, directory, shared, listener, wait_for_start))
+            uvloop.run(_serve_node(launch, directory, shared, listeners, wait_for_start))
         except OSError as error:
             raise RunError(f"node {launch.node} stopped after an I/O error: {error}") from error
 
@@ -73,7 +74,7 @@ async def _serve_node(
     launch: NodeLaunch,
     directory: ClusterDirectory,
     shared: SharedWork,
-    listener: socket.socket,
+    listeners: list[socket.socket],
     wait_for_start: Callable[[], int],
 ) -> None:
     node_id, spec = launch.node, launch.spec
@@ -145,7 +146,8 @@ async def _serve_node(
         driver.start(transport, link.send_decision, recovered, nonce)
         del recovered  # holds a snapshot and up to two intervals of payloads
         stack.callback(asyncio.create_task(trim_heap_after_growth(node_id % 32 / 32)).cancel)
-        await transport.accept_connections(listener)
+        for listener in listeners:
+            await transport.accept_connections(listener)
         await driver.stopped
 
 
