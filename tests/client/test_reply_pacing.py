@@ -7,7 +7,6 @@ from msgspec.msgpack import encode
 
 from gact.consensus.messages import (
     Acknowledgement,
-    LoadNotice,
     ReadResults,
     Redirect,
     Reply,
@@ -109,12 +108,3 @@ def test_inactive_sessions_do_not_delay_the_repetition_of_a_get():
     add_command(network.attach_queue(), b"k")
     network.run_for(25)
     assert len(network.list_committed_commands()) > 1
-
-
-def test_load_notice_is_renewed_once_before_it_expires():
-    network = ScriptedNetwork(session_count=40)
-    for _ in range(4):
-        activate_sessions(network, 40)
-        network.run_for(25)
-    messages = [send.message for send in network.list_effects(Send) if send.destination == 4]
-    assert [item for item in messages if type(item) is LoadNotice] == [LoadNotice(0, 40)] * 2

@@ -36,6 +36,9 @@ class _Links:
         outgoing, incoming = (self._queues.get(pair) for pair in ((address, node), (node, address)))
         return sum(item[0] for item in outgoing or ()), incoming[0][0] if incoming else 0
 
+    def has_connection(self, session, node):
+        return node in self._network.nodes
+
     def abort_connection(self, session, node):
         address = self._network.config.node_count + session
         for sender, destination in (address, node), (node, address):

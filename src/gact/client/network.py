@@ -65,6 +65,9 @@ class NetworkDriver:
     def measure_transfers(self, session: int, node: int) -> tuple[int, int]:
         return self._transports[session].measure_transfers(node)
 
+    def has_connection(self, session: int, node: int) -> bool:
+        return self._transports[session].has_connection(node)
+
     def abort_connection(self, session: int, node: int) -> None:
         """Without a linger time of 0, the kernel would still send its buffer after the close."""
         transport = self._transports[session]

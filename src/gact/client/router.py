@@ -13,6 +13,7 @@ from gact.client import session_row
 from gact.client.compiled import kernels
 from gact.client.downloads import Downloads
 from gact.client.leader_tracker import LeaderTracker
+from gact.client.load_tracker import LoadTracker
 from gact.client.outbox import Outbox
 from gact.client.pacing import (
     MAX_COPY_BYTES,
@@ -29,7 +30,6 @@ from gact.client.transfer_timer import TransferTimer
 from gact.client.uploads import Uploads
 from gact.consensus.mempool import submit_row
 from gact.consensus.messages import (
-    LOAD_NOTICE_LIFETIME_US,
     Acknowledgement,
     LoadNotice,
     ReadResults,
@@ -51,6 +51,9 @@ from gact.state.results import ROW_BYTES, ResultTable
 MAX_COPY_COUNT = 128
 RESULT_QUERY_LIMIT = 6
 """Nodes keep results for a bounded time. A query counts if a block was certified since."""
+
+RECONNECT_INTERVAL_US = 3_000_000
+"""A session that backs off replaces its lost connections at this interval."""
 
 _UNSET_COLUMNS = (
     session_row.RESUME_US,
@@ -90,12 +93,13 @@ class Router:
         self.deadline_us = NEVER
         self.connections: Connections | None = None
         self._check_us = NEVER  # when `connections` are observed next
+        self._reconnect_us = NEVER
         self._shared = shared
         self._sessions = sessions
         self._refusal_delay_us = max(shared.config.round_interval_us // 4, 10_000)
         self._redirect_delay_us = shared.config.round_interval_us // 40
         self._retry_interval_us = retry_interval_us
-        self._load_notices: dict[int, tuple[int, int]] = {}  # by node: active count and expiry
+        self._load = LoadTracker(shared.config.session_count)
         self._bytes_per_s = shared.config.egress_bytes_per_s
         self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener
@@ -158,8 +162,7 @@ class Router:
                 self._schedule_check(now_us)
                 self._has_unsent = True
             elif isinstance(reply, LoadNotice):
-                active_count = min(reply.active_count, self._shared.config.session_count)
-                self._load_notices[sender] = active_count, now_us + LOAD_NOTICE_LIFETIME_US
+                self._load.record_notice(now_us, sender, reply.active_count)
             elif not isinstance(reply, Refusal) or reply.reason == "too-large":
                 self._deferred_replies.append((sender, reply))
             elif sender == self._tracker.leader:
@@ -173,7 +176,9 @@ class Router:
         self._deferred_replies.clear()
         if now_us >= self.deadline_us:
             self._handle_deadlines(now_us)
-        self.deadline_us = min(self.deadline_us, self._check_us)
+        if self.connections and now_us >= self._reconnect_us:
+            self._replace_lost_connections(now_us, self.connections)
+        self.deadline_us = min(self.deadline_us, self._check_us, self._reconnect_us)
         if not self._has_unsent:
             return None
         submits, singles, tracker = self._send_requests(now_us), self._outbox.submits, self._tracker
@@ -187,6 +192,7 @@ class Router:
         if singles:  # an upload precedes the offer of the next requests
             submits, self._outbox.submits = np.concatenate((singles, submits)), []
             submits = submits[submits[:, submit_row.SESSION].argsort(kind="stable")]
+        submits[:, submit_row.KNOWN_ACTIVE_COUNT] = self._load.compute_known_count(now_us)
         return Submissions(submits, self._sessions.requests)
 
     def _schedule_check(self, now_us: int) -> None:
@@ -207,6 +213,26 @@ class Router:
                     downloads.handle_abort(node)
             if uploads.has_transfers or downloads.has_transfers:
                 self._schedule_check(now_us)
+
+    def _replace_lost_connections(self, now_us: int, connections: Connections) -> None:
+        """Find the end of an outage between two retries.
+
+        Congestion and an outage both silence the nodes, but only an outage closes the connections.
+        Until it ends, these submits cost a link no more than a failed connect.
+        """
+        rows, tracker = self._sessions.rows, self._tracker
+        retries_us = rows[:, [session_row.RETRY_US, session_row.RESULT_RETRY_US]].min(axis=1)
+        is_backing_off = (retries_us > now_us + self._retry_interval_us) & (retries_us < NEVER)
+        self._reconnect_us = now_us + RECONNECT_INTERVAL_US if is_backing_off.any() else NEVER
+        for session in np.flatnonzero(is_backing_off).tolist():
+            leaders = dict.fromkeys((tracker.leader, tracker.get_fallback_leader()))
+            nodes = [node for node in leaders if not connections.has_connection(session, node)]
+            if len(nodes) == len(leaders):  # they may stay down
+                nodes += tracker.take_rotating_nodes(session, "connections")
+            own = self._sessions.get_range(session, session_row.OPEN_COUNT)
+            for node in dict.fromkeys(nodes):
+                stop, self._has_unsent = min(own.start + 1, own.stop), True
+                self._get_uploads(session).repeat_requests(node, own.start, stop)
 
     def _handle_upload_reply(self, now_us: int, node: int, reply: SessionReply) -> None:
         uploads, self._has_unsent = self._get_uploads(reply.session), True
@@ -241,11 +267,23 @@ class Router:
         self._block_bytes //= 2
         # The acknowledgements of the other groups are just behind the first redirect.
         resume_us: int | IntArray = now_us + self._redirect_delay_us
-        if self._compute_max_backoff_us(now_us):  # this process's sessions do not all send at once
+        if self._compute_max_backoff_us():  # this process's sessions do not all send at once
             ranks = (rows[:, session_row.GROUP] != session_row.NOT_OWNED).cumsum()
             turns = (ranks + 89 * self._tracker.view) % ranks[-1]
             resume_us += rows[:, session_row.BACKOFF_US] * turns // ranks[-1]
         self._resume_sending(rows, 0, resume_us)
+        if self._load.active_count:
+            self._advance_result_queries(now_us)
+
+    def _advance_result_queries(self, now_us: int) -> None:
+        """A redirect has arrived, so a missing result is probably lost and not behind congestion.
+
+        Congested nodes omit redirects, but answer every query for results that they have.
+        """
+        retry_us = now_us + max(compute_max_retry_us(self._shared.config), self._retry_interval_us)
+        retries_us = self._sessions.rows[:, session_row.RESULT_RETRY_US]
+        np.minimum(retries_us, retry_us, out=retries_us, where=retries_us < NEVER)
+        self.deadline_us = min(self.deadline_us, int(retries_us.min()))
 
     def _handle_acknowledgement(self, now_us: int, reply: Acknowledgement) -> None:
         sessions, tracker, new_count = self._sessions, self._tracker, len(reply.heads) // HEAD_BYTES
@@ -254,6 +292,7 @@ class Router:
             return
         if not verify_acknowledgement(self._shared, reply):
             return
+        self._load.expire_notices(now_us)
         tracker.clock.record_certificate(now_us, reply.child.round)
         tracker.progress_round = max(tracker.progress_round, reply.child.round)
         self._block_bytes = max(self._block_bytes, reply.header.payload_bytes)
@@ -403,13 +442,13 @@ class Router:
     def _back_off(self, now_us: int, row: IntArray) -> int:
         """Quadruple the retry interval. Return `now_us` plus its excess over the configured one."""
         backoff_us = 4 * row.item(session_row.BACKOFF_US) + 3 * self._retry_interval_us
-        row[session_row.BACKOFF_US] = min(backoff_us, self._compute_max_backoff_us(now_us))
+        row[session_row.BACKOFF_US] = min(backoff_us, self._compute_max_backoff_us())
+        if self.connections and row[session_row.BACKOFF_US] > RECONNECT_INTERVAL_US:
+            self._reconnect_us = min(self._reconnect_us, now_us + RECONNECT_INTERVAL_US)
         return now_us + int(row[session_row.BACKOFF_US])
 
-    def _compute_max_backoff_us(self, now_us: int) -> int:
-        """One node's notice suffices, because a session contacts fewer than f of many nodes."""
-        counts = [count for count, expiry_us in self._load_notices.values() if now_us < expiry_us]
-        max_retry_us = compute_max_retry_us(self._shared.config, max(counts, default=0))
+    def _compute_max_backoff_us(self) -> int:
+        max_retry_us = compute_max_retry_us(self._shared.config, self._load.active_count)
         return max(max_retry_us - self._retry_interval_us, 0)
 
     def _schedule_retry(self, now_us: int) -> int:

@@ -31,6 +31,9 @@ class Connections(Protocol):
     def measure_transfers(self, session: int, node: int) -> tuple[int, int]:
         """Return the bytes that are yet to be sent, and those that an incoming frame lacks."""
 
+    def has_connection(self, session: int, node: int) -> bool:
+        """Return whether a connection is open or being opened. If not, nothing is in transit."""
+
     def abort_connection(self, session: int, node: int) -> None:
         """Discard what is in transit in both directions. The next message connects again."""
 

@@ -270,6 +270,7 @@ class Submit(WireStruct, frozen=True, tag=16):
     max_offered_bytes: int = 0  # of one request
     waiting_view: int = 0  # in which the session began to wait for its next acknowledgement
     ends_upload: int = 0  # 1: the last message in answer to an `UploadGrant`
+    known_active_count: int = 0  # by a recent `LoadNotice`; a node that counts more sends another
 
 
 class Acknowledgement(WireStruct, frozen=True, tag=17):
@@ -326,9 +327,6 @@ class ResultNotice(WireStruct, frozen=True, tag=32):
     last_sequence: int
     size_bytes: int
     is_sent: bool
-
-
-LOAD_NOTICE_LIFETIME_US = 120_000_000
 
 
 class LoadNotice(WireStruct, frozen=True, tag=45):

@@ -134,6 +134,9 @@ class TcpTransport:
         is_shaping = self._shaper is not None and self._shaper.has_held_packets
         return bool(self._written or self._connect_tasks or is_shaping)
 
+    def has_connection(self, peer: int) -> bool:
+        return peer in self._routes
+
     def measure_transfers(self, peer: int) -> tuple[int, int]:
         """See `Connection.measure_transfers`."""
         return self._routes[peer].measure_transfers() if peer in self._routes else (0, 0)

@@ -16,5 +16,6 @@
     MAX_OFFERED_BYTES,
     WAITING_VIEW,
     ENDS_UPLOAD,
+    KNOWN_ACTIVE_COUNT,
     WIDTH,
-) = range(16)
+) = range(17)
