@@ -13,4 +13,4 @@ s were applied. The fix in bug-late-hint-without-empty-line.md introduced the va
 `test_command_that_is_never_quiescent_gets_every_call`.
 
 **Cost.** One query of /proc per call. A program that is never quiescent costs one timeout per run, and what it writes
-between answers still depends on wall time.
+between answers [can still depend on wall time](bug-never-idle-command.md).

@@ -342,6 +342,40 @@ for line in sys.stdin:
     assert [item.rules for item in outcomes[0].hint_decisions] == [("late",)]
 
 
+@pytest.mark.parametrize(
+    ("setup", "wait"),
+    [
+        ("if not os.fork(): time.sleep(600)", "pass"),
+        pytest.param(
+            "print(json.dumps(dict(observed_round=0)))",
+            "while not select.select([0], [], [], 0)[0]: time.sleep(0.01)",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="it never blocks on its input"),
+        ),
+    ],
+    ids=["sleeping_child", "polling"],
+)
+def test_hint_after_an_answer_is_late_if_the_command_is_never_quiescent(tmp_path, setup, wait):
+    source = f"""
+import json, os, select, time
+{setup}
+while True:
+    {wait}
+    observation = json.loads(input())
+    print(flush=True)
+    time.sleep(0.3)
+    if observation["trigger"] != "timeout":
+        print(json.dumps(dict(observed_round=observation["round"])), flush=True)
+"""
+    group = GuardGroup(tmp_path, sandbox=False, response_timeout_s=5, **create_command(source))
+    try:
+        group.run_round()
+        for time_us in (2_400_000, 2_800_000):
+            outcomes = [group.evaluate_node(node, time_us, trigger="timeout") for node in range(7)]
+    finally:
+        group.advisor.close()
+    assert [item.rules for item in outcomes[0].hint_decisions] == [("late",)]
+
+
 def test_command_that_is_never_quiescent_gets_every_call(tmp_path):
     source = """
 import json, os, time

@@ -2,7 +2,8 @@
 
 Wall time affects an answer only if `latency` is "measured". Otherwise it can only end the advisor,
 at `response_timeout_s`, which is recorded as a failure. A suspension of the host does not count.
-The exception is a line written between two answers by a command that is never quiescent.
+The exception is a line between two answers from a background thread that is never quiescent, or
+from a command that never blocks on its input.
 """
 
 import time
@@ -41,7 +42,9 @@ class BlockingCaller:
         self._pending: deque[bytes] = deque()  # read, and not yet part of an answer
         self._is_partial = False  # the latest answer has a further part
         self._first_call = (-1, 0)  # of the latest observed round: its number and time
-        self._waits_for_quiescence = advisor.is_command  # until such a wait times out
+        # Each holds until such a wait times out.
+        self._waits_before_calls = advisor.is_command
+        self._waits_for_quiescence = True  # otherwise, only for a thread that blocks on the input
 
     def compute_answer(self, observation: Observation) -> Answer:
         """After a partial answer, the owner passes the same observation to get the next part."""
@@ -83,21 +86,22 @@ class BlockingCaller:
         """Read up to quiescence or the budget, neither of which depends on the advisor's speed."""
         advisor, stopwatch, budget = self._advisor, Stopwatch(), LineBudget(self._context)
         lines: list[bytes] = []
-        while self._waits_for_quiescence and advisor.is_running and not budget.is_exhausted:
+        while self._waits_before_calls and advisor.is_running and not budget.is_exhausted:
             if self._pending:
                 lines.append(self._pending.popleft())
                 budget.charge_line(lines[-1])
                 continue
             activity = advisor.query_activity()
-            if activity.is_quiescent and not advisor.has_unread_output():
+            is_ready = activity.is_quiescent or (
+                activity.is_blocked_on_input and not self._waits_for_quiescence
+            )
+            if is_ready and not advisor.has_unread_output():
                 break
             self._pending += advisor.read_lines(_POLL_INTERVAL_S)
-            timeout_s = _BACKGROUND_TIMEOUT_S if activity.is_blocked_on_input else self._timeout_s
-            if (elapsed_s := stopwatch.read_elapsed_s()) > timeout_s:
-                is_overdue = elapsed_s > self._timeout_s
-                self._waits_for_quiescence = (
-                    not is_overdue and advisor.query_activity().is_quiescent
-                )
+            elapsed_s = stopwatch.read_elapsed_s()
+            if activity.is_blocked_on_input and elapsed_s > _BACKGROUND_TIMEOUT_S:
+                self._waits_for_quiescence &= advisor.query_activity().is_quiescent
+            self._waits_before_calls = elapsed_s <= self._timeout_s
         return lines
 
     def _collect_lines(self) -> list[bytes]:
