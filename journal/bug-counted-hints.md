@@ -24,3 +24,8 @@ observations that the advisor never saw. A separate log in the host would not be
 
 **Cost.** A flood delays the advisor's next call, for all nodes: 100 random lines of 256 bytes take 1.6 s. The nodes are
 in baseline mode meanwhile. What still waits when a run ends reaches no node, and has no row.
+
+**The end of a run (open).** No node has applied or rejected those hints, and the trace holds only the nodes' evaluations. Three
+ways to give them rows were rejected on paper. Extending the run lets an advisor change its length against the control's. Lifting
+the throttle near the end removes the bound on a node's work, and the last evaluation is not known in advance. Rows from the host
+would not replay from the nodes' inputs.
