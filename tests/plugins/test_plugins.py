@@ -13,7 +13,9 @@ import gact
 from gact.checks.plugins import RunEvidence
 from gact.checks.run import check_run
 from gact.errors import InputError, RunError
+from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
+from gact.experiment.forks import RESULTS_FILE, ForkResults, run_forks
 from gact.experiment.identity import compute_input_digest
 from gact.guard.policy import build_policy
 from gact.runtime.sim.experiment import run_sim
@@ -463,3 +465,28 @@ def test_search_result_without_its_lock_grants_no_consent(tmp_path, load_file, t
     assert not (tmp_path / "state").exists()
     load_file(tmp_path / "worst.toml")
     assert (tmp_path / "state").exists()
+
+
+def test_checker_gets_the_spec_of_each_fork(tmp_path):
+    code = """
+    class ShowPhase:
+        def check_run(self, evidence):
+            [phase] = evidence.spec.advisor.phases
+            yield f"{phase.timeout_ms} {phase.window_s}"
+    """
+    phases = [
+        {"timeout_ms": 2500},
+        {"timeout_ms": 3000},
+        {"timeout_ms": 3000, "window_s": [0, 999]},
+    ]
+    plugins = {"checkers": ["lab.py:ShowPhase"]}
+    specs = [
+        build_spec(tmp_path, code, plugins, advisor={"kind": "scripted", "phases": [phase]})
+        for phase in phases
+    ]
+    run_forks(specs[0], [spec.advisor for spec in specs], tmp_path / "forks", lambda fraction: None)
+    results = read_document(tmp_path / "forks" / RESULTS_FILE, ForkResults).results
+    for spec in specs:
+        violations = results[compute_input_digest(spec, "sim")].violations
+        [phase] = spec.advisor.phases
+        assert violations == {"ShowPhase": f"{phase.timeout_ms} {phase.window_s}"}

@@ -18,6 +18,7 @@ from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
 from gact.checks.results import RECOVERY_METRICS, AdviceSummary
 from gact.checks.run import check_run
 from gact.evidence.documents import SealedDocument, write_document
+from gact.evidence.manifest import read_manifest, write_manifest
 from gact.experiment.charges import measure_charges_us
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.sim.experiment import SimRun
@@ -51,27 +52,32 @@ def run_forks(
 
     For a control, `advisors` has only `spec.advisor`.
     """
-    config, variants = build_cluster_config(spec), [replace(spec, advisor=x) for x in advisors]
+    config, specs = build_cluster_config(spec), [replace(spec, advisor=x) for x in advisors]
+    variants = {compute_input_digest(variant, "sim"): variant for variant in specs}
     functions = {
-        compute_input_digest(variant, "sim"): (
+        digest: (
             None
             if variant.advisor.kind == "none"
             else create_builtin_advisor(variant, build_context(variant, config))
         )
-        for variant in variants
+        for digest, variant in variants.items()
     }
     results: dict[str, ForkResult] = {}
     directory.mkdir(parents=True, exist_ok=True)
     with TemporaryDirectory(dir=directory) as root, SimRun(spec, Path(mkdtemp(dir=root))) as run:
-        for digests, result in _run_group(run, functions):
-            results |= dict.fromkeys(digests, result)
+        for digests, run_directory in _run_group(run, functions):
+            for digest in digests:
+                # A plug-in's checker can tell advisors with equal answers apart by their specs.
+                shared = None if spec.plugins.checkers else results.get(digests[0])
+                results[digest] = shared or _measure_run(run_directory, variants[digest])
             report_progress(len(results) / len(functions))
     write_document(directory / RESULTS_FILE, ForkResults(results=results))
 
 
 def _run_group(
     run: SimRun, functions: dict[str, AnswerFunction | None]
-) -> Iterator[tuple[list[str], ForkResult]]:
+) -> Iterator[tuple[list[str], Path]]:
+    """Yield the advisors with equal answers, and their run, which is deleted afterwards."""
     while observation := run.simulation.run_until_call():
         groups: dict[tuple[tuple[bytes, ...], int, int], dict[str, AnswerFunction | None]]
         groups = defaultdict(dict)
@@ -87,11 +93,12 @@ def _run_group(
                 yield from _run_group(fork, group)
         run.simulation.answer_call(*own_answer)
     run.run_to_end()
-    yield list(functions), _measure_run(run.run_directory)
+    yield list(functions), run.run_directory
     shutil.rmtree(run.run_directory)
 
 
-def _measure_run(run_directory: Path) -> ForkResult:
+def _measure_run(run_directory: Path, spec: ExperimentSpec) -> ForkResult:
+    write_manifest(run_directory, replace(read_manifest(run_directory), spec=spec))
     checked = check_run(run_directory)
     metrics = {name: float(value or 0) for name, value in asdict(checked.metrics).items()}
     for name in RECOVERY_METRICS:
