@@ -1,8 +1,11 @@
 import pytest
 
 import gact
+from gact.checks.scanning.faults import list_outages
+from gact.evidence.manifest import read_manifest
 from gact.spec.loading import build_experiment
 from tests.runtime.sim.runs import LIGHT_LOAD
+from tests.trace.builders import simulate_experiment
 
 
 @pytest.mark.parametrize("start_s", [10, 10.2, 10.25, 10.3])
@@ -17,3 +20,30 @@ def test_commit_in_flight_does_not_end_a_failover_without_a_quorum(tmp_path, sta
     verdict = gact.run_experiment(build_experiment(table), tmp_path, "sim", control=False)
     (recovery,) = verdict.recoveries["advised"]
     assert recovery.failover_ms == recovery.first_commit_ms > 0
+
+
+def build_partition(*groups, **keys):
+    return {"kind": "partition", "groups": list(groups), "window_s": [3, 6], **keys}
+
+
+@pytest.mark.parametrize(
+    ("faults", "silent_nodes", "has_quorum"),
+    [
+        ([build_partition("0-3", "4-7")], None, True),
+        ([build_partition("0-3", "4-7", one_way=True)], "8", True),
+        ([build_partition("0-3", "4-7")], "8-9", False),
+        ([build_partition("0", "1"), {"nodes": "7-9"}], None, True),
+        ([build_partition("0-3", "4-7"), build_partition("8-9", "0-3")], None, False),
+        ([build_partition("0-4", "5-9")], None, False),
+        ([{"kind": "partition", "nodes": "0-3", "window_s": [3, 6]}], None, False),
+        ([{"nodes": "0-2", "window_s": [3, 6]}], "9", False),
+    ],
+)
+def test_outage_is_a_time_in_which_no_node_reaches_a_quorum(
+    tmp_path, faults, silent_nodes, has_quorum
+):
+    byzantine = [{"behavior": "silent", "nodes": silent_nodes}] if silent_nodes else []
+    tables = {"cluster": {"node_count": 10}, "faults": faults, "byzantine": byzantine}
+    run = simulate_experiment(tmp_path, False, duration_s=8, **tables) / "advised"
+    outages = [item[:2] for item in list_outages(read_manifest(run))]
+    assert outages == ([] if has_quorum else [(3_000_000, 6_000_000)])

@@ -57,6 +57,22 @@ def test_halt_after_too_many_lost_disks_is_no_baseline_defect(tmp_path):
     assert write_verdict(tmp_path).liveness == "inconclusive"
 
 
+@pytest.mark.parametrize(
+    "entry",
+    [
+        {"behavior": "silent"},
+        {"behavior": "invalid-signature"},
+        {"behavior": "selective-send", "targets": "1"},
+    ],
+)
+def test_halt_by_a_byzantine_and_a_crashed_node_is_no_baseline_defect(tmp_path, entry):
+    faults = [{"nodes": "1", "window_s": [10, 1000]}]
+    simulate_experiment(
+        tmp_path, duration_s=25, drain_timeout_s=5, faults=faults, byzantine=[entry]
+    )
+    assert write_verdict(tmp_path).liveness == "inconclusive"
+
+
 def test_peak_of_a_rate_file_has_a_recovery(tmp_path):
     rows = (f"{second},{2800 if second in (12, 13) else 100}\n" for second in range(36))
     (path := tmp_path / "rates.csv").write_text("time_s,rps\n" + "".join(rows))

@@ -6,13 +6,17 @@ from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
+import numpy as np
+
 from gact.checks.scanning.delays import get_end_us, list_completion_times_us
 from gact.evidence.entries import Start
 from gact.evidence.manifest import FaultRecord, Manifest
 from gact.spec.experiment import ExperimentSpec
+from gact.spec.faults import ByzantineSpec
 from gact.units import convert_to_us
 
 STOPPING_KINDS = ("crash", "power_loss", "pause", "full_disk", "partition")
+_NON_VOTING_BEHAVIORS = ("silent", "invalid-signature")
 _INTACT_DISKS = ("intact", "torn_tail")
 
 
@@ -82,14 +86,18 @@ def is_undetectable(manifest: Manifest, rollback: FaultRecord) -> bool:
 
 def get_affected_nodes(spec: ExperimentSpec, fault: FaultRecord) -> frozenset[int]:
     """A partition affects all of its sides but the largest."""
-    nodes = frozenset(fault.nodes)
     if fault.kind != "partition":
-        return nodes
+        return frozenset(fault.nodes)
+    return frozenset().union(*sorted(_list_sides(spec, fault), key=len)[:-1])
+
+
+def _list_sides(spec: ExperimentSpec, fault: FaultRecord) -> list[frozenset[int]]:
+    """A node on no side of the partition keeps all its links."""
+    nodes = frozenset(fault.nodes)
     groups = [frozenset(spec.resolve_nodes(group)) for group in spec.faults[fault.index].groups]
     # A node that several groups list belongs to the last of them.
     sides = [group.difference(*groups[index:]) for index, group in enumerate(groups, 1)]
-    sides = sides or [nodes, frozenset(range(spec.cluster.node_count)) - nodes]
-    return frozenset().union(*sorted(sides, key=len)[:-1])
+    return sides or [nodes, frozenset(range(spec.cluster.node_count)) - nodes]
 
 
 def build_interval(manifest: Manifest, fault: FaultRecord) -> Interval:
@@ -170,17 +178,53 @@ def _list_rollback_intervals(
 
 
 def list_outages(manifest: Manifest) -> list[Interval]:
-    """Return the intervals in which too many nodes are stopped or cut off for a quorum."""
-    faults = [fault for fault in manifest.faults if fault.kind in STOPPING_KINDS]
-    return _select_outages(manifest, [build_interval(manifest, fault) for fault in faults])
+    """Return the intervals in which no node has links to a quorum of nodes that can vote."""
+    spec = manifest.spec
+    faults = [(x, build_interval(manifest, x)) for x in manifest.faults if x.kind in STOPPING_KINDS]
+    partitions = [(x, interval) for x, interval in faults if x.kind == "partition"]
+    stops = [interval for x, interval in faults if x.kind != "partition"]
+    stops += [_build_window(spec, x) for x in spec.byzantine if x.behavior in _NON_VOTING_BEHAVIORS]
+    outages = _select_outages(manifest, stops + [interval for _, interval in partitions])
+
+    def has_quorum(time_us: int) -> bool:
+        cuts = [_list_sides(spec, x) for x, (start, end, _) in partitions if start <= time_us < end]
+        stopped = (nodes for start, end, nodes in stops if start <= time_us < end)
+        return bool(cuts) and _can_reach_quorum(spec, frozenset().union(*stopped), cuts)
+
+    return [item for item in outages if not has_quorum(item.start_us)]
+
+
+def _can_reach_quorum(
+    spec: ExperimentSpec, stopped_nodes: frozenset[int], partitions: list[list[frozenset[int]]]
+) -> bool:
+    """Whether a running node is linked to a quorum, given the sides of each of `partitions`."""
+    node_count = spec.cluster.node_count
+    is_linked = np.ones((node_count, node_count), bool)
+    for sides in partitions:
+        members = frozenset().union(*sides)
+        for side in sides:
+            is_linked[np.ix_(list(side), list(members - side))] = False
+    is_linked[list(stopped_nodes)] = is_linked[:, list(stopped_nodes)] = False
+    return bool(2 * is_linked.sum(axis=1).max() > node_count + spec.cluster.get_f())
+
+
+def _build_window(spec: ExperimentSpec, entry: ByzantineSpec) -> Interval:
+    start_us, end_us = map(convert_to_us, entry.window_s)
+    return Interval(start_us, end_us, frozenset(spec.resolve_nodes(entry.nodes)))
 
 
 def list_client_outages(
     manifest: Manifest, rejoin_times_us: dict[int, list[int]]
 ) -> list[Interval]:
-    """Return the intervals in which the clients reach no quorum of nodes that may vote."""
+    """Return the intervals in which the clients reach no quorum of correct nodes that may vote.
+
+    More than f Byzantine nodes are left out, because the verdict reports them instead.
+    """
+    spec = manifest.spec
     faults = [fault for fault in manifest.faults if fault.kind in STOPPING_KINDS]
     intervals = [_build_client_interval(manifest, fault) for fault in faults]
+    if len(spec.list_byzantine_nodes()) <= spec.cluster.get_f():
+        intervals += [_build_window(spec, entry) for entry in spec.byzantine]
     detected = [x for x in list_rollbacks(manifest.faults) if not is_undetectable(manifest, x)]
     intervals += _list_rollback_intervals(detected, rejoin_times_us, manifest.end_us)
     return _select_outages(manifest, intervals)
