@@ -5,7 +5,9 @@ import numpy as np
 from gact.checks.findings import Findings
 from gact.checks.guard.hints import (
     DECODER_RULES,
+    build_limited_hint,
     describe_illegal_hint,
+    describe_limited_hint,
     describe_wrong_rejection,
     parse_hint,
 )
@@ -51,6 +53,11 @@ class EnvelopeChecker:
             is_held = case.hint_in_force and case.hint_in_force not in accepted
             if is_held and case.outcome.list_advised_fields():
                 self._check_accepted_hint(decisions, case, case.hint_in_force, ignored_rule="rate")
+            if hint := build_limited_hint(self._protocol, case.hint_in_force, case.outcome):
+                for rule, problem in self._rules.match_hint(decisions, case, hint, np.any):
+                    if rule != "rate":
+                        message = describe_limited_hint(case.node, hint, problem)
+                        self._findings.add_violation(message, case.time_us)
 
     def _check_accepted_hint(
         self, decisions: Decisions, case: Case, raw: bytes, ignored_rule: str = ""

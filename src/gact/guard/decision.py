@@ -9,7 +9,7 @@ from gact.guard import control, measurements, nominees
 from gact.guard.budgets import USES
 from gact.guard.control import ControlState
 from gact.guard.history import advance_history
-from gact.guard.limits import Allowance, LimitedHint, apply_hint
+from gact.guard.limits import Allowance, LimitedHint, apply_hint, review_limited_hint
 from gact.guard.policy import Policy
 from gact.guard.records import Decision, Outcome
 from gact.guard.rules import RuleInputs
@@ -56,6 +56,7 @@ def evaluate_advice(
         has_failed = partial(nominees.has_failed_recently, environment, observation.time_us)
         allowance = Allowance(balances_us, observation.recent_voters, has_failed)
         limited = apply_hint(policy, applied.hint, facts, baseline, is_timeout_held, allowance)
+        limited = review_limited_hint(applied, limited, rules)
 
     parameters = limited.parameters
     next_state = ControlState(

@@ -9,12 +9,21 @@ from msgspec.structs import replace
 from gact.core.config import NO_NODE
 from gact.core.facts import Facts
 from gact.core.hint import Hint
-from gact.core.hint_fields import BATCH_LIMIT, HINT_FIELDS, LEADER_ORDER, PEERS, TIMEOUT
+from gact.core.hint_fields import (
+    BATCH_LIMIT,
+    HINT_FIELDS,
+    LEADER_ORDER,
+    NUMBER_FIELDS,
+    PEERS,
+    TIMEOUT,
+)
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.core.views import get_view, is_reserved_view
 from gact.crypto.bitmaps import has_node
 from gact.guard.budgets import Balances, limit_extension_ms
+from gact.guard.hints import ReceivedHint
 from gact.guard.policy import Policy
+from gact.guard.rules import RuleInputs
 from gact.spec.guard import OptionalRule
 
 
@@ -49,6 +58,24 @@ def apply_hint(
     return LimitedHint(
         replace(baseline, **values), tuple(sorted(limiter.limits)), tuple(limiter.silent_nodes)
     )
+
+
+def review_limited_hint(
+    received: ReceivedHint, limited: LimitedHint, rules: RuleInputs
+) -> LimitedHint:
+    """Limits change each number alone, so the result can be one that a forbid rule rejects."""
+    if received.hint is None or not limited.limits:
+        return limited
+    values = {
+        field.name: value
+        for field in NUMBER_FIELDS
+        if getattr(received.hint, field.name)
+        not in (None, value := getattr(limited.parameters, field.name))
+    }
+    if values and rules.match_rules(replace(received, hint=replace(received.hint, **values))):
+        limits = tuple(sorted((*limited.limits, "limited-hint-forbidden")))
+        return replace(limited, parameters=rules.baseline, limits=limits)
+    return limited
 
 
 class _Limiter(Struct):

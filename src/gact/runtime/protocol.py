@@ -74,6 +74,7 @@ def describe_protocol(
             "entry-dated-hints",
             "guard-inputs",
             "late-timer-records",
+            "limited-hint-rules",
             "signing-record",
             "strict-misses",
             "timed-omissions",

@@ -6,6 +6,8 @@ from functools import lru_cache
 from typing import Any
 
 from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
+from gact.evidence.entries import RecordedOutcome
+from gact.evidence.protocol import ProtocolConstants
 
 MAX_ROUND = (1 << 40) - 1
 DECODER_RULES = frozenset(("malformed", "unknown-field", "size"))
@@ -70,3 +72,20 @@ def describe_illegal_hint(node: int, raw: bytes, problem: str) -> str:
 
 def describe_wrong_rejection(node: int, raw: bytes, rule: str) -> str:
     return f"node {node} rejected the hint {quote_hint(raw)}, but the rule {rule!r} does not match"
+
+
+def build_limited_hint(
+    protocol: ProtocolConstants, raw: bytes, outcome: RecordedOutcome
+) -> dict[str, Any]:
+    """Return the hint `raw` with the numbers in force, or {} unless limits changed it."""
+    if not (raw and "limited-hint-rules" in protocol.features and outcome.list_advised_fields()):
+        return {}
+    hint = parse_hint(raw)
+    names = [field.name for field in NUMBER_FIELDS if field.name in hint]
+    limited = hint | {name: getattr(outcome, name) for name in names}
+    return {} if limited == hint else limited
+
+
+def describe_limited_hint(node: int, hint: dict[str, Any], problem: str) -> str:
+    values = ", ".join(f"{x.name} = {hint[x.name]}" for x in NUMBER_FIELDS if x.name in hint)
+    return f"node {node} applies a hint that its limits have changed to {values}, but {problem}"

@@ -15,7 +15,9 @@ from gact.checks.findings import Findings
 from gact.checks.guard.bounds import RoundTimeMeter, round_up_ms
 from gact.checks.guard.hints import (
     DECODER_RULES,
+    build_limited_hint,
     describe_illegal_hint,
+    describe_limited_hint,
     describe_wrong_rejection,
     parse_hint,
 )
@@ -128,6 +130,13 @@ class PluginRuleChecker:
                     problems.append(describe_illegal_hint(node, raw, problem))
                 elif name in names and not is_forbidden:
                     problems.append(describe_wrong_rejection(node, raw, name))
+        if table := build_limited_hint(self._protocol, held_hint, outcome):
+            hint = msgspec.convert(table, Hint)
+            problems += [
+                describe_limited_hint(node, table, f"the forbid rule {name!r} matches")
+                for (name, _), rule_state in rules
+                if self._match_rule(name, rule_state, hint, facts, baseline)
+            ]
         next_states = [rule.advance_state(item, facts, parameters) for (_, rule), item in rules]
         return _NodeState(tuple(next_states), held_hint), problems
 
