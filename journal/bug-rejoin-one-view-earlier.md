@@ -13,7 +13,4 @@ host was fenced in the next view. `recover` took both copies without a confirmat
 
 **Cost.** For n > 3f + 2, a bare quorum that was stopped across a view boundary needs `--accept-data-loss`.
 
-**Open.** A model's independent test lost a put in the same way at n = 4, with three copies. The rejoined nodes had signed only TCs,
-a proposal and the one QC that no copy had stored. Counting only the last view for any number of disks should close this, but would
-also ask for a confirmation after some ordinary stops; it was not tried. `test_three_copies_of_different_views_need_a_confirmation`
-is expected to fail.
+**Replaced.** A model's independent test lost a put in the same way at n = 4. See bug-copies-fenced-in-turn.md.

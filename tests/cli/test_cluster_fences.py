@@ -117,4 +117,6 @@ def test_copies_are_no_quorum_if_nodes_could_rejoin_between_their_fences(tmp_pat
         (directory / "nodes" / node).rename(tmp_path / node)
     arguments = "cluster", "recover", f"--from={directory}"
     assert "may have rejoined" in run_command(replacement, *arguments, expected_status=2)
-    assert "intact: 0-4" in run_command(replacement, *arguments, f"--from={tmp_path / '4'}")
+    arguments += (f"--from={tmp_path / '4'}",)  # a Byzantine node could commit with 0, 1 and 5
+    assert "may have rejoined" in run_command(replacement, *arguments, expected_status=2)
+    assert "intact: 0-5" in run_command(replacement, *arguments, f"--from={tmp_path / '5'}")

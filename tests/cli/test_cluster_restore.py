@@ -114,7 +114,7 @@ def test_recovery_counts_no_disk_that_was_copied_with_a_directory(tmp_path):
     with ExitStack() as stack:
         hosts = Hosts(tmp_path, stack, *SHORT_ROUNDS)
         hosts.start_first_time()
-        for node in range(4):
+        for node in (1, 0, 2, 3):  # the recovery needs the disks of the quorum that ran last
             hosts.run_command(node, "down")
         directory, *others = hosts.directories
         for name in ("nodes", "keys"):

@@ -2,19 +2,15 @@
 
 import shutil
 from contextlib import ExitStack
-from unittest.mock import Mock
+from itertools import count
 
 import pytest
 
-from gact.consensus.messages import Proposal
+from gact.consensus.messages import Proposal, Vote
 from gact.core.views import get_last_round
 from gact.errors import InputError
 from gact.runtime.launcher.standing.fences import write_fences
-from gact.runtime.launcher.standing.recovery import (
-    _describe_rejoin_risk,
-    recover_cluster,
-    restore_cluster,
-)
+from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
 from gact.transport.membership import ClusterDirectory
 from tests.support.scripted_disks import (
     create_cluster,
@@ -22,6 +18,7 @@ from tests.support.scripted_disks import (
     run_scripted_history,
     write_disk,
 )
+from tests.support.scripted_network import Disk, ScriptedNetwork
 from tests.support.standing import run_command
 
 
@@ -48,6 +45,17 @@ def write_fenced_disks(hosts, network, nodes):
     for node in nodes:
         write_disk(hosts[node], network, node)
         write_fences(hosts[node], [node])
+
+
+def replace_host_unnoticed(hosts, network, node):
+    """Fence `node`, and let a replacement rejoin whose votes and proposals are dropped."""
+    write_fenced_disks(hosts, network, [node])
+    network.drop_messages(
+        lambda sender, _, message: sender == node and isinstance(message, Vote | Proposal)
+    )
+    network.disks[node] = Disk("empty")
+    network.start_node(node)
+    network.run_until(lambda: network.get_replica(node).restart.is_rejoined, 600)
 
 
 def test_recovery_is_refused_if_a_checkpoint_hides_the_conflict(cluster):
@@ -105,7 +113,7 @@ def test_nodes_may_have_rejoined_on_a_qc_that_no_copy_has(tmp_path, round_offset
         write_fenced_disks(hosts, network, early_nodes)
         for node in early_nodes:
             network.stop_node(node)
-        rejoin_round = get_last_round(4) + 1
+        rejoin_round = get_last_round(4) + 2
         network.run_until(
             lambda: all(
                 network.get_replica(node).safety.voted_round == rejoin_round for node in late_nodes
@@ -134,7 +142,61 @@ def test_fenced_host_refuses_a_first_start_before_any_change(cluster):
     assert "cannot be combined" in error and hosts[0].get_signing_path(0).exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a view boundary is tolerated")
-def test_three_copies_of_different_views_need_a_confirmation(cluster):
-    host, voted_rounds = create_host_directories(cluster)[3], {1: 6, 2: 17, 3: 21}
-    assert _describe_rejoin_risk(host, voted_rounds, Mock(last_round=21))
+def test_copies_that_were_fenced_in_three_views_need_a_confirmation(cluster):
+    hosts = create_host_directories(cluster)
+    network = run_scripted_history(cluster, [b"value"], 6)
+    second = network.get_leader(6)
+    first, third, _ = (node for node in range(4) if node != second)
+    replace_host_unnoticed(hosts, network, first)
+    network.run_until(lambda: network.get_replica(second).entry.view == 6, 600)
+    network.run_until(lambda: network.get_replica(second).safety.voted_round > get_last_round(5))
+    write_fenced_disks(hosts, network, [second])
+    network.stop_node(second)
+    network.run_until(lambda: network.get_replica(third).safety.voted_round > get_last_round(6))
+    write_fenced_disks(hosts, network, [third])
+    with pytest.raises(InputError, match="may have rejoined"):
+        recover_cluster(hosts[third], [hosts[first].path, hosts[second].path], False)
+
+
+def test_replacement_can_commit_with_a_byzantine_node_that_ignores_its_fence(cluster):
+    hosts = create_host_directories(cluster)
+    network = run_scripted_history(cluster, [b"value"], 6)
+    replace_host_unnoticed(hosts, network, 0)
+    write_fenced_disks(hosts, network, [1, 2])
+    network.stop_node(2)
+    network.drop_messages(lambda sender, destination, message: False)
+    network.run_until_commits(8, 600)
+    with pytest.raises(InputError, match="node 0 stopped before the others"):
+        recover_cluster(hosts[2], [hosts[0].path, hosts[1].path], False)
+
+
+def test_copies_of_all_hosts_need_no_confirmation_if_one_stops_after_a_timeout(cluster):
+    hosts = create_host_directories(cluster)
+    network = run_scripted_history(cluster, [b"value"], 6)
+    view = next(
+        item
+        for item in count(5)
+        if len(set(map(network.get_leader, range(item - 1, item + 2)))) == 3
+    )
+    first, second = network.get_leader(view), network.get_leader(view - 1)
+    write_fenced_disks(hosts, network, [first])
+    network.stop_node(first)
+    network.submit_requests(network.build_request(value=b"later"))
+    network.run_until(lambda: network.get_replica(second).entry.view > view, 600)
+    write_fenced_disks(hosts, network, [second])
+    network.stop_node(second)
+    network.run_for(30)
+    write_fenced_disks(hosts, network, list(network.nodes))
+    result = recover_cluster(hosts[0], [host.path for host in hosts[1:]], False)
+    assert b"later" in read_initial_snapshot(result)
+
+
+@pytest.mark.parametrize("round_number", range(5, 9))
+def test_replacement_rejoins_no_earlier_than_the_second_qc_after_its_abstention(round_number):
+    network = ScriptedNetwork()
+    node = min(set(range(4)).difference(map(network.get_leader, (2, 4, 5))))
+    network.run_to_round(round_number)
+    network.disks[node] = Disk("empty")
+    network.start_node(node)
+    network.run_until(lambda: network.get_replica(node).restart.may_sign)
+    assert network.get_replica(node).tree.tip.round >= get_last_round(3) + 2

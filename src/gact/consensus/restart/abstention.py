@@ -145,7 +145,9 @@ def update_progress(replica: Replica) -> None:
         return
     if state.is_rejoined or tree.tip.round < entry.high_qc.round:
         return
-    if tree.tip.round > state.hold_round:
+    # A view's first round can follow a TC that its signers never stored. A lost disk waits for the
+    # second, or `gact cluster recover` could not rule out that a fenced node has rejoined.
+    if tree.tip.round > state.hold_round + int(state.has_lost_disk):
         # This comes first, so that the stored rounds are not behind the signing record.
         replica.safety = safety_rules.resume_after(replica.safety, state.hold_round)
         replica.effects.append(Persist(replica.safety.build_record(entry.certificates), sync=True))

@@ -47,13 +47,14 @@ from gact.runtime.launcher.standing.disk_copies import (
     read_cluster_id,
 )
 from gact.runtime.launcher.standing.fences import has_epoch_fence, has_fence
-from gact.runtime.launcher.standing.first_start import read_initial_state
+from gact.runtime.launcher.standing.first_start import compute_rounds, read_initial_state
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
 from gact.runtime.launcher.standing.histories import (
     DiskHistory,
     collect_block_digests,
     find_later_history,
 )
+from gact.runtime.launcher.standing.rejoins import describe_rejoin_risk
 from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
     PREVIOUS_MEMBERSHIP_FILE,
@@ -96,6 +97,7 @@ class _DiskSummary(NamedTuple):
     histories: list[DiskHistory]
     stale_nodes: list[int]
     voted_rounds: dict[int, int]  # of the intact disks, by node
+    fenced_rounds: dict[int, int]  # that the intact disks had entered when they stopped, by node
 
 
 def recover_cluster(
@@ -105,14 +107,14 @@ def recover_cluster(
     with ExitStack() as locks:
         cluster = _lock_stopped_cluster(cluster.path, locks)
         blocks = _create_epoch_blocks(cluster)
-        statuses, entered_round, histories, stale_nodes, voted_rounds = _read_disks(
+        statuses, entered_round, histories, stale_nodes, voted_rounds, fenced_rounds = _read_disks(
             cluster, copy_paths, blocks
         )
         kept = _execute_last_history(cluster, blocks, histories, stale_nodes)
         summary = _summarize_disks(statuses, kept)
         risk = _describe_risk(cluster, statuses.count("intact"), kept, entered_round)
-        if copy_paths and not risk:
-            risk = _describe_rejoin_risk(cluster, voted_rounds, kept)
+        if copy_paths and not risk and not is_one_host(cluster):
+            risk = describe_rejoin_risk(cluster.config, fenced_rounds, kept.last_round)
         if risk:
             summary.append(risk)
         elif copy_paths or not is_one_host(cluster):
@@ -257,6 +259,7 @@ def _read_disks(
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
             voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
+            current_rounds.setdefault(disk.node, compute_rounds(state))  # if it needs no record
             if disk.path == cluster.get_data_directory(disk.node):
                 original_nodes.add(disk.node)
     stale_nodes = [
@@ -272,7 +275,10 @@ def _read_disks(
             statuses[node] = _STALE_STATUS
             del voted_rounds[node]
     entered_round = max((item.entered_round for item in signed_rounds.values()), default=0)
-    return _DiskSummary(statuses, entered_round, histories, stale_nodes, voted_rounds)
+    fenced_rounds = {node: current_rounds[node].entered_round for node in voted_rounds}
+    return _DiskSummary(
+        statuses, entered_round, histories, stale_nodes, voted_rounds, fenced_rounds
+    )
 
 
 def _hides_truncation(disk: DiskCopy, state: RecoveredState) -> bool:
@@ -421,28 +427,6 @@ def _describe_risk(
             f"{kept.last_round}, but a signing record shows round {entered_round}."
         )
     return None
-
-
-def _describe_rejoin_risk(
-    cluster: ClusterDirectory, voted_rounds: dict[int, int], kept: KeptChain
-) -> str | None:
-    """Fences end the epoch only if more than n - q nodes were stopped at the same time.
-
-    A replaced or unfenced node rejoins once a block is certified two views after its peers',
-    which may be one view behind it. That block's voters have stored the certificate that entered
-    its round, but perhaps not its QC. With over 2(n - q) disks, a rejoined node's later vote
-    usually shows in another disk's QCs, so a stop at a view boundary is tolerated.
-    """
-    max_absent_count = cluster.config.node_count - cluster.config.quorum
-    min_view = get_view(kept.last_round) - (len(voted_rounds) > 2 * max_absent_count)
-    early_nodes = [node for node, item in voted_rounds.items() if get_view(item) < min_view]
-    stopped_count = len(voted_rounds) - len(early_nodes)
-    if is_one_host(cluster) or stopped_count > max_absent_count:
-        return None
-    return (
-        f"Acknowledged commands may be lost: {name_nodes(early_nodes)} stopped before the others, "
-        "and may have rejoined since these disks were copied."
-    )
 
 
 def _choose_epoch(cluster: ClusterDirectory) -> int:
