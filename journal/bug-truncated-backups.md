@@ -21,8 +21,7 @@ readable part only bounds its age. And only a gap before the first block counted
 **Failed attempt.** Calling data without a checkpoint damaged at a start. The store does not require linked blocks, and such a node keeps its
 votes and fetches a snapshot.
 
-**Limits.** Earlier releases' logs can end without padding, so a cut exactly between two of their records is not noticed.
-See `tests/known_issues/test_backup_truncated_between_records.py`.
+**Earlier releases.** See bug-old-backup-truncated-between-records.md.
 
 **Tests.** `tests/cli/test_incomplete_backups.py`.
 

@@ -19,10 +19,8 @@ have forgotten votes cannot be linked to the chain, it refuses even with `--acce
 now also conflicts if too few rounds lie between it and the chain. That test also had one old copy refused; f stale disks are now tolerated beside
 any disk of the chain that has a signing record.
 
-**Limit.** If the late host's checkpoint has more requests of every session and has skipped as many rounds, and the other nodes have since voted in its rounds, the files
-equal those of lagging nodes. A late host whose log has already replaced the others' leaves only one history.
-The current disks also look lagging if only timeouts took them past its rounds, or if its QCs lack the votes of the nodes whose disks survive:
-see `tests/known_issues/test_hidden_abandoned_history.py`.
+**Limit.** A late host whose log has already replaced the others' leaves only one history. For current disks that look lagging, see
+bug-hidden-abandoned-history.md.
 
 **Tests.** `tests/cli/test_cluster_histories.py`, `test_recovery_names_unrecorded_data_that_is_ahead_of_the_other_disks`.
 

@@ -2,7 +2,7 @@
 
 import os
 import shutil
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
@@ -16,6 +16,7 @@ from gact.storage.signing_file import SigningFile
 from gact.storage.store import NodeStore
 from gact.transport.membership import ClusterDirectory
 from tests.storage.builders import append_rounds, build_proposal
+from tests.storage.crashes import CrashError, CrashingDirectory
 from tests.support.standing import assign_free_ports, run_command
 
 FIXTURES = Path(__file__).parents[1] / "compatibility/fixtures"
@@ -153,9 +154,26 @@ def test_backup_is_refused_without_the_snapshot_that_its_node_fetched(tmp_path, 
         restore_cluster(directory, [tmp_path / "backup"], True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new segment looks truncated")
 def test_log_of_a_node_that_is_killed_after_starting_a_segment_has_its_end(tmp_path):
     with closing(NodeStore(DiskDirectory(tmp_path), segment_bytes=1)) as store:
         store.initialize()
         append_rounds(store, [1])
         assert has_log_end(tmp_path)
+
+
+@pytest.mark.parametrize("operation_count", range(1, 26))
+def test_log_has_its_end_after_a_kill_at_each_step_between_segments(tmp_path, operation_count):
+    with closing(NodeStore(DiskDirectory(tmp_path / "data"))) as store:
+        store.initialize()
+        records = append_rounds(store, [1])
+    directory = CrashingDirectory(DiskDirectory(tmp_path / "data"), operation_count)
+    directory.retains_extents = False
+    with closing(NodeStore(directory, segment_bytes=1)) as store:
+        with suppress(CrashError):
+            store.recover()
+            for round_number in (2, 3):
+                records += append_rounds(store, [round_number])
+        backup = shutil.copytree(tmp_path / "data", tmp_path / "backup")  # without buffered writes
+    state = read_disk(backup, b"", SignedRounds())
+    assert has_log_end(backup) and state.status == "intact"
+    assert list(state.records[: len(records)]) == records

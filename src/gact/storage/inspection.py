@@ -13,10 +13,13 @@ from gact.storage.files import Extent
 from gact.storage.genesis import GENESIS_NAME, decode_genesis, decode_version
 from gact.storage.memory import MemoryDirectory
 from gact.storage.recovery import recover_directory
-from gact.storage.segments import format_segment_name, list_segment_indexes, scan_segment
+from gact.storage.segments import (
+    format_segment_name,
+    is_interrupted_switch,
+    list_segment_indexes,
+    scan_segment,
+)
 from gact.storage.signing import SignedRounds
-
-_FIRST_PADDED_VERSION = 4
 
 
 def read_disk_status(path: Path) -> str:
@@ -40,20 +43,21 @@ def read_disk(path: Path, identity: bytes, signed: SignedRounds | None) -> Recov
 
 
 def has_log_end(path: Path) -> bool:
-    """Return whether the last segment ends in padding, as it does after each completed write.
+    """Return whether the log ends in padding, as it does after each completed write.
 
-    A truncated copy lacks it, and so does a node that crashed in a write or between two segments.
+    A truncated copy lacks it, and so does a node that crashed in a write. Up to version 3, so did a
+    log that filled its last block or had no write since a start, which equals a truncated one.
     """
     with translate_errors("read", path):
-        if not (indexes := list_segment_indexes(os.listdir(path))):
-            return False
-        content = (path / format_segment_name(index := max(indexes))).read_bytes()
-    scan = scan_segment([Extent(content)], index)
-    padding = scan.remainder[:MIN_PADDING_BYTES]
-    if scan.has_end_marker or not scan.valid_bytes or any(padding):
+        scans = [
+            scan_segment([Extent((path / format_segment_name(index)).read_bytes())], index)
+            for index in list_segment_indexes(sorted(os.listdir(path)))[-2:]
+        ]
+    if len(scans) == 2 and is_interrupted_switch(*scans):
+        scans.pop()
+    if not scans or not scans[-1].valid_bytes:
         return False
-    # Earlier versions left none after a full block, or after a start without a later write.
-    return len(padding) == MIN_PADDING_BYTES or read_data_version(path) < _FIRST_PADDED_VERSION
+    return scans[-1].remainder.startswith(bytes(MIN_PADDING_BYTES))
 
 
 def has_store(path: Path) -> bool:

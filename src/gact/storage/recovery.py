@@ -25,13 +25,14 @@ from gact.storage.segments import (
     bind_frame,
     encode_marker,
     format_segment_name,
+    is_interrupted_switch,
     list_segment_indexes,
     scan_segment,
 )
 from gact.storage.signing import SignedRounds
 
 MARKER_NONCE_BYTES = 12
-_FIRST_SINGLE_HISTORY_VERSION = 4
+FIRST_SINGLE_HISTORY_VERSION = 4
 _MAX_UNRECORDED_VOTE_COUNT = 4  # a crash explains one, and a damaged slot of the record another
 
 
@@ -67,6 +68,14 @@ def recover_directory(
         for index in indexes
         if index >= first_segment
     }
+    last_index = max(segments, default=0)
+    if (
+        genesis
+        and last_index > genesis.first_required_segment
+        and last_index - 1 in segments
+        and is_interrupted_switch(segments[last_index - 1], segments[last_index])
+    ):
+        del segments[last_index]
 
     status: DiskStatus = "damaged" if GENESIS_NAME in names else "empty"
     if genesis is None:
@@ -101,7 +110,7 @@ def recover_directory(
         upgrade_genesis(directory, genesis)
         # The checkpoint's rename must be durable before the segments that it replaces are removed.
         directory.sync()
-    obsolete = [format_segment_name(index) for index in indexes if index < first_segment]
+    obsolete = [format_segment_name(index) for index in indexes if index not in segments]
     obsolete += [CHECKPOINT_NAME + TEMPORARY_SUFFIX] + ([] if stored else [CHECKPOINT_NAME])
     for name in obsolete:
         if name in names:
@@ -131,7 +140,7 @@ def _check_single_history(
     They also gave an empty replacement a record without votes. Return None for it, else `signed`.
     """
     version = decode_version(directory.read_file(GENESIS_NAME))
-    if version >= _FIRST_SINGLE_HISTORY_VERSION or not has_unrecorded_votes(records, signed):
+    if version >= FIRST_SINGLE_HISTORY_VERSION or not has_unrecorded_votes(records, signed):
         return signed
     if signed.voted_round:
         vote_count = _count_later_votes(records, signed)
@@ -186,6 +195,8 @@ def _truncate_segments(directory: Directory, segments: dict[int, SegmentScan]) -
         elif not scan.has_end_marker:
             end_marker = bind_frame(END_MARKER, scan.checksum_key)
             write_file(directory, name, [end_marker], scan.valid_bytes)
+        elif index == last_index - 1:  # its tail is written after the last segment's start marker
+            write_file(directory, name, (), scan.valid_bytes + len(END_MARKER.data))
         if any(scan.remainder[:4]):  # padding reads as a frame of length 0
             findings.append(f"truncated {name} at offset {scan.valid_bytes}")
     return findings

@@ -39,7 +39,7 @@ class StartMarker(SyncMarker, frozen=True, tag=35):
 
 
 class EndMarker(WireStruct, frozen=True, tag=34):
-    """Ends a segment. It is synced before the next segment is created."""
+    """Ends a segment. It is synced after the next one's start marker, and before its records."""
 
 
 class SegmentScan(Struct, frozen=True):
@@ -50,6 +50,7 @@ class SegmentScan(Struct, frozen=True):
     has_end_marker: bool
     remainder: bytes  # from the first invalid frame on; empty if there is an end marker
     checksum_key: bytes  # empty without a start marker
+    frame_count: int  # up to `valid_bytes`
 
 
 END_MARKER = encode_frame(EndMarker())
@@ -92,14 +93,19 @@ def bind_frame(frame: Extent, checksum_key: bytes, is_shared: bool = False) -> E
     return Extent(data, decoded=frame.decoded or FrameReader([frame]).read_frame(_DECODER))
 
 
+def is_interrupted_switch(previous: SegmentScan, last: SegmentScan) -> bool:
+    """Return whether the log ends in `previous`, and `last` has at most its start marker."""
+    return not previous.has_end_marker and last.frame_count <= 1 and not last.records
+
+
 def scan_segment(extents: Sequence[Extent], segment_index: int) -> SegmentScan:
     reader = FrameReader(extents)
     records: list[LogRecord] = []
-    max_height = synced_bytes = valid_bytes = 0
+    max_height = synced_bytes = valid_bytes = frame_count = 0
     key = b""
     while (value := reader.read_frame(_DECODER, key)) is not None:
         if isinstance(value, EndMarker):
-            return SegmentScan(records, max_height, synced_bytes, valid_bytes, True, b"", key)
+            break
         if isinstance(value, SyncMarker):
             if value.segment_index != segment_index:
                 break
@@ -111,5 +117,9 @@ def scan_segment(extents: Sequence[Extent], segment_index: int) -> SegmentScan:
         if isinstance(value, Proposal):
             max_height = max(max_height, value.header.height)
         valid_bytes = reader.offset
-    remainder = reader.peek_remainder()
-    return SegmentScan(records, max_height, synced_bytes, valid_bytes, False, remainder, key)
+        frame_count += 1
+    has_end_marker = isinstance(value, EndMarker)
+    remainder = b"" if has_end_marker else reader.peek_remainder()
+    return SegmentScan(
+        records, max_height, synced_bytes, valid_bytes, has_end_marker, remainder, key, frame_count
+    )

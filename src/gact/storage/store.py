@@ -4,6 +4,7 @@ import secrets
 import threading
 from collections import deque
 from collections.abc import Callable
+from contextlib import closing
 from functools import partial
 
 from msgspec.structs import replace
@@ -211,11 +212,7 @@ class NodeStore:
             if self._free_bytes > 0:
                 file.sync(self._marker)
             else:
-                file.append(bind_frame(END_MARKER, self._checksum_key))
-                file.sync()
-                file.close()
-                self._closed_segments.append((self._segment_index, self._max_height))
-                self._create_segment(self._segment_index + 1)
+                self._switch_segment()
         except StorageError as error:
             self._disable_writes(error)
             raise
@@ -302,6 +299,18 @@ class NodeStore:
             return format_segment_name(self._spare_indexes.popleft())  # atomic between threads
         except IndexError:
             return None
+
+    def _switch_segment(self) -> None:
+        """The next segment is synced first, so only an incomplete copy can lack it."""
+        end_marker = bind_frame(END_MARKER, self._checksum_key)
+        self._closed_segments.append((self._segment_index, self._max_height))
+        with closing(self._file) as file:
+            self._file = _NOT_OPEN
+            self._create_segment(self._segment_index + 1)
+            self._file.sync()
+            file.append(end_marker)
+            file.sync()
+        self._file.sync(self._marker)  # from now on, a missing end marker is damage
 
     def _create_segment(self, index: int) -> None:
         # Overwriting allocated blocks needs no commit of the file system's journal at each sync.

@@ -13,6 +13,8 @@ from gact.consensus.restart.epochs import KeptChain, SurvivingBlocks
 from gact.core.config import ClusterConfig
 from gact.errors import InputError
 from gact.runtime.launcher.standing.disk_copies import DiskCopy
+from gact.storage.inspection import read_data_version
+from gact.storage.recovery import FIRST_SINGLE_HISTORY_VERSION
 
 
 class DiskHistory(Struct, frozen=True):
@@ -20,6 +22,11 @@ class DiskHistory(Struct, frozen=True):
     digests: set[bytes]  # see `collect_block_digests`
     is_current: bool  # by its node's last signing record
     has_record: bool  # the restore deleted it, and a host that has not started since has none
+
+    @property
+    def has_run_since_restore(self) -> bool:
+        """It is also true if there was no restore."""
+        return self.has_record or self.is_current
 
 
 def collect_block_digests(state: RecoveredState) -> set[bytes]:
@@ -53,9 +60,7 @@ def find_later_history(
         elif item.digests:
             unlinked.append(item)
     if not kept.has_conflict:
-        unlinked = [item for item in unlinked if item.is_current and item.disk.node in stale_nodes]
-        if len(stale_nodes) <= config.f and any(item.has_record for item in holders):
-            unlinked = []  # they are among the tolerated faults
+        unlinked = _exclude_lagging_disks(config, holders, unlinked, stale_nodes)
     max_absent_count = config.node_count - config.quorum
     is_kept_last = _count_current_nodes(holders) > max_absent_count
     is_other_last = _count_current_nodes(conflicting) > max_absent_count
@@ -68,6 +73,27 @@ def find_later_history(
             "history to keep. If the cluster has run since a restore, that is the one that ran."
         )
     return conflicting if is_other_last else []
+
+
+def _exclude_lagging_disks(
+    config: ClusterConfig,
+    holders: Sequence[DiskHistory],
+    unlinked: Sequence[DiskHistory],
+    stale_nodes: Sequence[int],
+) -> list[DiskHistory]:
+    """Return those of `unlinked` that may hold a later history than the chain of `holders`.
+
+    Below a checkpoint, such a disk can equal a lagging one. So `holders` must show that their chain
+    was not abandoned: each quorum includes one of them, or one has run since the upgrade.
+    """
+    disks = [item.disk for item in holders if item.has_run_since_restore]
+    if len({disk.node for disk in disks}) <= config.node_count - config.quorum and all(
+        read_data_version(disk.path) < FIRST_SINGLE_HISTORY_VERSION for disk in disks
+    ):
+        return [item for item in unlinked if item.has_run_since_restore]
+    if len(stale_nodes) <= config.f:  # they are among the tolerated faults
+        return []
+    return [item for item in unlinked if item.is_current and item.disk.node in stale_nodes]
 
 
 def _count_current_nodes(histories: Sequence[DiskHistory]) -> int:

@@ -373,7 +373,8 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
     if refusals:
         message = (
             "Nothing was changed: these backups are incomplete. Leave each one out, or create an "
-            f"empty file {_ACCEPTANCE_FILE} in it to use its readable part."
+            f"empty file {_ACCEPTANCE_FILE} in it to use its readable part. That is all of it "
+            "if version 0.2.0 or earlier stopped the node before its first write after a start."
         )
         raise InputError("\n".join([*_summarize_disks(statuses, kept), *refusals, message]))
     return statuses, kept

@@ -1,9 +1,9 @@
 """Decides whether fenced disks show that their epoch has ended.
 
-A fence stops a disk, not its node: a successor with a lost disk can rejoin and sign. Let the highest
-certificate on the disks be of view V, and let R be the first round of view V + 1. A vote is stored
-with the certificate that entered its round, so no disk voted above R. A disk is *final* if its
-fenced signing record shows a certificate of view V - 1 or later.
+A fence stops a disk, not its node: a successor with a lost disk can rejoin and sign. Let the
+highest certificate on the disks be of view V, and let R be the first round of view V + 1. A vote is
+stored with the certificate that entered its round, so no disk voted above R. A disk is *final* if
+its fenced signing record shows a certificate of view V - 1 or later.
 
 Claim: if more than n - q + f disks are final, no correct node among them has rejoined since.
 

@@ -14,11 +14,6 @@ from tests.support.standing import assign_free_ports
 FIXTURES = Path(__file__).parents[1] / "compatibility/fixtures"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a complete log of an earlier release can also end without padding",
-)
 @pytest.mark.parametrize("release", ["99cec7e", "c901cd1"])
 def test_restore_refuses_an_old_backup_that_is_truncated_between_records(tmp_path, release):
     shutil.unpack_archive(FIXTURES / f"cluster-{release}.tar.xz", tmp_path)
