@@ -13,11 +13,7 @@ blocks above its checkpoint again, whose first rows the trace may lack.
 each block names its parent, and positions, rounds and epochs never decrease. The adopted blocks include each epoch's anchor, from
 `epochs/E/checkpoint`. A repeated commit from the node's own disk has no row. The warnings now follow the rows.
 
-**Limits.** Nothing stores the height that a recovery kept, so discarded empty blocks before the first discarded command are named only if
-their rounds show it. If a second restore returns to the history that a first one discarded, and the rows between them fit below its anchor,
-the log still shows the first restore's outcome. Rows do not store their epoch, so those above the current anchor, of a node without a start from
-it or the first rows of their own epoch, count as current until the new history passes their heights or positions.
-`tests/known_issues/test_log_after_restores.py` has an expected failure for each of the three.
+**Replaced in part.** The anchors left three wrong answers. See bug-log-guesses-kept-blocks.md.
 
 **Failed attempt.** Finding the kept block by its state digest: even an empty block changes that digest. Storing the epoch and the kept
 height in the trace was rejected, because it would not help existing traces.

@@ -103,11 +103,11 @@ def test_node_rejoins_only_above_its_signing_record_and_stores_that_bound():
     network.start_node(0)
     network.transcript.clear()
     network.run_until(lambda: network.list_sent(Vote, 0))
-    assert network.list_trace_events("rejoined", 0) == [22]
+    assert network.list_trace_events("rejoined", 0) == [23]
     effects = network.list_effects(Persist | MarkRejoined, 0)
     persist = effects[effects.index(MarkRejoined()) - 1]
     # `proposed_round` also covers each round that the node has left.
-    assert persist == Persist(SafetyRecord(20, 21, persist.record.certificates), sync=True)
+    assert persist == Persist(SafetyRecord(20, 22, persist.record.certificates), sync=True)
 
 
 @pytest.mark.parametrize(("status", "answer_count"), [("intact", 4), ("old", 5)])

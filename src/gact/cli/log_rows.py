@@ -1,25 +1,21 @@
 """The rows of `gact log`. The trace has no command bytes, so they are rebuilt from the seed."""
 
-import sys
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
 from msgspec import Struct
 
 from gact.cli.rows import SelectedTrace, print_gap
-from gact.errors import GactError, InputError, RunError
+from gact.errors import InputError, RunError
 from gact.evidence.clients import get_evidence_path
-from gact.evidence.entries import BlockHeader, CommittedBlock
+from gact.evidence.entries import CommittedBlock
 from gact.load.catalog import RequestCatalog
-from gact.report.formatting import escape_line
 from gact.state.columns import read_commands
-from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
-from gact.storage.disk import DiskDirectory
-from gact.trace.histories import ChainBlock, EpochAnchor, NodeHistory
-from gact.trace.queries import select_starts_and_commits
+from gact.trace.histories import Lineage, NodeHistory
+from gact.trace.kept_blocks import ChainBlock, build_chain_block, read_kept_blocks
+from gact.trace.queries import select_commits
 from gact.transport.membership import ClusterDirectory, is_cluster_directory
 
 
@@ -51,64 +47,27 @@ def _iterate_commits(
     trace: SelectedTrace, node: int | None
 ) -> Iterator[tuple[int, CommittedBlock, int]]:
     """After the last commit, warn of each node's superseded and missing heights."""
-    current_anchor, anchors = _read_anchors(trace.directory)
+    lineage = _read_lineage(trace.directory)
     histories: defaultdict[int, NodeHistory] = defaultdict(NodeHistory)
     blocks: dict[bytes, ChainBlock] = {}  # all nodes share one object per digest
-    for row_node, entry, time_us in select_starts_and_commits(trace.segments, node):
-        if isinstance(entry, CommittedBlock):
-            if (block := blocks.get(entry.header.digest)) is None:
-                block = blocks[entry.header.digest] = _convert_header(entry.header)
-            histories[row_node].add_commit(block, anchors.get((block.digest,)))
-            yield row_node, entry, time_us
-        elif anchor := anchors.get(entry.block_digests):
-            histories[row_node].start_epoch(anchor)
+    for row_node, entry, time_us, epoch in select_commits(trace.segments, node):
+        if (block := blocks.get(entry.header.digest)) is None:
+            block = blocks[entry.header.digest] = build_chain_block(entry.header)
+        histories[row_node].add_commit(block, epoch)
+        yield row_node, entry, time_us
     for row_node, history in sorted(histories.items()):
-        for description in history.iterate_warnings(current_anchor):
+        for description in history.iterate_warnings(lineage):
             print_gap(row_node, description)
 
 
-def _convert_header(header: BlockHeader) -> ChainBlock:
-    return ChainBlock(
-        height=header.height,
-        digest=header.digest,
-        parent_digest=header.parent_digest,
-        round=header.round,
-        first_position=header.first_position,
-        end_position=header.first_position + header.command_count,
-    )
-
-
-def _read_anchors(
-    directory: Path,
-) -> tuple[EpochAnchor | None, dict[tuple[bytes, ...], EpochAnchor]]:
-    """Return the current epoch's anchor, and each epoch's by its first `Start.block_digests`.
-
-    That tuple has only the digest of the anchor's child, which is the epoch's first commit.
-    """
+def _read_lineage(directory: Path) -> Lineage:
     if not is_cluster_directory(directory):
-        return None, {}
-    cluster, current_anchor = ClusterDirectory(directory), None
-    anchors: dict[tuple[bytes, ...], EpochAnchor] = {}
-    for epoch in range(1, cluster.membership.epoch + 1):
-        path, stored = cluster.get_epoch_path(epoch) / CHECKPOINT_NAME, None
-        with suppress(OSError, GactError):
-            stored = read_checkpoint(DiskDirectory(path.parent)) if path.exists() else None
-        if stored is not None:
-            header, child = stored.checkpoint.offer.anchor, stored.checkpoint.offer.certified_header
-            block = ChainBlock(
-                height=header.height,
-                digest=header.digest,
-                parent_digest=header.parent_qc.block_digest,
-                round=header.round,
-                first_position=header.first_position,
-                end_position=child.first_position,
-            )
-            anchors[child.digest,] = anchor = EpochAnchor(epoch, block)
-            current_anchor = anchor if epoch == cluster.membership.epoch else None
-        elif epoch == cluster.membership.epoch:
-            message = f"warning: cannot read {path}, so superseded rows may not be reported"
-            print(escape_line(message), file=sys.stderr)
-    return current_anchor, anchors
+        return Lineage()
+    cluster = ClusterDirectory(directory)
+    current_epoch = cluster.membership.epoch
+    epochs = (epoch for epoch in cluster.list_epochs() if 0 < epoch <= current_epoch)
+    is_recorded = all(read_kept_blocks(cluster.get_epoch_path(epoch)) for epoch in epochs)
+    return Lineage(current_epoch, read_kept_blocks(cluster.epoch_path), not is_recorded)
 
 
 def iterate_block_rows(trace: SelectedTrace, node: int | None) -> Iterator[BlockRow]:

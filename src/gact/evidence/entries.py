@@ -17,6 +17,7 @@ Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 HintStatus = Literal["applied", "rejected", "shadow_accepted", "superseded"]
 NO_WINDOW_BYTES = 1 << 40
 UNKNOWN = -1
+EPOCH_EVENT = "epoch"  # the kind of the `RecordedEvent` before each commit of a standing cluster
 _WaitRow = Annotated[tuple[Integer, ...], Meta(max_length=16)]
 
 

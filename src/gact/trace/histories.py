@@ -1,7 +1,8 @@
 """Finds the blocks in a node's trace that its current history lacks.
 
-Heights cannot show this: a restart commits blocks again, and a recovery skips heights. So a block
-is superseded only if no chain can contain both it and a block that the node has adopted later.
+A commit has its epoch, and a recovery stores the end of the chain that it kept. Commits of earlier
+releases have no epoch, and their restores forked within one. Such a block is superseded if no chain
+can contain both it and a block that was kept, or that the node has committed later.
 """
 
 from bisect import bisect_left
@@ -12,62 +13,61 @@ from operator import attrgetter
 
 from msgspec import Struct
 
-
-class ChainBlock(Struct, frozen=True, gc=False):
-    height: int
-    digest: bytes
-    parent_digest: bytes
-    round: int
-    first_position: int
-    end_position: int
+from gact.trace.kept_blocks import KEPT_BLOCKS_FILE, BlocksByEpoch, ChainBlock
 
 
-class EpochAnchor(Struct, frozen=True):
-    """The block of an epoch's checkpoint. Epochs that restore one backup have the same block."""
+class Lineage(Struct, frozen=True):
+    """The current epoch and its ancestors. The defaults describe a cluster without a recovery."""
 
-    epoch: int
-    block: ChainBlock
+    epoch: int = 0
+    kept_blocks: BlocksByEpoch = {}
+    has_unrecorded_recovery: bool = False  # else a commit without an epoch is of epoch 0
+
+    def get_max_height(self, epoch: int | None) -> float:
+        """Return the height above which the blocks of `epoch` are superseded."""
+        epoch = max(epoch or 0, self._get_first_epoch())
+        if epoch in self.kept_blocks:
+            return self.kept_blocks[epoch][-1].height
+        return inf if epoch >= self.epoch else 0
+
+    def covers_epoch(self, epoch: int | None) -> bool:
+        if epoch is None and self.has_unrecorded_recovery:
+            return False
+        return (epoch or 0) >= self._get_first_epoch()
+
+    def _get_first_epoch(self) -> int:
+        return min(self.kept_blocks, default=self.epoch)
 
 
 class _Run(Struct, frozen=True):
     blocks: list[ChainBlock]  # each is the parent of the next
-    epoch: int | None = None  # known for an anchor, and for the run that extends it
-    starts_epoch: bool = False  # it is an epoch's anchor, and every earlier run predates the epoch
-
-    def predates_epoch(self, anchor: EpochAnchor) -> bool:
-        """Return False if that is unknown."""
-        if self.epoch is None:
-            return self.blocks[0].height <= anchor.block.height
-        return self.epoch < anchor.epoch
+    epoch: int | None
 
 
 class NodeHistory:
-    """The blocks that one node has adopted, in that order."""
+    """The blocks that one node has committed, in that order."""
 
     def __init__(self) -> None:
         self._runs: list[_Run] = []
 
-    def add_commit(self, block: ChainBlock, parent_anchor: EpochAnchor | None) -> None:
-        """`parent_anchor` is None unless `block` is the first commit of an epoch."""
+    def add_commit(self, block: ChainBlock, epoch: int | None) -> None:
         last = self._runs[-1] if self._runs else None
-        if last and not last.starts_epoch and last.blocks[-1].digest == block.parent_digest:
+        if last and last.epoch == epoch and last.blocks[-1].digest == block.parent_digest:
             last.blocks.append(block)
         else:
-            self._runs.append(_Run([block], parent_anchor.epoch if parent_anchor else None))
+            self._runs.append(_Run([block], epoch))
 
-    def start_epoch(self, anchor: EpochAnchor) -> None:
-        """Record a start from an epoch's initial data, unless the node has run in it before."""
-        if all(run.epoch != anchor.epoch for run in self._runs):
-            self._runs.append(_Run([anchor.block], anchor.epoch, starts_epoch=True))
-
-    def iterate_warnings(self, current_anchor: EpochAnchor | None) -> Iterator[str]:
+    def iterate_warnings(self, lineage: Lineage) -> Iterator[str]:
         """Describe the superseded heights, and then the missing ones."""
         ranges = []
-        for run, count in zip(self._runs, self._count_current_blocks(current_anchor), strict=True):
-            if run.starts_epoch:
-                continue
+        for run, count in zip(self._runs, self._count_current_blocks(lineage), strict=True):
             if count:
                 ranges.append((run.blocks[0].height, run.blocks[count - 1].height))
+            if count and not lineage.covers_epoch(run.epoch):
+                yield (
+                    f"heights {ranges[-1][0]} to {ranges[-1][1]} may include rows that a recovery "
+                    f"has discarded: it was by version 0.2.0, or its {KEPT_BLOCKS_FILE} is lost"
+                )
             if count < len(run.blocks):
                 yield (
                     f"the earlier rows of heights {run.blocks[count].height} to "
@@ -80,27 +80,22 @@ class NodeHistory:
                     "history, as after a snapshot or a recovery"
                 )
 
-    def _count_current_blocks(self, current_anchor: EpochAnchor | None) -> list[int]:
+    def _count_current_blocks(self, lineage: Lineage) -> list[int]:
         """Return the length of each run's prefix that is not superseded."""
-        chain = [current_anchor.block] if current_anchor else []  # by height
-        counts, end_height = [0] * len(self._runs), inf
-
-        def is_current(block: ChainBlock) -> bool:
-            return block.height < end_height and _fits_chain(block, chain)
-
+        chain = [block for _, blocks in sorted(lineage.kept_blocks.items()) for block in blocks]
+        counts = [0] * len(self._runs)
         for index, run in reversed(list(enumerate(self._runs))):
-            if current_anchor and run.predates_epoch(current_anchor):
-                end_height = min(end_height, current_anchor.block.height)
-            if blocks := list(takewhile(is_current, run.blocks)):
+            candidates = run.blocks[
+                : _find_index(run.blocks, lineage.get_max_height(run.epoch) + 1)
+            ]
+            if blocks := list(takewhile(lambda block: _fits_chain(block, chain), candidates)):
                 counts[index] = len(blocks)
                 start = _find_index(chain, blocks[0].height)
                 chain[start : _find_index(chain, blocks[-1].height + 1)] = blocks
-                if run.starts_epoch:
-                    end_height = blocks[0].height
         return counts
 
 
-def _find_index(chain: Sequence[ChainBlock], height: int) -> int:
+def _find_index(chain: Sequence[ChainBlock], height: float) -> int:
     return bisect_left(chain, height, key=attrgetter("height"))
 
 

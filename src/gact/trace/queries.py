@@ -12,11 +12,13 @@ from gact.arrays import BoolArray, IntArray
 from gact.core.hint_fields import HINT_FIELDS
 from gact.core.structs import add_hint_attributes, list_trace_attributes
 from gact.evidence.entries import (
+    EPOCH_EVENT,
     NO_WINDOW_BYTES,
     Balance,
     BlockHeader,
     CommittedBlock,
     Observation,
+    RecordedEvent,
     RecordedOutcome,
     Start,
 )
@@ -158,15 +160,14 @@ def iterate_commits(
     run_directory: Path, manifest: Manifest, node: int | None = None
 ) -> Iterator[tuple[int, CommittedBlock, int]]:
     segments = iterate_segments(run_directory, manifest.trace)
-    for row_node, entry, time_us in select_starts_and_commits(segments, node):
-        if isinstance(entry, CommittedBlock):
-            yield row_node, entry, time_us
+    for row_node, entry, time_us, _ in select_commits(segments, node):
+        yield row_node, entry, time_us
 
 
-def select_starts_and_commits(
+def select_commits(
     segments: Iterable[Segment], node: int | None = None
-) -> Iterator[tuple[int, Start | CommittedBlock, int]]:
-    """Yield (node, entry, time_us), except for the commits that a node repeats after a start.
+) -> Iterator[tuple[int, CommittedBlock, int, int | None]]:
+    """Yield (node, entry, time_us, epoch), except for commits that a node repeats after a start.
 
     The trace may have lost a block's first commit. A repetition then shows in that the node has
     read both the block and its last committed one, of a greater height, from its disk.
@@ -174,14 +175,19 @@ def select_starts_and_commits(
     committer_bitmaps: dict[bytes, int] = {}
     last_headers: dict[int, BlockHeader] = {}
     recovered_digests: dict[int, set[bytes]] = {}
+    epochs: dict[int, int] = {}
     for segment in segments:
         rows = segment.select_rows(segment.match_entries((Start, CommittedBlock)))
+        if len(epoch_rows := segment.find_event_rows(EPOCH_EVENT)):
+            rows = np.union1d(rows, epoch_rows)
         if node is not None:
             rows = rows[segment.nodes[rows] == node]
         for row_node, entry, time_us in segment.iterate_records(_sort_by_time(segment, rows)):
             if isinstance(entry, Start):
                 recovered_digests[row_node] = set(entry.block_digests)
-                yield row_node, entry, time_us
+                continue
+            if isinstance(entry, RecordedEvent):
+                epochs[row_node] = entry.value
                 continue
             header, last_header = entry.header, last_headers.get(row_node, entry.header)
             bitmap = committer_bitmaps.get(header.digest, 0)
@@ -192,7 +198,7 @@ def select_starts_and_commits(
             )
             if not is_repeated:
                 last_headers[row_node] = header
-                yield row_node, entry, time_us
+                yield row_node, entry, time_us, epochs.get(row_node)
 
 
 def _group_balances(segment: Segment, observation_rows: IntArray) -> dict[int, dict[str, int]]:

@@ -41,6 +41,7 @@ class KeptChain(Struct, frozen=True):
     last_round: int  # that any valid certificate entered
     has_dropped_commit: bool  # a certificate commits a block that the chain lacks
     has_conflict: bool  # the disks hold different histories
+    last_headers: list[Header]  # up to the tip's; the first one's parent is committed
 
 
 class SurvivingBlocks:
@@ -90,7 +91,13 @@ class SurvivingBlocks:
         )
         last_round = max([tip.block.round, *map(get_entered_round, valid)])
         headers = [proposal.header for proposal in proposals]
-        return KeptChain(tip, last_round, has_dropped_commit, self._has_conflict(headers))
+        last_headers = [anchor.block.header]
+        for header in map(attrgetter("header"), chain):
+            if header.round == header.parent_qc.round + 1:
+                last_headers.clear()
+            last_headers.append(header)
+        has_conflict = self._has_conflict(headers)
+        return KeptChain(tip, last_round, has_dropped_commit, has_conflict, last_headers)
 
     def find_last_vote_rounds(self) -> dict[int, int]:
         """Return the highest round in which a valid QC has each node's vote."""

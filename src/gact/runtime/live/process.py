@@ -80,7 +80,7 @@ async def _serve_node(
     node_id, spec = launch.node, launch.spec
     node = create_node(spec, directory, shared, node_id)
     with ExitStack() as stack:
-        journal, inputs = _open_trace(launch, shared)
+        journal, inputs = _open_trace(launch, shared, directory.membership.epoch)
         stack.callback(journal.close)
         status = stack.enter_context(closing(StatusWriter(directory.path, node_id)))
         files = DiskDirectory(Path(launch.data_directory))
@@ -166,13 +166,16 @@ def _predict_next_leader(schedule: LeaderSchedule, vote: Vote) -> int:
 
 
 def _open_trace(
-    launch: NodeLaunch, shared: SharedWork
+    launch: NodeLaunch, shared: SharedWork, epoch: int
 ) -> tuple[JournalRecorder, InputRecorder | None]:
     """A standing cluster records no inputs: its commands cannot be rebuilt from a seed."""
     if launch.run_directory is None:
         directory = Path(launch.cluster_directory)
         retention_bytes, level = launch.spec.live.trace_retention_bytes, launch.spec.guard.level
-        return StandingRecorder(directory, launch.node, retention_bytes, guard_level=level), None
+        recorder = StandingRecorder(
+            directory, launch.node, retention_bytes, guard_level=level, epoch=epoch
+        )
+        return recorder, None
     directory = Path(launch.run_directory)
     journal = JournalRecorder(get_journal_path(directory, launch.node), launch.node)
     return journal, InputRecorder(directory, launch.node, shared.validator, journal.record_input)

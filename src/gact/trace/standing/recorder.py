@@ -8,7 +8,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.durable_files import rename_durably, sync_path
-from gact.evidence.entries import Entry, Observation, RecordedOutcome
+from gact.evidence.entries import (
+    EPOCH_EVENT,
+    CommittedBlock,
+    Entry,
+    Observation,
+    RecordedEvent,
+    RecordedOutcome,
+)
 from gact.evidence.frames import SIGNATURE, FrameReader
 from gact.trace.journal import JournalFrame, JournalRecorder
 from gact.trace.recorder import RECORD
@@ -37,7 +44,9 @@ class StandingRecorder(JournalRecorder):
         retention_bytes: int | None = None,
         journal_bytes: int = _JOURNAL_BYTES,
         guard_level: str = "full",
+        epoch: int = 0,
     ) -> None:
+        self._epoch_event = RecordedEvent(EPOCH_EVENT, epoch)
         self._guard_level = guard_level
         self._directory = get_node_directory(cluster_directory, node)
         self._retention_bytes = retention_bytes
@@ -61,9 +70,11 @@ class StandingRecorder(JournalRecorder):
         self._sealing_thread.submit(self._seal_closed_journals, self._journal.index)
 
     def record_entry(self, node: int, entry: Entry, value: int) -> None:
-        """Each evaluation stores its level, because a restart may change the settings."""
+        """Evaluations store their level and commits their epoch, which a restart may change."""
         if type(entry) is RecordedOutcome:
             entry = replace(entry, guard_level=self._guard_level)
+        elif type(entry) is CommittedBlock:
+            super().record_entry(node, self._epoch_event, value)
         super().record_entry(node, entry, value)
 
     def flush(self) -> None:

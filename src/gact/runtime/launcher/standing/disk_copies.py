@@ -154,12 +154,12 @@ def read_cluster_id(disks: Sequence[DiskCopy], id_bytes: int) -> bytes:
 
 def find_epoch(
     cluster: ClusterDirectory, cluster_id: bytes, state: RecoveredState
-) -> SharedWork | None:
-    """Return the verifier of the epoch of `cluster` in which `state` was stored, if it has one."""
+) -> tuple[int, SharedWork] | None:
+    """Return the epoch of `cluster` in which `state` was stored, if any, and its verifier."""
     config = replace(cluster.config, cluster_id=cluster_id)
     for membership in _read_memberships(cluster):
         if membership.config.cluster_id == cluster_id:
-            return SharedWork(config, membership.create_scheme())
+            return membership.epoch, SharedWork(config, membership.create_scheme())
     # Recoveries of version 0.2.0 kept only an epoch's private keys, and not its cluster id.
     qcs = [item.certificates.high_qc for item in state.records if isinstance(item, SafetyRecord)]
     for epoch in cluster.list_epochs() if qcs and qcs[-1].round else ():
@@ -170,7 +170,7 @@ def find_epoch(
             keys += cluster.membership.public_keys[config.node_count :]
             scheme = replace(cluster.membership, public_keys=keys).create_scheme()
             if (shared := SharedWork(config, scheme)).verifier.is_valid_qc(qcs[-1]):
-                return shared
+                return epoch, shared
     return None
 
 

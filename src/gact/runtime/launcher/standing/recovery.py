@@ -71,6 +71,7 @@ from gact.storage.inspection import has_log_end, has_store, read_disk, read_iden
 from gact.storage.recovery import has_unrecorded_votes
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
+from gact.trace.kept_blocks import build_chain_block, read_kept_blocks, write_kept_blocks
 from gact.transport.membership import (
     ClusterDirectory,
     create_key,
@@ -150,21 +151,22 @@ def recover_cluster(
         # A later round needs a certificate with the signature of a node whose disk is intact.
         max_round = get_last_round(get_view(kept.last_round) + 1)
         vote_limits = dict.fromkeys(range(len(statuses)), max_round) | voted_rounds
-        return _create_epoch(cluster, kept, summary, None if accepts_loss else vote_limits)
+        epoch = cluster.membership.epoch
+        return _create_epoch(cluster, epoch, kept, summary, None if accepts_loss else vote_limits)
 
 
 def restore_cluster(path: Path, backup_paths: Sequence[Path], accepts_loss: bool) -> RecoveryResult:
     """Start the new epoch from `backup_paths` alone, which may be of any one epoch."""
     with ExitStack() as locks:
         cluster = _lock_stopped_cluster(path, locks)
-        statuses, kept = _read_backups(cluster, backup_paths)
+        statuses, source_epoch, kept = _read_backups(cluster, backup_paths)
         summary = _summarize_disks(statuses, kept)
         summary += filter(None, [_describe_dropped_commits(kept)])
         summary.append("A restore discards every command that was acknowledged after the backups.")
         if not accepts_loss:
             summary.append("Nothing was changed. Confirm with --accept-data-loss.")
             raise InputError("\n".join(summary))
-        return _create_epoch(cluster, kept, summary)
+        return _create_epoch(cluster, source_epoch, kept, summary)
 
 
 def _lock_stopped_cluster(path: Path, stack: ExitStack) -> ClusterDirectory:
@@ -335,7 +337,10 @@ def _read_copy(disk: DiskCopy, identity: bytes, signed: SignedRounds) -> Recover
     return None
 
 
-def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[list[str], KeptChain]:
+def _read_backups(
+    cluster: ClusterDirectory, paths: Sequence[Path]
+) -> tuple[list[str], int, KeptChain]:
+    """Return each node's status, the epoch of the backups, and their highest chain."""
     disks: list[DiskCopy] = []
     for root in paths:
         found = find_node_files(root, cluster)
@@ -363,7 +368,8 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
             refusals.append(f"{disk.path}: {status}")
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
-        if state and blocks is None and (shared := find_epoch(cluster, cluster_id, state)):
+        if state and blocks is None and (match := find_epoch(cluster, cluster_id, state)):
+            source_epoch, shared = match
             blocks = SurvivingBlocks(shared)
         if state and blocks:
             blocks.add_disk(state)
@@ -377,7 +383,7 @@ def _read_backups(cluster: ClusterDirectory, paths: Sequence[Path]) -> tuple[lis
             "if version 0.2.0 or earlier stopped the node before its first write after a start."
         )
         raise InputError("\n".join([*_summarize_disks(statuses, kept), *refusals, message]))
-    return statuses, kept
+    return statuses, source_epoch, kept
 
 
 def _lacks_checkpoint(state: RecoveredState) -> bool:
@@ -444,6 +450,7 @@ def _choose_epoch(cluster: ClusterDirectory) -> int:
 
 def _create_epoch(
     previous: ClusterDirectory,
+    source_epoch: int,
     kept: KeptChain,
     summary: list[str],
     vote_limits: dict[int, int] | None = None,
@@ -463,6 +470,9 @@ def _create_epoch(
     shared = SharedWork(config, cluster.membership.create_scheme())
     initial = build_initial_state(build_epoch_checkpoint(kept, shared, signers))
     write_initial_checkpoint(DiskDirectory(cluster.epoch_path), initial)
+    kept_blocks = read_kept_blocks(cluster.get_epoch_path(source_epoch))
+    kept_blocks[source_epoch] = [build_chain_block(item) for item in kept.last_headers]
+    write_kept_blocks(cluster.epoch_path, kept_blocks)
     if vote_limits and not is_one_host(cluster):
         write_vote_limits(cluster, vote_limits)
     # On several hosts this directory is copied, so it must not hold an intact disk.
