@@ -18,3 +18,5 @@ epoch: a host can miss an epoch's directory. A new field in `CommittedBlock` wou
 
 **Tests.** `tests/cli/test_log_rows.py`.
 
+**Cost.** A trace of 20,000 commits has 300 kB instead of 291. `gact log` took 0.32, 0.25 and 0.20 s for it, against 0.32, 0.20 and 0.21 s without
+the events. It no longer reads checkpoints.
