@@ -17,4 +17,4 @@ so it counts no backup with an ended last segment as intact, and refuses unless 
 
 **Tests.** `test_incomplete_backup_needs_an_acceptance`, `test_checkpoint_does_not_hide_a_missing_last_segment`.
 
-**Cost.** To restore only a backup that was taken after such a crash, the operator creates the empty file that the message names.
+**Cost.** Since bug-complete-backup-refused.md, only earlier releases leave an ended last segment. To restore only a backup that was taken after such a crash, the operator creates the empty file that the message names.

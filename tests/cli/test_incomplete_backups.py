@@ -15,7 +15,7 @@ from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import SigningFile
 from gact.storage.store import NodeStore
 from gact.transport.membership import ClusterDirectory
-from tests.storage.builders import append_rounds, build_proposal
+from tests.storage.builders import append_rounds, build_checkpoint, build_proposal, build_safety
 from tests.storage.crashes import CrashError, CrashingDirectory
 from tests.support.standing import assign_free_ports, run_command
 
@@ -166,6 +166,7 @@ def test_log_has_its_end_after_a_kill_at_each_step_between_segments(tmp_path, op
     with closing(NodeStore(DiskDirectory(tmp_path / "data"))) as store:
         store.initialize()
         records = append_rounds(store, [1])
+        store.save_checkpoint(build_checkpoint(1), build_safety(12))  # as during an abstention
     directory = CrashingDirectory(DiskDirectory(tmp_path / "data"), operation_count)
     directory.retains_extents = False
     with closing(NodeStore(directory, segment_bytes=1)) as store:
@@ -176,4 +177,4 @@ def test_log_has_its_end_after_a_kill_at_each_step_between_segments(tmp_path, op
         backup = shutil.copytree(tmp_path / "data", tmp_path / "backup")  # without buffered writes
     state = read_disk(backup, b"", SignedRounds())
     assert has_log_end(backup) and state.status == "intact"
-    assert list(state.records[: len(records)]) == records
+    assert list(state.records[1 : len(records) + 1]) == records

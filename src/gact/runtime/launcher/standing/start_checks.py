@@ -14,7 +14,7 @@ from gact.consensus.records import SafetyRecord
 from gact.durable_files import sync_path
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.ports import is_local_address, register_ports
-from gact.runtime.launcher.process_locks import hold_process_lock
+from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
 from gact.runtime.launcher.standing.directory import (
     CREATION_MARKER,
     read_settings,
@@ -24,7 +24,12 @@ from gact.runtime.launcher.standing.directory import (
 from gact.runtime.launcher.standing.fences import has_fence, remove_fences
 from gact.runtime.launcher.standing.file_sync import sync_start_files
 from gact.runtime.launcher.standing.first_start import compute_rounds, is_unused, read_initial_state
-from gact.runtime.launcher.standing.health import RESTORE_ADVICE, list_unrecorded_nodes, name_nodes
+from gact.runtime.launcher.standing.health import (
+    RESTORE_ADVICE,
+    find_listening_nodes,
+    list_unrecorded_nodes,
+    name_nodes,
+)
 from gact.runtime.launcher.standing.vote_limits import VOTE_LIMITS_FILE, check_vote_limits
 from gact.runtime.live.status import read_status
 from gact.storage.inspection import has_store, read_data_version, read_disk
@@ -129,12 +134,24 @@ def upgrade_directory(cluster: ClusterDirectory) -> None:
     with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
         if read_settings_version(cluster.path) >= _FIRST_RECORDED_VERSION:
             return
-        for node in range(cluster.config.node_count):
-            if predates_signing_record(cluster, node):
-                path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
-                with closing(SigningFile(path, identity)) as register:
-                    if register.read_record() is None:
-                        register.write_record(SigningRecord(_read_data_rounds(cluster, node)))
+        all_nodes = range(cluster.config.node_count)
+        nodes = [node for node in all_nodes if predates_signing_record(cluster, node)]
+        # A node of this version, which may be the caller, holds its lock but does not listen yet.
+        running_nodes = [
+            node
+            for node in find_listening_nodes(cluster, nodes)
+            if find_process(cluster.path, get_node_name(node))
+        ]
+        if running_nodes:
+            raise InputError(
+                f"{cluster.path}: an earlier version still runs {name_nodes(running_nodes)}. "
+                "Nothing was changed. Run `gact cluster down` first."
+            )
+        for node in nodes:
+            path, identity = cluster.get_signing_path(node), cluster.get_disk_identity(node)
+            with closing(SigningFile(path, identity)) as register:
+                if register.read_record() is None:
+                    register.write_record(SigningRecord(_read_data_rounds(cluster, node)))
         write_settings(cluster.path, read_settings(cluster))
 
 
