@@ -2,6 +2,7 @@
 
 import json
 import sys
+import time
 from collections import deque
 
 from msgspec.structs import replace
@@ -32,8 +33,8 @@ def write_files(directory, contents_by_name):
         (directory / name).write_text(content)
 
 
-def start_advisor_host(spec, directory, is_recorded=True):
-    return AdvisorHost(
+def start_advisor_host(spec, directory, is_recorded=True, is_released=True):
+    host = AdvisorHost(
         AdvisorLaunch(
             spec=spec,
             config=build_cluster_config(spec),
@@ -42,6 +43,9 @@ def start_advisor_host(spec, directory, is_recorded=True):
             is_recorded=is_recorded,
         )
     )
+    if is_released:
+        host.group.release_processes(time.time_ns())
+    return host
 
 
 def read_status(directory):

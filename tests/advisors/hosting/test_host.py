@@ -80,6 +80,24 @@ def test_every_node_gets_one_hint_per_round(tmp_path, start_host, advisor):
     assert (tmp_path / "advisor" / "stderr.log").read_text() == ""
 
 
+def test_report_that_precedes_time_zero_of_the_host_is_dated_after_it(tmp_path, request):
+    host = start_advisor_host(create_spec(tmp_path, kind="good"), tmp_path, is_released=False)
+    request.addfinalizer(host.stop)
+    time.sleep(1)
+
+    async def exchange_early_round():
+        exchange = asyncio.create_task(exchange_rounds(tmp_path, 1))
+        await asyncio.sleep(0.5)
+        start_s = time.monotonic()
+        host.start_clock()
+        await exchange
+        return time.monotonic() - start_s
+
+    elapsed_s = asyncio.run(exchange_early_round())
+    host.stop()
+    assert next(read_answers(tmp_path)).time_us <= elapsed_s * 1e6
+
+
 @pytest.mark.parametrize("line_count", [40, 200, 3000])
 def test_lines_beyond_the_limit_reach_each_node_in_paced_records(tmp_path, start_host, line_count):
     source = f"""

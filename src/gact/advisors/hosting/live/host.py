@@ -73,6 +73,7 @@ async def _run_host(
     scheduler = CallScheduler(spec, launch.config, tracker, launch.reporter_count)
     # A restarted node may connect too late to report its start.
     link_server = LinkServer(secret, launch.config.node_count, scheduler.latest.clear_history)
+    link_server.pause_reports()  # a node may learn of time zero first, and a call needs the clock
     router = HintRouter(scheduler, link_server, tracker, writers, Path(launch.cluster_directory))
     try:
         caller = _create_caller(launch, router, tracker, resources)
@@ -80,7 +81,7 @@ async def _run_host(
         tracker.status.state, tracker.status.message = "not_started", str(error)
         if not launch.is_recorded:  # the nodes of a standing cluster start regardless
             tracker.publish_status()
-            await _wait_for_stop(wait_for_start, router)
+            await _wait_for_stop(wait_for_start, router, link_server)
         return
     server = await asyncio.start_server(
         partial(link_server.serve_connection, caller.handle_decision),
@@ -95,19 +96,24 @@ async def _run_host(
         max_frame_count=8 * spec.guard.max_hint_count,
     )
     write_durably(link_path, msgspec.json.encode(settings), mode=0o600)
-    await _wait_for_stop(wait_for_start, router)
+    await _wait_for_stop(wait_for_start, router, link_server)
     server.close()
 
 
-async def _wait_for_stop(wait_for_start: Callable[[], int], router: HintRouter) -> None:
+async def _wait_for_stop(
+    wait_for_start: Callable[[], int], router: HintRouter, link_server: LinkServer
+) -> None:
     """The nodes connect before time zero, so a thread waits for it."""
+    loop = asyncio.get_running_loop()
 
     def start_clock() -> None:
         wait_for_start()
         router.start_clock()
+        with suppress(RuntimeError):  # SIGTERM has closed the loop
+            loop.call_soon_threadsafe(link_server.resume_reports)
 
     is_stopped = asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
+    loop.add_signal_handler(signal.SIGTERM, is_stopped.set)
     threading.Thread(target=start_clock, daemon=True).start()
     await is_stopped.wait()
 

@@ -27,6 +27,15 @@ class LinkServer:
         self._node_count = node_count
         self._on_connect = on_connect
         self._streams: dict[int, FrameStream] = {}
+        self._is_reading = asyncio.Event()
+        self._is_reading.set()
+
+    def pause_reports(self) -> None:
+        """Nodes can still connect. Their reports wait in their connections."""
+        self._is_reading.clear()
+
+    def resume_reports(self) -> None:
+        self._is_reading.set()
 
     def send_hint(self, node: int, line: bytes) -> None:
         if node in self._streams:
@@ -46,6 +55,7 @@ class LinkServer:
             stream = FrameStream(reader, writer, verify_hello(challenge, self._secret, hello))
             node = get_claimed_address(hello)
             while node < self._node_count:
+                await self._is_reading.wait()
                 decision = _DECODER.decode(await stream.receive_frame(_MAX_REPORT_BYTES))
                 if decision.observation.node != node:
                     raise ProtocolError(f"node {node} reported for {decision.observation.node}")
