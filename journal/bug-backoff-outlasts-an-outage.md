@@ -11,6 +11,8 @@ although redirects arrived at every view.
 **Fix.** `client/router.py`. Congestion and an outage both silence the nodes, but an outage also closes the connections. During a backoff,
 the library therefore submits again every 3 s to the leaders to which it has no connection. A redirect shortens the wait for a missing
 result to the interval without a notice. The get is now answered 32 s after the cut; without other clients it takes 22 s.
+With 200 live clients, the last put ended 7.9 s after a link cut, 4.4 s after a restart of all nodes, 2.7 s after one of two nodes, and
+5.0 s after a pause (one run each).
 
 **Rejected without a measurement.** An unconditional probe would draw a redirect from congested nodes, and each redirect causes more submits.
 

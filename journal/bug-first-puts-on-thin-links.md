@@ -22,6 +22,9 @@ long round trips would never have left the minimum.
 63 and 67 s, but real links need the longer one.
 On real links of 0.25 Mbit/s, where TCP's own packets count, the puts took 104 s with a commit gap of 44 s. Undeclared,
 nothing committed in 150 s. A backoff as for 32 KiB/s ended that case in 123 s, but the case above in 72 s, and doubles the cost below.
+A later attempt let the interval grow to a quarter of the time without an acknowledgement, up to 40 s. Within 300 s, 403 of 500 puts
+then succeeded instead of none, after a commit gap of 147 s (one run each, on shared cores). That keeps no deadline, so it was dropped.
+No backoff can pass the test in virtual time: on its links of 2,500 B/s, a single client's put has no answer after 60 s.
 
 **Tests.** `tests/client/test_reply_pacing.py`. In `tests/known_issues/`, `test_many_clients_on_undeclared_links.py` is expected to fail,
 and `test_first_puts_on_thin_links.py` may.

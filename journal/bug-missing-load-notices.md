@@ -11,7 +11,8 @@ node can renew one during an outage.
 
 **Fix.** Each submit carries `known_active_count`, and a node that counts more sends a notice. The node's record of notices is gone,
 and a lost notice is repeated too. `client/load_tracker.py` expires notices only at an acknowledgement.
-The slowest put took 84 s (one run; 70 s without the earlier clients).
+The slowest put took 84 s (one run; 70 s without the earlier clients). After a link cut of 130 s,
+400 clients on such links had all their answers within 29 s (one run).
 
 **Tests.** `tests/client/test_load_notices.py`. The renewal test now uses a real client, because the client asks for the renewal.
 
