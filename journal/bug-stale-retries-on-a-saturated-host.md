@@ -1,6 +1,4 @@
-# Stale retries collapse the throughput of a saturated host
-
-**Open.** The branch `scheduler-collapse` has a mitigation that has had no independent test.
+# Stale retries collapsed the throughput of a saturated host
 
 **Found by** a model's independent test of [the scheduler's fix](bug-scheduler-starves-sessions.md).
 
@@ -25,17 +23,31 @@ used one of the four cores, so only large differences count.
 | Credit spent in processor time | 67 | 14, 21 | 0, 0, 0 |
 | `TIME_SLICE_S = 1e9` | | 3, 10, 11 | 0 |
 | Retry interval of 15 s | | 61 | 43 |
-| The branch: a process backs off to 32 retries per second | 80, 93 | 43, 77, 81 | 26, 40 |
+| A process backs off to 32 retries per second | 80, 93 | 43, 77, 81 | 26, 40 |
 
 **Wrong guess.** The first hypothesis was that the scheduler spends the sessions' credit in wall time. Spending it in processor time
 causes more view changes (8 or 9 instead of 3 or 4, with 512 sessions). The collapse predates the scheduler, although the runs with 384
 sessions suggest that the scheduler lowers the load at which it starts. That difference is unexplained.
 
-**Cost of the mitigation.** It applies above 48 sessions per process. After an outage, 384 sessions retry up to 12 s apart instead
-of 1.5 s, also in simulations. Its effect on fail-over latency was not measured. Commit gaps still reached 12 s, and new requests
-still have no backpressure.
+**Rejected.** That backoff also delays the retries that find the end of an outage, and the copies that show censorship to the guards.
 
-**Not investigated.** The same test saw 17 to 31% fewer acknowledgements than at 891bfaf in an overload with commands of 300 kB.
+**Fix.** `RetryLimiter` lets 16 overdue sessions of a process retry on time, which serves both purposes, and the others take turns.
+That alone did not suffice. A profile showed a second cause, which 0.2.0 has too: the load process spent 63% of its processor time
+measuring the advisor's `clients` status, every 50 ms for each session with a backlog. `StatusPublisher` limits that to 3% of the time.
 
-**Test.** `tests/known_issues/test_stale_submits_on_a_saturated_host.py`, in virtual time and without the scheduler. Nodes that
-handle 100 submits per second commit 5,431 commands; 10,912 with a retry interval of 15 s, and 8,272 on the branch.
+Percent acknowledged, with logging. The machine was shared and its speed varied, so the last two rows ran at the same times, on
+alternating cores.
+
+| Version | 128 sessions | 256 | 384 | 512 |
+|---|---|---|---|---|
+| Only the retry limit | | 4, 22 | 6, 15, 16 | 5 |
+| Only the status limit | | 2 | 1 | 1 |
+| Both | 56, 57 | 26, 46, 59 | 40 | 19 |
+| 0.2.0 | 55, 70 | 23, 35, 64 | 7 | 3 |
+
+The load still exceeds the core: 16 nodes would need about 1.5 cores to verify 1,000 requests per second.
+
+**Cost.** Nothing changes up to 32 sessions. After an outage of 5 s, 384 sessions drain in 2.1 instead of 1.7 s of virtual time.
+With hundreds of sessions in a backlog, a live advisor's `clients` can be a second old.
+
+**Tests.** `tests/client/test_stale_submits_on_a_saturated_host.py`, `tests/client/test_retry_limiter.py` and `tests/load/test_meter.py`.

@@ -1,8 +1,16 @@
+import time
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 
 from gact.advisors.observation_log import read_observations
-from gact.transport.client_status import ClientStatus, publish_status, read_published_status
+from gact.transport.client_status import (
+    ClientStatus,
+    StatusPublisher,
+    publish_status,
+    read_published_status,
+)
 from tests.runtime.sim.runs import LIGHT_LOAD, run_and_check
 
 
@@ -48,3 +56,14 @@ def test_published_status_is_read_whole_or_not_at_all(tmp_path):
     for content in (path.read_bytes().replace(b"count\x03", b"count\x04"), b"", bytes(100)):
         path.write_bytes(content)
         assert read_published_status(tmp_path) is None
+
+
+@pytest.mark.parametrize(("cost_s", "expected_count"), [(0.001, 200), (0.03, 10)])
+def test_status_takes_a_bounded_fraction_of_the_time(tmp_path, monkeypatch, cost_s, expected_count):
+    measure_status = Mock(return_value=ClientStatus(waiting_count=1))
+    monkeypatch.setattr(time, "thread_time", lambda: cost_s * measure_status.call_count)
+    publisher = StatusPublisher(tmp_path, measure_status)
+    for now_us in range(0, 10_000_000, 50_000):
+        publisher.publish_if_due(now_us)
+    assert measure_status.call_count == expected_count
+    assert read_published_status(tmp_path) == ClientStatus(waiting_count=1)

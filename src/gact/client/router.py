@@ -24,6 +24,7 @@ from gact.client.pacing import (
     compute_unsolicited_bytes,
 )
 from gact.client.proofs import verify_acknowledgement, verify_read_results
+from gact.client.retry_limiter import RetryLimiter
 from gact.client.session import Sessions
 from gact.client.transfer_progress import CHECK_INTERVAL_US, Connections
 from gact.client.transfer_timer import TransferTimer
@@ -103,6 +104,7 @@ class Router:
         self._bytes_per_s = shared.config.egress_bytes_per_s
         self._retry_bytes_per_s = min(RETRY_BYTES_PER_S, self._bytes_per_s // 4 + 1)
         self._listener = listener
+        self._retry_limiter = RetryLimiter(sessions, retry_interval_us)
         self._tracker = LeaderTracker(shared)
         initial_bytes, *limits = compute_send_limits(shared.config)
         self._min_limit_bytes, self._max_limit_bytes = limits
@@ -362,8 +364,9 @@ class Router:
         rows = self._sessions.rows
         overdue_sessions = np.empty(len(rows), np.int64)
         count = kernels.expire_timers(rows, len(rows), now_us, overdue_sessions)
+        retrying_sessions = self._retry_limiter.admit_retries(now_us, overdue_sessions[:count])
         for session in overdue_sessions[:count].tolist():
-            if now_us >= rows.item(session, session_row.RETRY_US):
+            if session in retrying_sessions:
                 self._resend_overdue_requests(now_us, session)
             if now_us >= rows.item(session, session_row.RESULT_RETRY_US):
                 self._query_results(now_us, session)

@@ -12,7 +12,7 @@ from gact.client.network import NetworkDriver
 from gact.consensus.shared import SharedWork
 from gact.load.generator import LoadGenerator
 from gact.spec.experiment import ExperimentSpec
-from gact.transport.client_status import publish_status
+from gact.transport.client_status import StatusPublisher
 from gact.transport.clock import Clock
 from gact.transport.membership import ClusterDirectory
 from gact.transport.shaping import LinkShaper
@@ -47,12 +47,13 @@ async def _offer_load(
         session: LinkShaper(spec, directory.config.node_count + session, directory.path, clock)
         for session in range(spec.load.session_count)
     }
+    publisher = StatusPublisher(directory.path, generator.measure_status)
     errors: list[Exception] = []
     with closing(NetworkDriver(generator, directory, shapers, clock, errors.append)):
         gc.freeze()
         while not (errors or terminated.is_set()):
             now_us = clock.get_time_us()
-            publish_status(directory.path, generator.measure_status(now_us))
+            publisher.publish_if_due(now_us)
             if now_us >= stop_us or (now_us >= spec.duration_s * 1e6 and generator.is_drained):
                 break
             await asyncio.sleep(_POLL_INTERVAL_S)

@@ -1,7 +1,5 @@
 from collections import deque
 
-import pytest
-
 from gact.consensus.messages import Submit
 from gact.core.environment import NEVER
 from tests.support.client_network import LoadNetwork
@@ -34,7 +32,6 @@ class ThrottledNode:
         return self._node.handle_message(now_us, *self._submits.popleft())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stale retries precede new requests")
 def test_retries_cost_under_a_third_of_the_throughput_of_saturated_nodes(tmp_path):
     network = LoadNetwork(
         tmp_path, DURATION_S, NODE_COUNT, session_count=SESSION_COUNT, rate_per_s=RATE_PER_S
