@@ -16,9 +16,9 @@ sweep copies the results that are smaller than the old snapshot that only they m
 With the tester's script on four cores, the largest node fell from 12,178 to 334 MiB, and the commit gap from 43 to 17 s. Its one client
 process still cannot take 6.4 GB in time: 10% of the gets time out at 120 s, against 86% before. With the readers in four processes, the
 slowest get took 47 s. The remaining gap is execution, in which each node hashes all results of a block, at about 20 ms per 8 MB.
-Nothing bounds a block's total. With 2,400 readers on the same cores, the largest node had 195 MiB and every get returned, but the commit
+Nothing bounded a block's total. With 2,400 readers on the same cores, the largest node had 195 MiB and every get returned, but the commit
 gap was 41 s, one node's was 87 s, and the slowest get took 197 s. The deadlines assume hardware that completes a round within the largest timeout.
-`tests/known_issues/test_hashed_results_per_block.py` is expected to fail until a block's total has a bound.
+A standing cluster's leader [now bounds it](bug-unbounded-results-per-block.md).
 
 **Cost.** The values are read twice, once for the frame's digest and once for the socket.
 

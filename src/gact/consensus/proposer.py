@@ -1,10 +1,13 @@
 """Construction of a leader's block."""
 
+from functools import partial
+
 from gact.consensus.blocks import Block, extend_recent_leaders, may_carry_payload
 from gact.consensus.mempool.requests import load_mempool
 from gact.consensus.messages import Header, Proposal
 from gact.consensus.quorum.certificates import get_continuing_nominee
 from gact.consensus.replica import Replica
+from gact.consensus.result_limit import limit_results
 from gact.core.config import NO_NODE
 from gact.core.views import get_last_round
 from gact.state import snapshots
@@ -21,8 +24,12 @@ def build_unsigned_proposal(
     requests, is_full, validator = NO_REQUESTS, False, replica.shared.validator
     if may_carry_payload(parent.header, entry.round, execution):
         max_bytes = min(parameters.window_bytes, replica.config.max_block_bytes)
+        # An experiment's blocks are limited only by the traced parameters that it studies.
+        is_standing = replica.config.max_admitted_bytes is not None
+        limit_batch = partial(limit_results, replica.tree, parent) if is_standing else None
+        limits = parameters.batch_limit, max_bytes
         requests, is_full = load_mempool(replica.environment).select_batch(
-            replica.full_blocks, parent.head_rows, parameters.batch_limit, max_bytes, rotation
+            replica.full_blocks, parent.head_rows, *limits, rotation, limit_batch
         )
     header = Header(
         round=entry.round,

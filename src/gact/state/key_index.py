@@ -6,6 +6,7 @@ import numpy as np
 
 from gact.arrays import ByteArray, IntArray, reserve_capacity
 from gact.state import key_row, request_row
+from gact.state.commands import NO_VALUE
 from gact.state.compiled import kernels
 from gact.state.requests import RequestTable
 
@@ -48,6 +49,13 @@ class KeyIndex:
         index = (self._slots, len(self._slots) - 1, _HASH_SEED, rows, self._keys, id_count)
         self.id_count = kernels.resolve_ids(*index, requests.rows, len(requests.rows), ids)
         return ids
+
+    def find_ids(self, requests: RequestTable) -> IntArray:
+        """Return the current id of each command's key, as if it were a get."""
+        rows = requests.rows.copy()
+        lengths = np.full(rows[:, request_row.COMMAND_COUNT].max(initial=0), NO_VALUE, "<u4")
+        rows[:, request_row.VALUE_LENGTHS] = lengths.ctypes.data
+        return self.resolve_ids(RequestTable(rows, requests.owners))
 
     def _count_key_bytes(self) -> int:
         last_row = key_row.WIDTH * (self.id_count - 1)

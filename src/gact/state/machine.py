@@ -5,6 +5,7 @@ from collections.abc import MutableMapping
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gact.arrays import IntArray
 from gact.core.config import MAX_RESULT_BYTES, Preload
 from gact.crypto.hashing import DIGEST_BYTES, hash_bytes, hash_fields
 from gact.state import request_row
@@ -124,6 +125,11 @@ class State:
     def prepare_table(self) -> None:
         """Build the table now, so that the next block does not wait for it."""
         self._table = self._table or self._rebuild_table()
+
+    def find_value_lengths(self, requests: RequestTable) -> IntArray:
+        """Return the length of the value at each command's key, or 0. Nothing is executed."""
+        self._table = self._table or self._rebuild_table()
+        return self._table.find_value_lengths(requests)
 
     def _rebuild_table(self) -> Table:
         blocks = []

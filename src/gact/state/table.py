@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gact.arrays import IntArray
 from gact.state import key_row, request_row
 from gact.state.compiled import kernels
 from gact.state.digests import Snapshot
@@ -40,6 +41,10 @@ class Table:
         block = self._index.rows, ids, rows, len(rows), max_result_bytes
         count = kernels.apply_commands(*block, request_results, lengths, locations)
         return Reads(request_results, lengths[:count], locations[:count], self._source)
+
+    def find_value_lengths(self, requests: RequestTable) -> IntArray:
+        ids = self._index.find_ids(requests)
+        return self._index.get_column(key_row.VALUE_LENGTH)[ids]
 
     def bind_snapshot(self, snapshot: Snapshot) -> None:
         """Name the snapshot that holds the table's columns, before any further request."""

@@ -1,6 +1,7 @@
 """The requests that clients sent to this node and that are not yet committed."""
 
 from bisect import bisect_left
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -170,12 +171,19 @@ class Mempool(Struct, frozen=True):
         return Mempool(storage, np.arange(count), advanced_us, *totals.tolist())
 
     def select_batch(
-        self, full_blocks: FullBlocks, heads: bytes, batch_limit: int, max_bytes: int, rotation: int
+        self,
+        full_blocks: FullBlocks,
+        heads: bytes,
+        batch_limit: int,
+        max_bytes: int,
+        rotation: int,
+        limit_batch: Callable[[RequestTable, IntArray], RequestTable] | None = None,
     ) -> tuple[RequestTable, bool]:
         """Return requests that extend `heads`, and whether a limit left any out.
 
         Sessions take turns, one request each. The least recently served one goes first, and
         `rotation` breaks ties. The first request is taken even if it exceeds `max_bytes`.
+        `limit_batch` gets the batch and the sessions in that order, and may omit whole sessions.
         """
         rows = self.storage.rows.take(self.order, 0)
         queues, indexes = np.empty((len(rows), 3), np.int64), np.empty(len(rows), np.int64)
@@ -187,9 +195,11 @@ class Mempool(Struct, frozen=True):
             history = session_counts, len(full_blocks), len(heads) // HEAD_BYTES
             kernels.count_missed_blocks(queues, turns, count, *history, scratch)
             turns = turns[(-scratch).argsort(kind="stable")]
-        limits = batch_limit, max_bytes
+        limits, session_order = (batch_limit, max_bytes), queues[turns, 0]
         result = kernels.select_requests(rows, queues, turns, count, *limits, scratch, indexes)
-        return self.select_requests(indexes[: max(result, ~result)]), result < 0
+        batch = self.select_requests(indexes[: max(result, ~result)])
+        limited = limit_batch(batch, session_order) if limit_batch else batch
+        return limited, result < 0 or len(limited) < len(batch)
 
 
 EMPTY_MEMPOOL = Mempool(_Storage(0), np.empty(0, np.int64), np.empty(0, np.int64), 0, 0)

@@ -8,7 +8,6 @@ from tests.support.client_network import add_command
 from tests.support.limited_network import LimitedNetwork
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="results are bounded per session")
 def test_read_results_of_one_block_have_a_bounded_total(monkeypatch):
     add_block, result_sizes_bytes = ResultChains.add_block, []
 
@@ -28,3 +27,27 @@ def test_read_results_of_one_block_have_a_bounded_total(monkeypatch):
         lambda: max(result_sizes_bytes, default=0) > limit_bytes or all(get.done() for get in gets)
     )
     assert max(result_sizes_bytes) <= limit_bytes
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.4, 0.8])
+def test_values_of_uncommitted_puts_count_and_small_gets_do_not_wait(monkeypatch, delay_s):
+    add_block, result_sizes_bytes = ResultChains.add_block, []
+
+    def measure_block(chains, height, requests, reads):
+        result_sizes_bytes.append(len(reads.defer_values(slice(None))))
+        return add_block(chains, height, requests, reads)
+
+    network = LimitedNetwork(4, max_admitted_bytes=2 << 20)
+    writer, small_reader, *readers = queues = [network.attach_session(item) for item in range(16)]
+    for queue in queues:
+        network.execute_command(queue, b"other", b"")
+    monkeypatch.setattr(ResultChains, "add_block", measure_block)
+    add_command(writer, b"key", value := bytes(100_000))
+    network.run_for(delay_s)
+    gets = [add_command(queue, b"key") for queue in readers for _ in range(80)]
+    small_get = add_command(small_reader, b"other")
+    network.run_until(small_get.done)
+    assert not all(get.done() for get in gets)
+    network.run_until(lambda: all(get.done() for get in gets))
+    assert 7 * MAX_RESULT_BYTES < max(result_sizes_bytes) <= 8 * MAX_RESULT_BYTES
+    assert all(get.result() == value for get in gets)

@@ -1,0 +1,22 @@
+# Hashing one block's read results stopped commits
+
+**Found by** a model that measured [the fix for many large readers](bug-many-large-readers.md).
+
+**Symptom.** With 2,400 simultaneous readers of 8 MB each, a standing cluster on four cores committed nothing for 41 s.
+
+**Cause.** A block's limits count the bytes of gets and not of their results, which were bounded only per session. Each node hashes all
+results of a block in one step.
+
+**Fix.** A standing cluster's leader omits each session whose results would take its block above 64 MiB (`consensus/result_limit.py`).
+The block is then full, so the omitted sessions go first in the next one. The leader has not executed its block's ancestors, so a get
+counts with the longest value that its key has in the committed state, in those ancestors or in the batch. With up to eight reading
+sessions in a block, nothing is looked up.
+
+**Rejected.** A limit in execution would change the state digests of stored blocks. A limit on the number of reading sessions would
+throttle small gets. In an experiment, a block that is full below its traced limits violates a checked promise, and the experiment's own
+load sets the reads, so its leaders have no such limit. Neither has a Byzantine leader.
+
+**Test.** `tests/consensus/test_hashed_results_per_block.py`.
+
+**Cost.** A standing cluster returns at most 64 MiB per round, which is 168 MB/s by default. The guards do not know this limit, so they
+can count the waits that it causes against an advised leader.
