@@ -12,6 +12,9 @@ The block is then full, so the omitted sessions go first in the next one. The le
 counts with the longest value that its key has in the committed state, in those ancestors or in the batch. With up to eight reading
 sessions in a block, nothing is looked up.
 
+With 300 such readers and all processes on one core, in one run each, the commit gap fell from 25.2 to 2.2 s, and the slowest small get
+from 46 to 6 s. The core still cannot deliver 2.4 GB in time: 10% of the large gets timed out at 120 s, against 42%.
+
 **Rejected.** A limit in execution would change the state digests of stored blocks. A limit on the number of reading sessions would
 throttle small gets. In an experiment, a block that is full below its traced limits violates a checked promise, and the experiment's own
 load sets the reads, so its leaders have no such limit. Neither has a Byzantine leader.
