@@ -21,9 +21,16 @@ by 200 s. The limit is now the time of a full send queue.
 **Result.** The live node rejoins after 370 s, at about the free bandwidth; the finder allowed 360 s.
 In virtual time, 23 of 27 loaded catch-ups end within three times what the free bandwidth allows; before, 19 did.
 
-**Still open.** Two cases with 7 nodes, at 67% and 80% of 1 Mbit/s, commit but stay hundreds of blocks behind. In the one that was traced, the measurement
+**Second fix.** Two cases with 7 nodes, at 67% and 80% of 1 Mbit/s, committed but stayed hundreds of blocks behind. In the one that was traced, the measurement
 expired while the lowest missing proposal was still queued; the node then fetched a snapshot, which lengthened that queue.
-Renewing the measurement at each late proposal ended only one of them. `tests/known_issues/test_backlog_of_a_slow_link.py` shows it.
+Renewing the measurement at each late proposal ended only one of them. There were two further causes:
+
+- A response that overtook the queued proposal did not count as a duplicate. A late proposal now sets the wait to twice its own delay.
+- The node kept only the eight newest uncertified orphans, so it discarded a late proposal on arrival. It now keeps 128 within the same bytes.
+
+Of 24 catch-ups in virtual time at 67% to 80% of 1 or 1.1 Mbit/s, four had not ended after 800 s. With bug-duplicate-block-queries.md's notices,
+eleven had not; with more orphans, six; with both changes, all ended within 350 s (`test_node_catches_up_under_a_load_of_four_fifths_of_its_link`).
+Removing the count of duplicates in exchange failed `test_catch_up_uses_a_third_of_the_free_bandwidth`.
 
 **Tests.** `test_catch_up_awaits_proposals_that_queue_on_one_connection`, `test_leases_outlast_responses_that_queue_on_a_slow_link`.
 `test_slow_transfer_is_restarted_with_longer_deadlines_until_it_finishes` now drops keepalives, because with them its transfer never restarts.

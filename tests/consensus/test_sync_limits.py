@@ -208,6 +208,17 @@ def test_orphan_pool_keeps_the_lowest_certified_blocks_and_the_newest_others():
     assert pool.is_full(8 * MEBIBYTE)
 
 
+@pytest.mark.parametrize(("payload_bytes", "expected_count"), [(0, 128), (MEBIBYTE, 63)])
+def test_orphan_pool_keeps_more_uncertified_blocks_if_they_are_small(payload_bytes, expected_count):
+    network = ScriptedNetwork()
+    network.run_until_commits(1)
+    template, pool = network.list_sent(Proposal)[-1].header, OrphanPool()
+    for round_number in range(200):
+        header = replace(template, round=round_number, payload_bytes=payload_bytes)
+        pool = pool.add_proposal(Proposal(header, ()), None, 8 * MEBIBYTE)
+    assert [orphan.round for orphan in pool.orphans] == [*range(200 - expected_count, 200)]
+
+
 @pytest.mark.parametrize("are_leaders_correct", [True, False])
 @pytest.mark.parametrize("certified_round_count", [0, 1])
 def test_uncommitted_payload_is_bounded_while_views_fail(

@@ -134,6 +134,14 @@ def test_cluster_commits_after_a_slow_link_becomes_fast_and_a_source_stops(
     network.run_until_commits(timeout_s=25)  # half of the progress deadline with one faulty leader
 
 
+@pytest.mark.parametrize("store_mb", [3, 4, 5])
+def test_node_catches_up_under_a_load_of_four_fifths_of_its_link(store_mb):
+    settings = {"node_count": 7, "snapshot_interval_bytes": 12 << 20}
+    cluster = LoadedCluster(1, store_mb * 10**6, value_bytes=200_000, interval_s=2, **settings)
+    # Three times the store's time on the free bandwidth.
+    cluster.run_until_caught_up(timeout_s=120 * store_mb)
+
+
 def test_leases_outlast_responses_that_queue_on_a_slow_link():
     network = build_network_with_snapshot(random.Random(1).randbytes(7 << 20))
     queued = []

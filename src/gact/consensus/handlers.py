@@ -76,6 +76,7 @@ def _adopt_header(replica: Replica, header: Header, entry: RoundEntry) -> bool:
 
 def _handle_proposal(replica: Replica, proposal: Proposal) -> None:
     header = proposal.header
+    sync.record_proposal(replica, header)
     if header.round <= replica.tree.committed.round:
         return
     entry = replica.shared.verifier.check_header(header)

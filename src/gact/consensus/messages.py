@@ -192,6 +192,14 @@ class SyncResponse(WireStruct, frozen=True, tag=10):
     query_id: int = 0
 
 
+class SyncNotice(WireStruct, frozen=True, tag=48):
+    """Precedes a `SyncResponse` with a large block, and proves that block's size."""
+
+    header: Header  # of the response's largest block
+    qc: QuorumCertificate  # certifies `header`
+    query_id: int
+
+
 class SnapshotOffer(WireStruct, frozen=True, tag=11):
     """Describes the snapshot after block `anchor`, whose digest is in `certified_header`."""
 
@@ -204,7 +212,7 @@ class SnapshotOffer(WireStruct, frozen=True, tag=11):
 
 class ChunkQuery(WireStruct, frozen=True, tag=12):
     height: int
-    index: int  # -1 in a keepalive
+    index: int  # -1 in a keepalive, whose response has `size_bytes` of padding
     offset: int = 0
     size_bytes: int = 1 << 20
     query_id: int = 0
@@ -349,6 +357,7 @@ PeerMessage = (
     | PayloadResponse
     | SyncQuery
     | SyncResponse
+    | SyncNotice
     | SnapshotOffer
     | ChunkQuery
     | ChunkResponse

@@ -1,6 +1,7 @@
 """Proposals whose parent is missing. A lagging node keeps them, so that it fetches only the gap."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
+from itertools import accumulate
 from operator import attrgetter
 
 from msgspec import Struct
@@ -8,7 +9,8 @@ from msgspec.structs import replace
 
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
 
-MAX_UNCERTIFIED_COUNT = 8
+MAX_UNCERTIFIED_COUNT = 8  # of the largest size
+_MAX_SMALL_UNCERTIFIED_COUNT = 128  # within the same bytes
 _MIN_CAPACITY_BYTES = 64 << 20
 _CAPACITY_BLOCK_COUNT = 16
 _OVERHEAD_BYTES = 2 << 10
@@ -65,7 +67,7 @@ class OrphanPool(Struct, frozen=True, cache_hash=True):
         child_qcs = (item.parent_qc for item in nearby if item.parent_qc.block_digest == digest)
         if qc := qc or next(child_qcs, None):
             pool = pool.apply_qc(qc, max_block_bytes)
-        return replace(pool, uncertified=pool.uncertified[-MAX_UNCERTIFIED_COUNT:])
+        return pool._evict_uncertified(max_block_bytes)
 
     def apply_qc(self, qc: QuorumCertificate, max_block_bytes: int) -> "OrphanPool":
         orphan = next((item for item in self.uncertified if item.digest == qc.block_digest), None)
@@ -86,6 +88,14 @@ class OrphanPool(Struct, frozen=True, cache_hash=True):
         uncertified = tuple([item for item in self.uncertified if item.digest not in digests])
         size_bytes = sum([item.size_bytes for item in certified])
         return OrphanPool(certified, uncertified, size_bytes, self.extra_capacity_bytes)
+
+    def _evict_uncertified(self, max_block_bytes: int) -> "OrphanPool":
+        """Keep the newest. A proposal that queues on a slow link leaves its parent uncertified."""
+        newest = self.uncertified[-_MAX_SMALL_UNCERTIFIED_COUNT:]
+        totals_bytes = list(accumulate(item.size_bytes for item in reversed(newest)))
+        capacity_bytes = MAX_UNCERTIFIED_COUNT * (max_block_bytes + _OVERHEAD_BYTES)
+        start = len(newest) - bisect_right(totals_bytes, capacity_bytes)
+        return replace(self, uncertified=newest[start:])
 
     def _list_nearby(self, round_number: int) -> tuple[Orphan, ...]:
         index = bisect_left(self.certified, round_number, key=_get_round)

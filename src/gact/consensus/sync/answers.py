@@ -9,16 +9,18 @@ from gact.consensus.messages import (
     ChunkResponse,
     Proposal,
     SnapshotOffer,
+    SyncNotice,
     SyncQuery,
     SyncResponse,
 )
 from gact.consensus.replica import Replica
 from gact.consensus.sync.retention import CURRENT_GENERATION, renew_lease
-from gact.consensus.sync.source import NO_CHUNK
+from gact.consensus.sync.source import MAX_PADDING_BYTES, NO_CHUNK
 from gact.state.digests import Snapshot
 
 MAX_RESPONSE_BLOCK_COUNT = 64
 _MAX_RESPONSE_BYTES = 4 << 20
+_MIN_ANNOUNCED_BYTES = 64 << 10
 
 
 def answer_sync_query(replica: Replica, query: SyncQuery) -> SyncResponse | SnapshotOffer | None:
@@ -57,14 +59,24 @@ def answer_sync_query(replica: Replica, query: SyncQuery) -> SyncResponse | Snap
     return SyncResponse(chain[start:end], last_qc, tree.tip.height, query.query_id)
 
 
+def build_notice(response: SyncResponse) -> SyncNotice | None:
+    """Return the notice that precedes `response`, or None if all of its blocks are small."""
+    headers = [proposal.header for proposal in response.proposals]
+    qcs = [header.parent_qc for header in headers[1:]] + [response.last_qc]
+    header, qc = max(zip(headers, qcs, strict=True), key=lambda pair: pair[0].payload_bytes)
+    is_large = header.payload_bytes >= _MIN_ANNOUNCED_BYTES
+    return SyncNotice(header, qc, response.query_id) if is_large else None
+
+
 def answer_chunk_query(replica: Replica, query: ChunkQuery) -> ChunkResponse | SnapshotOffer | None:
     """Return the requested byte range or, if its snapshot is pruned, an offer of a newer one.
 
-    A query for NO_CHUNK is a keepalive: it renews the snapshot's lease, and gets an empty response.
+    A query for NO_CHUNK is a keepalive: it renews the snapshot's lease, and gets only padding.
     """
     snapshot = _lease_snapshot(replica, query.height)
     if query.index == NO_CHUNK:
-        return ChunkResponse(query.height, NO_CHUNK, b"", query.query_id)
+        padding = bytes(max(0, min(query.size_bytes, MAX_PADDING_BYTES)))
+        return ChunkResponse(query.height, NO_CHUNK, padding, query.query_id)
     if snapshot is None:
         is_pruned = query.height < replica.tree.checkpoint_height
         return _offer_snapshot(replica) if is_pruned else None

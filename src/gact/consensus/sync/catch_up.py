@@ -4,6 +4,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
+from gact.consensus.messages import Header
 from gact.consensus.replica import Replica
 from gact.consensus.sync import short as sync_short
 from gact.consensus.sync.download import Download, create_download_state
@@ -39,6 +40,12 @@ def update_timer(replica: Replica) -> None:
         delay_us = min(delay_us, replica.config.base_timeout_us // 4)
         delay_us += relay_tree.compute_stagger_us(environment.node_id, header)
         environment[DOWNLOAD_TIMER] = environment.now_us + delay_us
+
+
+def record_proposal(replica: Replica, header: Header) -> None:
+    """Measure how long proposals queue, from one that has arrived after its QC."""
+    if header.round <= replica.entry.high_qc.round and has_download(replica):
+        open_download(replica).pool.record_proposal_delay(header.height)
 
 
 def record_relayed_progress(replica: Replica) -> None:
@@ -94,6 +101,8 @@ def handle_timer(replica: Replica) -> None:
         replica.environment[DOWNLOAD_TIMER] = deadline_us
         return
     download = open_download(replica)
+    if is_new and (announced := sync_short.get_announced_query(replica)):
+        download.adopt_query(*announced)
     download.pool.expire_sources()
     continue_download(replica, download)
 
@@ -108,4 +117,4 @@ def continue_download(replica: Replica, download: Download) -> None:
     update_timer(replica)
     if has_download(replica):
         download.send_queries()
-        replica.environment[DOWNLOAD_TIMER] = download.pool.compute_deadline_us()
+        replica.environment[DOWNLOAD_TIMER] = download.compute_deadline_us()

@@ -9,6 +9,7 @@ from gact.consensus.messages import (
     ChunkResponse,
     Header,
     SnapshotOffer,
+    SyncNotice,
     SyncQuery,
     SyncResponse,
 )
@@ -26,6 +27,7 @@ from gact.consensus.sync.source import (
     SyncSource,
 )
 from gact.consensus.sync.state import DownloadState
+from gact.consensus.sync.transit import TransitMonitor
 from gact.consensus.sync.window import MAX_INITIAL_BYTES_PER_S, DownloadWindow
 from gact.core.effects import Send
 from gact.core.local import read_exact
@@ -84,7 +86,7 @@ def create_download_state(replica: Replica) -> DownloadState:
     bytes_per_s = max(1, min(config.egress_bytes_per_s, MAX_INITIAL_BYTES_PER_S))
     return DownloadState(
         # A late response to an earlier download, which ended at a lower tip, matches no query.
-        query_id=tip.round << 20,
+        query_id=max(1, tip.round << 20),  # the queries for a short gap have ID 0
         block_bytes=HEADER_BYTES + tip.header.payload_bytes,
         backoff=1 + read_exact(replica.environment[sync_short.ATTEMPT_COUNT]),
         switch_delay_us=_INITIAL_SWITCH_TIMEOUT_COUNT * config.base_timeout_us,
@@ -107,6 +109,7 @@ class Download:
         self._now_us = read_exact(replica.environment.now_us)
         self._previous_tree, self._previous_orphans = replica.tree, replica.orphans
         self.pool = SourcePool(replica, state)
+        self._transit = TransitMonitor(replica, state, self.pool.retry_us)
 
     def send_queries(self) -> None:
         self.pool.record_high_qc()
@@ -123,11 +126,18 @@ class Download:
             self._assign_queries(_MissingHeights(self._replica, transfer), others)
         pool.send_keepalives()
         pool.poll_unresponsive_sources()
+        self._transit.send_probe()
+
+    def compute_deadline_us(self) -> int:
+        deadline_us = self.pool.compute_deadline_us()
+        if self._transit.list_awaited_heights():
+            return min(deadline_us, self._now_us + self.pool.retry_us)
+        return deadline_us
 
     def _assign_queries(self, missing: _MissingHeights, active: list[SyncSource]) -> None:
         """Request what no source of `active` was asked for, from those sources and new ones."""
         pool, transfer = self.pool, self._state.transfer
-        awaited_heights = pool.list_awaited_heights()
+        awaited_heights = self._transit.list_awaited_heights()
         missing.covered.update(awaited_heights)
         for source in active:
             missing.covered.update(*[query.heights for query in source.queries])
@@ -166,11 +176,27 @@ class Download:
         query = SyncQuery(certificates, digest, height, query_id=query_id)
         replica.effects.append(Send(peer, query))
 
+    def adopt_query(self, peer: int, query: PendingQuery) -> None:
+        """Await the announced response to `query`, which was sent before the download started."""
+        source = self.pool.add_source(peer)
+        source.queries.append(query)
+        self._transit.record_notice(source, query, query.heights[-1], query.size_bytes)
+        self.pool.record_failure(source)  # its timeout has passed
+
+    def record_notice(self, sender: int, notice: SyncNotice) -> None:
+        """`notice` is certified. Only a query's first one counts, so none extends the wait."""
+        source, header = self.pool.sources.get(sender), notice.header
+        if source is None or (query := source.find_query(notice.query_id)) is None:
+            return
+        if header.height < query.heights.stop and not query.announced_bytes:
+            self._transit.record_notice(source, query, header.height, header.payload_bytes)
+
     def record_blocks(self, sender: int, response: SyncResponse, is_valid: bool) -> None:
         """Account for a response after its valid blocks have been stored."""
         source = self.pool.sources.get(sender)
         if source is None or (query := source.find_query(response.query_id)) is None:
             return
+        source.record_answer(query.query_id)
         if not is_valid:
             self.pool.record_failure(source)
             return
@@ -186,6 +212,7 @@ class Download:
         self._state.block_bytes = max(size_bytes // len(headers), self._state.block_bytes // 2)
         source.tip_height = response.tip_height
         self.pool.record_response(source, query, size_bytes)
+        self._transit.record_response(query, size_bytes)
         # Without an earlier sample, the measured rate may stem from one pause of this node.
         if query.received_bytes >= MIN_QUERY_BYTES:
             held = filter(self._was_held, headers[: len(query.heights)])
@@ -222,8 +249,11 @@ class Download:
     def record_chunk(self, sender: int, response: ChunkResponse) -> Checkpoint | None:
         """Return the checkpoint to install, if `response` completes it."""
         source, transfer = self.pool.sources.get(sender), self._state.transfer
-        if source is not None and response.index == NO_CHUNK:
-            self.pool.record_keepalive(source, response.query_id)
+        if response.index == NO_CHUNK:
+            if response.chunk:
+                self._transit.record_probe(sender, response)
+            elif source is not None:
+                self.pool.record_keepalive(source, response.query_id)
             return None
         if source is None or transfer is None:
             return None

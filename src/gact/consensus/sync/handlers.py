@@ -12,6 +12,7 @@ from gact.consensus.records import Checkpoint
 from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
 from gact.consensus.sync import server as sync_server
+from gact.consensus.sync import short as sync_short
 from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
 from gact.consensus.sync.snapshot_transfer import is_valid_offer
 from gact.core.effects import TraceEvent
@@ -24,6 +25,20 @@ def _handle_sync_query(replica: Replica, query: messages.SyncQuery) -> None:
     if len(query.tip_digest) == DIGEST_BYTES:
         # The query may be queued, and the sender's certificates may be of any size.
         sync_server.serve_query(replica, replace(query, certificates=replica.entry.certificates))
+
+
+def _handle_sync_notice(replica: Replica, notice: messages.SyncNotice) -> None:
+    if (
+        not sync.is_lagging(replica)
+        or notice.header.height <= replica.tree.committed.height
+        or notice.qc.block_digest != notice.header.digest
+        or not replica.shared.verifier.is_valid_qc(notice.qc)
+    ):
+        return
+    if sync.has_download(replica):
+        sync.open_download(replica).record_notice(read_exact(replica.environment.sender), notice)
+    else:
+        sync_short.record_notice(replica, notice.header)
 
 
 def _handle_sync_response(replica: Replica, response: messages.SyncResponse) -> None:
@@ -100,6 +115,7 @@ def _install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
 
 SYNC_HANDLERS: dict[type, Callable[[Replica, Any], None]] = {
     messages.SyncQuery: _handle_sync_query,
+    messages.SyncNotice: _handle_sync_notice,
     messages.SyncResponse: _handle_sync_response,
     messages.SnapshotOffer: _handle_snapshot_offer,
     messages.ChunkQuery: sync_server.serve_query,

@@ -31,7 +31,6 @@ _LINK_SHARE_DIVISOR = 8
 _MAX_LINK_QUEUE_BYTES = 16 << 20
 _SHARED_LINK_RETRY_COUNT = 4
 _MAX_BLOCK_DELAY_FACTOR = 8  # a proposal can queue behind many responses
-_BUSY_LINK_TIMEOUT_FACTOR = 4  # several copies of a block share the link
 _MAX_TRANSFER_TIMEOUT_COUNT = 5  # the progress deadline is at least this many failed views
 
 
@@ -94,6 +93,15 @@ class SourcePool:
             return 0
         return max(0, min(self._state.backoff, _MAX_HEDGE_COUNT) - len(self.list_active()))
 
+    def add_source(self, peer: int) -> SyncSource:
+        if len(self.sources) >= _MAX_KNOWN_COUNT:
+            oldest = next(item for item in self.sources.values() if not item.is_active)
+            del self.sources[oldest.peer]
+        egress_bytes_per_s = self._replica.config.egress_bytes_per_s
+        window_bytes = compute_initial_window_bytes(egress_bytes_per_s, self.retry_us)
+        source = self.sources[peer] = SyncSource(peer, window_bytes)
+        return source
+
     def iterate_new_sources(self) -> Iterator[SyncSource]:
         """Activate one more source at each step, up to the limit.
 
@@ -110,12 +118,7 @@ class SourcePool:
             )
             source = self.sources.get(peer)
             if source is None:
-                if len(self.sources) >= _MAX_KNOWN_COUNT:
-                    oldest = next(item for item in self.sources.values() if not item.is_active)
-                    del self.sources[oldest.peer]
-                egress_bytes_per_s = self._replica.config.egress_bytes_per_s
-                window_bytes = compute_initial_window_bytes(egress_bytes_per_s, self.retry_us)
-                source = self.sources[peer] = SyncSource(peer, window_bytes)
+                source = self.add_source(peer)
             elif source.is_active or peer in unresponsive:
                 continue
             elif source.failure_count:
@@ -146,10 +149,13 @@ class SourcePool:
 
     def record_response(self, source: SyncSource, query: PendingQuery, size_bytes: int) -> None:
         source.remove_query(query)
-        source.answered_id = max(source.answered_id, query.query_id)
+        source.record_answer(query.query_id)
         # The source drops its response to a retry while this one is in transit.
         source.abandon_queries([item for item in source.queries if item.start == query.start])
+        source.cancel_notices(query)
         source.response_us = self._now_us
+        if query.announced_bytes:
+            source.next_notice_us = self._now_us + self.retry_us
         if size_bytes >= MIN_QUERY_BYTES:
             self._state.link_sample_us = self._now_us
         latency_us = self._now_us - query.sent_us
@@ -188,6 +194,17 @@ class SourcePool:
         that queue, so that more of them look missing.
         """
         self._state.block_delay_us += self.compute_slow_link_us(size_bytes)
+
+    def record_proposal_delay(self, height: int) -> None:
+        """On a slow link, await proposals for twice the time that the one at `height` has queued.
+
+        A faulty node can feign this delay, but it neither makes the link slow nor renews that.
+        """
+        state, samples = self._state, self._state.height_samples
+        if samples and height > samples[0][1] and self.has_slow_link():
+            times_us = (time_us for time_us, max_height in samples if max_height >= height)
+            delay_us = self._now_us - next(times_us, self._now_us)
+            state.block_delay_us = max(state.block_delay_us, 2 * delay_us)
 
     def record_late_proposal(self) -> None:
         """A queued proposal has advanced the tip, so a slow link is still slow."""
@@ -253,14 +270,9 @@ class SourcePool:
             if has_lease or source in self.list_overdue():
                 self._send_keepalive(source.peer, queries[0].query_id if queries else _NO_QUERY)
 
-    def list_awaited_heights(self) -> list[int]:
-        """Return the heights that may be in transit on a busy link, which get no further query."""
-        unresponsive = self._find_unresponsive_sources() if self._is_link_busy() else {}
-        return [query.heights.start for queries in unresponsive.values() for query in queries]
-
     def poll_unresponsive_sources(self) -> None:
         """Send keepalives to the sources whose silence withholds queries, to detect a loss."""
-        if self._now_us < self._state.poll_us or not (self._is_stalled() or self._is_link_busy()):
+        if self._now_us < self._state.poll_us or not self._is_stalled():
             return
         self._state.poll_us = self._now_us + self._replica.config.base_timeout_us
         for peer, queries in self._find_unresponsive_sources().items():
@@ -269,7 +281,7 @@ class SourcePool:
 
     def record_keepalive(self, source: SyncSource, query_id: int) -> None:
         """A source answers in order, so the query `query_id` was likely lost if it is pending."""
-        source.answered_id = max(source.answered_id, query_id)
+        source.record_answer(query_id)
         if self._is_stalled() and source.find_query(query_id) in source.queries:
             self.record_failure(source)
 
@@ -286,20 +298,6 @@ class SourcePool:
             if (queries := source.list_unanswered_block_queries())
             and queries[0].sent_us + timeout_us <= self._now_us
         }
-
-    def _is_link_busy(self) -> bool:
-        """Return whether no QC forms, and more sources are unresponsive than a quorum can omit.
-
-        A correct one is then still sending, and a copy of its block would only share the link.
-        The result expires, because that many nodes can also be down.
-        """
-        config = self._replica.config
-        if self._now_us < self._state.qc_us + config.base_timeout_us:
-            return False
-        times_us = sorted(item[0].sent_us for item in self._find_unresponsive_sources().values())
-        excess_times_us = times_us[config.node_count - config.quorum :]
-        timeout_us = _BUSY_LINK_TIMEOUT_FACTOR * self._max_transfer_us
-        return bool(excess_times_us) and self._now_us < excess_times_us[0] + timeout_us
 
     def _is_stalled(self) -> bool:
         return self._now_us >= self._state.qc_us + self._replica.config.max_query_timeout_us

@@ -14,7 +14,7 @@ from gact.consensus.messages import (
     SyncResponse,
 )
 from gact.consensus.replica import Replica
-from gact.consensus.sync.answers import answer_chunk_query, answer_sync_query
+from gact.consensus.sync.answers import answer_chunk_query, answer_sync_query, build_notice
 from gact.consensus.sync.source import HEADER_BYTES, MAX_QUERY_COUNT, NO_CHUNK
 from gact.core.effects import Send
 from gact.core.environment import NEVER, Register, Slot, Table, Timer
@@ -93,6 +93,8 @@ def _send_answer(replica: Replica, member: int, query: SyncQuery | ChunkQuery) -
         answer = answer_chunk_query(replica, query)
     else:
         answer = answer_sync_query(replica, query)
+    if isinstance(answer, SyncResponse) and (notice := build_notice(answer)):
+        replica.effects.append(Send(member, notice))
     if answer is not None:
         replica.effects.append(Send(member, answer))
     rate = min(replica.config.egress_bytes_per_s // _EGRESS_DIVISOR, _MAX_BYTES_PER_S)

@@ -8,6 +8,7 @@ HEADER_BYTES = 1 << 10
 
 MAX_QUERY_COUNT = 8
 MIN_QUERY_BYTES = 32 << 10
+MAX_PADDING_BYTES = 512 << 10  # in the response to a keepalive
 NO_CHUNK = -1
 
 _MAX_INITIAL_WINDOW_BYTES = 256 << 10
@@ -33,6 +34,9 @@ class PendingQuery(Struct, frozen=True):
     heights: range = range(0)
     chunk_index: int = NO_CHUNK
     offset: int = 0
+    announced_height: int = 0  # of the block in the source's `SyncNotice`
+    announced_bytes: int = 0  # that block's size
+    expiry_bytes: int = 0  # it is awaited until `DownloadState.carried_bytes` reaches this
 
     @property
     def start(self) -> tuple[int, int, int]:
@@ -60,6 +64,7 @@ class SyncSource(Struct):
     min_latency_us: int = 0
     peak_latency_us: int = 0  # of its large responses; it decays with each received byte
     response_us: int = 0  # when the last response with data arrived
+    next_notice_us: int = 0  # the deadline of the notice that follows an announced response
     tip_height: int = 0  # the source's claim
     snapshot_height: int = 0  # of its last offer; it has pruned what precedes that
 
@@ -93,6 +98,24 @@ class SyncSource(Struct):
         queries = [item for item in queries if item.heights and item.query_id > self.answered_id]
         return sorted(queries, key=lambda query: query.query_id)
 
+    def list_announced_queries(self) -> list[PendingQuery]:
+        """Return those whose notice has arrived, but neither their response nor a later one."""
+        queries = self.abandoned_queries + self.queries
+        return [item for item in queries if item.expiry_bytes and item.query_id > self.answered_id]
+
+    def replace_query(self, query: PendingQuery, replacement: PendingQuery) -> None:
+        queries = self.queries if query in self.queries else self.abandoned_queries
+        queries[queries.index(query)] = replacement
+
+    def cancel_notices(self, answered: PendingQuery) -> None:
+        """Await no response to a retry of the query `answered`, although each gets a notice."""
+        self.abandoned_queries = [
+            replace(item, announced_bytes=answered.announced_bytes, expiry_bytes=0)
+            if item.start == answered.start
+            else item
+            for item in self.abandoned_queries
+        ]
+
     def remove_query(self, query: PendingQuery) -> None:
         (self.queries if query in self.queries else self.abandoned_queries).remove(query)
 
@@ -102,6 +125,9 @@ class SyncSource(Struct):
         for query in self.queries + self.abandoned_queries:
             if query.chunk_index != NO_CHUNK:
                 self.remove_query(query)
+
+    def record_answer(self, query_id: int) -> None:
+        self.answered_id = max(self.answered_id, query_id)
 
     def record_response(self, latency_us: int, size_bytes: int, max_queueing_us: int) -> None:
         self.is_active = True

@@ -10,6 +10,16 @@ from gact.consensus.sync.source import SyncSource
 from gact.consensus.sync.window import DownloadWindow
 
 
+class RateProbe(Struct, frozen=True):
+    """An unanswered keepalive that asks for `size_bytes` of padding."""
+
+    peer: int
+    query_id: int
+    sent_us: int
+    size_bytes: int
+    previous_latency_us: int  # of the smaller one that `peer` has just answered, or 0
+
+
 class DownloadState(Struct, kw_only=True):
     query_id: int
     block_bytes: int  # the expected size
@@ -26,6 +36,14 @@ class DownloadState(Struct, kw_only=True):
     block_delay_us: int = 0  # on a slow link, a block is requested only after missing this long
     height_samples: tuple[tuple[int, int], ...] = ()  # (time_us, highest height), oldest first
     link_sample_us: int = 0  # the time of the last large response, or late proposal on a slow link
+    notice_latency_us: int = 0  # the shortest time from a query to its `SyncNotice`
+    notice_qc_round: int = 0  # of the highest QC, when the wait for announced blocks began
+    is_rate_measured: bool = False  # the rate probes have reached their full size
+    rate_probes: tuple[RateProbe, ...] = ()  # oldest first
+    rate_probe_us: int = 0  # the earliest time of the next one
+    probed_bytes_per_s: int = 0  # of the last answered one
+    probed_us: int = 0  # when that rate was set
+    carried_bytes: int = 0  # the integral of that rate until `probed_us`
     transfer: SnapshotTransfer | None = None
     newer_offer: SnapshotOffer | None = None
     newer_offer_us: int = 0  # when a source first refused what is being fetched
