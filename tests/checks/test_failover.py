@@ -1,6 +1,8 @@
 import pytest
 
 import gact
+from gact.checks.results import RECOVERY_METRICS
+from gact.checks.run import check_run
 from gact.checks.scanning.faults import list_outages
 from gact.evidence.manifest import read_manifest
 from gact.spec.loading import build_experiment
@@ -47,3 +49,18 @@ def test_outage_is_a_time_in_which_no_node_reaches_a_quorum(
     run = simulate_experiment(tmp_path, False, duration_s=8, **tables) / "advised"
     outages = [item[:2] for item in list_outages(read_manifest(run))]
     assert outages == ([] if has_quorum else [(3_000_000, 6_000_000)])
+
+
+def test_fault_that_outlasts_the_run_has_only_a_failover(tmp_path):
+    def list_recoveries(window_s):
+        faults = [{"nodes": "leader", "window_s": window_s}]
+        directory = simulate_experiment(
+            tmp_path / str(window_s), False, duration_s=15, faults=faults
+        )
+        return check_run(directory / "advised").recoveries
+
+    [ended], [lasting] = list_recoveries([5, 12]), list_recoveries([5, 1000])
+    assert lasting.failover_ms == ended.failover_ms
+    assert list(filter(lasting.has_metric, RECOVERY_METRICS)) == ["failover_ms"]
+    assert not lasting.lower_bounds_ms
+    assert not list_recoveries([0, 1000])

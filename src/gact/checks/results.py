@@ -102,7 +102,8 @@ class Recovery(Struct, frozen=True, kw_only=True):
     has_committed: bool
     has_caught_up: bool
     lower_bounds_ms: dict[str, float] = field(default_factory=dict)  # of times that never ended
+    has_fault_ended: bool = True  # False: it lasted until the run ended at `end_s`
 
     def has_metric(self, name: str) -> bool:
-        """Only a fault has a fail-over."""
-        return name != "failover_ms" or self.table == "faults"
+        """Only a fault has a fail-over, and one that lasts to the run's end has nothing else."""
+        return self.table == "faults" if name == "failover_ms" else self.has_fault_ended

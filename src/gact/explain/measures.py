@@ -160,7 +160,7 @@ def _read_gap_edges_us(
 def _measure_failover(
     run_directory: Path, manifest: Manifest, window_s: tuple[int, int], recovery: Recovery | None
 ) -> tuple[float, bool]:
-    """The checkers list a fault only once it has ended, which a trial does not wait for."""
+    """Read only the commits, because a trial needs none of the other checks."""
     for item in iterate_disturbances(manifest):
         if recovery and item[:3] == identify_recovery(recovery):
             clock, onset_us = QuorumClock(list_outages(manifest)), item.interval.start_us

@@ -57,8 +57,9 @@ class RecoveryTracker:
         byzantine_nodes = manifest.spec.list_byzantine_nodes()
         for item in iterate_disturbances(manifest):
             # Recovery starts once there is a quorum. An earlier commit was already in flight.
-            start_us = self._clock.skip_outage(item.interval.end_us)
-            if start_us < manifest.end_us and _needs_recovery(manifest, item):
+            start_us = min(self._clock.skip_outage(item.interval.end_us), manifest.end_us)
+            has_quorum = self._clock.skip_outage(item.interval.start_us) < manifest.end_us
+            if has_quorum and _needs_recovery(manifest, item, start_us < manifest.end_us):
                 nodes = item.interval.nodes.difference(byzantine_nodes)
                 catch_up = _CatchUp(start_us, nodes, stops)
                 self._catch_ups.append((item, catch_up))
@@ -102,9 +103,11 @@ class RecoveryTracker:
             )
             times_ms: dict[str, float] = {}
             lower_bounds_ms: dict[str, float] = {}
+            has_fault_ended = start_us < self._manifest.end_us
             for name, (*period_us, has_ended) in zip(RECOVERY_METRICS, periods, strict=True):
-                durations_ms = times_ms if has_ended else lower_bounds_ms
-                durations_ms[name] = self._measure_available_us(*period_us) / 1000
+                if has_fault_ended or name == "failover_ms":
+                    durations_ms = times_ms if has_ended else lower_bounds_ms
+                    durations_ms[name] = self._measure_available_us(*period_us) / 1000
             recovery = Recovery(
                 table=disturbance.table,
                 fault_index=disturbance.entry_index,
@@ -119,6 +122,7 @@ class RecoveryTracker:
                 has_committed="first_commit_ms" in times_ms,
                 has_caught_up="catch_up_ms" in times_ms,
                 lower_bounds_ms=lower_bounds_ms,
+                has_fault_ended=has_fault_ended,
             )
             recoveries.append(recovery)
         return tuple(recoveries)
@@ -137,11 +141,22 @@ def find_failover_us(clock: QuorumClock, commit_times_us: IntArray, onset_us: in
     return commit_times_us.item(commit_times_us[:-1].searchsorted(clock.skip_outage(onset_us)))
 
 
-def _needs_recovery(manifest: Manifest, disturbance: Disturbance) -> bool:
-    """A Byzantine window or a burst must end under load, and a burst must raise the rate."""
-    spec = manifest.spec
+def _needs_recovery(manifest: Manifest, disturbance: Disturbance, has_ended: bool) -> bool:
+    """A Byzantine window or a burst must end under load, and a burst must raise the rate.
+
+    A fault that has not ended must have begun under load.
+    """
+    spec, interval = manifest.spec, disturbance.interval
+    duration_us = convert_to_us(spec.duration_s)
     if disturbance.table == "faults":
-        return True
-    return disturbance.interval.end_us < convert_to_us(spec.duration_s) and (
-        disturbance.kind != "burst" or spec.load.bursts[disturbance.entry_index].rate_multiplier > 1
+        start_s = spec.faults[disturbance.entry_index].window_s[0]
+        is_initial = start_s == disturbance.occurrence_index == 0
+        return has_ended or (not is_initial and interval.start_us < duration_us)
+    return (
+        has_ended
+        and interval.end_us < duration_us
+        and (
+            disturbance.kind != "burst"
+            or spec.load.bursts[disturbance.entry_index].rate_multiplier > 1
+        )
     )
