@@ -190,6 +190,9 @@ def _list_decisions(
     for group in iterate_evaluation_groups(run_directory, manifest, arrival_bounds_us=times_us):
         outcome = group.outcome
         latest_index = int(times_us.searchsorted(group.arrival_us, "right")) - 1
+        if outcome.excess_count and answers:
+            verdicts[max(0, latest_index)]["rejected"] += outcome.excess_count * len(group.nodes)
+            rules[max(0, latest_index)].update(["rate"])
         for record in outcome.hints:
             indexes = calls_by_hint.get(identify_hint(record.raw)) or [max(0, latest_index)]
             index = indexes[max(0, bisect_right(indexes, latest_index) - 1)]
@@ -218,7 +221,7 @@ def _read_due_times_us(run_directory: Path, manifest: Manifest) -> IntArray:
     evidence = read_client_evidence(run_directory, manifest.spec.load.session_count)
     sessions = list_schedules(build_recorded_workload(manifest.spec, evidence))
     times_us = [schedule.due_us for schedules in sessions for schedule in schedules]
-    return np.concatenate([np.empty(0, np.int64), *times_us]).clip(max=manifest.end_us)
+    return np.concatenate([np.empty(0, np.int64), *times_us])
 
 
 def _tabulate_clients(run_directory: Path, manifest: Manifest, times_us: IntArray) -> pl.DataFrame:

@@ -109,7 +109,8 @@ def _list_advice_warnings(advised: ArmSummary) -> Iterator[str]:
         yield (
             f"advice was in force {fraction:.1%} of the time, so this verdict says little about "
             f"its effect: {counts['missing']:,} of {summary.evaluation_count:,} evaluations had no "
-            f"hint, and {counts['rejected']:,} hints were rejected" + (rules and f" ({rules})")
+            f"hint, and {advised.metrics.rejected_hint_count:,} hints were rejected"
+            + (rules and f" ({rules})")
         )
 
 

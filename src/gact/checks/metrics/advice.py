@@ -26,7 +26,9 @@ _OUTCOME_MEASURES: dict[str, Callable[[RecordedOutcome], int]] = {
     "advised_evaluation": lambda outcome: outcome.mode == "advised",
     "effective_evaluation": lambda outcome: bool(outcome.list_advised_fields()),
     "applied_hint": lambda outcome: [hint.verdict for hint in outcome.hints].count("applied"),
-    "rejected_hint": lambda outcome: [hint.verdict for hint in outcome.hints].count("rejected"),
+    "rejected_hint": lambda outcome: (
+        [hint.verdict for hint in outcome.hints].count("rejected") + outcome.excess_count
+    ),
     **{name: attrgetter(name) for name in PARAMETER_NAMES},
 }
 
@@ -134,6 +136,8 @@ class AdviceStatistics:
     def _count_case(self, case: Case) -> None:
         outcome, count = case.outcome, case.evaluation_count
         self._verdict_counts["excess"] += count * outcome.excess_count
+        if outcome.excess_count:
+            self._rejection_counts["rate"] += count * outcome.excess_count
         self._verdict_counts["missing"] += count * (not outcome.hints)
         for hint in outcome.hints:
             self._verdict_counts[hint.verdict] += count
