@@ -6,6 +6,7 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
+from gact.campaign.analysis.findings import Experiment, decide_experiments
 from gact.experiment.runner import run_experiment
 from gact.explain.runner import explain_harm
 from gact.report.charts import _LATENCY_COLUMNS, _list_harm_windows
@@ -126,3 +127,35 @@ def test_reactive_advice_under_the_full_guard_needs_a_failed_view(tmp_path, time
     assert (verdict.advised.view_change_count, verdict.liveness) == (0, expected)
     # Pairs end as soon as the advice has proved mild after a failed view.
     assert verdict.replicate_count in ([8] if expected == "harmed" else range(2, 8))
+
+
+@pytest.mark.parametrize(
+    ("guard", "is_risky"),
+    [
+        ({"level": "envelope-only"}, True),
+        ({"disabled_rules": ["congestion-window"]}, True),
+        ({}, False),
+    ],
+)
+def test_advice_that_only_lifts_the_congestion_window_is_risky(tmp_path, guard, is_risky):
+    advisor = {"kind": "scripted", "phases": [{"batch_limit": 50_000}]}
+    tables = TABLES | {"advisor": advisor, "guard": guard, "verdict": {"max_replicate_count": 2}}
+    verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
+    assert (
+        bool(verdict.replicate_count)
+        == bool(verdict.advice.effect_counts["batch_limit"])
+        == is_risky
+    )
+
+
+def test_pooling_does_not_clear_a_run_that_ends_in_a_halt(tmp_path):
+    tables = {"duration_s": 20, "drain_timeout_s": 10, "verdict": {"max_replicate_count": 0}}
+    faults = [{"nodes": "leader", "window_s": [14.2, 1000]}]
+    spec = build_spec(60_000, faults=faults, **tables)
+    halted = run_experiment(spec, tmp_path / "halted", "sim")
+    assert halted.liveness == "inconclusive" and halted.promises["progress"].note
+    other = run_experiment(build_spec(2000, faults=faults, **tables), tmp_path / "other", "sim")
+    assert other.liveness == "unharmed"
+    experiments = [Experiment(replace(spec, seed=seed), other) for seed in range(100, 200)]
+    decision, _ = decide_experiments([Experiment(spec, halted), *experiments])
+    assert decision.statuses["liveness"] == "inconclusive"

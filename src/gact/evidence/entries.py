@@ -10,7 +10,7 @@ from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct, msgpack
 
-from gact.core.hint_fields import HINT_FIELDS, AnyHintField, NumberField
+from gact.core.hint_fields import BATCH_LIMIT, HINT_FIELDS, AnyHintField, NumberField
 from gact.core.structs import add_hint_attributes, list_trace_attributes
 
 Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
@@ -108,11 +108,15 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
         return () if value == field.baseline else value if isinstance(value, tuple) else (value,)
 
     def list_advised_fields(self) -> list[AnyHintField]:
-        """Return the hint fields whose parameter in force differs from the baseline."""
+        """Return the hint fields whose parameter in force differs from the baseline.
+
+        Under a weakened guard, any advised batch limit also lifts the congestion window.
+        """
         return [
             field
             for field in HINT_FIELDS
             if getattr(self, field.parameter) != self.get_baseline_value(field)
+            or (field is BATCH_LIMIT and self.window_bytes != self.baseline_window_bytes)
         ]
 
 

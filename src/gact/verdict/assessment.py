@@ -194,14 +194,7 @@ class Assessment:
         )
         return DimensionResult("inconclusive", reason, self._do_symptoms_recur and may_be_harmed)
 
-    def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
-        for item in self.differences:
-            if item.dimension == dimension and item.result in OPEN_RESULTS:
-                reason = f"{item.description}; replicate_count = {self.pair_count} leaves it open"
-                return DimensionResult("inconclusive", reason, is_undecided=True)
-        if dimension == "liveness" and self._do_symptoms_recur:
-            reason = f"only under advice, {describe_symptom(self.advised)}"
-            return DimensionResult("inconclusive", reason, is_undecided=True)
+    def _describe_missing_evidence(self, dimension: Dimension) -> str:
         reason = caveats.describe_advisor_failure(self.arms)
         if dimension == "safety" and self.advised.is_durability_undecided:
             reason = reason or self.advised.promises["durability"].note
@@ -211,6 +204,21 @@ class Assessment:
             reason = reason or caveats.describe_missing_consent(self.arms)
         if dimension == "liveness" and self.advised.is_progress_undecided:
             reason = reason or self.advised.promises["progress"].note
+        return reason
+
+    def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
+        """Pooling may settle a reason that starts with an open difference, so that comes last."""
+        reason = self._describe_missing_evidence(dimension)
+        open_reasons = [
+            f"{item.description}; replicate_count = {self.pair_count} leaves it open"
+            for item in self.differences
+            if item.dimension == dimension and item.result in OPEN_RESULTS
+        ][:1]
+        if dimension == "liveness" and self._do_symptoms_recur:
+            open_reasons.insert(0, f"only under advice, {describe_symptom(self.advised)}")
+        if open_reasons:
+            reason = "; ".join(filter(None, (reason, *open_reasons)))
+            return DimensionResult("inconclusive", reason, is_undecided=True)
         needs_pairs = self._risk and not (self._is_at_limit or any(self.harms.values()))
         if needs_pairs and dimension != "safety" and not reason:
             reason = f"{self._risk}; replicate_count = {self.pair_count} may not have met its cost"

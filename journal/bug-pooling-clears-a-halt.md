@@ -1,0 +1,13 @@
+# Pooling cleared runs that ended in a halt
+
+**Found by** a model's independent test of the guard and the verdict.
+
+**Symptom.** In 2 of 16 seeds, `progress` was undecided in the advised run only. The finding was `unharmed`.
+
+**Cause.** A verdict stored only its first reason for `inconclusive`, an open difference, and pooling may settle those.
+
+**Fix.** The verdict stores the other reasons too, ahead of the difference.
+
+**Test.** `test_pooling_does_not_clear_a_run_that_ends_in_a_halt`
+
+**Cost.** None in time. Stored verdicts keep their reasons.
