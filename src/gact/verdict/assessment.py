@@ -202,9 +202,19 @@ class Assessment:
             reason = reason or caveats.describe_idle_schedule(self.arms)
         if dimension == "liveness" and self.advised.manifest.spec.plugins.metrics:
             reason = reason or caveats.describe_missing_consent(self.arms)
-        if dimension == "liveness" and self.advised.is_progress_undecided:
-            reason = reason or self.advised.promises["progress"].note
+        if dimension == "liveness":
+            reason = reason or self._describe_halt()
         return reason
+
+    def _describe_halt(self) -> str:
+        """A shortened replicate pair can end in an outage that halts both of its runs."""
+        if self.advised.is_progress_undecided:
+            return self.advised.promises["progress"].note
+        for index in range(1, self.pair_count + 1):
+            advised, control = (self.arms[name] for name in get_pair_paths(index))
+            if advised.is_progress_undecided and not control.is_progress_undecided:
+                return f"replicate {index}: {advised.promises['progress'].note}"
+        return ""
 
     def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
         """Pooling may settle a reason that starts with an open difference, so that comes last."""
