@@ -16,6 +16,7 @@ from gact.consensus.messages import RestartAnswer, RestartQuery
 from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import build_initial_state
 from gact.consensus.shared import SharedWork
+from gact.core.views import get_last_round, get_view
 from gact.crypto.bitmaps import has_node
 from gact.errors import InputError
 from gact.runtime.launcher.node_disks import initialize_disk
@@ -59,23 +60,55 @@ def is_unused(state: RecoveredState, signed: SignedRounds, initial: RecoveredSta
     )
 
 
+def has_only_timed_out(
+    state: RecoveredState, signed: SignedRounds, initial: RecoveredState
+) -> bool:
+    """Return whether a current disk shows only timeouts in the first round of its epoch.
+
+    `signed` alone cannot show it, because a timeout hides the earlier votes of its view.
+    """
+    first_rounds = compute_rounds(initial)
+    last_round = get_last_round(get_view(first_rounds.entered_round))
+    timeout_rounds = first_rounds.merge(SignedRounds(voted_round=last_round))
+    return (
+        state.status == "intact"
+        and signed == compute_rounds(state) == timeout_rounds
+        and state.checkpoint == initial.checkpoint
+        and all(
+            record in initial.records
+            or (
+                isinstance(record, SafetyRecord)
+                and record.voted_round in (first_rounds.voted_round, last_round)
+            )
+            for record in state.records
+        )
+    )
+
+
 def compute_rounds(state: RecoveredState) -> SignedRounds:
     records = (record for record in state.records if isinstance(record, SafetyRecord))
     return reduce(SignedRounds.add_record, records, SignedRounds(entered_round=1))
 
 
-def check_unused_disks(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
-    """Refuse a node whose files show that it has run. An interrupted first start has not."""
-    initial = read_initial_state(cluster)
+def check_unused_disks(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[int]:
+    """Refuse a node whose files show that it has run. An interrupted first start has not.
+
+    Return the nodes to initialize. One that has signed a timeout keeps its disk, because it must
+    never vote in that view.
+    """
+    initial, unused_nodes = read_initial_state(cluster), []
     for node in nodes:
         identity = cluster.get_disk_identity(node)
         signed = read_signing_record(cluster.get_signing_path(node), identity) or SigningRecord()
         state = read_disk(cluster.get_data_directory(node), identity, signed.rounds)
-        if not is_unused(state, signed.rounds, initial):
+        if is_unused(state, signed.rounds, initial):
+            unused_nodes.append(node)
+        elif not has_only_timed_out(state, signed.rounds, initial):
             raise InputError(
                 f"{cluster.path}: --first-start is refused, because the data directory or the "
                 f"signing record of node {node} shows that it has run; {_ADVICE}"
             )
+    return unused_nodes
 
 
 def initialize_nodes(
@@ -86,7 +119,7 @@ def initialize_nodes(
         endpoint = cluster.membership.endpoints[node]
         with ExitStack() as stack:  # the node may be running from another copy of the directory
             reserve_ports(endpoint.host, endpoint.port, 1, stack)
-    check_unused_disks(cluster, nodes)
+    unused_nodes = check_unused_disks(cluster, nodes)
     initial = read_initial_state(cluster)
     first_round = initial.checkpoint.offer.qc.round if initial.checkpoint else 0
     has_peers = should_ask_peers and len(nodes) < cluster.config.node_count
@@ -96,7 +129,7 @@ def initialize_nodes(
             "they join as nodes with lost disks do"
         )
         return
-    for node in nodes:
+    for node in unused_nodes:
         erase_files(DiskDirectory(cluster.get_data_directory(node)))
         initialize_disk(cluster, node, initial)
 
