@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+import uvloop
 from msgspec.structs import replace
 
 import gact
@@ -19,10 +20,15 @@ FORK_CONTEXT = multiprocessing.get_context("fork")
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    config = ClusterConfig(cluster_id=bytes(32), seed=1, node_count=4, f=1, session_count=1)
+def listener():
     with bind_listener(Endpoint("127.0.0.1", 0), 0) as listener:
-        yield create_cluster_directory(tmp_path, config, [Endpoint(*listener.getsockname())] * 4)
+        yield listener
+
+
+@pytest.fixture
+def cluster(tmp_path, listener):
+    config = ClusterConfig(cluster_id=bytes(32), seed=1, node_count=4, f=1, session_count=1)
+    return create_cluster_directory(tmp_path, config, [Endpoint(*listener.getsockname())] * 4)
 
 
 def update_config(cluster, **changes):
@@ -115,3 +121,16 @@ def test_open_client_adopts_a_lowered_bandwidth(cluster):
         update_config(cluster, egress_bytes_per_s=62_500)
         with pytest.raises(InputError, match="at most"):
             client.put(b"k", bytes(1 << 20))
+
+
+@pytest.mark.parametrize("run_coroutine", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+def test_close_after_the_event_loop_has_ended(cluster, listener, run_coroutine):
+    client = gact.AsyncClient(cluster.path, timeout_s=1)
+    with pytest.raises(TimeoutError):
+        run_coroutine(client.put(b"k", b"v"))
+    asyncio.run(client.close())
+    gact.Client(cluster.path).close()
+    listener.settimeout(10)
+    with listener.accept()[0] as connection:
+        connection.settimeout(10)
+        assert connection.recv(1) == b""

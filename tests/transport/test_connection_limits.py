@@ -12,6 +12,7 @@ from gact.core.config import ClusterConfig
 from gact.transport import tcp
 from gact.transport.authentication import FRAME_HEADER_BYTES
 from gact.transport.membership import Endpoint, create_cluster_directory
+from gact.transport.reserves import NodeReserve
 from tests.support.scripted_network import ScriptedNetwork
 from tests.transport.support import (
     Member,
@@ -252,3 +253,30 @@ async def test_session_is_not_stalled_while_its_complete_frame_awaits_the_node(
     assert node.rejected_connection_count == 0
     node.resume_reading()
     assert {(await node.received.get())[0] for _ in peers} == set(SESSIONS[:5])
+
+
+@run_in_event_loop
+async def test_partial_frames_of_f_nodes_displace_no_largest_frame(tmp_path, listeners):
+    config = ClusterConfig(
+        cluster_id=bytes(32), seed=1, node_count=31, f=10, session_count=1, max_block_bytes=1 << 20
+    )
+    endpoints = [Endpoint(*listeners[0].getsockname())] * config.node_count
+    directory = create_cluster_directory(tmp_path / "cluster", config, endpoints)
+    node = await start_node(directory, listeners, 0)
+    peers = [
+        await send_partial_frame(directory, node, address, lambda peer: build_header(peer, 5 << 20))
+        for address in range(21, 31)
+    ]
+    message = build_message(1, node.max_body_bytes - 100)
+    peers.append(await send_partial_frame(directory, node, 1, lambda p: p.build_frame(message)))
+    assert node.rejected_connection_count == 0
+    peers[-1].writer.write(peers[-1].frame[1000:])
+    assert await node.received.get() == (1, message)
+
+
+def test_node_reserve_adds_up_the_connections_of_a_node():
+    reserve = NodeReserve(20, lambda connection: reserve.release_body(connection))
+    for _ in range(3):
+        reserve.reserve_body(Mock(peer=1), 6, 0)
+    assert reserve.reserve_body(Mock(peer=2), 10, 0) == 10
+    assert sum(reserve._reserved.values()) <= 20

@@ -174,7 +174,7 @@ class AsyncClient:
         fcntl.flock(self._lock_file, fcntl.LOCK_UN)  # a new child may still have the file open
         self._lock_file.close()
         for command in self._open_commands:
-            if not command.future.done():
+            if not command.future.done() and not command.future.get_loop().is_closed():
                 command.future.set_exception(failure)
 
 

@@ -6,7 +6,9 @@ import socket
 import sys
 import termios
 import time
+from asyncio.trsock import TransportSocket
 from collections.abc import Callable, Hashable
+from contextlib import suppress
 from typing import Protocol, cast
 
 from gact.consensus.messages import ChunkResponse, Message, SyncResponse
@@ -209,6 +211,14 @@ class Connection(asyncio.BufferedProtocol):
         self.connection_lost(None)
         if hasattr(self, "stream"):
             self.stream.abort()
+
+    def shut_down_socket(self) -> None:
+        """Replaces `abort` once the event loop is closed. The finalizer frees the descriptor."""
+        if hasattr(self, "stream") and self.is_open:
+            tcp_socket = self.stream.get_extra_info("socket")
+            if isinstance(tcp_socket, TransportSocket):  # uvloop closes its sockets with the loop
+                with suppress(OSError):
+                    tcp_socket.shutdown(socket.SHUT_RDWR)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.stream = cast(asyncio.Transport, transport)

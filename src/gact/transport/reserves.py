@@ -5,6 +5,7 @@
 """
 
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -15,7 +16,7 @@ _MAX_TRANSFER_S = 10.0
 
 
 class NodeReserve:
-    """Never delays a frame: above `max_bytes`, it rejects the sender of the largest."""
+    """Never delays a frame: above `max_bytes`, it rejects the node that holds the most."""
 
     def __init__(self, max_bytes: int, reject_connection: Callable[[Connection], None]) -> None:
         self._max_bytes = max_bytes
@@ -24,12 +25,19 @@ class NodeReserve:
 
     def reserve_body(self, connection: Connection, body_bytes: int, received_bytes: int) -> int:
         self._reserved[connection] = body_bytes
-        if sum(self._reserved.values()) > self._max_bytes:
-            self._reject_connection(max(self._reserved, key=self._reserved.__getitem__))
+        while sum(self._reserved.values()) > self._max_bytes:
+            self._reject_connection(self._select_rejected_connection())
         return self._reserved.get(connection, 0)
 
     def release_body(self, connection: Connection) -> None:
         self._reserved.pop(connection, None)
+
+    def _select_rejected_connection(self) -> Connection:
+        """A node can have an inbound, an outbound and a half-closed connection at once."""
+        peer_bytes: Counter[int] = Counter()
+        for connection, body_bytes in self._reserved.items():
+            peer_bytes[connection.peer] += body_bytes
+        return max(self._reserved, key=lambda item: (peer_bytes[item.peer], self._reserved[item]))
 
 
 @dataclass

@@ -108,7 +108,8 @@ class TcpTransport:
         self._loop = asyncio.get_running_loop()
         self._max_handshake_count = len(self._membership.public_keys) + SPARE_HANDSHAKE_COUNT
         reserve_bytes = 4 * self.max_body_bytes
-        self._node_reserve = NodeReserve(reserve_bytes + (config.f << 20), self.reject_connection)
+        faulty_bytes = config.f * self.max_body_bytes  # f nodes may never finish their frames
+        self._node_reserve = NodeReserve(reserve_bytes + faulty_bytes, self.reject_connection)
         self._session_reserve = SessionReserve(reserve_bytes, self.reject_connection)
         self._pair_keys: dict[int, bytes] = {}
         self._connections: set[Connection] = set()
@@ -166,6 +167,10 @@ class TcpTransport:
     def close(self) -> None:
         self._is_closed = True
         self._sweep_timer.cancel()
+        if self._loop.is_closed():
+            for connection in self._connections:
+                connection.shut_down_socket()
+            return
         for server in self._servers:
             server.close()
         for task in self._connect_tasks:
