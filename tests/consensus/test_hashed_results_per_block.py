@@ -8,14 +8,27 @@ from tests.support.client_network import add_command
 from tests.support.limited_network import LimitedNetwork
 
 
-def test_read_results_of_one_block_have_a_bounded_total(monkeypatch):
+@pytest.mark.parametrize(
+    "max_admitted_bytes",
+    [
+        pytest.param(2 << 20, id="standing"),
+        pytest.param(
+            None,
+            id="experiment",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only a standing leader has the limit"
+            ),
+        ),
+    ],
+)
+def test_read_results_of_one_block_have_a_bounded_total(monkeypatch, max_admitted_bytes):
     add_block, result_sizes_bytes = ResultChains.add_block, []
 
     def measure_block(chains, height, requests, reads):
         result_sizes_bytes.append(len(reads.defer_values(slice(None))))
         return add_block(chains, height, requests, reads)
 
-    network = LimitedNetwork(4, max_admitted_bytes=2 << 20)
+    network = LimitedNetwork(4, max_admitted_bytes=max_admitted_bytes)
     queues = [network.attach_session(session) for session in range(16)]
     for queue in queues:
         network.execute_command(queue, b"other", b"")
