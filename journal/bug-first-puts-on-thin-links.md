@@ -24,7 +24,9 @@ On real links of 0.25 Mbit/s, where TCP's own packets count, the puts took 104 s
 nothing committed in 150 s. A backoff as for 32 KiB/s ended that case in 123 s, but the case above in 72 s, and doubles the cost below.
 A later attempt let the interval grow to a quarter of the time without an acknowledgement, up to 40 s. Within 300 s, 403 of 500 puts
 then succeeded instead of none, after a commit gap of 147 s (one run each, on shared cores). That keeps no deadline, so it was dropped.
-No backoff can pass the test in virtual time: on its links of 2,500 B/s, a single client's put has no answer after 60 s.
+The first test in virtual time did not show this issue: on its links of 2,500 B/s, even a single client had no answer. On the present
+6,250 B/s, one client takes 3 s and ten take 18 s, but with 100 no block commits in 86 s. That model is harsher than real links: it also
+commits nothing at 1 kbit/s per client, including the 500 clients on 0.5 Mbit/s that pass live. The reason was not investigated.
 
 **Tests.** `tests/client/test_reply_pacing.py`. In `tests/known_issues/`, `test_many_clients_on_undeclared_links.py` is expected to fail,
 and `test_first_puts_on_thin_links.py` may.
