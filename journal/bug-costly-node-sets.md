@@ -9,7 +9,8 @@ mode, against 883 ms without an advisor. At 49 nodes on four cores, it was 868 a
 nodes, and 43 µs at 1,000. The budget admitted 300,000 terms per interval at 150 nodes.
 
 **Fix.** Each term counts as a line of the budget. Hints that fill every mailbox use half of it, even with one term per node.
-A term resolves to a bit mask with integer arithmetic, in 5 µs at both sizes.
+A term resolves to a bit mask with integer arithmetic, in 5 µs at both sizes. A region's mask is cached: a test of the
+first fix measured 175 µs for it.
 
 **Rejected.** A cache of terms: six decimals give an advisor an unlimited supply of distinct ones.
 

@@ -1,8 +1,11 @@
+from unittest.mock import patch
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from gact.spec.node_sets import format_node_set, resolve_node_set
+from gact.spec.placement import assign_node_regions
 
 REGIONS = ("east", "west", "são-paulo")
 
@@ -50,3 +53,10 @@ def test_invalid_node_set_is_rejected(text, message):
 @given(st.sets(st.integers(0, 39), min_size=1))
 def test_formatted_node_set_resolves_to_the_same_ids(nodes):
     assert set(resolve_node_set(format_node_set(nodes), 40, 13)) == nodes
+
+
+def test_region_is_enumerated_once_for_all_its_spellings():
+    with patch("gact.spec.node_sets.assign_node_regions", wraps=assign_node_regions) as function:
+        text = ",".join(f"region:{' ' * count}b" for count in range(50))
+        assert resolve_node_set(text, 997, 0, ("a", "b")) == tuple(range(1, 997, 2))
+    assert function.call_count == 1

@@ -55,9 +55,7 @@ def _resolve_term(
         name = term.removeprefix("region:").strip()
         if name not in regions:
             raise ValueError(f"unknown region {name!r}; {suggest_region(name, regions)}")
-        index = regions.index(name)
-        node_regions = assign_node_regions(node_count, weights or (1.0,) * len(regions))
-        return sum(1 << node for node, region in enumerate(node_regions) if region == index)
+        return _build_region_mask(regions.index(name), node_count, weights or (1.0,) * len(regions))
     if match := _ID_RANGE.fullmatch(term):
         first, last, step = int(match[1]), int(match[2] or match[1]), int(match[3] or 1)
         if first > last or step == 0:
@@ -75,6 +73,12 @@ def _resolve_term(
             raise ValueError(f"{term!r} is {count} nodes; expected 0 to {node_count}")
         return _build_mask(node_count - count, node_count) if match[1] else _build_mask(0, count)
     raise ValueError(f"invalid node set term {term[:100]!r}; {_SYNTAX}")
+
+
+@lru_cache(maxsize=1024)
+def _build_region_mask(index: int, node_count: int, weights: tuple[float, ...]) -> int:
+    node_regions = assign_node_regions(node_count, weights)
+    return sum(1 << node for node, region in enumerate(node_regions) if region == index)
 
 
 def _build_mask(start: int, stop: int, step: int = 1) -> int:
