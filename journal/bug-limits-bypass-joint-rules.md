@@ -8,8 +8,8 @@ timeout, and the forbidden pair was in force in up to 117 of 217 evaluations. `e
 **Cause.** Each limit changes one field, and neither the rules nor their checkers saw the result.
 
 **Fix.** If a limit changes a number, all rules judge the hint again with the numbers in force. A match withholds the whole hint, as
-the limit `limited-hint-forbidden`. The checkers do the same for runs with the feature `limited-hint-rules`. Lists are judged as written,
-because limits only select from them.
+the limit `limited-hint-forbidden`. The checkers do the same for runs with the feature `limited-hint-rules`. A test of that fix bypassed
+`3 not in hint.peers` through `peer-slots`, so the peers in force are judged too. `leader_order` is not: any entry can be the nominee.
 
 **Rejected.** Treating a withheld number as omitted: a comparison with an omitted field is false, so operators' rules would not match.
 

@@ -14,7 +14,7 @@ Feature = Literal[
     "entry-dated-hints",  # a hint's age counts from the entry into its round, and from its call
     "guard-inputs",  # the trace has every input of the guard, and its balances
     "late-timer-records",  # a node reports each event that runs after its deadline
-    "limited-hint-rules",  # the forbid rules also judge the numbers that the limits leave
+    "limited-hint-rules",  # the forbid rules also judge the values that the limits leave
     "signing-record",  # a node detects an old data directory
     "strict-misses",  # each evaluation without an accepted hint is a miss
     "timed-omissions",  # an evaluation accounts for exactly the lines that have arrived

@@ -63,7 +63,7 @@ def apply_hint(
 def review_limited_hint(
     received: ReceivedHint, limited: LimitedHint, rules: RuleInputs
 ) -> LimitedHint:
-    """Limits change each number alone, so the result can be one that a forbid rule rejects."""
+    """Limits change each field alone, so the result can be one that a forbid rule rejects."""
     if received.hint is None or not limited.limits:
         return limited
     values = {
@@ -72,6 +72,8 @@ def review_limited_hint(
         if getattr(received.hint, field.name)
         not in (None, value := getattr(limited.parameters, field.name))
     }
+    if received.hint.peers and received.hint.peers != limited.parameters.peers:
+        values[PEERS.name] = limited.parameters.peers or None
     if values and rules.match_rules(replace(received, hint=replace(received.hint, **values))):
         limits = tuple(sorted((*limited.limits, "limited-hint-forbidden")))
         return replace(limited, parameters=rules.baseline, limits=limits)

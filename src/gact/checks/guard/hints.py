@@ -5,7 +5,7 @@ import re
 from functools import lru_cache
 from typing import Any
 
-from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
+from gact.core.hint_fields import HINT_FIELDS, NODE_LIST_FIELDS, NUMBER_FIELDS
 from gact.evidence.entries import RecordedOutcome
 from gact.evidence.protocol import ProtocolConstants
 
@@ -77,15 +77,19 @@ def describe_wrong_rejection(node: int, raw: bytes, rule: str) -> str:
 def build_limited_hint(
     protocol: ProtocolConstants, raw: bytes, outcome: RecordedOutcome
 ) -> dict[str, Any]:
-    """Return the hint `raw` with the numbers in force, or {} unless limits changed it."""
+    """Return the hint `raw` with the values in force, or {} unless limits changed it."""
     if not (raw and "limited-hint-rules" in protocol.features and outcome.list_advised_fields()):
         return {}
     hint = parse_hint(raw)
     names = [field.name for field in NUMBER_FIELDS if field.name in hint]
     limited = hint | {name: getattr(outcome, name) for name in names}
+    if hint.get("peers"):
+        del limited["peers"]
+    if outcome.peers:
+        limited["peers"] = list(outcome.peers)
     return {} if limited == hint else limited
 
 
 def describe_limited_hint(node: int, hint: dict[str, Any], problem: str) -> str:
-    values = ", ".join(f"{x.name} = {hint[x.name]}" for x in NUMBER_FIELDS if x.name in hint)
+    values = ", ".join(f"{x.name} = {hint[x.name]}" for x in HINT_FIELDS if x.name in hint)
     return f"node {node} applies a hint that its limits have changed to {values}, but {problem}"
