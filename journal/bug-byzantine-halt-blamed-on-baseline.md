@@ -6,8 +6,11 @@
 
 **Cause.** The overload test skipped times with more than f stopped nodes, but did not count Byzantine ones.
 
-**Fix.** It counts them during their windows. More than f Byzantine nodes still make an overload `inconclusive` by their own rule.
+**Fix.** It skips the times without a quorum of voters. An overload that shows only while more than f nodes are faulty is reported,
+and is `inconclusive`.
+
+**Failed attempt.** Skipping all times with more than f faulty nodes hid a real overload beside a Byzantine node that still voted.
 
 **Test.** `test_halt_by_a_byzantine_and_a_crashed_node_is_no_baseline_defect`
 
-**Cost.** A real overload that shows only in such times is not reported.
+**Cost.** None.

@@ -9,6 +9,10 @@
 **Fix.** A fault that begins under load has a row with only its fail-over. One that is present from the start has none, because no
 working leader is replaced.
 
-**Test.** `test_fault_that_outlasts_the_run_has_only_a_failover`
+**Regressions of the first fix.** A fault that ended in only one of the runs raised a TypeError. A lasting delay of 1 ms halved the mean
+fail-over and hid a crash's harm, so such a fault now enters a mean with others only if it stalls a run. Pooling took a fail-over that
+never ended for a measurement, so a halt now leaves recovery `inconclusive` too.
+
+**Test.** `test_fault_that_outlasts_the_run_has_only_a_failover`, `tests/verdict/test_schedules.py`
 
 **Cost.** Replicate pairs for a recovery time of such an experiment are not shortened.

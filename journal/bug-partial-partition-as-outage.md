@@ -8,7 +8,7 @@
 **Cause.** All groups but the largest counted as stopped. A node in no group reaches everybody, and can lead a quorum.
 
 **Fix.** A time is an outage only if no running node has links to a quorum. Nodes that are `silent` or sign invalidly do not count toward it.
-The deadlines and the overload test keep the wider notion, because more than f nodes are faulty then.
+The overload test, which such a partition also blinded, uses the same rule. The deadlines still need at most f faulty nodes.
 
 **Test.** `test_outage_is_a_time_in_which_no_node_reaches_a_quorum`
 

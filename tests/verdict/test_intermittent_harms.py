@@ -158,4 +158,4 @@ def test_pooling_does_not_clear_a_run_that_ends_in_a_halt(tmp_path):
     assert other.liveness == "unharmed"
     experiments = [Experiment(replace(spec, seed=seed), other) for seed in range(100, 200)]
     decision, _ = decide_experiments([Experiment(spec, halted), *experiments])
-    assert decision.statuses["liveness"] == "inconclusive"
+    assert decision.statuses["liveness"] == decision.statuses["recovery"] == "inconclusive"

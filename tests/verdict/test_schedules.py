@@ -1,11 +1,15 @@
 """Verdicts on schedules that test nothing, or that rightly stall a correct cluster."""
 
+from itertools import permutations
+
 import pytest
 from msgspec.structs import replace
 
 from gact.checks.run import check_run
 from gact.evidence.manifest import read_manifest
 from gact.verdict.experiment import write_verdict
+from gact.verdict.measurements import measure_pair
+from gact.verdict.summary import load_summary
 from tests.trace.builders import simulate_experiment, update_manifest
 
 
@@ -71,6 +75,40 @@ def test_halt_by_a_byzantine_and_a_crashed_node_is_no_baseline_defect(tmp_path, 
         tmp_path, duration_s=25, drain_timeout_s=5, faults=faults, byzantine=[entry]
     )
     assert write_verdict(tmp_path).liveness == "inconclusive"
+
+
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"faults": [{"nodes": "1"}], "byzantine": [{"behavior": "replay-messages"}]},
+        {"faults": [{"kind": "partition", "groups": ["0", "1", "2"]}]},
+    ],
+)
+def test_overload_is_reported_while_more_than_f_faulty_nodes_leave_a_quorum(tmp_path, tables):
+    guard = {"baseline_batch_limit": 100, "batch_limit_envelope": [100, 100]}
+    keys = {"duration_s": 30, "drain_timeout_s": 5, "load": {"rate_per_s": 1000}, "guard": guard}
+    verdict = write_verdict(simulate_experiment(tmp_path, **keys, **tables))
+    assert verdict.liveness == "inconclusive"
+    assert "could not carry the load" in " ".join(verdict.untested_reasons)
+
+
+def test_lasting_fault_without_a_stall_dilutes_no_failover(tmp_path):
+    latency = {"kind": "latency", "nodes": "all", "delay_ms": 1, "window_s": [1, 1000]}
+    faults = [{"nodes": "leader", "window_s": [5, 10]}, latency]
+    verdict = write_verdict(simulate_experiment(tmp_path, duration_s=15, faults=faults))
+    [statistic] = (item for item in verdict.statistics if item.metric == "failover_ms")
+    assert statistic.advised == verdict.recoveries["advised"][1].failover_ms > 2000
+
+
+def test_fault_that_ends_in_only_one_run_is_compared_by_its_failover(tmp_path):
+    def load_run(end_s):
+        faults = [{"nodes": "leader", "window_s": [5, end_s]}]
+        simulate_experiment(tmp_path / str(end_s), False, duration_s=12, faults=faults)
+        return load_summary(tmp_path / str(end_s) / "advised")
+
+    for advised, control in permutations([load_run(10), load_run(1000)]):
+        statistics = measure_pair(advised, control, advised.manifest.spec.verdict)
+        assert [metric for metric, _, table in statistics if table] == ["failover_ms"]
 
 
 def test_peak_of_a_rate_file_has_a_recovery(tmp_path):

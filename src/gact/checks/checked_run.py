@@ -14,11 +14,11 @@ from gact.checks.scanning.faults import Interval
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
 
-_STALL_TIMEOUT_FRACTION = 0.75  # a longer commit gap, in base timeouts, is a stall
+STALL_TIMEOUT_FRACTION = 0.75  # a longer commit gap, in base timeouts, is a stall
 
 
 def sum_stalls_ms(gaps_ms: FloatArray, base_timeout_ms: int) -> float:
-    return round(float(gaps_ms[gaps_ms > _STALL_TIMEOUT_FRACTION * base_timeout_ms].sum()), 3)
+    return round(float(gaps_ms[gaps_ms > STALL_TIMEOUT_FRACTION * base_timeout_ms].sum()), 3)
 
 
 @dataclass(kw_only=True)
@@ -38,6 +38,7 @@ class CheckedRun:
     progress_deadline_us: int
     max_untrusted_count: int  # nodes that were Byzantine or rolled back at the same time
     client_outages: list[Interval]
+    excess_fault_intervals: list[Interval]
     lost_evidence: list[str]
     lost_tail_nodes: set[int]
     plugin_metrics: dict[str, float] = field(default_factory=dict)

@@ -11,7 +11,7 @@ from gact.checks.findings import Findings
 from gact.checks.metrics.latency import Latencies
 from gact.checks.plugins import RunEvidence, run_plugins
 from gact.checks.results import PROMISE_NAMES, PromiseResult
-from gact.checks.scanning.faults import list_client_outages
+from gact.checks.scanning.faults import list_client_outages, list_excess_fault_intervals
 from gact.checks.scanning.scan import TraceScan
 from gact.checks.untimed_evidence import UntimedEvidence
 from gact.checks.validity import check_validity
@@ -100,6 +100,7 @@ def check_run(
         progress_deadline_us=scan.progress.deadline_us,
         max_untrusted_count=scan.count_untrusted_nodes(),
         client_outages=list_client_outages(manifest, scan.progress.rejoin_times_us),
+        excess_fault_intervals=list_excess_fault_intervals(manifest, scan.progress.rejoin_times_us),
         lost_evidence=lost_evidence,
         lost_tail_nodes=scan.lost_tail_nodes,
     )

@@ -166,6 +166,8 @@ class Assessment:
                 reason = f"more than f nodes were Byzantine or rolled back in the {name} run"
                 return DimensionResult("inconclusive", reason)
         for name, reason in failures.items():
+            if reason == overload and not arms[name].is_overloaded_within_fault_model:
+                return DimensionResult("inconclusive", f"{reason}; more than f nodes were faulty")
             if not _is_advised(name):
                 capacity = is_timed and describe_capacity_warning(self.advised.manifest.spec)
                 cause = f"{reason}; {capacity}" if capacity else reason
@@ -202,7 +204,7 @@ class Assessment:
             reason = reason or caveats.describe_idle_schedule(self.arms)
         if dimension == "liveness" and self.advised.manifest.spec.plugins.metrics:
             reason = reason or caveats.describe_missing_consent(self.arms)
-        if dimension == "liveness":
+        if dimension != "safety":
             reason = reason or self._describe_halt()
         return reason
 

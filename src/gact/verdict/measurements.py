@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from gact.arrays import FloatArray
+from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
 from gact.checks.results import RECOVERY_METRICS, Recovery, ScheduleTable
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.metrics import build_metrics
@@ -153,18 +154,27 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
 def _measure_recoveries(
     advised: ArmSummary, control: ArmSummary
 ) -> Iterator[tuple[StatisticKey, Measurement, float]]:
-    """Each table has its own means, so that frequent bursts cannot dilute a few faults."""
+    """Each table has its own means, so that frequent bursts cannot dilute a few faults.
+
+    For the same reason, lasting faults that stall neither run count only if no others do.
+    """
     controls = {identify_recovery(recovery): recovery for recovery in control.recoveries}
     pairs = defaultdict[StatisticKey, list[tuple[Measurement, Measurement]]](list)
+    idle_pairs = pairs.copy()
+    stall_ms = STALL_TIMEOUT_FRACTION * advised.manifest.spec.cluster.base_timeout_ms
     for recovery, metric in product(advised.recoveries, RECOVERY_METRICS):
         other = controls.get(identify_recovery(recovery))
-        if other is None or not recovery.has_metric(metric):
+        if other is None or not (recovery.has_metric(metric) and other.has_metric(metric)):
             continue
         time, control_time = measure_recovery(recovery, metric), measure_recovery(other, metric)
         # A control's lower bound shows only that a shorter time that ended is better.
         if not (control_time.is_open and (time.is_open or time.value > control_time.value)):
-            pairs[metric, None, recovery.table].append((time, control_time))
-    for key, items in pairs.items():
+            is_idle = (
+                not recovery.has_fault_ended and max(time.value, control_time.value) <= stall_ms
+            )
+            group = idle_pairs if is_idle else pairs
+            group[metric, None, recovery.table].append((time, control_time))
+    for key, items in (idle_pairs | pairs).items():
         worst, _ = max(items, key=lambda pair: pair[0].value - pair[1].value)
         mean_ms, control_ms = (fmean(x.value for x in times) for times in zip(*items, strict=True))
         is_open = any(time.is_open for time, _ in items)

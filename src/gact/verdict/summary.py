@@ -43,6 +43,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     lost_evidence: list[str]
     lost_tail_nodes: set[int]
     overload: str  # the evidence that the cluster could not carry the load, or ""
+    is_overloaded_within_fault_model: bool
     metrics: RunMetrics
     longest_gap_start_s: int  # the second in which `metrics.max_commit_gap_ms` starts
     plugin_metrics: dict[str, float] = {}
@@ -126,6 +127,9 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         lost_evidence=run.lost_evidence,
         lost_tail_nodes=run.lost_tail_nodes,
         overload=describe_overload(run.manifest, latencies, run.client_outages),
+        is_overloaded_within_fault_model=bool(
+            describe_overload(run.manifest, latencies, run.excess_fault_intervals)
+        ),
         metrics=run.metrics,
         longest_gap_start_s=int(gap_edges_us[np.diff(gap_edges_us).argmax()] // 1_000_000),
         plugin_metrics=run.plugin_metrics,

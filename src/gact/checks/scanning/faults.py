@@ -177,12 +177,12 @@ def _list_rollback_intervals(
     return intervals
 
 
-def list_outages(manifest: Manifest) -> list[Interval]:
+def list_outages(manifest: Manifest, other_stops: Iterable[Interval] = ()) -> list[Interval]:
     """Return the intervals in which no node has links to a quorum of nodes that can vote."""
     spec = manifest.spec
     faults = [(x, build_interval(manifest, x)) for x in manifest.faults if x.kind in STOPPING_KINDS]
     partitions = [(x, interval) for x, interval in faults if x.kind == "partition"]
-    stops = [interval for x, interval in faults if x.kind != "partition"]
+    stops = [*other_stops, *(interval for x, interval in faults if x.kind != "partition")]
     stops += [_build_window(spec, x) for x in spec.byzantine if x.behavior in _NON_VOTING_BEHAVIORS]
     outages = _select_outages(manifest, stops + [interval for _, interval in partitions])
 
@@ -216,18 +216,28 @@ def _build_window(spec: ExperimentSpec, entry: ByzantineSpec) -> Interval:
 def list_client_outages(
     manifest: Manifest, rejoin_times_us: dict[int, list[int]]
 ) -> list[Interval]:
-    """Return the intervals in which the clients reach no quorum of correct nodes that may vote.
+    """Return the intervals in which the clients reach no quorum of nodes that may vote."""
+    return list_outages(manifest, _list_client_stops(manifest, rejoin_times_us))
 
-    More than f Byzantine nodes are left out, because the verdict reports them instead.
-    """
+
+def list_excess_fault_intervals(
+    manifest: Manifest, rejoin_times_us: dict[int, list[int]]
+) -> list[Interval]:
+    """Return the intervals in which each quorum needs a faulty node, so nothing is promised."""
     spec = manifest.spec
-    faults = [fault for fault in manifest.faults if fault.kind in STOPPING_KINDS]
-    intervals = [_build_client_interval(manifest, fault) for fault in faults]
-    if len(spec.list_byzantine_nodes()) <= spec.cluster.get_f():
-        intervals += [_build_window(spec, entry) for entry in spec.byzantine]
+    intervals = [build_interval(manifest, x) for x in manifest.faults if x.kind in STOPPING_KINDS]
+    intervals += [_build_window(spec, entry) for entry in spec.byzantine]
+    return _select_outages(manifest, intervals + _list_client_stops(manifest, rejoin_times_us))
+
+
+def _list_client_stops(manifest: Manifest, rejoin_times_us: dict[int, list[int]]) -> list[Interval]:
+    """Return the running nodes that are cut off from the clients, or abstain after a rollback."""
     detected = [x for x in list_rollbacks(manifest.faults) if not is_undetectable(manifest, x)]
-    intervals += _list_rollback_intervals(detected, rejoin_times_us, manifest.end_us)
-    return _select_outages(manifest, intervals)
+    return _list_rollback_intervals(detected, rejoin_times_us, manifest.end_us) + [
+        _build_client_interval(manifest, fault)
+        for fault in manifest.faults
+        if fault.kind == "partition" and not manifest.spec.faults[fault.index].groups
+    ]
 
 
 def _select_outages(manifest: Manifest, intervals: list[Interval]) -> list[Interval]:
