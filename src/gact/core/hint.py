@@ -33,6 +33,7 @@ class Hint(_HostKeys, frozen=True, forbid_unknown_fields=True, omit_defaults=Tru
     if TYPE_CHECKING:
         timeout_ms: int | None = None
         batch_limit: int | None = None
+        peers: tuple[int, ...] | None = None
 
 
 class ExcessHints(Struct, frozen=True, gc=False):
