@@ -16,6 +16,7 @@ from gact.campaign.scheduling.supervisor import CampaignObserver
 from gact.campaign.summary import write_results
 from gact.errors import EvidenceError, InputError
 from gact.evidence.documents import write_document
+from gact.evidence.manifest import read_manifest
 from gact.experiment.recheck import recheck_experiment
 from gact.report.page import write_report
 from gact.verdict.experiment import read_verdict
@@ -429,6 +430,70 @@ def test_replicates_of_another_campaign_are_not_replaced(tmp_path):
     assert gact.run_campaign(gact.load_campaign(path), second, 2) == summary
     for directory in (first / "experiments/0000-base", second / "experiments/0000-base"):
         assert recheck_experiment(directory).verdict == read_verdict(directory)
+
+
+def replace_code_digests(parent_directory):
+    for path in parent_directory.glob("*/manifest.json"):
+        manifest = read_manifest(path.parent)
+        versions = replace(manifest.versions, code_digest="other")
+        write_document(path, replace(manifest, versions=versions))
+
+
+def create_linked_campaign(plan, directory, shared_directory):
+    directory.mkdir()
+    write_plan(directory, plan)
+    (directory / shared_directory.name).symlink_to(shared_directory)
+    return directory
+
+
+def list_replicates(directory):
+    return {link.resolve(strict=True) for link in directory.glob("experiments/*/replicates/*")}
+
+
+@pytest.mark.parametrize("has_equal_code", [False, True])
+def test_only_replicates_of_equal_code_are_shared(
+    finished_campaign, output, tmp_path, has_equal_code
+):
+    plan, parent = finished_campaign[0], output / "replicates"
+    if not has_equal_code:
+        replace_code_digests(parent)
+    manifests = {run: read_manifest(run) for run in list_replicates(output)}
+    second = create_linked_campaign(plan, tmp_path / "second", parent)
+    assert gact.run_campaign(plan, second, 2).errors == {}
+    suffix = "" if has_equal_code else ".1"
+    assert list_replicates(second) == {run.with_name(run.name + suffix) for run in manifests}
+    assert {run: read_manifest(run) for run in manifests} == manifests
+    stored, runs = read_verdict(second / FIRST), list_replicates(second)
+    os.truncate(second / FIRST / "verdict.json", 0)
+    for links in second.glob("experiments/*/replicates"):
+        shutil.rmtree(links)
+    gact.run_campaign(plan, second, 2)
+    assert (read_verdict(second / FIRST), list_replicates(second)) == (stored, runs)
+
+
+def test_control_of_other_code_is_refused(finished_campaign, output, tmp_path):
+    replace_code_digests(output / "controls")
+    second = create_linked_campaign(finished_campaign[0], tmp_path / "second", output / "controls")
+    with pytest.raises(InputError, match="is a run of other code"):
+        gact.run_campaign(finished_campaign[0], second, 2)
+
+
+def test_replicates_of_an_external_advisor_are_not_shared(tmp_path, monkeypatch):
+    table = tomllib.loads(find_borderline_experiment())
+    settings = f"TIMEOUT_MS = {table['advisor']['phases'][0]['timeout_ms']}\n"
+    table["advisor"] = {"kind": "python", "target": "model.py:Model", "environment": ["MODE"]}
+    path = write_campaign(tmp_path, 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"')
+    (tmp_path / "base.toml").write_text(tomli_w.dumps(table))
+    write_model(tmp_path)
+    (tmp_path / "settings.py").write_text(settings)
+    (parent := tmp_path / "replicates").mkdir()
+    plan = gact.load_campaign(path)
+    for name in ("first", "second"):
+        monkeypatch.setenv("MODE", name)
+        gact.run_campaign(plan, create_linked_campaign(plan, tmp_path / name, parent), 2)
+    first, second = list_replicates(tmp_path / "first"), list_replicates(tmp_path / "second")
+    assert len(first) == len(second) > 0
+    assert first & second == {run for run in first if not run.name.startswith("0000-base")}
 
 
 @pytest.mark.parametrize(

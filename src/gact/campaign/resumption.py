@@ -13,7 +13,7 @@ from gact.campaign.run_summaries import has_damaged_verdict
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, VERDICT_FILE
-from gact.evidence.manifest import read_manifest, read_replay_result
+from gact.evidence.manifest import get_versions, read_manifest, read_replay_result
 from gact.experiment.integrity import list_mismatches
 from gact.verdict.experiment import find_differing_key, read_verdict
 from gact.verdict.results import Verdict
@@ -61,6 +61,8 @@ def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
     jobs = {job.id: job for job in build_jobs(plan, controlled_ids)}
     for job in reversed(jobs.values()):
         is_required = job.kind == "verdict" or job.id in required_ids
+        if is_required and job.directory == job.control_directory:
+            _require_equal_code(directory / job.directory, plan.code_digest)
         if is_required and not is_job_finished(job, directory):
             required_ids.update(
                 job_id
@@ -74,6 +76,18 @@ def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
             needs_evidence = is_copied or has_damaged_verdict(directory / job.directory)
             remaining_jobs.append(replace(job, needs_evidence=needs_evidence))
     return remaining_jobs[::-1]
+
+
+def _require_equal_code(control_directory: Path, code_digest: str) -> None:
+    try:
+        versions = read_manifest(control_directory).versions
+    except GactError:
+        return  # the run is repeated
+    if versions.code_digest != code_digest:
+        raise InputError(
+            f"{control_directory} is a run of other code (gact {versions.gact}); expected "
+            f"{control_directory.parent} not to be linked or copied from another version's campaign"
+        )
 
 
 def _list_started_ids(directory: Path) -> set[str]:
@@ -115,9 +129,14 @@ def is_job_finished(job: Job, campaign_directory: Path) -> bool:
 
 def is_replicate_finished(job: Job, campaign_directory: Path) -> bool:
     """The pairs of a deleted experiment remain, although its advisor may have been corrected."""
-    return is_job_finished(job, campaign_directory) and not find_differing_key(
-        read_manifest(campaign_directory / job.directory), job.spec, job.runtime
-    )
+    return is_job_finished(job, campaign_directory) and has_equal_inputs(job, campaign_directory)
+
+
+def has_equal_inputs(run: Job, campaign_directory: Path) -> bool:
+    """Whether the stored run has the settings of `run`, and this code. It needs a manifest."""
+    manifest = read_manifest(campaign_directory / run.directory)
+    has_equal_code = manifest.versions.code_digest == get_versions().code_digest
+    return has_equal_code and not find_differing_key(manifest, run.spec, run.runtime)
 
 
 def is_run_retained(run: Job, verdict_job: Job, link: str, campaign_directory: Path) -> bool:
@@ -134,7 +153,7 @@ def is_run_retained(run: Job, verdict_job: Job, link: str, campaign_directory: P
     if os.path.lexists(directory / link):
         return True
     try:  # a copy of the campaign may lack its links
-        return not find_differing_key(read_manifest(path), run.spec, run.runtime)
+        return has_equal_inputs(run, campaign_directory)
     except GactError:
         return path.exists()
 

@@ -57,6 +57,12 @@ def list_deleted_runs(root_directory: Path) -> set[str]:
     }
 
 
+def list_linked_replicates(root_directory: Path) -> set[str]:
+    """Return the relative paths of the replicate runs that any experiment links."""
+    links = root_directory.glob(f"{EXPERIMENTS_DIRECTORY}/*/{REPLICATES_DIRECTORY}/*")
+    return {os.path.relpath(follow_link(link), root_directory) for link in links}
+
+
 def store_spec_file(directory: Path, root_directory: Path, spec: ExperimentSpec) -> None:
     """Write `experiment.toml`, unless it is intact.
 

@@ -6,11 +6,12 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, build_pair_jobs
-from gact.campaign.resumption import is_replicate_finished, is_run_retained
-from gact.campaign.run_links import list_deleted_runs
+from gact.campaign.resumption import has_equal_inputs, is_replicate_finished, is_run_retained
+from gact.campaign.run_links import list_deleted_runs, list_linked_replicates
 from gact.campaign.run_summaries import has_damaged_verdict
 from gact.campaign.scheduling.graph import JobGraph
-from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
+from gact.errors import GactError
+from gact.evidence.layout import REPLICATES_DIRECTORY
 
 
 class PairPlanner:
@@ -18,6 +19,7 @@ class PairPlanner:
         self._graph = graph
         self._directory = directory
         self._deleted_runs = list_deleted_runs(directory)
+        self._own_runs = list_linked_replicates(directory)  # and those that this planner locates
         self._pairs: dict[str, list[dict[str, Job]]] = {}  # by the id of the verdict job
 
     def list_missing_runs(self, verdict_job: Job) -> tuple[list[Job], list[Job]]:
@@ -54,22 +56,35 @@ class PairPlanner:
     def _locate_run(self, run: Job, verdict_job: Job, link: str) -> Job:
         """Return `run` with its directory, and record it as finished if it must not be repeated.
 
-        Behind a linked `replicates/`, an advised run that cannot be reused may belong to another
+        Behind a linked `replicates/`, a run that cannot be reused may belong to another
         campaign with equal ids, so the new run gets a numeric suffix instead of replacing it.
         """
-        root, base_name, suffixes = self._directory, run.directory, count(1)
-        is_shared = link.endswith(ADVISED_DIRECTORY) and (root / REPLICATES_DIRECTORY).is_symlink()
-        while not is_run_retained(run, verdict_job, link, root):
-            is_occupied = is_shared and (root / run.directory).exists()
-            if not is_occupied or is_replicate_finished(run, root):
-                if run.is_deterministic_run or not has_damaged_verdict(
-                    root / verdict_job.directory
-                ):
-                    return run
-                break
-            run = replace(run, directory=f"{base_name}.{next(suffixes)}")
-        self._graph.finished_ids.add(run.id)
+        root, base, suffixes = self._directory, run, count(1)
+        is_rebuilt = has_damaged_verdict(root / verdict_job.directory)
+        if (root / REPLICATES_DIRECTORY).is_symlink():
+            is_link_lost = is_rebuilt and not (root / verdict_job.directory / link).is_symlink()
+            while self._is_foreign(run, is_link_lost):
+                suffix = f".{next(suffixes)}"
+                run = replace(base, id=base.id + suffix, directory=base.directory + suffix)
+            self._own_runs.add(run.directory)
+        if is_rebuilt and (
+            not run.is_deterministic_run or is_run_retained(run, verdict_job, link, root)
+        ):
+            self._graph.finished_ids.add(run.id)
         return run
+
+    def _is_foreign(self, run: Job, is_link_lost: bool) -> bool:
+        """Whether `run.directory` holds a run that this campaign may neither use nor replace.
+
+        Only deterministic runs are shared: no manifest has the values of `advisor.environment`,
+        or the state of a server or of a live run's hosts.
+        """
+        is_own = is_link_lost or run.directory in self._own_runs
+        try:
+            is_equal = has_equal_inputs(run, self._directory)
+        except GactError:
+            return not is_own and (self._directory / run.directory).exists()
+        return not (is_equal and (is_own or run.is_deterministic_run))
 
     def _is_finished(self, run: Job) -> bool:
         """The run of an earlier invocation is verified once."""
