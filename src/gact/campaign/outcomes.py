@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.campaign.jobs import JobFailure, get_verdict_job_id
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, PLAN_FILE, is_campaign_directory
@@ -24,6 +25,7 @@ class ExperimentOutcome(Struct, frozen=True):
     status: OutcomeStatus  # "failed": it could not be completed
     verdict: Verdict | None = None  # unless "finished", one that still lacks its control
     error: str | None = None
+    code_digest: str = ""  # of the gact that ran it
 
 
 class OutcomeSet(Struct, frozen=True):
@@ -40,6 +42,7 @@ def read_outcomes(directory: Path) -> OutcomeSet:
         outcomes = [
             _read_outcome(directory, item, failures, plan.has_controls) for item in plan.experiments
         ]
+        outcomes = [replace(item, code_digest=plan.code_digest) for item in outcomes]
         return OutcomeSet(plan.name, True, outcomes)
     if not (directory / VERDICT_FILE).exists():
         raise InputError(
@@ -54,9 +57,10 @@ def read_outcomes(directory: Path) -> OutcomeSet:
         runtime=manifest.runtime,
         spec=manifest.spec,
     )
-    return OutcomeSet(
-        experiment.name, False, [ExperimentOutcome(experiment, directory, "finished", verdict)]
+    outcome = ExperimentOutcome(
+        experiment, directory, "finished", verdict, code_digest=manifest.versions.code_digest
     )
+    return OutcomeSet(experiment.name, False, [outcome])
 
 
 def _read_outcome(

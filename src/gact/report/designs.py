@@ -71,10 +71,12 @@ class TradeOff(Struct, frozen=True, kw_only=True):
 
 
 class DesignComparison(Document, kw_only=True):
+    format_version: int = 2
     kind: DesignKind
     contrasts: list[Contrast]
     trade_offs: list[TradeOff]  # of policies
     unpaired_count: int  # the experiments that are in no contrast
+    version_count: int  # of gact's code; both runs of a pair have the same version
 
 
 class _Run(NamedTuple):
@@ -180,6 +182,7 @@ def compare_designs(
             if kind == "policy"
         ],
         unpaired_count=len(outcomes) - len(paired),
+        version_count=len({outcome.code_digest for outcome in outcomes}),
     )
 
 
@@ -194,7 +197,7 @@ def _index_runs(
             label = labels[experiment.id]
             names = label.advisor, describe_policy(experiment, label)
             design, context = names if kind == "advisor" else names[::-1]
-            settings = remove_design(spec) | {"name": None}
+            settings = remove_design(spec) | {"name": None, "code_digest": outcome.code_digest}
             settings["advisor"] = spec.advisor.seed if kind == "policy" else None
             key = hash_bytes(msgspec.json.encode((experiment.runtime, context, settings)))
             run = _Run(label.scenario, context, spec.seed, outcome.verdict)

@@ -9,6 +9,11 @@ from gact.report.formatting import escape_line, format_count
 
 def format_designs(comparison: DesignComparison) -> str:
     lines = ["Runs are paired by scenario and seed. Parentheses hold 95% intervals across seeds."]
+    if comparison.version_count > 1:
+        lines.append(
+            f"The results are from {comparison.version_count} versions of gact. "
+            "Only runs of the same version are paired; run the others again to compare them."
+        )
     if comparison.unpaired_count:
         count = format_count(comparison.unpaired_count, "experiment")
         lines.append(
