@@ -48,11 +48,10 @@ from gact.runtime.live.launch import NodeLaunch
 from gact.runtime.live.status import read_status
 from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.faults import LEADER
 from gact.spec.node_sets import format_node_set
 from gact.system import measure_free_bytes
 from gact.transport.clock import Clock
-from gact.transport.fault_targets import publish_fault_target
+from gact.transport.fault_targets import publish_transition
 from gact.transport.membership import ClusterDirectory, Endpoint, is_cluster_directory
 
 FULL_DISK_PREFIX = "the disk of"
@@ -195,8 +194,7 @@ class HostAgent:
             self._stopped_nodes.update(nodes)
             self._send_signal(nodes, SIGKILL)
             apply_disk_fault(self._cluster, fault, self._nodes)
-        elif transition.phase == "start" and fault.spec.nodes == LEADER:
-            publish_fault_target(self._cluster_path, fault.index, fault.nodes[0])
+        publish_transition(self._cluster_path, transition)
         previous, self._conditions = self._conditions, transition.conditions
         self._disk_error_nodes |= self._conditions.full_disk_nodes
         self._send_signal(self._conditions.paused_nodes - previous.paused_nodes, SIGSTOP)

@@ -23,6 +23,7 @@ from gact.runtime.launcher.ray_host import RayHost, wait_for_calls
 from gact.runtime.ray_head import call_head, is_head_lost, require_head
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.placement import split_nodes
+from gact.transport.fault_targets import publish_transition
 from gact.transport.membership import Endpoint, get_key_path
 
 _LEADER_QUERY_TIMEOUT_S = 0.5
@@ -81,6 +82,7 @@ class RayHosts:
     def apply_transition(self, transition: FaultTransition) -> None:
         for host in self._hosts:
             host.queue_transition(transition)
+        publish_transition(self._run_directory / CLUSTER_DIRECTORY, transition)
 
     def find_leader(self) -> tuple[int, int]:
         calls = [host.submit_call("find_leader") for host in self._hosts]
