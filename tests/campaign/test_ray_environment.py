@@ -16,6 +16,9 @@ MODEL = """
 import os, gact
 
 class Model(gact.Advisor):
+    def setup(self, context):
+        assert os.environ["ONLY_HOST"]
+
     def advise(self, observation):
         names = "ONLY_RUNNER", "BOTH", "ONLY_HOST", "UNLISTED"
         return {"batch_limit": 1000 + sum(int(os.environ.get(name, 0)) for name in names)}

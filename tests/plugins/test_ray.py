@@ -12,6 +12,8 @@ import pytest
 import gact
 from gact.checks.run import check_run
 from gact.runtime.launcher.experiment import run_live
+from gact.spec.plugins.consent import CONSENT_VARIABLE, build_consent_variables, store_consent
+from gact.spec.plugins.table import PluginSource, PluginsSpec
 from tests.plugins.test_plugins import EXAMPLE_DIRECTORY
 from tests.support.ray_environment import build_ray_environment
 
@@ -32,6 +34,7 @@ def run_on_ray(directory):
         overrides["live.data_directory"] = str(directory / "hosts")
         spec = gact.load_experiment(directory / "lab/experiment.toml", overrides)
         shutil.rmtree(directory / "lab")
+        del os.environ[CONSENT_VARIABLE]  # a later command has only the stored consent
         gact.run_campaign(plan, directory / "campaign", None, cluster.address)
         run_live(spec, directory / "live", None, cluster.address)
         assert check_run(directory / "live").promises["NoLongWait"].status == "pass"
@@ -51,6 +54,17 @@ def test_campaign_and_live_nodes_run_plugins_on_ray(tmp_path):
     (path,) = (tmp_path / "campaign/experiments").glob("*/verdict.json")
     assert "SlowestTenthMs" in path.read_text()
     assert gact.load_results(tmp_path / "campaign")["status"].to_list() == ["finished"]
+
+
+def test_only_given_consent_is_sent(monkeypatch):
+    plugins = PluginsSpec(sources=(PluginSource(module="lab.py", text="# never loaded"),))
+    expected = {CONSENT_VARIABLE: plugins.compute_digest()}
+    monkeypatch.setenv(CONSENT_VARIABLE, plugins.compute_digest())
+    assert build_consent_variables(plugins) == expected
+    monkeypatch.setenv(CONSENT_VARIABLE, "")
+    assert build_consent_variables(plugins) == {}
+    store_consent(plugins.compute_digest())
+    assert build_consent_variables(plugins) == expected
 
 
 if __name__ == "__main__":

@@ -1,5 +1,6 @@
 """Copies and tries a campaign's advisors before its first job."""
 
+import os
 from collections.abc import Sequence
 from contextlib import closing
 from functools import partial
@@ -14,13 +15,26 @@ from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, JobFailure
 from gact.errors import GactError
 from gact.runtime.workers.pool import RETRY_COUNT, WorkerPool
+from gact.spec.advisor import AdvisorSpec
 from gact.system import count_available_cores
 
 _MAX_CONCURRENT_TRIAL_COUNT = 4  # each may load a large model
+# They locate a host's own files. An advisor's search paths travel with its copy.
+_HOST_VARIABLES = {"HOME", "TMPDIR", "PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "XDG_CACHE_HOME"}
+
+
+def select_sent_variables(advisor: AdvisorSpec) -> dict[str, str]:
+    """Return the values of `advisor.environment` that replace those of a Ray host."""
+    names = os.environ.keys() & set(advisor.environment) - _HOST_VARIABLES
+    return {name: os.environ[name] for name in names}
 
 
 def prepare_advisors(
-    jobs: Sequence[Job], worker_count: int | None, copier: AdvisorCopier, directory: Path
+    jobs: Sequence[Job],
+    worker_count: int | None,
+    copier: AdvisorCopier,
+    directory: Path,
+    uses_ray: bool = False,
 ) -> tuple[list[Job], dict[str, JobFailure]]:
     """Like `try_advisors`, but the jobs run copies of the advisors, which are in `directory`."""
     copied_jobs, failed_jobs, failures = [], [], {}
@@ -35,13 +49,13 @@ def prepare_advisors(
                 copy_failures[key] = describe_failure(error)
         failed_jobs.append(job)
         failures[job.id] = copy_failures[key]
-    copied_jobs, trial_failures = try_advisors(copied_jobs, worker_count)
+    copied_jobs, trial_failures = try_advisors(copied_jobs, worker_count, uses_ray)
     jobs_by_id = {job.id: job for job in (*copied_jobs, *failed_jobs)}
     return [jobs_by_id[job.id] for job in jobs], failures | trial_failures
 
 
 def try_advisors(
-    jobs: Sequence[Job], worker_count: int | None
+    jobs: Sequence[Job], worker_count: int | None, uses_ray: bool = False
 ) -> tuple[list[Job], dict[str, JobFailure]]:
     """Start each distinct external advisor once.
 
@@ -69,5 +83,10 @@ def try_advisors(
             return replace(job, estimate=estimate_run(job.spec, job.runtime, size_bytes))
         return replace(job, advisor_memory_bytes=size_bytes)
 
-    failed_runs = (job for job in runs if keys[job.id] in failures)
+    def has_trial_environment(job: Job) -> bool:
+        advisor = job.spec.advisor
+        host_names = set(advisor.environment) - select_sent_variables(advisor).keys()
+        return not uses_ray or job.is_local or not host_names
+
+    failed_runs = (job for job in runs if keys[job.id] in failures and has_trial_environment(job))
     return list(map(add_memory, jobs)), {job.id: failures[keys[job.id]] for job in failed_runs}

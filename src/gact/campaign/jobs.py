@@ -91,7 +91,7 @@ class JobContext(Struct, frozen=True, kw_only=True):
     has_evidence: bool = True  # otherwise a verdict job has only the summaries of its runs
     ray_address: str | None = None
     advisor_copy_root: Path | None = None
-    advisor_variables: dict[str, str] = field(default_factory=dict)  # for a job on another host
+    variables: dict[str, str] = field(default_factory=dict)  # for a job on another host
 
 
 class JobResult(Struct, frozen=True, kw_only=True):

@@ -72,7 +72,9 @@ def run_campaign(
             observer.handle_start(sum(job.kind == "verdict" for job in jobs))
             try:
                 if jobs:
-                    jobs, failures = prepare_advisors(jobs, worker_count, copier, directory)
+                    jobs, failures = prepare_advisors(
+                        jobs, worker_count, copier, directory, uses_ray=ray_address is not None
+                    )
                     jobs = [_attach_function(job, store_fragment) for job in jobs]
                     scheduler = Scheduler(jobs, plan.retry_count, worker_count)
                     for job_id, failure in failures.items():

@@ -7,7 +7,6 @@ from importlib.util import find_spec
 
 from gact.errors import InputError, RunError
 from gact.runtime.ray_head import HeadMonitor, is_head_lost
-from gact.spec.plugins.consent import CONSENT_VARIABLE
 
 _ATTEMPT_COUNT_VARIABLE = "RAY_gcs_server_port_wait_time_s"  # by default 20 attempts, of 40 s each
 
@@ -31,13 +30,11 @@ def connect_to_ray(address: str) -> None:
         if not is_head_lost():
             return
         ray.shutdown()
-    consent = os.environ.get(CONSENT_VARIABLE)
-    runtime_env = {"env_vars": {CONSENT_VARIABLE: consent}} if consent else None
     handler = signal.getsignal(signal.SIGTERM)
     has_attempt_count = _ATTEMPT_COUNT_VARIABLE in os.environ
     os.environ.setdefault(_ATTEMPT_COUNT_VARIABLE, "1")
     try:
-        ray.init(address, log_to_driver=False, logging_level=logging.ERROR, runtime_env=runtime_env)
+        ray.init(address, log_to_driver=False, logging_level=logging.ERROR)
     except (ray.exceptions.RayError, OSError, ValueError, RuntimeError) as error:
         raise RunError(
             f"--ray {address}: {error}\nExpected a running cluster, started with "

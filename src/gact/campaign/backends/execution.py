@@ -52,9 +52,9 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
     if get_versions().code_digest != context.code_digest:
         raise RunError(f"the code of gact on {os.uname().nodename} differs from the campaign's")
     directory, start_s = context.root_directory / job.directory, time.monotonic()
+    os.environ.update(context.variables)  # this process executes no other job
     result = JobResult()
     if job.kind == "run":
-        os.environ.update(context.advisor_variables)  # this process executes no other job
         execute_checked_run(
             job.spec, directory, job.runtime, context.ray_address, context.advisor_copy_root
         )

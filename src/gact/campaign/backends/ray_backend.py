@@ -1,6 +1,5 @@
 """Executes jobs on one Ray actor per host. A live run spreads its nodes over the hosts instead."""
 
-import os
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cache, partial
@@ -12,6 +11,7 @@ import ray
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import get_copy_root
+from gact.campaign.advisors import select_sent_variables
 from gact.campaign.backends.archives import Entry, pack_entries
 from gact.campaign.backends.backend import Execution, LocalBackend
 from gact.campaign.backends.execution import describe_failure
@@ -21,10 +21,9 @@ from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
 from gact.runtime.ray_head import is_head_lost
+from gact.spec.plugins.consent import build_consent_variables
 
 _SUBMISSION_THREAD_COUNT = 4
-# They locate a host's own files. An advisor's search paths travel with its copy.
-_HOST_VARIABLES = {"HOME", "TMPDIR", "PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "XDG_CACHE_HOME"}
 
 
 class _Submission(NamedTuple):
@@ -71,9 +70,9 @@ class RayBackend:
             with self._copy_lock:
                 copies.append(self._store_copy(copy_root))
         agent, inputs = host.get_agent(), pack_inputs(job, self._directory)
-        names = os.environ.keys() & set(job.spec.advisor.environment) - _HOST_VARIABLES
-        variables = {name: os.environ[name] for name in names if job.kind == "run"}
-        context = replace(self._context, advisor_variables=variables)
+        variables = select_sent_variables(job.spec.advisor) if job.kind == "run" else {}
+        variables |= build_consent_variables(job.spec.plugins)
+        context = replace(self._context, variables=variables)
         return _Submission(
             agent,
             *agent.execute_job.options(num_returns=2).remote(key, job, context, inputs, copies),

@@ -5,6 +5,7 @@ import secrets
 import shutil
 import signal
 import time
+from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -36,8 +37,14 @@ class RayAgent(HostAgent):
     """An agent with the `directory_name` of a lost agent finds that agent's files."""
 
     def __init__(
-        self, spec: ExperimentSpec, directory_name: str, address: str, nodes: range
+        self,
+        spec: ExperimentSpec,
+        directory_name: str,
+        address: str,
+        nodes: range,
+        variables: Mapping[str, str] = {},
     ) -> None:
+        os.environ.update(variables)  # the nodes inherit them
         self._start_cpu_s = time.process_time()
         directory = get_host_directory(spec, directory_name).absolute()
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -29,6 +29,7 @@ from gact.runtime.ray_head import call_head
 from gact.runtime.suspensions import add_suspension
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
+from gact.spec.plugins.consent import build_consent_variables
 from gact.transport.clock import Clock
 
 _POLL_INTERVAL_S = 0.2
@@ -69,7 +70,8 @@ class RayHost:
         self._replacement_class: Any = configure_agent(resources={f"node:{address}": 0.001})
         directory_name = generate_directory_name(ray.get_runtime_context().gcs_address, address)
         self.directory = get_host_directory(spec, directory_name)
-        self._agent_arguments = (spec, directory_name, address, nodes)
+        variables = build_consent_variables(spec.plugins)
+        self._agent_arguments = (spec, directory_name, address, nodes, variables)
         self._agent: Any = configure_agent(scheduling_strategy=placement).remote(
             *self._agent_arguments
         )

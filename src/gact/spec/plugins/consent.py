@@ -1,7 +1,7 @@
 """Plug-ins are trusted code, so only those that the user has chosen may run.
 
 Consent is by the digest of their code. It is stored for later commands, and is in the environment
-for child processes and Ray's workers.
+for child processes. On Ray, it is sent with each job and each agent.
 """
 
 import os
@@ -31,6 +31,14 @@ def store_consent(digest: str) -> None:
 def _export_consent(digest: str) -> None:
     if digest not in (digests := _list_granted_digests()):
         os.environ[CONSENT_VARIABLE] = ",".join([*digests, digest])
+
+
+def build_consent_variables(plugins: PluginsSpec) -> dict[str, str]:
+    """Return the environment that gives a process on another host this one's consent."""
+    digests = set(_list_granted_digests())
+    if has_consent(digest := plugins.compute_digest()):
+        digests.add(digest)
+    return {CONSENT_VARIABLE: ",".join(sorted(digests))} if digests else {}
 
 
 def has_consent(digest: str) -> bool:
