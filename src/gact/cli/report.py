@@ -65,7 +65,7 @@ def compare_results(
         elif not designs.contrasts:
             raise InputError(
                 f"--by {by}: expected finished experiments that differ only in their {by}, "
-                "with the same scenario, runtime and seed"
+                "with the same scenario, runtime, seed and version of gact"
             )
         text = format_designs(designs)
     elif len(directories) == 2 and baseline is None:
