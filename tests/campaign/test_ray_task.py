@@ -1,5 +1,8 @@
 import asyncio
 import os
+import subprocess
+import sys
+import tempfile
 import weakref
 from concurrent.futures import Future
 from unittest.mock import Mock
@@ -11,6 +14,20 @@ from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
 from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import JobContext
 from tests.campaign.test_scheduler import create_job
+
+
+def test_agent_deletes_only_the_directories_of_killed_agents(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    source = f"import os, {ray_task.__name__} as module; agent = module.JobAgent(); os._exit(0)"
+    subprocess.run([sys.executable, "-c", source], check=True)
+    (abandoned,) = tmp_path.glob("gact-jobs-*")
+    agents = [ray_task.JobAgent(), ray_task.JobAgent()]
+    directories = list(tmp_path.glob("gact-jobs-*"))
+    for agent in agents:
+        asyncio.run(agent.close())
+    assert (len(directories), abandoned in directories) == (2, False)
+    assert list(tmp_path.glob("gact-jobs-*")) == []
 
 
 def test_entries_keep_modes_links_and_empty_directories(tmp_path):

@@ -5,7 +5,7 @@ import os
 import shutil
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from tempfile import TemporaryDirectory, mkdtemp
+from tempfile import TemporaryDirectory, gettempdir, mkdtemp
 from typing import Any
 
 from msgspec.structs import replace
@@ -22,8 +22,10 @@ from gact.evidence.layout import (
     REPLAY_RESULT_FILE,
     VERDICT_FILE,
 )
+from gact.runtime.launcher.data_locks import iterate_abandoned_directories, lock_data_directory
 from gact.runtime.workers.pool import Task, WorkerPool
 
+_DIRECTORY_PREFIX = "gact-jobs-"
 _OUTPUT_FILES = {"replay": REPLAY_RESULT_FILE, "explain": EXPLANATION_FILE}
 
 
@@ -31,8 +33,13 @@ class JobAgent:
     """A Ray actor. Its workers are forked as on one machine, so no job starts an interpreter."""
 
     def __init__(self) -> None:
+        # Ray kills the agents of a lost runner without calling `close`.
+        for directory in iterate_abandoned_directories(Path(gettempdir()), f"{_DIRECTORY_PREFIX}*"):
+            shutil.rmtree(directory, ignore_errors=True)
         self._pool = WorkerPool()
-        self._directory = TemporaryDirectory(prefix="gact-jobs-", ignore_cleanup_errors=True)
+        self._directory = TemporaryDirectory(prefix=_DIRECTORY_PREFIX, ignore_cleanup_errors=True)
+        self._directory_lock = ExitStack()
+        lock_data_directory(Path(self._directory.name), self._directory_lock)
         self._tasks: dict[int, Task[JobResult]] = {}
         self._advisor_copies: dict[Any, asyncio.Task[Path]] = {}
 
@@ -77,6 +84,7 @@ class JobAgent:
     async def close(self) -> None:
         await asyncio.to_thread(self._pool.close)
         self._directory.cleanup()
+        self._directory_lock.close()
 
     async def _fetch_copy(self, reference: Any) -> Path:
         with ExitStack() as rollback:  # after a failure, the next job tries again
