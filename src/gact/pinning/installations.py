@@ -24,6 +24,12 @@ _SYSTEM_PATTERNS = (
     "/etc/ssl/certs",
     "/etc/pki/tls/certs",
     "/etc/pki/ca-trust",
+    # Programs tolerate the absence of these, but not Landlock's EACCES.
+    "/etc/mime.types",
+    "/etc/ssl/openssl.cnf",
+    "/etc/pki/tls/openssl.cnf",
+    "/etc/pki/tls/openssl.d",
+    "/etc/crypto-policies",
     "/sys/devices/system/cpu",
 )
 _WRAPPED_PROGRAMS = ("python3", "python", "node")  # which a shell script or `env` may start

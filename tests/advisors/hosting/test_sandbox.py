@@ -355,3 +355,13 @@ except PermissionError:
     print("denied", end="\\n\\n")
 """
     assert run_one_call(tmp_path, read_paths=["/sys"], **create_command(source)) == ["denied"]
+
+
+def test_configuration_that_interpreters_open_is_readable_or_absent(tmp_path, mechanisms):
+    source = """
+import contextlib, mimetypes
+with contextlib.suppress(FileNotFoundError):  # as Node.js does
+    open("/etc/ssl/openssl.cnf").close()
+while input(): print(mimetypes.guess_type("a.html")[0], end="\\n\\n")
+"""
+    assert run_one_call(tmp_path, **create_command(source)) == ["text/html"]
