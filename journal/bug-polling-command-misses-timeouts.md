@@ -1,4 +1,4 @@
-# A live command that polls its input got no timeout's call
+# A live command that polls its input got no timeout's call (open)
 
 **Found by** a model's independent test of the fix in bug-hint-before-unread-timeout.md.
 
@@ -11,13 +11,9 @@ prompt answer without blocking for polling let late hints pass again, and its qu
 Sending the observation's opening brace as a probe crashed programs that expect whole lines from a non-blocking read.
 Models' independent tests found the faults of the last two, which are worse than a miss, so both were undone.
 
-**Fix.** Each attempt had let a guess about the process decide whether a hint is punctual. Now the kernel decides: one inotify
-queue watches the reads of the input pipe and the writes to the output pipe, and lines answer the call only if the read came first.
-The guess only selects when to send the whole line: when the command begins another sleep, or has used 50 ms of CPU time.
+**A further attempt, undone.** The call went to any command that slept twice or computed for 50 ms, and inotify's order of the pipes'
+events decided whether a line answered it. That order covers only the last hop: behind `| cat` or a writer thread, a hint that was 2.3 s
+old was applied. Blocking commands also had punctual answers rejected, and were reported as `unresponsive`.
 
-**Test.** `test_command_that_polls_its_input_gets_the_call_of_a_timeout` and
-`test_hint_of_a_polling_command_just_before_it_reads_a_timeout_is_late`.
-
-**Cost.** The call waits for up to one polling interval; the polling command now loses 0 of 11 calls. If such a command writes a
-stray line before it reads, its real answer to that timeout is late too, because the events have no byte counts. If the kernel
-refuses an inotify instance, the call waits as before.
+**Test.** `test_command_that_polls_its_input_gets_the_call_of_a_timeout` is expected to fail. A fix must keep
+`test_command_that_was_busy_at_its_call_has_no_late_hint_accepted`.

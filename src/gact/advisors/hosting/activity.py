@@ -6,9 +6,6 @@ from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
-import psutil
-
-from gact.advisors.hosting.cpu_limit import sum_cpu_time_s
 from gact.advisors.hosting.protocol import ProcessActivity
 
 _SLEEP_CALLS = ("nanosleep", "restart_syscall")
@@ -26,24 +23,17 @@ class _Thread(NamedTuple):
 def measure_activity(list_pids: Callable[[], list[int]], input_inode: int) -> ProcessActivity:
     """`input_inode` identifies the pipe. Equal snapshots prove that no thread ran between them."""
     try:
-        threads = _list_threads(pids := list_pids())
-        cpu_time_s = sum_cpu_time_s(list(map(psutil.Process, pids)))
+        threads = _list_threads(list_pids())
         waits = [_inspect_input_wait(thread, input_inode) for thread in threads]
-        is_quiescent = not any(map(_is_active, threads)) and threads == _list_threads(list_pids())
-    except (OSError, psutil.Error):  # a thread has exited
+        is_stable = threads == _list_threads(list_pids())
+    except OSError:  # a thread has exited
         return ProcessActivity()
     return ProcessActivity(
-        is_quiescent=bool(threads) and is_quiescent,
+        is_quiescent=bool(threads) and is_stable and not any(map(_is_active, threads)),
         has_timed_wait=any(item.call == "futex" and item.arguments[3] for item in threads),
         has_sleeping_thread=any(item.call.endswith(_SLEEP_CALLS) for item in threads),
         is_polling_input=any(is_polling for is_polling, _ in waits),
         is_blocked_on_input=(True, False) in waits,
-        sleep_ids=tuple(
-            f"{item.directory.name}:{item.switch_count}"
-            for item in threads
-            if _is_active(item) and not item.is_running
-        ),
-        cpu_time_s=cpu_time_s,
     )
 
 

@@ -44,8 +44,6 @@ class ProcessActivity(Struct, frozen=True, tag=True):
     has_sleeping_thread: bool = False
     is_polling_input: bool = False  # a thread waits for standard input
     is_blocked_on_input: bool = False  # it does so without a timeout
-    sleep_ids: tuple[str, ...] = ()  # of the sleeping main threads; each sleep has a new one
-    cpu_time_s: float = 0.0
 
 
 class AdvisorExit(Struct, frozen=True, tag=True):

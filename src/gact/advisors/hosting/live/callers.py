@@ -6,8 +6,6 @@ from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable
 
-from msgspec.structs import replace
-
 from gact.advisors.answers import Answer
 from gact.advisors.calls.call import Call
 from gact.advisors.calls.scheduler import CallQueue
@@ -17,9 +15,7 @@ from gact.advisors.hosting.external import ExternalAdvisor, describe_hang
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.line_budget import LineBudget, get_throttle_interval_us
 from gact.advisors.hosting.live.open_answers import OpenAnswers
-from gact.advisors.hosting.live.pipe_order import PipeOrder
 from gact.advisors.hosting.live.router import HintRouter
-from gact.advisors.hosting.protocol import ProcessActivity
 from gact.advisors.observation import Observation
 from gact.advisors.scripted.advisor import ScriptedFailure
 from gact.guard.hints import decode_hint
@@ -30,7 +26,6 @@ _ANSWERABLE_CALL_COUNT = 8
 _WRITE_RETRY_S = 0.005
 _IDLE_POLL_S = 0.005
 _WATCHDOG_INTERVAL_S = 0.05
-_MAX_WAIT_CPU_TIME_S = 0.05
 
 
 class LiveCaller(ABC):
@@ -159,10 +154,6 @@ class ExternalCaller(LiveCaller):
         self._is_paused = False
         self._held_lines: deque[bytes] = deque()  # read, and not yet routed
         self._is_in_answer = False  # the next routed line is known to answer the latest call
-        self._pipe_order = PipeOrder(advisor.input_descriptor, advisor.output_descriptor)
-        self._is_watching_order = False  # for the call that starts next
-        self._needs_order_check = False  # `_pipe_order` has yet to confirm `_is_in_answer`
-        self._first_activity: ProcessActivity | None = None  # while a timeout's call waits
         self._has_answer_ended = False  # an empty line was routed since the latest call
         self._retry_timer: asyncio.TimerHandle | None = None  # of the waiting call's start
         self._response_s: float | None = None  # of the latest call, once its answer has ended
@@ -192,13 +183,11 @@ class ExternalCaller(LiveCaller):
         self._stopwatch = Stopwatch()
         self._advisor.restart_response_timer()
 
-    def close(self) -> None:
-        self._pipe_order.close()
+    def record_last_answer(self) -> None:
         self._answers.close()
 
     def _is_busy(self) -> bool:
         advisor, waiting = self._advisor, self._queue.waiting
-        self._is_watching_order = False
         if self._is_paused or advisor.is_busy():
             return True
         if not advisor.ends_answers:
@@ -208,20 +197,7 @@ class ExternalCaller(LiveCaller):
         # A hint that precedes the reading of a timeout's observation must not pass as its answer.
         activity = advisor.query_activity()
         is_waiting = activity.is_polling_input or activity.is_quiescent
-        self._is_watching_order = (
-            not is_waiting and self._may_never_block(activity) and self._pipe_order.start_watching()
-        )
-        return not (is_waiting or self._is_watching_order) or advisor.has_unread_output()
-
-    def _may_never_block(self, activity: ProcessActivity) -> bool:
-        """Whether the command has begun another sleep, or has computed, while the call waits."""
-        if activity == ProcessActivity():  # the query has failed
-            return False
-        first = self._first_activity or activity
-        first = replace(first, sleep_ids=first.sleep_ids or activity.sleep_ids)
-        self._first_activity = first
-        has_new_sleep = not set(activity.sleep_ids) <= set(first.sleep_ids)
-        return has_new_sleep or activity.cpu_time_s - first.cpu_time_s >= _MAX_WAIT_CPU_TIME_S
+        return not is_waiting or advisor.has_unread_output()
 
     def _start_waiting_call(self) -> None:
         """Poll while a timeout's call waits: no output signals that the advisor reads again."""
@@ -236,7 +212,6 @@ class ExternalCaller(LiveCaller):
         self._answers.open_answer(observation, self._router.get_time_us())
         self._latest = call, observation
         self._is_in_answer, self._has_answer_ended = self._advisor.ends_answers, False
-        self._needs_order_check, self._first_activity = self._is_watching_order, None
         if observation.round not in self._calls:
             self._calls[observation.round] = self._latest
         elif not (self._is_in_answer or self._advisor.may_answer_later()):
@@ -346,9 +321,6 @@ class ExternalCaller(LiveCaller):
 
         If the advisor does not read its input, that is the latest due call.
         """
-        if self._needs_order_check:
-            self._is_in_answer &= self._pipe_order.has_read_first()
-            self._needs_order_check = False
         hint = decode_hint(line).hint
         observed_round = None if hint is None else hint.observed_round
         latest_round, now_us = self._latest[1].round, self._router.get_time_us()

@@ -129,7 +129,7 @@ def _create_caller(
         advisor = ExternalAdvisor(spec.advisor, context, tracker, count_available_cores())
         resources.callback(advisor.close)
         caller = ExternalCaller(router, advisor, LatencyModel(spec.advisor, context.seed), context)
-        resources.callback(caller.close)
+        resources.callback(caller.record_last_answer)
         timeout_s = spec.advisor.response_timeout_s or _RESPONSE_TIMEOUT_S
         resources.callback(caller.check_responsiveness, timeout_s)
         watchdog = caller.watch_response_time(timeout_s, is_failure_permanent=launch.is_recorded)
