@@ -24,8 +24,11 @@ def export_and_compare(directory, output_path):
     calls, verdict = pl.read_parquet(output_path), read_verdict(directory)
     assert len(calls) == verdict.advisor["call_count"] > 0
     assert calls["hint_count"].sum() == verdict.advisor["hint_count"]
+    counts = dict(verdict.advice.verdict_counts)
+    counts["rejected"] += counts["excess"]
+    assert counts["rejected"] == verdict.advised.rejected_hint_count
     for name in VERDICTS:
-        assert calls[f"{name}_count"].sum() == verdict.advice.verdict_counts[name]
+        assert calls[f"{name}_count"].sum() == counts[name]
     assert calls["step_acknowledged_count"].sum() == verdict.advised.acknowledged_count
     return calls
 
