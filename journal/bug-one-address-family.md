@@ -13,6 +13,9 @@ port reservations bind both. A second address that the machine cannot bind is om
 **Rejected.** One dual-stack socket cannot combine a wildcard in one family with a specific address in the other. A second listener for
 the metrics would expose them, without authentication, past firewall rules for IPv4.
 
+**Regression of the first fix.** An IPv4-mapped address of the name stopped every node, because the probe could bind it and the
+IPv6-only listener could not. The probe is now IPv6-only too (`test_ipv4_mapped_address_gets_no_listener`).
+
 **Test.** `tests/transport/test_listen_addresses.py`.
 
 **Cost.** One socket and two or three lookups per node start. With only the loopback line, the nodes' ports, which authenticate every

@@ -113,3 +113,8 @@ def test_ports_are_reserved_in_both_families(monkeypatch):
         other.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, True)
         with pytest.raises(OSError, match="in use"):
             other.bind(("::", port))
+
+
+def test_ipv4_mapped_address_gets_no_listener(monkeypatch):
+    define_alias(monkeypatch, ["127.0.0.1", "::ffff:127.0.0.1"])
+    assert list_listen_hosts("alias") == ["alias"]

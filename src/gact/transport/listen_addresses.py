@@ -39,6 +39,8 @@ def list_listen_hosts(host: str) -> list[str]:
             candidates.append(_WILDCARD_ADDRESSES[family])
         if candidates:
             with socket.socket(family) as probe:
+                if family == socket.AF_INET6:  # as the listener does
+                    probe.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
                 probe.bind((candidates[0], 0))
             return [host, candidates[0]]
     return [host]
