@@ -1,24 +1,14 @@
-# Whole bursts went unanswered despite load shedding
+# Periodic bursts go unanswered despite load shedding (open)
 
-**Found by** a model's independent test of the fix in `bug-window-stays-small.md`.
+**Found by** a model's independent test of the client's load shedding.
 
-**Symptom.** A client with a timeout of 3 s put 1,500 values every 4 s on 2 Mbit/s. Of 20 periods, 6 or 7 had no answer.
+**Symptom.** With bursts that exceed what commits within `timeout_s`, 6 of 20 periods had no answer.
 
-**Cause.** Each pause reset the window, so the next burst was signed whole, and signed calls cannot be shed. The window also doubled
-until requests were late, and then fell to its minimum, so answers stopped for seconds under a constant overload too.
+**Cause.** Each pause resets the window, so the next burst is signed whole, and a signed call cannot be shed.
 
-**Fix.** `client/load_shedding.py`. A request that is late although acknowledgements kept arriving shows an overload. Until 60 s after
-the last such request or shed call, the window is not reset, and grows only to what commits in 1.5 times the base latency.
-The script got 3,676 answers instead of 1,912, with three empty periods (one run each).
+**Failed attempt.** The window stayed small for 60 s after an overload, and each shed call renewed that time. That doubled the answers,
+from 1,912 to 3,676. But after a transient overload, the client shed up to 94% of each burst that the healthy cluster could commit, and
+its own shedding kept it in that state. That is worse than the bug, so the change was undone. A fix needs a measurement of the capacity
+that a small window does not limit.
 
-| Answers in virtual time | 12 bursts of 1,500 | 500 per second for 30 s |
-|---|---|---|
-| Before | 2,037 | 1,762 |
-| No reset; growth while a doubled queueing delay meets the deadline | 3,550 | 1,890 |
-| No reset; growth up to twice the base latency | 4,544 | 2,050 |
-| No reset; growth up to 1.5 times the base latency (chosen) | 5,048 | 3,170 |
-
-**Tests.** `tests/client/test_load_shedding.py`.
-
-**Cost.** For 60 s after an overload, a burst starts with the small window even if the cluster has become faster. The first burst
-of an overload is still signed whole, because the commit rate is not yet known, so calls time out until its 1 MiB has committed.
+**Test.** `tests/known_issues/test_periodic_overload.py` is expected to fail.

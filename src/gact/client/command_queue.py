@@ -111,8 +111,10 @@ class CommandQueue:
         ((_, last_sequence, request_count, *_),) = outcomes.tolist()
         if self._replaced:
             self._resolve_replaced_requests()
-        if self._unsigned and self._open_bytes >= self._shedder.window_bytes:
-            self._shedder.record_blocked_command(now_us)
+        if self._unsigned:
+            open_bytes = sum(request.timing.size_bytes for request in self._signed)
+            if open_bytes >= self._shedder.window_bytes:
+                self._shedder.record_blocked_command(now_us)
         for sequence in range(last_sequence - request_count + 1, last_sequence + 1):
             request = self._signed.popleft()
             self._shedder.record_acknowledgement(now_us, request.timing)
@@ -122,7 +124,7 @@ class CommandQueue:
                 else:
                     command.set_result(None)
         if not self._signed and not self._unsigned:
-            self._shedder.reset_window(now_us)
+            self._shedder.reset_window()
         elif self._shedder.is_overloaded:
             self._shed_expiring_commands(now_us)
 
@@ -133,10 +135,6 @@ class CommandQueue:
     def handle_lost_results(self, session: int, sequence: int) -> None:
         commands = self._repeated_gets[sequence] = self._open_gets.pop(sequence, [])
         self._repeat_gets(commands)
-
-    @property
-    def _open_bytes(self) -> int:
-        return sum(request.timing.size_bytes for request in self._signed)
 
     def _is_abandoned(self, sequence: int) -> bool:
         return all(command.future.done() for command in self._open_gets.get(sequence, ()))
@@ -153,7 +151,6 @@ class CommandQueue:
         for command in list(takewhile(lambda item: item.deadline_us < min_deadline_us, older)):
             del self._unsigned[command]
             self._shed.add(command)
-            self._shedder.record_shed_command(now_us)
             if not command.future.done():
                 command.future.set_exception(CommandShedError())
 
@@ -231,7 +228,7 @@ class CommandQueue:
         waiting = commands[-1:] or list(islice(self._unsigned, 1))
         deadline_us = waiting[0].deadline_us if waiting else NEVER
         size_bytes = REQUEST_OVERHEAD_BYTES + sum(command.size_bytes for command in commands)
-        timing = RequestTiming(now_us, deadline_us, size_bytes, self._open_bytes + size_bytes)
+        timing = RequestTiming(now_us, deadline_us, size_bytes, is_first=not self._signed)
         self._signed.append(_OpenRequest(commands, timing))
         pairs = [(command.key, command.value) for command in commands]
         columns = build_commands(pairs or [(self._owner_nonce.to_bytes(16), None)])
