@@ -18,3 +18,4 @@ leader on a thin link.
 
 **Cost.** The memory that faulty nodes can make a member allocate rises by 16 MiB per unit of f: by default from 69 to 85 MiB with
 4 nodes, from 78 to 238 MiB with 31, and from 117 to 901 MiB with 150. Nothing is allocated until a frame is announced.
+With 10 such nodes of 31, each correct node grew by 172 MiB, against 70 MiB before. The host's memory check does not count that.
