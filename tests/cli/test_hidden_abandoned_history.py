@@ -7,6 +7,9 @@ import pytest
 from gact.consensus.messages import Proposal, Vote
 from gact.errors import InputError
 from gact.runtime.launcher.standing.recovery import recover_cluster
+from gact.storage.disk import DiskDirectory
+from gact.storage.inspection import read_data_version
+from gact.storage.recovery import FIRST_SINGLE_HISTORY_VERSION, recover_directory
 from tests.support.scripted_disks import (
     create_cluster,
     read_initial_snapshot,
@@ -44,3 +47,33 @@ def test_recovery_does_not_keep_a_hidden_abandoned_history(
                 pytest.fail("the new epoch lacks the put that followed the restore")
         except InputError as error:
             assert "conflicting histories" in str(error)
+
+
+def test_start_without_a_record_does_not_make_an_abandoned_history_current(tmp_path):
+    with ExitStack() as stack:
+        cluster = create_cluster(tmp_path / "cluster", stack)
+        shutil.rmtree(cluster.path / "nodes", ignore_errors=True)
+        abandoned = run_scripted_history(cluster, [b"abandoned"] * 4, 60, stopped_nodes=[3])
+        with patch("gact.storage.genesis.FORMAT_VERSION", 3):
+            write_disk(cluster, abandoned, 0)
+        cluster.get_signing_path(0).unlink()
+        path = cluster.get_data_directory(0)
+        recover_directory(DiskDirectory(path), cluster.get_disk_identity(0), None, is_start=True)
+        assert read_data_version(path) >= FIRST_SINGLE_HISTORY_VERSION
+        write_disk(cluster, run_scripted_history(cluster, [b"later"], 20, stopped_nodes=[0]), 3)
+        with pytest.raises(InputError, match="conflicting histories"):
+            recover_cluster(cluster, [], True)
+
+
+def test_lost_records_of_current_data_do_not_imply_an_abandoned_history(tmp_path):
+    with ExitStack() as stack:
+        cluster = create_cluster(tmp_path / "cluster", stack)
+        network = run_scripted_history(cluster, [b"earlier"], 14)
+        write_disk(cluster, network, 3)
+        network.stop_node(3)
+        network.submit_requests(network.build_request(value=b"later"))
+        network.run_to_round(70, timeout_s=600)
+        for node in range(3):
+            write_disk(cluster, network, node)
+            cluster.get_signing_path(node).unlink()
+        assert b"later" in read_initial_snapshot(recover_cluster(cluster, [], True))

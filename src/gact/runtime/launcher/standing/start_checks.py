@@ -159,8 +159,9 @@ def _read_data_rounds(cluster: ClusterDirectory, node: int) -> SignedRounds:
     with suppress(GactError):
         path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
         if (state := read_disk(path, identity, SignedRounds())).status == "intact":
-            # Unused data has no record of having entered its first round.
-            return replace(compute_rounds(state), entered_round=0)
+            rounds = compute_rounds(state)
+            # Unused data has no record of having entered round 1.
+            return rounds if rounds.entered_round > 1 else replace(rounds, entered_round=0)
     return SignedRounds()
 
 
