@@ -17,7 +17,8 @@ findings stayed at 0 of 40 and 2 of 17, and two findings of the worst case are i
 
 The fixes from 891bfaf to 3ef19f1, among them the fair scheduling of connections, cost about 4% live. With 150 nodes and 20,000 commands
 per second for 20 s, three alternating runs on that idle host had a median mean latency of 760 ms (752 to 771) before and 792 ms (764 to
-793) after. CPU time rose from 128 to 134 s.
+793) after. CPU time rose from 128 to 134 s. By the same method, the fixes from 927dc20 to aaae082 cost nothing measurable: 784 ms (779 to
+789) before and 776 ms (771 to 795) after, with 132 and 128 s of CPU time.
 
 Two tests show smaller costs. After a restart of all simulated nodes under gets, a height is executed up to four times instead of
 three, so `test_nodes_that_restart_together` has a weaker bound in that case. The last case of
