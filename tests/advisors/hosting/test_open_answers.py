@@ -1,4 +1,7 @@
-"""Events: `cN` is a call of round N, `hN` a hint, `x` an invalid line and `.` an empty line."""
+"""Events: `cN` is a call of round N, `hN` a hint, `x` an invalid line and `.` an empty line.
+
+`tN` is a hint that follows a timeout's call with no empty line between them.
+"""
 
 from types import SimpleNamespace
 
@@ -19,7 +22,8 @@ def record_transcript(transcript):
         elif event == ".":
             answers.end_answer(now_us)
         else:
-            answers.add_line(event.encode(), round_number, False, now_us)
+            is_in_latest_answer = event[0] == "t" and not answers.is_earlier_answer_open()
+            answers.add_line(event.encode(), round_number, is_in_latest_answer, now_us)
     early_count = len(parts)
     answers.close()
     return parts, early_count
@@ -30,6 +34,11 @@ CASES = {
     "slow_with_invalid_lines": ("c1 c2 x h1 x . x c3 h2 . x .", "x h1 x|x h2|x"),
     "slow_with_empty_answers": ("c1 c2 . c3 . x .", "||x"),
     "slow_before_a_timeout": ("c1 c1 h1 . c2 h1 h1 . h2 .", "h1|h1 h1|h2"),
+    "slow_across_timeouts": ("c1 c2 h1 . c2 t2 . c2 t2 . h2 .", "h1|t2|t2|h2"),
+    "slow_across_first_round_timeouts": ("c1 c1 h1 . c1 t1 . h1 .", "h1|t1|h1"),
+    "slow_with_an_empty_answer_before_a_timeout": ("c1 c2 h1 . c3 . c3 t3 . h3 .", "h1||t3|h3"),
+    "timeout_after_a_skipped_first_answer": ("c1 c2 . c2 t2 . c3 . c3 t3 .", "||t2||t3"),
+    "timeout_after_a_dropped_observation": ("c1 c2 c3 h1 . h3 . c3 t3 .", "h1||h3|t3"),
     "slow_and_stale": ("c1 c2 h0 . c3 h1 . h2 .", "h0|h1|h2"),
     "skipped_first_answer": ("c1 c2 x h2 . c3 x .", "|x h2|x"),
     "out_of_order": ("c1 c2 h2 . c3 h3 . h1 . c4 x .", "h1|h2|h3|x"),

@@ -36,15 +36,18 @@ class OpenAnswers:
         self._entries: deque[_Entry] = deque()
         self._has_empty_lines = False
         self._identified: _Entry | None = None  # by a hint since the latest empty line
-        self._was_identified = False  # the answer that the latest empty line ended
+        self._has_matched_hint = False  # some hint has named the round of an open answer
         # Lines that identify no answer wait for the next hint, empty line or call.
         self._unassigned_lines: list[bytes] = []
         self._unassigned_since_us = 0
         self._unassigned_budget = LineBudget(context)
 
     def is_earlier_answer_open(self) -> bool:
-        """Whether the output shows that the advisor has not reached the latest call."""
-        return self._was_identified and self._find_current_entry() is not self._entries[-1]
+        """Whether the output shows that the advisor has not reached the latest call.
+
+        Empty lines alone do not show it: the command may have skipped its first answer.
+        """
+        return self._has_matched_hint and self._find_current_entry() is not self._entries[-1]
 
     def open_answer(self, observation: Observation, now_us: int) -> None:
         entries = self._entries
@@ -70,6 +73,7 @@ class OpenAnswers:
             for entry in ([self._entries[-1]] if is_in_latest_answer else self._entries)
             if entry.answer.round == observed_round and self._is_open(entry)
         ]
+        self._has_matched_hint |= bool(candidates)
         if len(candidates) == 1:
             self._select_entry(candidates[0])
             self._assign_lines(candidates[0])
@@ -84,7 +88,7 @@ class OpenAnswers:
         entry = self._find_current_entry()
         self._assign_lines(entry)
         entry.has_ended = True
-        self._was_identified, self._identified = self._identified is not None, None
+        self._identified = None
         if not (next_entry := self._find_current_entry()).has_ended:
             next_entry.start_us = now_us
 
