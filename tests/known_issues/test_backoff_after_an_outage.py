@@ -23,4 +23,3 @@ def test_put_is_answered_within_its_timeout_after_a_shorter_outage(is_notice_fal
     network.drop_messages(lambda *delivery: False)
     network.run_for(DEFAULT_TIMEOUT_S - OUTAGE_S)
     assert put.done()
-
