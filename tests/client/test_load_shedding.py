@@ -77,3 +77,15 @@ def test_burst_is_answered_after_an_outage_under_a_light_continuous_load():
     network.drop_messages(lambda *delivery: False)
     client.offer_puts(8, rate_per_s=10)
     assert client.offer_puts(1, rate_per_s=900) + client.offer_puts(1, rate_per_s=0) >= 900
+
+
+def test_every_call_is_answered_soon_after_the_commit_rate_recovers():
+    network = ClientNetwork()
+    network.set_parameters(window_bytes=70_000)
+    client = OpenLoopClient(network, timeout_s=3)
+    client.offer_puts(20, rate_per_s=500)
+    assert client.withdrawn_keys
+    network.set_parameters(window_bytes=1 << 20)
+    client.offer_puts(10, rate_per_s=500)
+    expected_count = len(client.open_commands) + 8 * 500
+    assert client.offer_puts(8, rate_per_s=500) + client.offer_puts(3, 0) == expected_count

@@ -43,6 +43,7 @@ from gact.system import Stopwatch
 
 _READ_BYTES = 1 << 16
 _START_POLL_S = 0.02
+_START_PAUSE_FACTOR = 4
 _EXIT_TIMEOUT_S = 5.0
 _MAX_BANNER_BYTES = 1 << 20  # more output is a flood, which starts the run
 
@@ -248,10 +249,14 @@ class ExternalAdvisor:
         """
         stopwatch = Stopwatch()
         lines: list[bytes] = []
-        banner_bytes = 0
+        banner_bytes, query_s = 0, 0.0
         while self.is_running and not self._has_started:
+            start_s, previous_query_s = stopwatch.read_elapsed_s(), query_s
             is_waiting = spec.kind == "command" and self._is_waiting_for_input()
-            new_lines = self.read_lines(0 if is_waiting else _START_POLL_S)
+            query_s = stopwatch.read_elapsed_s() - start_s
+            # A query of thousands of threads is costly. The first also waits for the supervisor.
+            pause_s = max(_START_POLL_S, _START_PAUSE_FACTOR * min(query_s, previous_query_s))
+            new_lines = self.read_lines(0 if is_waiting else pause_s)
             lines += new_lines
             banner_bytes += sum(map(len, new_lines)) + len(new_lines)
             is_overdue = stopwatch.read_elapsed_s() > spec.setup_timeout_s
