@@ -1,4 +1,4 @@
-# `recover` took lost signing records for a restore by 0.2.0
+# `recover` took lost signing records for a restore by 0.2.0 (open)
 
 **Found by** a model's independent test of recovery.
 
@@ -6,10 +6,7 @@
 
 **Cause.** Data of version 4 counted as evidence of a single history only beside a record.
 
-**Fix.** It also counts if its stored status is "intact". A start without a record stores "old".
+**Failed attempt.** It also counted if its stored status was "intact". A test then lost a put: abandoned data has that status after one
+`up` without a quorum. A refusal is the smaller harm, so the change was undone.
 
-**Limit.** If every holder has started since it lost its record, the operator still chooses with `--restore`.
-
-**Test.** `tests/cli/test_hidden_abandoned_history.py`.
-
-**Cost.** At most two reads of `genesis` per holder. Not timed.
+**Test.** `test_lost_records_of_current_data_do_not_imply_an_abandoned_history` is expected to fail.

@@ -18,6 +18,7 @@ from tests.support.scripted_disks import (
 )
 
 
+@pytest.mark.parametrize("has_current_records", [False, True])
 @pytest.mark.parametrize("has_record", [False, True])
 @pytest.mark.parametrize(
     ("current_nodes", "last_round"),
@@ -25,7 +26,7 @@ from tests.support.scripted_disks import (
     ids=["later timeouts", "no abandoned vote"],
 )
 def test_recovery_does_not_keep_a_hidden_abandoned_history(
-    tmp_path, current_nodes, last_round, has_record
+    tmp_path, current_nodes, last_round, has_record, has_current_records
 ):
     with ExitStack() as stack:
         cluster = create_cluster(tmp_path / "cluster", stack)
@@ -42,6 +43,8 @@ def test_recovery_does_not_keep_a_hidden_abandoned_history(
         later.run_to_round(last_round, timeout_s=600)
         for node in current_nodes:
             write_disk(cluster, later, node)
+            if not has_current_records:
+                cluster.get_signing_path(node).unlink()
         try:
             if b"later" not in read_initial_snapshot(recover_cluster(cluster, [], True)):
                 pytest.fail("the new epoch lacks the put that followed the restore")
@@ -49,14 +52,27 @@ def test_recovery_does_not_keep_a_hidden_abandoned_history(
             assert "conflicting histories" in str(error)
 
 
-def test_start_without_a_record_does_not_make_an_abandoned_history_current(tmp_path):
+@pytest.mark.parametrize(
+    "has_record",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="its version 4 is trusted"
+            ),
+        ),
+    ],
+)
+def test_start_without_a_quorum_does_not_make_an_abandoned_history_current(tmp_path, has_record):
     with ExitStack() as stack:
         cluster = create_cluster(tmp_path / "cluster", stack)
         shutil.rmtree(cluster.path / "nodes", ignore_errors=True)
         abandoned = run_scripted_history(cluster, [b"abandoned"] * 4, 60, stopped_nodes=[3])
         with patch("gact.storage.genesis.FORMAT_VERSION", 3):
             write_disk(cluster, abandoned, 0)
-        cluster.get_signing_path(0).unlink()
+        if not has_record:
+            cluster.get_signing_path(0).unlink()
         path = cluster.get_data_directory(0)
         recover_directory(DiskDirectory(path), cluster.get_disk_identity(0), None, is_start=True)
         assert read_data_version(path) >= FIRST_SINGLE_HISTORY_VERSION
@@ -65,6 +81,7 @@ def test_start_without_a_record_does_not_make_an_abandoned_history_current(tmp_p
             recover_cluster(cluster, [], True)
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="upgraded abandoned data looks the same")
 def test_lost_records_of_current_data_do_not_imply_an_abandoned_history(tmp_path):
     with ExitStack() as stack:
         cluster = create_cluster(tmp_path / "cluster", stack)

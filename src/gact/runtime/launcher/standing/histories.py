@@ -13,7 +13,7 @@ from gact.consensus.restart.epochs import KeptChain, SurvivingBlocks
 from gact.core.config import ClusterConfig
 from gact.errors import InputError
 from gact.runtime.launcher.standing.disk_copies import DiskCopy
-from gact.storage.inspection import read_data_version, read_disk_status
+from gact.storage.inspection import read_data_version
 from gact.storage.recovery import FIRST_SINGLE_HISTORY_VERSION
 
 
@@ -89,18 +89,16 @@ def _exclude_lagging_disks(
     nodes = {item.disk.node for item in holders if item.has_run_since_restore}
     max_absent_count = config.node_count - config.quorum
     if len(nodes) <= max_absent_count and not any(map(_has_run_since_upgrade, holders)):
-        return [item for item in unlinked if item.has_run_since_restore]
+        return list(unlinked)
     if len(stale_nodes) <= config.f:  # they are among the tolerated faults
         return []
     return [item for item in unlinked if item.is_current and item.disk.node in stale_nodes]
 
 
 def _has_run_since_upgrade(history: DiskHistory) -> bool:
-    """A start without a signing record also upgrades the data, but stores the status "old"."""
-    path = history.disk.path
-    return read_data_version(path) >= FIRST_SINGLE_HISTORY_VERSION and (
-        history.has_run_since_restore or read_disk_status(path) == "intact"
-    )
+    """A start without a signing record also upgrades the data."""
+    version = read_data_version(history.disk.path)
+    return version >= FIRST_SINGLE_HISTORY_VERSION and history.has_run_since_restore
 
 
 def _count_current_nodes(histories: Sequence[DiskHistory]) -> int:
