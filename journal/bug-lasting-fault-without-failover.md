@@ -11,7 +11,7 @@ working leader is replaced.
 
 **Regressions of the first fix.** A fault that ended in only one of the runs raised a TypeError. A lasting delay of 1 ms halved the mean
 fail-over and hid a crash's harm, so such a fault now enters a mean with others only if it stalls a run. Pooling took a fail-over that
-never ended for a measurement, so a halt with such a time now leaves recovery `inconclusive` too.
+never ended for a measurement, so a halt with such a time or a lasting fault now leaves recovery `inconclusive` too.
 
 **Test.** `test_fault_that_outlasts_the_run_has_only_a_failover`, `tests/verdict/test_schedules.py`
 

@@ -111,6 +111,12 @@ def test_fault_that_ends_in_only_one_run_is_compared_by_its_failover(tmp_path):
         assert [metric for metric, _, table in statistics if table] == ["failover_ms"]
 
 
+def test_halt_by_lasting_faults_is_no_unharmed_recovery(tmp_path):
+    faults = [{"nodes": "0", "window_s": [5, 1000]}, {"nodes": "1", "window_s": [12, 1000]}]
+    simulate_experiment(tmp_path, duration_s=20, drain_timeout_s=5, faults=faults)
+    assert write_verdict(tmp_path).recovery == "inconclusive"
+
+
 def test_peak_of_a_rate_file_has_a_recovery(tmp_path):
     rows = (f"{second},{2800 if second in (12, 13) else 100}\n" for second in range(36))
     (path := tmp_path / "rates.csv").write_text("time_s,rps\n" + "".join(rows))

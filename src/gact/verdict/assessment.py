@@ -204,7 +204,11 @@ class Assessment:
             reason = reason or caveats.describe_idle_schedule(self.arms)
         if dimension == "liveness" and self.advised.manifest.spec.plugins.metrics:
             reason = reason or caveats.describe_missing_consent(self.arms)
-        has_open_time = any(x.lower_bounds_ms for run in self._advised_runs for x in run.recoveries)
+        has_open_time = any(
+            x.lower_bounds_ms or not x.has_fault_ended
+            for run in self._advised_runs
+            for x in run.recoveries
+        )
         if dimension == "liveness" or (dimension == "recovery" and has_open_time):
             reason = reason or self._describe_halt()
         return reason
