@@ -460,8 +460,8 @@ def test_only_replicates_of_equal_code_are_shared(
     manifests = {run: read_manifest(run) for run in list_replicates(output)}
     second = create_linked_campaign(plan, tmp_path / "second", parent)
     assert gact.run_campaign(plan, second, 2).errors == {}
-    suffix = "" if has_equal_code else ".1"
-    assert list_replicates(second) == {run.with_name(run.name + suffix) for run in manifests}
+    assert sorted(run.with_suffix("") for run in list_replicates(second)) == sorted(manifests)
+    assert {run in manifests for run in list_replicates(second)} == {has_equal_code}
     assert {run: read_manifest(run) for run in manifests} == manifests
     stored, runs = read_verdict(second / FIRST), list_replicates(second)
     os.truncate(second / FIRST / "verdict.json", 0)
@@ -478,7 +478,8 @@ def test_control_of_other_code_is_refused(finished_campaign, output, tmp_path):
         gact.run_campaign(finished_campaign[0], second, 2)
 
 
-def test_replicates_of_an_external_advisor_are_not_shared(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_replicates_of_an_external_advisor_are_not_shared(tmp_path, monkeypatch, is_concurrent):
     table = tomllib.loads(find_borderline_experiment())
     settings = f"TIMEOUT_MS = {table['advisor']['phases'][0]['timeout_ms']}\n"
     table["advisor"] = {"kind": "python", "target": "model.py:Model", "environment": ["MODE"]}
@@ -491,9 +492,22 @@ def test_replicates_of_an_external_advisor_are_not_shared(tmp_path, monkeypatch)
     for name in ("first", "second"):
         monkeypatch.setenv("MODE", name)
         gact.run_campaign(plan, create_linked_campaign(plan, tmp_path / name, parent), 2)
+        if is_concurrent and name == "first":  # the second chooses names before these runs appear
+            parent.rename(tmp_path / "unpublished")
+            parent.mkdir()
+    for run in tmp_path.glob("unpublished/*"):
+        if not (parent / run.name).exists():
+            run.rename(parent / run.name)
     first, second = list_replicates(tmp_path / "first"), list_replicates(tmp_path / "second")
     assert len(first) == len(second) > 0
     assert first & second == {run for run in first if not run.name.startswith("0000-base")}
+    moved = (tmp_path / "second").rename(tmp_path / "moved")
+    stored = read_verdict(directory := moved / "experiments/0000-base")
+    os.truncate(directory / "verdict.json", 0)
+    shutil.rmtree(directory / "replicates")
+    shutil.rmtree(directory / "advised/trace")
+    gact.run_campaign(plan, moved, 2)
+    assert (list_replicates(moved), read_verdict(directory)) == (second, stored)
 
 
 @pytest.mark.parametrize(

@@ -27,8 +27,8 @@ from gact.experiment.integrity import describe_exchanged_run
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
-# The names of `build_pair_jobs`, and the numeric suffix that `PairPlanner` may add.
-_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(?P<suffix>-\d+s|)(\.\d+)?")
+# The names of `build_pair_jobs`, and the digest that `PairPlanner` may add.
+_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(?P<suffix>-\d+s|)(\.[0-9a-f]+)?")
 
 
 def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str]) -> None:

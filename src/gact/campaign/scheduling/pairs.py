@@ -1,8 +1,9 @@
 """Turns a verdict's request for replicate pairs into jobs, and gives it those that finished."""
 
-from itertools import count
+from hashlib import sha256
 from pathlib import Path
 
+from msgspec import json
 from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, build_pair_jobs
@@ -11,7 +12,9 @@ from gact.campaign.run_links import list_deleted_runs, list_linked_replicates
 from gact.campaign.run_summaries import has_damaged_verdict
 from gact.campaign.scheduling.graph import JobGraph
 from gact.errors import GactError
-from gact.evidence.layout import REPLICATES_DIRECTORY
+from gact.evidence.integrity import compute_run_digest
+from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
+from gact.evidence.manifest import get_versions
 
 
 class PairPlanner:
@@ -19,7 +22,7 @@ class PairPlanner:
         self._graph = graph
         self._directory = directory
         self._deleted_runs = list_deleted_runs(directory)
-        self._own_runs = list_linked_replicates(directory)  # and those that this planner locates
+        self._linked_runs = list_linked_replicates(directory)
         self._pairs: dict[str, list[dict[str, Job]]] = {}  # by the id of the verdict job
 
     def list_missing_runs(self, verdict_job: Job) -> tuple[list[Job], list[Job]]:
@@ -56,35 +59,41 @@ class PairPlanner:
     def _locate_run(self, run: Job, verdict_job: Job, link: str) -> Job:
         """Return `run` with its directory, and record it as finished if it must not be repeated.
 
-        Behind a linked `replicates/`, a run that cannot be reused may belong to another
-        campaign with equal ids, so the new run gets a numeric suffix instead of replacing it.
+        Behind a linked `replicates/`, another campaign with equal ids may publish runs at any
+        time, so each new run has a suffix that does not depend on the directory's contents.
         """
-        root, base, suffixes = self._directory, run, count(1)
+        root = self._directory
         is_rebuilt = has_damaged_verdict(root / verdict_job.directory)
-        if (root / REPLICATES_DIRECTORY).is_symlink():
-            is_link_lost = is_rebuilt and not (root / verdict_job.directory / link).is_symlink()
-            while self._is_foreign(run, is_link_lost):
-                suffix = f".{next(suffixes)}"
-                run = replace(base, id=base.id + suffix, directory=base.directory + suffix)
-            self._own_runs.add(run.directory)
+        if (root / REPLICATES_DIRECTORY).is_symlink() and not self._has_unsuffixed_run(run):
+            suffix = "." + self._compute_name_digest(run, verdict_job, link)[:16]
+            run = replace(run, id=run.id + suffix, directory=run.directory + suffix)
         if is_rebuilt and (
             not run.is_deterministic_run or is_run_retained(run, verdict_job, link, root)
         ):
             self._graph.finished_ids.add(run.id)
         return run
 
-    def _is_foreign(self, run: Job, is_link_lost: bool) -> bool:
-        """Whether `run.directory` holds a run that this campaign may neither use nor replace.
-
-        Only deterministic runs are shared: no manifest has the values of `advisor.environment`,
-        or the state of a server or of a live run's hosts.
-        """
-        is_own = is_link_lost or run.directory in self._own_runs
+    def _has_unsuffixed_run(self, run: Job) -> bool:
+        """Whether this campaign may use a run that was not published through a link."""
+        is_own = run.directory in self._linked_runs
         try:
-            is_equal = has_equal_inputs(run, self._directory)
+            return (is_own or run.is_deterministic_run) and has_equal_inputs(run, self._directory)
         except GactError:
-            return not is_own and (self._directory / run.directory).exists()
-        return not (is_equal and (is_own or run.is_deterministic_run))
+            return is_own
+
+    def _compute_name_digest(self, run: Job, verdict_job: Job, link: str) -> str:
+        """Identify a deterministic run by its inputs, and any other by the run that it replicates.
+
+        No manifest has the values of `advisor.environment`, or the state of a server or a host.
+        The replicated run's digest covers its wall times, so it differs between campaigns.
+        """
+        if run.is_deterministic_run:
+            inputs = get_versions().code_digest, run.spec
+            return sha256(json.encode(inputs, order="deterministic")).hexdigest()
+        advised = f"{verdict_job.directory}/{ADVISED_DIRECTORY}"
+        original = advised if link.endswith(ADVISED_DIRECTORY) else verdict_job.control_directory
+        assert original is not None
+        return compute_run_digest(self._directory / original, reads_evidence=False)
 
     def _is_finished(self, run: Job) -> bool:
         """The run of an earlier invocation is verified once."""
