@@ -61,3 +61,4 @@ announced nothing left no peer to probe at four nodes. Awaiting only the announc
 
 **Cost.** One header and QC per large response, and about 5% of a slow link for padding. With f withholding nodes among 31 on `wan`, a correct
 node's longest lag in six runs was 2.8 to 4.6 s, against 2.1 to 4.2 s. Blocks under 64 KiB get no notice, so each peer can send one copy.
+A withheld block costs several round trips on any link: [a halt of up to 45 s instead of 21 s](bug-withheld-blocks-awaited.md) at 1.2 s.

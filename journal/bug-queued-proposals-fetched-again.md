@@ -37,3 +37,4 @@ Removing the count of duplicates in exchange failed `test_catch_up_uses_a_third_
 
 **Cost.** On a link that was measured as slow, a lost proposal can wait 60 s for its query, instead of 30 s, while the cluster commits
 without the node. A snapshot transfer sends one small query per source and 6 s.
+The wait is bounded only by the time of 16 MiB, 84 s at 1.6 Mbit/s. After the second fix, [a withholder caused lags of 98 s](bug-withheld-blocks-awaited.md).

@@ -39,6 +39,11 @@ def compute_max_lag_s(times_s, nodes, start_s, end_s):
     )
 
 
+def measure_max_commit_gap_s(spec, run_directory):
+    times_s = [min(item.values()) for item in record_commit_times(spec, run_directory).values()]
+    return max(end - start for start, end in pairwise(sorted([0, *times_s, spec.duration_s])))
+
+
 @pytest.mark.parametrize("name", ["distant-node", "overlapping-faults"])
 def test_distant_node_reaches_the_tip_and_stays_there(name, tmp_path):
     times_s = record_commit_times(load_case(name, duration_s=90), tmp_path)
@@ -76,3 +81,9 @@ def test_a_third_of_the_nodes_catch_up_on_thin_links_while_commits_continue(is_d
     assert compute_max_lag_s(times_s, range(16), 170, 195) < 2
     first_times_s = sorted(min(by_node.values()) for by_node in times_s.values())
     assert max(end_s - start_s for start_s, end_s in pairwise(first_times_s)) < 8
+
+
+@pytest.mark.parametrize("seed", [2, 69])
+def test_withholder_keeps_a_node_on_a_slow_link_under_40_s_behind(seed, tmp_path):
+    times_s = record_commit_times(load_case("withholder-slow-link", seed=seed), tmp_path)
+    assert compute_max_lag_s(times_s, [3], 25, 130) < 40

@@ -76,11 +76,14 @@ def _adopt_header(replica: Replica, header: Header, entry: RoundEntry) -> bool:
 
 def _handle_proposal(replica: Replica, proposal: Proposal) -> None:
     header = proposal.header
-    sync.record_proposal(replica, header)
-    if header.round <= replica.tree.committed.round:
+    is_obsolete = header.round <= replica.tree.committed.round
+    if is_obsolete and not sync.has_download(replica):
         return
     entry = replica.shared.verifier.check_header(header)
-    if entry is not None and replica.shared.validator.has_matching_payload(proposal):
+    if entry is None or not replica.shared.validator.has_matching_payload(proposal):
+        return
+    sync.record_proposal(replica, header)
+    if not is_obsolete:
         dissemination.relay_proposal(replica, proposal)
         dissemination.record_relayed(replica, header)
         previous_tip = replica.tree.tip

@@ -43,9 +43,9 @@ def update_timer(replica: Replica) -> None:
 
 
 def record_proposal(replica: Replica, header: Header) -> None:
-    """Measure how long proposals queue, from one that has arrived after its QC."""
+    """Measure how long proposals queue, from a verified one that has arrived after its QC."""
     if header.round <= replica.entry.high_qc.round and has_download(replica):
-        open_download(replica).pool.record_proposal_delay(header.height)
+        open_download(replica).pool.record_proposal_delay(header)
 
 
 def record_relayed_progress(replica: Replica) -> None:

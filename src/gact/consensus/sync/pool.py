@@ -2,10 +2,10 @@
 
 from bisect import bisect_right
 from collections.abc import Iterator
-from operator import itemgetter
+from operator import attrgetter
 
 from gact.consensus import sources
-from gact.consensus.messages import ChunkQuery
+from gact.consensus.messages import ChunkQuery, Header
 from gact.consensus.replica import Replica
 from gact.consensus.sync.source import (
     MIN_QUERY_BYTES,
@@ -14,7 +14,7 @@ from gact.consensus.sync.source import (
     SyncSource,
     compute_initial_window_bytes,
 )
-from gact.consensus.sync.state import DownloadState
+from gact.consensus.sync.state import DownloadState, HeightSample
 from gact.consensus.sync.window import MEMBER_RATE_DIVISOR
 from gact.core.config import ClusterConfig
 from gact.core.effects import Send
@@ -174,10 +174,11 @@ class SourcePool:
     def record_height(self, max_height: int) -> None:
         """Sample `max_height`, the highest height that the block of the highest QC can have."""
         now_us, samples = self._now_us, self._state.height_samples
-        if not samples or now_us >= samples[-1][0] + self.retry_us:
+        if not samples or now_us >= samples[-1].time_us + self.retry_us:
             oldest_us = now_us - _MAX_BLOCK_DELAY_FACTOR * self._max_transfer_us
             retained = samples[self._find_sample_index(oldest_us) :]
-            self._state.height_samples = (*retained, (now_us, max_height))
+            sample = HeightSample(now_us, self._state.qc_round, max_height)
+            self._state.height_samples = (*retained, sample)
 
     def compute_height_limit(self) -> int:
         """Return the height above which a missing proposal may still be queued on the link."""
@@ -185,7 +186,7 @@ class SourcePool:
         if self._is_stalled() or not state.block_delay_us or not self.has_slow_link():
             return NEVER
         delay_us = min(state.block_delay_us, self._estimate_full_queue_us())
-        return state.height_samples[self._find_sample_index(self._now_us - delay_us)][1]
+        return state.height_samples[self._find_sample_index(self._now_us - delay_us)].max_height
 
     def record_duplicates(self, size_bytes: int) -> None:
         """On a slow link, await proposals for longer after `size_bytes` of blocks that were held.
@@ -195,16 +196,17 @@ class SourcePool:
         """
         self._state.block_delay_us += self.compute_slow_link_us(size_bytes)
 
-    def record_proposal_delay(self, height: int) -> None:
-        """On a slow link, await proposals for twice the time that the one at `height` has queued.
+    def record_proposal_delay(self, header: Header) -> None:
+        """On a slow link, await proposals for twice the time since a QC reached `header.round`.
 
-        A faulty node can feign this delay, but it neither makes the link slow nor renews that.
+        The sender may have caused the delay, so a proposal adds no more than a duplicate block.
         """
         state, samples = self._state, self._state.height_samples
-        if samples and height > samples[0][1] and self.has_slow_link():
-            times_us = (time_us for time_us, max_height in samples if max_height >= height)
+        if samples and header.round > samples[0].qc_round and self.has_slow_link():
+            times_us = (item.time_us for item in samples if item.qc_round >= header.round)
             delay_us = self._now_us - next(times_us, self._now_us)
-            state.block_delay_us = max(state.block_delay_us, 2 * delay_us)
+            max_delay_us = state.block_delay_us + self.compute_slow_link_us(header.payload_bytes)
+            state.block_delay_us = max(state.block_delay_us, min(2 * delay_us, max_delay_us))
 
     def record_late_proposal(self) -> None:
         """A queued proposal has advanced the tip, so a slow link is still slow."""
@@ -310,7 +312,8 @@ class SourcePool:
 
     def _find_sample_index(self, time_us: int) -> int:
         """Return the index of the last height sample until `time_us`, or 0 if there is none."""
-        return max(0, bisect_right(self._state.height_samples, time_us, key=itemgetter(0)) - 1)
+        samples = self._state.height_samples
+        return max(0, bisect_right(samples, time_us, key=attrgetter("time_us")) - 1)
 
     def _list_overdue_times(self) -> list[tuple[SyncSource, int]]:
         timeout_us = self._replica.config.max_query_timeout_us

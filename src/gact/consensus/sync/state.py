@@ -20,6 +20,12 @@ class RateProbe(Struct, frozen=True):
     previous_latency_us: int  # of the smaller one that `peer` has just answered, or 0
 
 
+class HeightSample(Struct, frozen=True):
+    time_us: int
+    qc_round: int  # of the node's highest QC
+    max_height: int  # an upper bound for that QC's block, because a failed round adds no block
+
+
 class DownloadState(Struct, kw_only=True):
     query_id: int
     block_bytes: int  # the expected size
@@ -34,7 +40,7 @@ class DownloadState(Struct, kw_only=True):
     qc_round: int = 0  # of the node's highest QC
     qc_us: int = 0  # when the download first saw that QC
     block_delay_us: int = 0  # on a slow link, a block is requested only after missing this long
-    height_samples: tuple[tuple[int, int], ...] = ()  # (time_us, highest height), oldest first
+    height_samples: tuple[HeightSample, ...] = ()  # oldest first
     link_sample_us: int = 0  # the time of the last large response, or late proposal on a slow link
     notice_latency_us: int = 0  # the shortest time from a query to its `SyncNotice`
     notice_qc_round: int = 0  # of the highest QC, when the wait for announced blocks began
