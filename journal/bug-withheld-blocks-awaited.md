@@ -28,3 +28,6 @@ of `test_advised_withholders_do_not_eclipse_a_node` in the run's last 66 s. The 
 
 **Cost.** During a download, proposals of committed rounds are verified too. A withheld block still costs several round trips.
 By reading, a faulty node that repeats large signed proposals can still raise the wait on a slow link to the time of 16 MiB. Not measured live.
+
+**An independent test of the fix.** Live, the lag fell from 62 and 73 s to between 22 and 47 s. The gain is only against replayed messages:
+at half of the link's capacity, a withholder still causes simulated lags of up to 145 s. Catch-up at four fifths of it is up to 17% slower.
