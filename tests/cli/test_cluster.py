@@ -93,8 +93,9 @@ def test_cluster_of_the_first_release_restarts_with_its_data_and_its_trace(direc
     assert run_command(directory, "client", "get", "early").strip() == "in a snapshot"
     assert run_command(directory, "client", "get", "late").strip() == "in the log"
     for node in range(4):
-        log = (directory / f"logs/node-{node}.log").read_text()
-        assert log == f"node {node}: rebuilt the signing record from the data directory\n"
+        # The upgrade has written a complete signing record, so the node has none to rebuild.
+        assert (directory / f"logs/node-{node}.log").read_text() == ""
+    assert len(list(directory.glob("keys/*.signed"))) == 4
     for command, rows_by_node in old_rows.items():
         for rows, expected_rows in zip(query_rows(directory, command), rows_by_node, strict=True):
             assert rows[: len(expected_rows)] == expected_rows != rows
