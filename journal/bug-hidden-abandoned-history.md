@@ -8,17 +8,16 @@
 **Cause.** Disks that no stored block links to the highest chain counted as lagging unless a QC showed that they had forgotten a vote. The
 blocks that could prove either case are deleted.
 
-**Fix.** The chain's holders must now show that it was not abandoned. Either more than n − q of them have signing records, which the old
-restore deleted, or one has a record and data of version 4, whose release restores only into a new epoch. Otherwise `recover` refuses, and
-lists both groups of directories for `--restore`. The first fix ignored the other disks if they had no records, so a test of it still
-lost a put; now each of them counts.
+**Failed attempts.** The chain's holders had to show that it was not abandoned: more than n − q of them had signing records, which the old
+restore deleted, or one had a record and data of version 4. Neither shows it. A start by 0.2.0 rebuilds the record without a peer, and one
+`up` without a quorum upgrades the data. Copies of hosts from before the restore have records too, which the fixing model found.
 
-**Rejected.** Relying on the missing record alone: a start by 0.2.0 rebuilds it, even without a peer.
-
-**Open.** The evidence of version 4 assumes the upgrade step, which is to recover before the first `up`. Untried: record in each epoch
-which release created it, and trust that instead of a disk's version. It would also settle bug-lost-records-taken-for-old-restore.md.
+**Fix.** `cluster.json` has `has_single_history`, which only the creation of an epoch by this release sets. Earlier releases refuse that
+file, so they cannot have restored within the epoch. In any other epoch, an unlinked disk counts as lagging only if more than n − q intact,
+current disks hold the chain, so that each quorum includes one. Otherwise `recover` refuses, and lists both groups of directories for
+`--restore`. The inferences from records and data versions are deleted.
 
 **Test.** `tests/cli/test_hidden_abandoned_history.py`.
 
-**Cost.** One read of `genesis` per holder. If at most n − q disks of an earlier release hold the chain, and another lags behind their
-checkpoint, the operator has to choose with `--restore`.
+**Cost.** Reasoned: until its first recovery, an upgraded cluster with a node that lags behind the checkpoint needs `--restore` if at most
+n − q up-to-date disks are intact and current. On several hosts, only fenced copies count.

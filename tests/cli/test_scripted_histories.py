@@ -1,6 +1,5 @@
 """`recover` on disks that no stored block links, written in virtual time."""
 
-import shutil
 from contextlib import ExitStack
 from itertools import count
 
@@ -11,9 +10,9 @@ from gact.core.views import get_last_round
 from gact.errors import InputError
 from gact.runtime.launcher.standing.fences import write_fences
 from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
-from gact.transport.membership import ClusterDirectory
 from tests.support.scripted_disks import (
     create_cluster,
+    create_host_directories,
     read_initial_snapshot,
     run_scripted_history,
     write_disk,
@@ -26,19 +25,6 @@ from tests.support.standing import run_command
 def cluster(tmp_path):
     with ExitStack() as stack:
         yield create_cluster(tmp_path / "cluster", stack)
-
-
-def create_host_directories(cluster):
-    """Give each node its own host, and return each host's directory, without node data."""
-    path, nodes = cluster.path / "cluster.json", range(cluster.config.node_count)
-    for node in nodes:
-        path.write_text(path.read_text().replace("127.0.0.1", f"127.0.0.{node + 2}", 1))
-    ignore_state = shutil.ignore_patterns("nodes", "*.signed")
-    targets = (cluster.path.with_name(f"host-{node}") for node in nodes)
-    return [
-        ClusterDirectory(shutil.copytree(cluster.path, target, ignore=ignore_state))
-        for target in targets
-    ]
 
 
 def write_fenced_disks(hosts, network, nodes):

@@ -54,5 +54,18 @@ def create_cluster(directory, stack, *options):
     return ClusterDirectory(directory)
 
 
+def create_host_directories(cluster):
+    """Give each node its own host, and return each host's directory, without node data."""
+    path, nodes = cluster.path / "cluster.json", range(cluster.config.node_count)
+    for node in nodes:
+        path.write_text(path.read_text().replace("127.0.0.1", f"127.0.0.{node + 2}", 1))
+    ignore_state = shutil.ignore_patterns("nodes", "*.signed")
+    targets = (cluster.path.with_name(f"host-{node}") for node in nodes)
+    return [
+        ClusterDirectory(shutil.copytree(cluster.path, target, ignore=ignore_state))
+        for target in targets
+    ]
+
+
 def read_initial_snapshot(result):
     return b"".join(read_initial_state(result.cluster).checkpoint.snapshot.chunks)

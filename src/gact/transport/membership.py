@@ -48,6 +48,8 @@ class Membership(_Versioned, frozen=True, kw_only=True):
     public_keys: tuple[PublicKeys, ...]  # per address: nodes, then sessions
     data_root: str = "nodes"  # relative to the epoch's directory, or absolute
     epoch: int = 0  # each recovery raises it
+    # False if version 0.2.0 or earlier created the epoch, because those restored backups within it.
+    has_single_history: bool = False
 
     def create_scheme(self) -> PublicKeyScheme:
         return _create_scheme(self.public_keys, self.config.node_count)
@@ -163,6 +165,7 @@ def create_cluster_directory(
         endpoints=tuple(endpoints),
         public_keys=tuple(public_keys),
         data_root=data_root,
+        has_single_history=True,
     )
     return write_membership(path, membership)
 

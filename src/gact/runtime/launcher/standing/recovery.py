@@ -200,7 +200,7 @@ def _execute_last_history(
     stale_nodes: list[int],
 ) -> KeptChain:
     kept = blocks.execute_highest_chain()
-    later = find_later_history(cluster.config, blocks, kept, histories, stale_nodes)
+    later = find_later_history(cluster.membership, blocks, kept, histories, stale_nodes)
     if not 0 < len(later) < len(histories):
         return kept
     blocks = _create_epoch_blocks(cluster)
@@ -257,7 +257,7 @@ def _read_disks(
         if state:
             blocks.add_disk(state)
             digests = collect_block_digests(state)
-            histories.append(DiskHistory(disk, digests, status == "intact", signed is not None))
+            histories.append(DiskHistory(disk, digests, status == "intact"))
         if state and status == "intact":
             stored = [item.voted_round for item in state.records if isinstance(item, SafetyRecord)]
             voted_rounds[disk.node] = max([voted_rounds.get(disk.node, 0), *stored])
@@ -456,7 +456,8 @@ def _create_epoch(
     vote_limits: dict[int, int] | None = None,
 ) -> RecoveryResult:
     config = replace(previous.config, cluster_id=os.urandom(32))
-    membership = replace(previous.membership, config=config, epoch=_choose_epoch(previous))
+    epoch = _choose_epoch(previous)
+    membership = replace(previous.membership, config=config, epoch=epoch, has_single_history=True)
     if Path(membership.data_root).is_absolute():
         data_root = name_data_root(Path(membership.data_root).parent, config)
         membership = replace(membership, data_root=data_root)
