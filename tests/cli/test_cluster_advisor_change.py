@@ -1,4 +1,4 @@
-"""`up --set advisor.target=...` or `advisor.argv=...` with a file outside the cluster's copy."""
+"""`up --set` and `up --spec` with an advisor's files outside the cluster's copy."""
 
 import pytest
 
@@ -58,6 +58,24 @@ def test_argument_with_a_script_suffix_need_not_exist(command_cluster):
 def test_other_trial_failure_keeps_its_error(command_cluster):
     with pytest.raises(RunError):
         change_advisor(command_cluster, {"advisor.argv": ["sh", "-c", "exit 1 # second.sh"]})
+
+
+def test_specification_of_the_stored_advisor_needs_no_trial(tmp_path, monkeypatch):
+    (tmp_path / "first.sh").write_text(f'[ "$SERVICE" = up ] || exit 1\n{COMMAND_SOURCE}')
+    advisor = {"kind": "command", "argv": ["sh", "first.sh"], "sandbox": False}
+    advisor |= {"environment": ["SERVICE"]}
+    spec = build_experiment({"advisor": advisor}, base_directory=tmp_path)
+    monkeypatch.setenv("SERVICE", "up")
+    cluster = directory.create_standing_cluster(tmp_path / "cluster", spec)
+    monkeypatch.setenv("SERVICE", "down")
+    assert directory.prepare_advisor(cluster, spec) == directory.read_settings(cluster).spec
+
+    table = {"advisor": advisor | {"argv": ["sh", "first.sh", "--verbose"]}}
+    with pytest.raises(RunError):
+        directory.prepare_advisor(cluster, build_experiment(table, base_directory=tmp_path))
+    (tmp_path / "first.sh").write_text("exit 2")
+    with pytest.raises(RunError):
+        directory.prepare_advisor(cluster, spec)
 
 
 def test_remedy_follows_the_commands_own_error(command_cluster):

@@ -15,7 +15,6 @@ from msgspec.structs import asdict, fields, replace
 
 from gact.advisors.hosting.copies import (
     AdvisorCopier,
-    get_copy_root,
     rebase_copy,
     require_copied_scripts,
 )
@@ -133,10 +132,14 @@ def _check_unused_directory(path: Path) -> None:
 
 def prepare_advisor(cluster: ClusterDirectory, spec: ExperimentSpec) -> ExperimentSpec:
     """Try and copy an advisor other than the stored one, whose failure must not stop a restart."""
-    if spec.advisor == read_settings(cluster).spec.advisor:
+    stored = read_settings(cluster).spec.advisor
+    if spec.advisor == stored:
         return spec
-    if get_copy_root(spec.advisor):  # the trial would report a file outside the copy as missing
-        AdvisorCopier().compute_digest(spec.advisor)
+    # This precedes the trial, which would report a file outside the copy as missing.
+    if AdvisorCopier().compute_digest(spec.advisor, cluster.path) == stored.digest:
+        copied = _copy_advisor(spec, cluster.path)
+        if copied.advisor == stored:  # `spec` names the originals of the stored copy
+            return copied
     try:
         try_advisor(spec)
     except GactError as error:
