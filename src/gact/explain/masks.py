@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from gact.core.hint import Hint
 from gact.core.hint_fields import HINT_FIELD_NAMES
+from gact.explain.rejections import RecordedRejections
 from gact.guard.envelopes import build_envelopes, match_envelopes
 from gact.guard.hints import decode_hint
 from gact.spec.advisor import HintField
@@ -16,6 +17,7 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 
 FIELDS: tuple[HintField, ...] = HINT_FIELD_NAMES
+_INVALID_TIMEOUT_MS = -1  # outside every envelope
 
 
 class HintSet(Struct, frozen=True):
@@ -41,9 +43,17 @@ class HintFilter:
     A hint that has lost all its fields is still sent. Its nodes then have the baseline's values and
     stay in advised mode, so a later hint does not have to complete the success streak again.
     With `omits_hints`, a set has whole lines, invalid ones too, and a removed line is not sent.
+    A hint among `rejections` stays rejected when it loses a field for which it was forbidden.
     """
 
-    def __init__(self, spec: ExperimentSpec, mask: Mask, omits_hints: bool = False) -> None:
+    def __init__(
+        self,
+        spec: ExperimentSpec,
+        mask: Mask,
+        omits_hints: bool = False,
+        rejections: RecordedRejections | None = None,
+    ) -> None:
+        self._rejections = rejections
         self._spec = spec
         self._omits_hints = omits_hints
         self._envelopes = build_envelopes(spec.guard, spec.cluster.node_count)
@@ -93,10 +103,7 @@ class HintFilter:
         for nodes, selected in ((inside, fields), (targets - inside, [])):
             if nodes:
                 removed = [name for name in FIELDS if (name in selected) != self._keeps_set]
-                masked = replace(hint, **dict.fromkeys(removed))
-                if nodes != targets:
-                    masked = replace(masked, nodes=format_node_set(nodes))
-                lines.append(line if masked == hint else msgspec.json.encode(masked))
+                lines += self._remove_fields(line, hint, removed, nodes, targets, time_us)
         return lines
 
     def _select_line(self, time_us: int, line: bytes) -> list[bytes]:
@@ -116,10 +123,31 @@ class HintFilter:
         self._record_use([name for name in fields if name not in removed], inside, second)
         if not (nodes := inside if self._keeps_set else targets - inside):
             return []
-        masked = replace(hint, **dict.fromkeys(removed))
-        if nodes != targets:
-            masked = replace(masked, nodes=format_node_set(nodes))
-        return [line if masked == hint else msgspec.json.encode(masked)]
+        if match_envelopes(self._envelopes, hint):
+            removed = []  # with fewer fields, the guards might accept it
+        return self._remove_fields(line, hint, removed, nodes, targets, time_us)
+
+    def _remove_fields(
+        self,
+        line: bytes,
+        hint: Hint,
+        removed: list[HintField],
+        nodes: frozenset[int],
+        targets: frozenset[int],
+        time_us: int,
+    ) -> list[bytes]:
+        """Return the lines for `nodes`, a subset of the `targets` of `hint`, the decoded `line`."""
+        masked, lines = replace(hint, **dict.fromkeys(removed)), []
+        rejecting_nodes: frozenset[int] = frozenset()
+        if self._rejections is not None:
+            rejecting_nodes = nodes & self._rejections.find_nodes(hint, time_us, removed)
+        invalid = replace(masked, timeout_ms=_INVALID_TIMEOUT_MS)
+        for item, recipients in ((masked, nodes - rejecting_nodes), (invalid, rejecting_nodes)):
+            if recipients:
+                if recipients != targets:
+                    item = replace(item, nodes=format_node_set(recipients))
+                lines.append(line if item == hint else msgspec.json.encode(item))
+        return lines
 
     def _record_use(self, fields: list[HintField], nodes: frozenset[int], second: int) -> None:
         if nodes:

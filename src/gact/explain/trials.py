@@ -15,9 +15,11 @@ from gact.advisors.answers import Answer
 from gact.advisors.context import build_context
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
 from gact.advisors.observation import Observation
+from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.explain.masks import ALL_HINTS, NO_HINTS, HintFilter, HintSet, Mask
 from gact.explain.measures import measure_window
 from gact.explain.planning import TrialPlan
+from gact.explain.rejections import RecordedRejections
 from gact.runtime.sim.copying import GraphCopier
 from gact.runtime.sim.experiment import SimRun
 from gact.spec.advisor import AdvisorSpec
@@ -86,6 +88,10 @@ class TrialRunner:
         self._spec, self._harm, self._budget = spec, harm, budget
         self._scratch_directory = scratch_directory
         self._trials: dict[Mask, Trial] = {}
+        self._rejections = None
+        if spec.guard.level == "full":  # no other level has forbid rules
+            run_directory = directory / ADVISED_DIRECTORY
+            self._rejections = RecordedRejections(run_directory, plan.fork_s, plan.end_s)
         if uses_recorded_hints(spec.advisor):
             spec = replace(spec, advisor=AdvisorSpec(kind="recorded", source=str(directory)))
         advisor = create_builtin_advisor(spec, build_context(spec, build_cluster_config(spec)))
@@ -108,7 +114,8 @@ class TrialRunner:
         return self._trials[mask]
 
     def _simulate_mask(self, mask: Mask) -> Trial:
-        plan, hint_filter = self.plan, HintFilter(self._spec, mask, self.omits_hints)
+        plan = self.plan
+        hint_filter = HintFilter(self._spec, mask, self.omits_hints, self._rejections)
         fork = self._fork_checkpoint(self._checkpoints[self._find_start_s(mask)], hint_filter)
         if mask == NO_HINTS:
             step_s = ceil((plan.end_s - plan.fork_s) / (_CHECKPOINT_COUNT + 2))
