@@ -252,3 +252,21 @@ def test_live_runs_whose_ports_may_collide_do_not_overlap(ports, expected_count)
     assert len(started_ids) == expected_count
     finish_job(scheduler, started_ids[0])
     assert len(start_jobs(scheduler)) == 2 - expected_count
+
+
+@pytest.mark.parametrize(("host_ids", "attempt_count"), [("a", 1), ("ab", 2), ("abcd", 3)])
+def test_bad_input_is_retried_only_on_other_hosts(host_ids, attempt_count):
+    scheduler = create_scheduler([create_job("run")], 2, hosts=create_cluster(host_ids))
+    used_ids = []
+    while attempt := scheduler.start_attempt(inf):
+        used_ids.append(attempt.host.id)
+        scheduler.record_failure(attempt, JobFailure("cause", is_bad_input=True))
+    assert len(used_ids) == len(set(used_ids)) == attempt_count
+    assert scheduler.graph.failures == {"run": JobFailure("run: cause", is_bad_input=True)}
+
+
+def test_retry_avoids_the_hosts_that_lacked_the_input_of_another_job():
+    scheduler = create_scheduler(list(map(create_job, "123")), 1, hosts=create_cluster("abcd"))
+    for attempt in start_attempts(scheduler):
+        scheduler.record_failure(attempt, JobFailure("cause", is_bad_input=True))
+    assert [attempt.host.id for attempt in start_attempts(scheduler)] == ["d"]

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from concurrent.futures import Future
+from itertools import count
 from random import Random
 from unittest.mock import Mock
 
@@ -14,6 +15,7 @@ from gact.campaign.scheduling import hosts, supervisor
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
+from gact.errors import RunError
 from gact.verdict.pairs import PairRequest
 from tests.campaign.support import write_campaign
 
@@ -180,3 +182,45 @@ def test_attempt_that_waits_for_storage_is_closed_at_an_interruption(jobs, tmp_p
     with pytest.raises(KeyboardInterrupt):
         Supervisor(Scheduler(jobs, 0, None), cluster, tmp_path, InterruptingObserver()).run_jobs()
     assert cluster.closed == cluster.started
+
+
+class IntermittentCluster(MockCluster):
+    """Its hosts are usable for 10 steps after each `outage_step_count` steps."""
+
+    def __init__(self, outage_step_count, has_silent_host):
+        super().__init__(0, 0)
+        self.steps, self._outage_step_count = count(), outage_step_count
+        self._has_silent_host = has_silent_host
+
+    def list_hosts(self):
+        capacity = Capacity(CORE_COUNT, 1 << 40)
+        states = {LOCAL_HOST_ID: HostState(capacity, is_worker=False)}
+        if next(self.steps) % (self._outage_step_count + 10) < self._outage_step_count:
+            return states | ({"a": HostState(capacity, True)} if self._has_silent_host else {})
+        for execution in list(self.executions):
+            execution.advance_state()
+        return states | {"a": HostState(capacity)}
+
+
+@pytest.fixture
+def fast_clock(monkeypatch):
+    """Each update of the hosts counts as 2 s."""
+    monkeypatch.setattr(supervisor, "time", Mock(monotonic=count(step=2).__next__))
+    monkeypatch.setattr(supervisor, "_WORKER_TIMEOUT_S", 60, raising=False)
+
+
+@pytest.mark.usefixtures("fast_clock")
+@pytest.mark.parametrize("has_silent_host", [False, True])
+def test_wait_for_a_usable_worker_times_out(jobs, tmp_path, caplog, has_silent_host):
+    cluster, scheduler = IntermittentCluster(40, has_silent_host), Scheduler(jobs, 100, None)
+    with pytest.raises(RunError, match=f"60 s .hosts with a CPU: {has_silent_host:d}"):
+        Supervisor(scheduler, cluster, tmp_path, CampaignObserver()).run_jobs()
+    assert caplog.text.count("no Ray host has been able to run a job for 20 s") == 1
+    assert not scheduler.graph.failures
+
+
+@pytest.mark.usefixtures("fast_clock")
+def test_worker_timeout_restarts_after_each_outage(jobs, tmp_path):
+    cluster, observer = IntermittentCluster(20, has_silent_host=True), RecordingObserver()
+    Supervisor(Scheduler(jobs, 100, None), cluster, tmp_path, observer, False).run_jobs()
+    assert len(observer.verdict_ids) == 18 and next(cluster.steps) > 60

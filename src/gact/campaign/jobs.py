@@ -28,7 +28,7 @@ _TIMEOUT_MARGIN_S = 900
 
 class JobFailure(Struct, frozen=True):
     message: str
-    is_bad_input: bool = False  # a retry would fail in the same way
+    is_bad_input: bool = False  # a retry on the same host would fail in the same way
 
 
 class Job(Struct, frozen=True, kw_only=True):

@@ -120,14 +120,14 @@ class Scheduler:
         """Return whether the job gets another attempt, or None if nothing waits for it."""
         job_id = attempt.job.id
         self._remove_attempt(attempt)
-        if not failure.is_bad_input:
-            attempt.host.failure_age_s = 0
+        attempt.host.failure_age_s = 0
         if job_id not in self.graph.unfinished or job_id in self._accepted:
             if job_id not in self.attempts:
                 self.graph.speculative.pop(job_id, None)
             return None
         self._failed_host_ids[job_id].append(attempt.host.id)
-        if failure.is_bad_input or not (job_id in self.attempts or self._has_retry(job_id)):
+        is_final = failure.is_bad_input and not self._has_untried_worker(attempt)
+        if is_final or not (job_id in self.attempts or self._has_retry(job_id)):
             self.abandon_job(job_id, failure)
             return False
         if job_id not in self.attempts:
@@ -180,6 +180,11 @@ class Scheduler:
 
     def _has_retry(self, job_id: str) -> bool:
         return len(self._failed_host_ids.get(job_id, ())) <= self._retry_count
+
+    def _has_untried_worker(self, attempt: Attempt) -> bool:
+        """An input such as `advisor.read_paths` may be missing on only some of Ray's hosts."""
+        untried_ids = self.hosts.by_id.keys() - self._failed_host_ids[attempt.job.id]
+        return attempt.host.id != LOCAL_HOST_ID and bool(untried_ids - {LOCAL_HOST_ID})
 
     def _align_control(self, job: Job) -> None:
         """Give the control among the dependencies of `job` the order of the first of them.

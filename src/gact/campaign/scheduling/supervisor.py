@@ -3,6 +3,7 @@
 An attempt passes through three events: its process ends, its outputs arrive, and they are durable.
 """
 
+import logging
 import shutil
 import time
 from collections.abc import Callable
@@ -30,6 +31,10 @@ from gact.evidence.documents import write_document
 _PROGRESS_INTERVAL_S = 1.0
 _STORAGE_THREAD_COUNT = 16  # the file system commits their concurrent syncs together
 _MIN_STORAGE_BACKLOG = 64
+_WORKER_WARNING_DELAY_S = 20
+_WORKER_TIMEOUT_S = 900
+_MAX_UPDATE_INTERVAL_S = 2  # in a longer one, this process was suspended
+_logger = logging.getLogger(__name__)
 
 
 class CampaignObserver:
@@ -69,6 +74,7 @@ class Supervisor:
         self._retry_count = 0
         self._fraction = 0.0
         self._is_disk_full = False
+        self._worker_wait_s = 0.0
         self._start_s = self._last_update_s = time.monotonic()
 
     def run_jobs(self) -> None:
@@ -243,6 +249,25 @@ class Supervisor:
             if attempt in self._executions:
                 message = f"its host was lost (Ray node {attempt.host.id[:12]})"
                 self._record_failure(attempt, JobFailure(message))
+        self._require_usable_worker(min(self._last_update_s - previous_s, _MAX_UPDATE_INTERVAL_S))
+
+    def _require_usable_worker(self, duration_s: float) -> None:
+        """Raise RunError if no responsive host has had a job for `_WORKER_TIMEOUT_S`."""
+        is_running = any(not attempt.host.state.is_silent for attempt in self._executions)
+        if is_running or not self._scheduler.hosts.is_distributed:
+            self._worker_wait_s = 0
+            return
+        previous_s, self._worker_wait_s = self._worker_wait_s, self._worker_wait_s + duration_s
+        states = [host.state for host in self._scheduler.hosts.by_id.values()]
+        message = (
+            f"no Ray host has been able to run a job for {self._worker_wait_s:.0f} s "
+            f"(hosts with a CPU: {sum(state.is_worker for state in states)}, "
+            f"of which unresponsive: {sum(state.is_silent for state in states)})"
+        )
+        if self._worker_wait_s >= _WORKER_TIMEOUT_S:
+            raise RunError(f"{message}; add a host, and run the same command to resume")
+        if previous_s < _WORKER_WARNING_DELAY_S <= self._worker_wait_s:
+            _logger.warning("warning: %s; waiting up to %d s for one", message, _WORKER_TIMEOUT_S)
 
     def _build_progress(self) -> CampaignProgress:
         elapsed_s = time.monotonic() - self._start_s
