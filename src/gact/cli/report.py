@@ -61,7 +61,7 @@ def compare_results(
     if by:
         result = designs = compare_design_directories(directories, by, baseline)
         if has_figure:
-            write_figure(designs.trade_offs, svg_path, csv_path)
+            write_figure(designs.trade_offs, designs.version_count, svg_path, csv_path)
         elif not designs.contrasts:
             raise InputError(
                 f"--by {by}: expected finished experiments that differ only in their {by}, "

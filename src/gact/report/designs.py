@@ -29,8 +29,15 @@ from gact.campaign.plan import PlannedExperiment
 from gact.campaign.results import list_statuses
 from gact.crypto.hashing import hash_bytes
 from gact.errors import InputError
-from gact.evidence.documents import Document, read_document
-from gact.search.results import IDENTITY_FILE, SUMMARY_FILE, SearchSummary
+from gact.evidence.documents import Document, hash_table, read_document
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.search.results import (
+    CODE_INPUT,
+    IDENTITY_FILE,
+    SUMMARY_FILE,
+    SearchIdentity,
+    SearchSummary,
+)
 from gact.verdict.caveats import CONTROL_OVERLOAD
 from gact.verdict.results import Verdict
 
@@ -99,13 +106,31 @@ def compare_design_directories(
         for directory in directories
         if (directory / IDENTITY_FILE).exists()
     }
-    outcomes = [
+    outcomes = _read_distinct_outcomes([path for path in directories if path not in searches])
+    versions = {hash_table(outcome.code_digest) for outcome in outcomes} | {
+        read_document(directory / IDENTITY_FILE, SearchIdentity).digests.get(CODE_INPUT)
+        for directory in searches
+    }
+    return replace(compare_designs(outcomes, kind, baseline, searches), version_count=len(versions))
+
+
+def _read_distinct_outcomes(directories: Sequence[Path]) -> list[ExperimentOutcome]:
+    """An experiment counts once, even if it is also given by itself or as a copy.
+
+    The digest of a run covers its wall times, so it differs between repetitions.
+    """
+    outcomes: dict[str | Path, list[tuple[bool, bool, ExperimentOutcome]]] = defaultdict(list)
+    for outcome_set in map(read_outcomes, directories):
+        for item in outcome_set.outcomes:
+            digests = item.verdict.evidence_digests if item.verdict else {}
+            key = digests.get(ADVISED_DIRECTORY) or item.directory.resolve()
+            outcomes[key].append((CONTROL_DIRECTORY in digests, outcome_set.is_campaign, item))
+    # A copy may predate the control, and only a campaign has the labels.
+    selected = (max(copies, key=lambda copy: copy[:2])[2] for copies in outcomes.values())
+    return [
         replace(item, experiment=replace(item.experiment, id=str(item.directory)))  # a unique id
-        for directory in {path.resolve(): path for path in directories}.values()
-        if directory not in searches
-        for item in read_outcomes(directory).outcomes
+        for item in selected
     ]
-    return compare_designs(outcomes, kind, baseline, searches)
 
 
 def describe_policy(experiment: PlannedExperiment, labels: Labels) -> str:

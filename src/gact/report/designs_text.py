@@ -14,6 +14,8 @@ def format_designs(comparison: DesignComparison) -> str:
             f"The results are from {comparison.version_count} versions of gact. "
             "Only runs of the same version are paired; run the others again to compare them."
         )
+        if comparison.trade_offs:
+            lines.append("The best and the worst advice of each policy cover all versions.")
     if comparison.unpaired_count:
         count = format_count(comparison.unpaired_count, "experiment")
         lines.append(

@@ -30,6 +30,7 @@ _SCHEMA: dict[str, Any] = {
     **dict.fromkeys(("ratio", "interval_low", "interval_high", "advised", "control"), float),
     **dict.fromkeys(("seed_count", "open_count", "experiment_count", "harmed_count"), int),
     "failed_promises": str,
+    "version_count": int,
 }
 
 
@@ -76,17 +77,17 @@ class _Panel(NamedTuple):
 
 
 def write_figure(
-    trade_offs: Sequence[TradeOff], svg_path: Path | None, csv_path: Path | None
+    trade_offs: Sequence[TradeOff], version_count: int, svg_path: Path | None, csv_path: Path | None
 ) -> None:
     if not any(item.best for item in trade_offs):
         raise InputError("--svg and --csv: expected a finished experiment with a control")
     for path, format_content in ((svg_path, render_figure), (csv_path, format_figure_csv)):
         if path is not None:
             path.parent.mkdir(parents=True, exist_ok=True)
-            write_durably(path, format_content(trade_offs).encode())
+            write_durably(path, format_content(trade_offs, version_count).encode())
 
 
-def render_figure(trade_offs: Sequence[TradeOff]) -> str:
+def render_figure(trade_offs: Sequence[TradeOff], version_count: int = 1) -> str:
     """Return a standalone SVG document with a panel per metric."""
     environment = create_template_environment()
     environment.filters.update(effect=format_effect, printable=escape_controls)
@@ -94,10 +95,11 @@ def render_figure(trade_offs: Sequence[TradeOff]) -> str:
         policies=list(zip(trade_offs, cycle(_COLORS))),
         panels=list(_iterate_panels(trade_offs)),
         plot_size=_PLOT_SIZE,
+        version_count=version_count,
     )
 
 
-def format_figure_csv(trade_offs: Sequence[TradeOff]) -> str:
+def format_figure_csv(trade_offs: Sequence[TradeOff], version_count: int = 1) -> str:
     """Return a row for each policy, metric and kind of advice."""
     rows = [
         {
@@ -116,6 +118,7 @@ def format_figure_csv(trade_offs: Sequence[TradeOff]) -> str:
             "experiment_count": item.experiment_count,
             "harmed_count": item.harmed_count,
             "failed_promises": " ".join(item.failed_promises),
+            "version_count": version_count,
         }
         for item in trade_offs
         for key in item.best

@@ -13,6 +13,7 @@ SUMMARY_FILE = "search.json"
 TRIALS_FILE = "trials.parquet"
 WORST_FILE = "worst.toml"
 VIOLATIONS_DIRECTORY = "violations"
+CODE_INPUT = "version of gact"  # the key of the code digest in `SearchIdentity.digests`
 
 Objective = Literal[
     "latency_mean_ms",
@@ -30,6 +31,10 @@ Objective = Literal[
 ]
 MAXIMIZED_METRICS = ("acknowledged_count", "throughput_per_s")  # a lower value is harm
 AVERAGED_METRICS = ("latency_mean_ms", *MAXIMIZED_METRICS)  # a longer run dilutes one event's harm
+
+
+class SearchIdentity(Document, kw_only=True):
+    digests: dict[str, str]  # the `hash_table` of each input that determines the trials
 
 
 class SeedResult(Struct, frozen=True):

@@ -17,19 +17,21 @@ from gact.campaign.runner import create_backend, require_worker_count
 from gact.checks.results import RECOVERY_METRICS
 from gact.durable_files import write_durably
 from gact.errors import GactError, InputError
-from gact.evidence.documents import Document, hash_table, read_document, write_document
+from gact.evidence.documents import hash_table, read_document, write_document
 from gact.evidence.manifest import get_versions
 from gact.experiment.output import lock_output_directory
 from gact.faults.windows import iterate_disturbed_windows_s
 from gact.search.description import describe_advisor
 from gact.search.evaluation import RUNS_DIRECTORY, Evaluator, Pair
 from gact.search.results import (
+    CODE_INPUT,
     IDENTITY_FILE,
     SUMMARY_FILE,
     TRIALS_FILE,
     VIOLATIONS_DIRECTORY,
     WORST_FILE,
     Objective,
+    SearchIdentity,
     SearchSummary,
     SeedResult,
     Violation,
@@ -44,10 +46,6 @@ _MAX_VIOLATION_FILE_COUNT = 20
 _RETRIAL_SEED_COUNT = 3
 _CANDIDATES_PER_FINALIST = 5
 _SEED_RANGE = range(1_000_000, 1_000_000_000)
-
-
-class _SearchIdentity(Document, kw_only=True):
-    digests: dict[str, str]  # of each input that determines the trials
 
 
 def run_search(
@@ -114,7 +112,7 @@ def _check_identity(
         "scenario": search.scenario,
         "--objective": objective,
         "--seed": seed,
-        "version of gact": code_digest,
+        CODE_INPUT: code_digest,
         **{
             f"search.{key}": getattr(search.settings, key)
             for key in ("sampler", "generation_size", "trial_duration_s", "ranges")
@@ -122,13 +120,13 @@ def _check_identity(
     }
     digests = {name: hash_table(value) for name, value in inputs.items()}
     if (directory / RUNS_DIRECTORY).exists() or (directory / TRIALS_FILE).exists():
-        stored = read_document(directory / IDENTITY_FILE, _SearchIdentity).digests
+        stored = read_document(directory / IDENTITY_FILE, SearchIdentity).digests
         if names := [name for name, digest in digests.items() if stored.get(name) != digest]:
             raise InputError(
                 f"{directory} holds a search with another {' and '.join(names)}; expected the "
                 "same inputs to resume it, or a new output directory"
             )
-    write_document(directory / IDENTITY_FILE, _SearchIdentity(digests=digests))
+    write_document(directory / IDENTITY_FILE, SearchIdentity(digests=digests))
 
 
 class _Stages:
