@@ -26,6 +26,10 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "gact")
 
 
+def get_state_directory() -> Path:
+    return Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "gact")
+
+
 def measure_free_bytes(path: Path) -> int:
     """Return the free space of the file system of `path`, which need not exist yet."""
     ancestors = (path, *path.absolute().parents)

@@ -14,18 +14,17 @@ from gact.campaign.backends.execution import describe_failure
 from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, JobFailure
 from gact.errors import GactError
+from gact.experiment.variables import HOST_VARIABLES
 from gact.runtime.workers.pool import RETRY_COUNT, WorkerPool
 from gact.spec.advisor import AdvisorSpec
 from gact.system import count_available_cores
 
 _MAX_CONCURRENT_TRIAL_COUNT = 4  # each may load a large model
-# They locate a host's own files. An advisor's search paths travel with its copy.
-_HOST_VARIABLES = {"HOME", "TMPDIR", "PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "XDG_CACHE_HOME"}
 
 
 def select_sent_variables(advisor: AdvisorSpec) -> dict[str, str]:
     """Return the values of `advisor.environment` that replace those of a Ray host."""
-    names = os.environ.keys() & set(advisor.environment) - _HOST_VARIABLES
+    names = os.environ.keys() & set(advisor.environment) - HOST_VARIABLES
     return {name: os.environ[name] for name in names}
 
 

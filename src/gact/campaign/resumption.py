@@ -1,6 +1,7 @@
 """Decides whether a plan continues the campaign in a directory, and which jobs remain."""
 
 import os
+from collections.abc import Iterable
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -8,13 +9,26 @@ from msgspec.structs import replace
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.jobs import Job, build_jobs
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
-from gact.campaign.plan import CampaignPlan, find_plan_change, read_plan, refresh_digests
+from gact.campaign.plan import (
+    CampaignPlan,
+    PlannedExperiment,
+    find_plan_change,
+    read_plan,
+    refresh_digests,
+)
+from gact.campaign.run_links import list_replicate_owners
 from gact.campaign.run_summaries import has_damaged_verdict
 from gact.errors import GactError, InputError
 from gact.evidence.integrity import list_run_mismatches
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, VERDICT_FILE
+from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
+    CONTROL_DIRECTORY,
+    REPLICATES_DIRECTORY,
+    VERDICT_FILE,
+)
 from gact.evidence.manifest import get_versions, read_manifest, read_replay_result
 from gact.experiment.integrity import list_mismatches
+from gact.experiment.variables import require_equal_variables
 from gact.verdict.experiment import find_differing_key, read_verdict
 from gact.verdict.results import Verdict
 from gact.verdict.timeseries import has_intact_series
@@ -47,9 +61,25 @@ def require_continuation(plan: CampaignPlan, directory: Path) -> None:
                 )
 
 
+def _require_original_variables(plan: CampaignPlan, directory: Path) -> None:
+    """Raise InputError if a variable changed that an advised run in `directory` has used."""
+    started_ids = _list_started_ids(directory)
+    # A deleted experiment reuses its pairs, except behind a link, where their names have a digest.
+    if not (directory / REPLICATES_DIRECTORY).is_symlink():
+        started_ids |= list_replicate_owners(directory)
+    experiments = (item for item in plan.experiments if item.id in started_ids)
+    require_equal_variables(directory, list_variable_names(experiments))
+
+
+def list_variable_names(experiments: Iterable[PlannedExperiment]) -> set[str]:
+    advisors = (item.spec.advisor for item in experiments if item.spec)
+    return {name for advisor in advisors if advisor.is_external for name in advisor.environment}
+
+
 def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
-    """Raise as `require_continuation` does. An experiment that has a control keeps it."""
+    """Raise InputError if an input changed. An experiment that has a control keeps it."""
     require_continuation(plan, directory)
+    _require_original_variables(plan, directory)
     controlled_ids = {
         name
         for name in _list_started_ids(directory)

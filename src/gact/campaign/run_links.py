@@ -63,6 +63,12 @@ def list_linked_replicates(root_directory: Path) -> set[str]:
     return {os.path.relpath(follow_link(link), root_directory) for link in links}
 
 
+def list_replicate_owners(root_directory: Path) -> set[str]:
+    """Return the ids of the experiments and controls that have a replicate run."""
+    paths = root_directory.glob(f"{REPLICATES_DIRECTORY}/*")
+    return {name["owner"] for path in paths if (name := _RUN_NAME.fullmatch(path.name))}
+
+
 def store_spec_file(directory: Path, root_directory: Path, spec: ExperimentSpec) -> None:
     """Write `experiment.toml`, unless it is intact.
 

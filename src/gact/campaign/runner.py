@@ -1,6 +1,5 @@
 """Runs or resumes a campaign."""
 
-import shutil
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -10,19 +9,24 @@ from msgspec.structs import replace
 
 from gact.campaign.advisors import prepare_advisors
 from gact.campaign.backends.backend import Backend, LocalBackend
+from gact.campaign.backends.staging import delete_staged_outputs
 from gact.campaign.jobs import Job
 from gact.campaign.layout import (
     LOGS_DIRECTORY,
     MISMATCH_SUFFIX,
     PLAN_BACKUP_FILE,
     PLAN_FILE,
-    STAGING_DIRECTORY,
     is_campaign_directory,
 )
 from gact.campaign.outcomes import read_outcomes
 from gact.campaign.plan import CampaignPlan, refresh_digests, write_plan
 from gact.campaign.repairs import CampaignRepair
-from gact.campaign.resumption import create_copier, list_remaining_jobs, require_continuation
+from gact.campaign.resumption import (
+    create_copier,
+    list_remaining_jobs,
+    list_variable_names,
+    require_continuation,
+)
 from gact.campaign.run_links import SharedRuns
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
@@ -30,6 +34,7 @@ from gact.campaign.summary import CampaignSummary, write_results
 from gact.errors import EvidenceError, InputError
 from gact.evidence.source import store_source
 from gact.experiment.output import lock_output_directory
+from gact.experiment.variables import store_variables
 from gact.runtime.ray_connection import connect_to_ray
 from gact.runtime.workers.polars_calls import call_with_polars
 
@@ -63,11 +68,12 @@ def run_campaign(
         jobs = [*repair.list_control_jobs(), *list_remaining_jobs(plan, directory)]
         jobs = list({job.id: job for job in jobs}.values())
         with ExitStack() as resources:
-            resources.callback(shutil.rmtree, directory / STAGING_DIRECTORY, ignore_errors=True)
+            resources.callback(delete_staged_outputs, directory)
             backend = create_backend(plan.code_digest, directory, ray_address if jobs else None)
             resources.callback(backend.close)
-            shutil.rmtree(directory / STAGING_DIRECTORY, ignore_errors=True)
+            delete_staged_outputs(directory)
             write_plan(directory, plan)
+            store_variables(directory, list_variable_names(plan.experiments))
             store_source(directory)
             observer.handle_start(sum(job.kind == "verdict" for job in jobs))
             try:

@@ -28,6 +28,7 @@ from gact.experiment.control_worker import open_control_worker, wait_for_success
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.output import lock_output_directory, write_spec_file
 from gact.experiment.runtimes import execute_run
+from gact.experiment.variables import require_equal_variables, store_variables
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.plugins.consent import require_consent
 from gact.spec.schema import validate_table
@@ -82,7 +83,8 @@ def run_experiment(
     )
     report_progress = report_progress or (lambda fraction, step: None)
     with lock_output_directory(directory, IDENTITY_FILE):
-        _prepare_directory(directory, identity, control)
+        variable_names = spec.advisor.environment if spec.advisor.is_external else ()
+        _prepare_directory(directory, identity, control, variable_names)
         spec = replace(spec, advisor=copier.copy_files(spec.advisor, directory))
         write_spec_file(directory, spec)
         store_source(directory)
@@ -136,7 +138,10 @@ def _execute_arms(
 
 
 def _prepare_directory(
-    directory: Path, identity: ExperimentIdentity, expects_control: bool
+    directory: Path,
+    identity: ExperimentIdentity,
+    expects_control: bool,
+    variable_names: tuple[str, ...],
 ) -> None:
     """Refuse a directory with other results, and delete the runs that did not finish."""
     runs = [directory / name for name in (ADVISED_DIRECTORY, CONTROL_DIRECTORY)]
@@ -162,6 +167,8 @@ def _prepare_directory(
             f"{directory}: the output directory already holds results; "
             "expected a new or empty directory"
         )
+    if previous == identity and any(run in finished_runs for run in runs[::2]):  # advised runs
+        require_equal_variables(directory, variable_names)
     for run in runs:
         if run in finished_runs and previous == identity:
             if mismatches := list_run_mismatches(run):
@@ -169,3 +176,4 @@ def _prepare_directory(
         elif run.exists():  # unfinished, or the control of an advisor that did not start
             shutil.rmtree(run)
     write_document(identity_path, identity)
+    store_variables(directory, variable_names)

@@ -1,10 +1,12 @@
 """Publishes the outputs of a job atomically and durably."""
 
+import errno
 import shutil
 from collections.abc import Sequence
 from contextlib import suppress
+from hashlib import sha256
 from pathlib import Path
-from tempfile import mkdtemp
+from tempfile import TemporaryDirectory, mkdtemp
 from uuid import uuid4
 
 from msgspec import DecodeError
@@ -15,7 +17,7 @@ from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.archives import Entry, unpack_entries
 from gact.campaign.jobs import Job
 from gact.campaign.layout import DAMAGED_INFIX, STAGING_DIRECTORY
-from gact.durable_files import sync_path, write_durably
+from gact.durable_files import sync_path, sync_tree, write_durably
 from gact.errors import GactError
 from gact.evidence.documents import write_document
 from gact.evidence.integrity import compute_run_digest
@@ -35,21 +37,52 @@ def create_staging_path(campaign_directory: Path) -> Path:
     return campaign_directory / STAGING_DIRECTORY / uuid4().hex
 
 
+def delete_staged_outputs(campaign_directory: Path) -> None:
+    copies = campaign_directory.glob(f"*/{_compute_copy_prefix(campaign_directory)}*")
+    for path in (campaign_directory / STAGING_DIRECTORY, *copies):
+        shutil.rmtree(path, ignore_errors=True)
+
+
+def _compute_copy_prefix(campaign_directory: Path) -> str:
+    """It differs between the campaigns that share a linked directory, even on several hosts."""
+    identity = str(campaign_directory.resolve()), campaign_directory.stat().st_ino
+    return f".{STAGING_DIRECTORY}-{sha256(ascii(identity).encode()).hexdigest()[:16]}."
+
+
 def publish_directory(job: Job, source: Path, campaign_directory: Path) -> None:
-    """Rename the synced `source`. An existing run is damaged, and is kept under a new name."""
+    """Move the synced `source`. An existing run is damaged, and is kept under a new name."""
     destination = campaign_directory / job.directory
     destination.parent.mkdir(parents=True, exist_ok=True)
     if destination.is_dir():
         if not _restore_manifest(destination, source):
             write_durably(source / REPETITION_FILE, b"")
-        prefix = destination.name + DAMAGED_INFIX
-        destination.replace(mkdtemp(prefix=prefix, dir=destination.parent))
     elif job.is_repetition:
         write_durably(source / REPETITION_FILE, b"")
-    source.replace(destination)
+    try:
+        _rename_run(source, destination)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        prefix = _compute_copy_prefix(campaign_directory)
+        with TemporaryDirectory(prefix=prefix, dir=destination.parent) as parent:
+            sync_tree(copy := shutil.copytree(source, Path(parent, destination.name)))
+            _rename_run(copy, destination)
+        shutil.rmtree(source, ignore_errors=True)
     # Another thread may have created an ancestor, and not synced it yet.
     for name in Path(job.directory).parents:
         sync_path(campaign_directory / name)
+
+
+def _rename_run(source: Path, destination: Path) -> None:
+    """Raise EXDEV before an existing `destination` is renamed, so it remains during the copy."""
+    try:
+        source.replace(destination)
+    except OSError as error:
+        if error.errno == errno.EXDEV or not destination.is_dir():
+            raise
+        prefix = destination.name + DAMAGED_INFIX
+        destination.replace(mkdtemp(prefix=prefix, dir=destination.parent))
+        source.replace(destination)
 
 
 def _restore_manifest(damaged: Path, repeated: Path) -> bool:

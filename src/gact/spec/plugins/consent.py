@@ -9,6 +9,7 @@ from pathlib import Path
 
 from gact.errors import InputError
 from gact.spec.plugins.table import PluginsSpec
+from gact.system import get_state_directory
 
 CONSENT_VARIABLE = "GACT_TRUST_PLUGINS"
 
@@ -67,5 +68,4 @@ def _list_granted_digests() -> list[str]:
 
 
 def _get_directory() -> Path:
-    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-    return Path(state_directory, "gact", "trusted-plugins")
+    return get_state_directory() / "trusted-plugins"
