@@ -13,7 +13,4 @@ and is `inconclusive`.
 
 **Test.** `test_halt_by_a_byzantine_and_a_crashed_node_is_no_baseline_defect`
 
-**Open.** A halt by `selective-send` is still reported as an overload, which leaves earlier harms `inconclusive`. Skipping the part of
-such a time after its last commit is untried. `test_halt_by_selective_sending_is_no_overload` is expected to fail.
-
 **Cost.** The overload test runs twice.

@@ -7,10 +7,12 @@ from msgspec.structs import replace
 
 from gact.checks.run import check_run
 from gact.evidence.manifest import read_manifest
+from gact.experiment.runner import run_experiment
 from gact.verdict.experiment import write_verdict
 from gact.verdict.measurements import measure_pair
 from gact.verdict.summary import load_summary
 from tests.trace.builders import simulate_experiment, update_manifest
+from tests.verdict.test_intermittent_harms import build_spec
 
 
 @pytest.mark.parametrize(
@@ -74,7 +76,23 @@ def test_halt_by_a_byzantine_and_a_crashed_node_is_no_baseline_defect(tmp_path, 
     simulate_experiment(
         tmp_path, duration_s=25, drain_timeout_s=5, faults=faults, byzantine=[entry]
     )
-    assert write_verdict(tmp_path).liveness == "inconclusive"
+    verdict = write_verdict(tmp_path)
+    assert verdict.liveness == "inconclusive" and not verdict.untested_reasons
+
+
+def test_halt_by_a_partition_that_omits_a_node_is_no_overload(tmp_path):
+    faults = [{"kind": "partition", "groups": ["0", "1-2"]}, {"nodes": "1"}]
+    faults = [fault | {"window_s": [10, 1000]} for fault in faults]
+    simulate_experiment(tmp_path, duration_s=60, drain_timeout_s=5, faults=faults)
+    assert not write_verdict(tmp_path).untested_reasons
+
+
+def test_halt_by_selective_sending_excuses_no_earlier_harm(tmp_path):
+    faults = [{"nodes": "leader", "window_s": [12, 19]}, {"nodes": "1", "window_s": [30, 1000]}]
+    byzantine = [{"behavior": "selective-send", "targets": "1", "window_s": [30, 1000]}]
+    tables = {"cluster": {"node_count": 4}, "faults": faults, "byzantine": byzantine}
+    spec = build_spec(6000, duration_s=42, drain_timeout_s=5, **tables)
+    assert run_experiment(spec, tmp_path, "sim").recovery == "harmed"
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from gact.checks.checked_run import STALL_TIMEOUT_FRACTION, CheckedRun
 from gact.checks.metrics.latency import Latencies
 from gact.checks.scanning.faults import Interval
 from gact.evidence.manifest import Manifest
@@ -13,6 +14,24 @@ _MAX_UNACKNOWLEDGED_FRACTION = 0.05
 # A command that is younger than this many base timeouts at the run's end may be in flight.
 _IN_FLIGHT_TIMEOUT_COUNT = 5
 _PART_COUNT = 4
+
+
+def list_excused_halts(run: CheckedRun) -> list[Interval]:
+    """Return the parts of `run.excess_fault_intervals` in which commits have stopped.
+
+    A short stall that ends inside its interval is no halt: an overloaded cluster fails views too.
+    """
+    timeout_us = 1000 * run.manifest.spec.cluster.base_timeout_ms
+    edges_us = np.concatenate(([0], run.commit_times_us, [run.manifest.end_us]))
+    halts = []
+    for index in np.flatnonzero(np.diff(edges_us) > STALL_TIMEOUT_FRACTION * timeout_us):
+        for interval in run.excess_fault_intervals:
+            start_us = max(interval.start_us, int(edges_us[index]))
+            end_us = min(interval.end_us, int(edges_us[index + 1]))
+            is_long = end_us - start_us > _IN_FLIGHT_TIMEOUT_COUNT * timeout_us
+            if is_long or start_us < end_us == interval.end_us:
+                halts.append(Interval(start_us, end_us, interval.nodes))
+    return halts
 
 
 def describe_overload(manifest: Manifest, latencies: Latencies, outages: list[Interval]) -> str:

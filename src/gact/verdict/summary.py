@@ -19,7 +19,7 @@ from gact.evidence.layout import ARM_SUMMARY_FILE
 from gact.evidence.manifest import Manifest, get_versions
 from gact.spec.plugins.consent import describe_missing_consent
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.overload import describe_overload
+from gact.verdict.overload import describe_overload, list_excused_halts
 from gact.verdict.phases import Phase, list_phases
 from gact.verdict.series import Series, tabulate_series
 
@@ -112,6 +112,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
     )
     offsets = np.append(0, latencies.outcomes.command_count.cumsum())
     gap_edges_us = np.concatenate(([0], run.commit_times_us, [run.manifest.end_us]))
+    outages = run.client_outages + list_excused_halts(run)
     return ArmSummary(
         code_digest=get_versions().code_digest,
         evidence_digest=compute_run_digest(run_directory),
@@ -126,7 +127,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         max_untrusted_count=run.max_untrusted_count,
         lost_evidence=run.lost_evidence,
         lost_tail_nodes=run.lost_tail_nodes,
-        overload=describe_overload(run.manifest, latencies, run.client_outages),
+        overload=describe_overload(run.manifest, latencies, outages),
         is_overloaded_within_fault_model=bool(
             describe_overload(run.manifest, latencies, run.excess_fault_intervals)
         ),
