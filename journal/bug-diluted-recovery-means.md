@@ -1,4 +1,4 @@
-# A harmless fault hides another's slower fail-over (open)
+# A harmless fault hides another's slower fail-over
 
 **Found by** a model's independent test of the verdict.
 
@@ -7,7 +7,15 @@ Liveness is `harmed` in both.
 
 **Cause.** Each recovery time is compared as a mean over all faults, against a fixed margin.
 
-**Fix.** None was tried. A mean per entry of `[[faults]]`, or over the faults that stall a run, should suffice. Either changes the
-error rates, so it needs a run of `benchmarks/false_alarms.py`.
+**Fix.** A mean covers only the recoveries whose times differ materially, in either direction. This holds for all four recovery times.
+A mean that was material before stays material, because only immaterial times leave it.
 
-**Test.** `test_harmless_fault_that_ends_hides_no_slower_failover` is expected to fail.
+**Rejected.** Omitting only the faults without a stall leaves the dilution by faults that stall both arms equally. A mean per entry leaves
+that by the entry's other occurrences. Comparing the worst recovery biases the t test against harmless advice.
+
+**Limit.** A materially faster recovery still offsets a slower one of the same table.
+
+**Test.** `tests/verdict/test_recovery_means.py`
+
+**Cost.** Measured on 300 draws of `benchmarks/false_alarms.py`, from `flapping`, `periodic-bursts` and `rolling-restarts`, which have many
+recoveries. One was `harmed`, before and after. `inconclusive` rose from 9 to 12 for ordinary advice, and from 21 to 48 for risky advice.

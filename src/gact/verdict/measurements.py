@@ -16,7 +16,7 @@ from gact.arrays import FloatArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
 from gact.checks.results import RECOVERY_METRICS, Recovery, ScheduleTable
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.metrics import build_metrics
+from gact.verdict.metrics import Metric, build_metrics
 from gact.verdict.phases import Phase
 from gact.verdict.results import ComparedStatistic
 from gact.verdict.summary import ArmSummary
@@ -38,12 +38,15 @@ class Measurement(NamedTuple):
     peak_s: float | None = None
 
 
+_TimePair = tuple[Measurement, Measurement]  # of one recovery: advised, control
+
+
 def measure_pair(advised: ArmSummary, control: ArmSummary, thresholds: VerdictSpec) -> Statistics:
     metrics = build_metrics(thresholds, advised.manifest.spec)
     own, other = (dict(_measure_arm(arm, thresholds)) for arm in (advised, control))
     values = [(key, item, other[key].value) for key, item in own.items() if key in other]
     statistics = {}
-    for key, item, control_value in (*values, *_measure_recoveries(advised, control)):
+    for key, item, control_value in (*values, *_measure_recoveries(advised, control, metrics)):
         name, phase_s, table = key
         statistics[key] = ComparedStatistic(
             dimension=metrics[name].dimension,
@@ -152,15 +155,11 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
 
 
 def _measure_recoveries(
-    advised: ArmSummary, control: ArmSummary
+    advised: ArmSummary, control: ArmSummary, metrics: dict[str, Metric]
 ) -> Iterator[tuple[StatisticKey, Measurement, float]]:
-    """Each table has its own means, so that frequent bursts cannot dilute a few faults.
-
-    For the same reason, lasting faults that stall neither run count only if no others do.
-    """
+    """Each table has its own means, so that frequent bursts cannot dilute a few faults."""
     controls = {identify_recovery(recovery): recovery for recovery in control.recoveries}
-    pairs = defaultdict[StatisticKey, list[tuple[Measurement, Measurement]]](list)
-    idle_pairs = pairs.copy()
+    pairs = defaultdict[StatisticKey, list[_TimePair]](list)
     stall_ms = STALL_TIMEOUT_FRACTION * advised.manifest.spec.cluster.base_timeout_ms
     for recovery, metric in product(advised.recoveries, RECOVERY_METRICS):
         other = controls.get(identify_recovery(recovery))
@@ -169,16 +168,29 @@ def _measure_recoveries(
         time, control_time = measure_recovery(recovery, metric), measure_recovery(other, metric)
         # A control's lower bound shows only that a shorter time that ended is better.
         if not (control_time.is_open and (time.is_open or time.value > control_time.value)):
-            is_idle = (
-                not recovery.has_fault_ended and max(time.value, control_time.value) <= stall_ms
-            )
-            group = idle_pairs if is_idle else pairs
-            group[metric, None, recovery.table].append((time, control_time))
-    for key, items in (idle_pairs | pairs).items():
+            pairs[metric, None, recovery.table].append((time, control_time))
+    for key, candidates in pairs.items():
+        items = _select_recoveries(candidates, metrics[key[0]], stall_ms)
         worst, _ = max(items, key=lambda pair: pair[0].value - pair[1].value)
         mean_ms, control_ms = (fmean(x.value for x in times) for times in zip(*items, strict=True))
         is_open = any(time.is_open for time, _ in items)
         yield key, worst._replace(value=mean_ms, is_open=is_open), control_ms
+
+
+def _select_recoveries(pairs: list[_TimePair], metric: Metric, stall_ms: float) -> list[_TimePair]:
+    """Return the `pairs` that differ materially, or else those above `stall_ms`, or else all.
+
+    The others would dilute the mean. The selection is symmetric in the two arms, because
+    selecting only the slower advised times would bias the paired t test.
+    """
+    differing_pairs, stalled_pairs = [], []
+    for pair in pairs:
+        shorter_ms, longer_ms = sorted(time.value for time in pair)
+        if longer_ms > metric.compute_threshold(shorter_ms):
+            differing_pairs.append(pair)
+        if longer_ms > stall_ms:
+            stalled_pairs.append(pair)
+    return differing_pairs or stalled_pairs or pairs
 
 
 def measure_recovery(recovery: Recovery, metric: str) -> Measurement:
