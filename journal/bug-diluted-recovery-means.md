@@ -17,5 +17,5 @@ that by the entry's other occurrences. Comparing the worst recovery biases the t
 
 **Test.** `tests/verdict/test_recovery_means.py`
 
-**Cost.** Measured on 300 draws of `benchmarks/false_alarms.py`, from `flapping`, `periodic-bursts` and `rolling-restarts`, which have many
-recoveries. One was `harmed`, before and after. `inconclusive` rose from 9 to 12 for ordinary advice, and from 21 to 48 for risky advice.
+**Cost.** Measured on 400 draws of `benchmarks/false_alarms.py`, from `flapping*`, `periodic-bursts` and `rolling-restarts`, which have many
+recoveries. Two were `harmed`, before and after. `inconclusive` rose from 11 to 14 for ordinary advice, and from 28 to 55 for risky advice.

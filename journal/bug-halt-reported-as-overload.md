@@ -7,10 +7,11 @@ not carry the load", which made earlier harms `inconclusive`.
 
 **Cause.** The schedule still allows a quorum, so the overload test counted the commands of the halt.
 
-**Fix.** While more than f nodes are faulty, the test skips each commit gap above 5T, and each stall that lasts until that interval ends.
-Shorter stalls count, because an overloaded cluster fails views too.
+**Fix.** The test skips a stall that lasts until the end of an interval with more than f faulty nodes.
+
+**Failed attempt.** Also skipping each earlier gap above 5T hid a real overload of a cluster that committed now and then.
 
 **Test.** `test_halt_by_selective_sending_excuses_no_earlier_harm` and `test_halt_by_a_partition_that_omits_a_node_is_no_overload`
 
-**Cost.** Measured on 30 simulated schedules: all 9 false overloads disappeared. A real overload is not reported if such halts cover
-nearly the whole run, as with crashes; that was so in 8 of the 10 overloaded runs.
+**Cost.** Measured on 20 simulated schedules: all 6 false overloads disappeared. Of 8 real ones, 6 are still reported. The other 2 runs
+halt for good within their first 5T, which leaves no evidence, as after crashes.

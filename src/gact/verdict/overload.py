@@ -17,20 +17,15 @@ _PART_COUNT = 4
 
 
 def list_excused_halts(run: CheckedRun) -> list[Interval]:
-    """Return the parts of `run.excess_fault_intervals` in which commits have stopped.
-
-    A short stall that ends inside its interval is no halt: an overloaded cluster fails views too.
-    """
-    timeout_us = 1000 * run.manifest.spec.cluster.base_timeout_ms
+    """Return the stalls after the last commit in each of `run.excess_fault_intervals`."""
+    stall_us = STALL_TIMEOUT_FRACTION * 1000 * run.manifest.spec.cluster.base_timeout_ms
     edges_us = np.concatenate(([0], run.commit_times_us, [run.manifest.end_us]))
     halts = []
-    for index in np.flatnonzero(np.diff(edges_us) > STALL_TIMEOUT_FRACTION * timeout_us):
-        for interval in run.excess_fault_intervals:
-            start_us = max(interval.start_us, int(edges_us[index]))
-            end_us = min(interval.end_us, int(edges_us[index + 1]))
-            is_long = end_us - start_us > _IN_FLIGHT_TIMEOUT_COUNT * timeout_us
-            if is_long or start_us < end_us == interval.end_us:
-                halts.append(Interval(start_us, end_us, interval.nodes))
+    for interval in run.excess_fault_intervals:
+        index = int(run.commit_times_us.searchsorted(interval.end_us))
+        gap_start_us, gap_end_us = edges_us[index : index + 2].tolist()
+        if gap_end_us - gap_start_us > stall_us:
+            halts.append(interval._replace(start_us=max(interval.start_us, gap_start_us)))
     return halts
 
 
