@@ -9,6 +9,7 @@ from gact.experiment.runner import run_experiment
 from gact.report.page import write_report
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.loading import build_experiment, load_experiment
+from gact.verdict.assessment import Assessment
 from gact.verdict.experiment import compute_verdict
 from gact.verdict.measurements import measure_pair
 from gact.verdict.pairs import compute_pair_duration_s, list_pair_runs
@@ -66,6 +67,16 @@ def test_pair_is_full_under_a_weakened_guard(tmp_path):
     assert (verdict.liveness, verdict.recovery) == ("harmed", "harmed")
     for run in list_pair_runs(spec, 1, spec.duration_s):
         assert read_manifest(tmp_path / run.path).spec.duration_s == spec.duration_s
+
+
+@pytest.mark.parametrize("key", ["checkers", "metrics"])
+def test_pair_is_full_if_a_plugin_reads_its_evidence(early_crash, key):
+    directory, spec, _ = early_crash
+    advised, control = (load_summary(directory / arm) for arm in ("advised", "control"))
+    spec = replace(spec, plugins=replace(spec.plugins, **{key: ("lab.py:LateFraction",)}))
+    advised = replace(advised, manifest=replace(advised.manifest, spec=spec))
+    request = Assessment(advised, control, [], spec.verdict).pair_request
+    assert request.duration_s == spec.duration_s
 
 
 def test_short_pairs_decide_no_statistic_of_the_whole_run(early_crash):

@@ -78,7 +78,10 @@ class Assessment:
         if not self._is_at_limit and any(result.is_undecided for result in self.results.values()):
             needed_count = min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit)
             # Only a complete pair can screen, or show that a symptom does not recur.
-            tested = () if do_all_pairs_screen or describe_symptom(advised) else self.differences
+            # A plug-in checker or metric may depend on any part of the schedule.
+            plugins = advised.manifest.spec.plugins
+            needs_complete_pairs = do_all_pairs_screen or plugins.checkers or plugins.metrics
+            tested = () if needs_complete_pairs or describe_symptom(advised) else self.differences
             durations_s = (compute_pair_duration_s(advised, item) for item in tested)
             duration_s = max(durations_s, default=advised.manifest.spec.duration_s)
             self.pair_request = PairRequest(needed_count, limit, duration_s)
