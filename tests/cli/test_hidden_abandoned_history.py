@@ -11,7 +11,7 @@ from gact.runtime.launcher.standing.fences import write_fences
 from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
 from gact.storage.disk import DiskDirectory
 from gact.storage.inspection import read_data_version
-from gact.storage.recovery import FIRST_SINGLE_HISTORY_VERSION, recover_directory
+from gact.storage.recovery import recover_directory
 from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import ClusterDirectory, write_membership
 from tests.support.scripted_disks import (
@@ -21,6 +21,7 @@ from tests.support.scripted_disks import (
     run_scripted_history,
     write_disk,
 )
+from tests.support.standing import run_command, stop_on_exit
 
 
 def create_upgraded_cluster(path, stack):
@@ -92,8 +93,10 @@ def test_start_without_a_quorum_does_not_make_an_abandoned_history_current(tmp_p
         path = cluster.get_data_directory(0)
         identity = cluster.get_disk_identity(0)
         record = read_signing_record(cluster.get_signing_path(0), identity)
-        recover_directory(DiskDirectory(path), identity, record and record.rounds, is_start=True)
-        assert read_data_version(path) >= FIRST_SINGLE_HISTORY_VERSION
+        recover_directory(
+            DiskDirectory(path), identity, record and record.rounds, may_be_abandoned=True
+        )
+        assert read_data_version(path) > 3
         write_disk(cluster, run_scripted_history(cluster, [b"later"], 20, stopped_nodes=[0]), 3)
         with pytest.raises(InputError, match="conflicting histories"):
             recover_cluster(cluster, [], True)
@@ -109,6 +112,22 @@ def test_copies_with_records_from_before_a_restore_do_not_replace_its_history(tm
         write_disk(hosts[3], run_scripted_history(hosts[0], [b"later"], 20, stopped_nodes=[0]), 3)
         with pytest.raises(InputError, match="may hold conflicting histories"):
             recover_cluster(hosts[3], [hosts[0].path, hosts[1].path], True)
+
+
+@pytest.mark.live
+def test_node_does_not_start_from_an_upgraded_backup_of_an_abandoned_history(tmp_path):
+    with ExitStack() as stack:
+        cluster = create_upgraded_cluster(tmp_path / "cluster", stack)
+        later = run_scripted_history(cluster, [b"later"], 20)
+        for node in range(4):
+            write_disk(cluster, later, node)
+        record = cluster.get_signing_path(0).read_bytes()
+        write_disk(cluster, run_scripted_history(cluster, [b"abandoned"] * 4, 62), 0)
+        cluster.get_signing_path(0).write_bytes(record)
+        stack.enter_context(stop_on_exit(cluster.path))
+        error = run_command(cluster.path, "cluster", "up", "--no-wait", expected_status=3)
+        assert "votes that the signing record lacks" in error
+        assert "3 of this host's 4 nodes keep running" in error
 
 
 def test_lost_records_of_current_data_do_not_imply_an_abandoned_history(tmp_path):

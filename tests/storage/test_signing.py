@@ -37,15 +37,15 @@ class NodeFiles:
         self.old_record = self.signing_path.read_bytes()
 
     @contextmanager
-    def open_store(self):
+    def open_store(self, may_be_abandoned=False):
         with closing(SigningFile(self.signing_path, b"node")) as register:
             store = NodeStore(DiskDirectory(self.data_path), b"node", register=register)
             with closing(store):
-                self.state = store.recover()
+                self.state = store.recover(may_be_abandoned)
                 yield store
 
-    def recover_state(self):
-        with self.open_store():
+    def recover_state(self, may_be_abandoned=False):
+        with self.open_store(may_be_abandoned):
             return self.state
 
     def vote_in_rounds(self, rounds):
@@ -230,17 +230,18 @@ def test_last_round_covers_each_signed_round(field):
     assert register.read_record().rounds.get_last_round() == 7
 
 
-def test_earlier_data_far_ahead_of_the_record_is_refused_and_unchanged(files, monkeypatch):
+@pytest.mark.parametrize("version", [3, 4])
+def test_earlier_data_far_ahead_of_the_record_is_refused_and_unchanged(files, monkeypatch, version):
     files.vote_in_rounds(range(3, 20))
     directory = DiskDirectory(files.data_path)
     stored_genesis = genesis.read_genesis(directory)
     with monkeypatch.context() as patch:
-        patch.setattr(genesis, "FORMAT_VERSION", 3)
+        patch.setattr(genesis, "FORMAT_VERSION", version)
         genesis.write_genesis(directory, stored_genesis)
     files.signing_path.write_bytes(files.old_record)
     contents = {path: path.read_bytes() for path in files.data_path.iterdir()}
     with pytest.raises(InputError, match="17 votes that the signing record lacks"):
-        files.recover_state()
+        files.recover_state(may_be_abandoned=True)
     assert {path: path.read_bytes() for path in files.data_path.iterdir()} == contents
     assert files.signing_path.read_bytes() == files.old_record
 

@@ -13,7 +13,6 @@ from gact.storage.files import TEMPORARY_SUFFIX, Directory, write_file
 from gact.storage.genesis import (
     GENESIS_NAME,
     Genesis,
-    decode_version,
     read_genesis,
     upgrade_genesis,
     write_genesis,
@@ -32,7 +31,6 @@ from gact.storage.segments import (
 from gact.storage.signing import SignedRounds
 
 MARKER_NONCE_BYTES = 12
-FIRST_SINGLE_HISTORY_VERSION = 4
 _MAX_UNRECORDED_VOTE_COUNT = 4  # a crash explains one, and a damaged slot of the record another
 
 
@@ -45,13 +43,16 @@ class DiskRecovery(Struct, frozen=True):
 
 
 def recover_directory(
-    directory: Directory, identity: bytes, signed: SignedRounds | None, is_start: bool = False
+    directory: Directory,
+    identity: bytes,
+    signed: SignedRounds | None,
+    may_be_abandoned: bool = False,
 ) -> DiskRecovery:
     """Return the readable content of `directory`, all of which is then on stable storage.
 
     A directory that is behind `signed`, the rounds of the signing record, has been rolled back.
-    Without a readable record, nothing shows that it has not. With `is_start`, one that may hold an
-    abandoned history raises InputError, because its certificates could replace the cluster's log.
+    Without a readable record, nothing shows that it has not. With `may_be_abandoned`, one that is
+    far ahead of `signed` raises InputError, because its certificates could replace the peers' log.
     """
     names = directory.list_files()
     genesis = read_genesis(directory) if GENESIS_NAME in names else None
@@ -93,8 +94,8 @@ def recover_directory(
     safety_records = (record for record in records if isinstance(record, SafetyRecord))
     rounds = reduce(SignedRounds.add_record, safety_records, SignedRounds())
     all_rounds = rounds.merge(signed or rounds)
-    if is_start and signed and genesis and genesis.status == "intact":
-        signed = _check_single_history(directory, records, signed)
+    if may_be_abandoned and signed and genesis and genesis.status == "intact":
+        signed = _check_single_history(records, signed)
     is_current = signed is not None and all_rounds == rounds
     if genesis and genesis.status == "intact" and not findings and not is_current:
         status = "old"
@@ -132,15 +133,12 @@ def _count_later_votes(records: Sequence[LogRecord], signed: SignedRounds) -> in
     return sum(item > signed.voted_round for item in voted_rounds)
 
 
-def _check_single_history(
-    directory: Directory, records: list[LogRecord], signed: SignedRounds
-) -> SignedRounds | None:
+def _check_single_history(records: list[LogRecord], signed: SignedRounds) -> SignedRounds | None:
     """Earlier versions restored a whole cluster within its epoch, and left two valid histories.
 
     They also gave an empty replacement a record without votes. Return None for it, else `signed`.
     """
-    version = decode_version(directory.read_file(GENESIS_NAME))
-    if version >= FIRST_SINGLE_HISTORY_VERSION or not has_unrecorded_votes(records, signed):
+    if not has_unrecorded_votes(records, signed):
         return signed
     if signed.voted_round:
         vote_count = _count_later_votes(records, signed)

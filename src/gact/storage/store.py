@@ -148,12 +148,17 @@ class NodeStore:
         self._write_signing_record()
         write_genesis(self._directory, self._genesis)
 
-    def recover(self) -> RecoveredState:
-        """Repair and open the store. Everything in the result is on stable storage."""
+    def recover(self, may_be_abandoned: bool = False) -> RecoveredState:
+        """Repair and open the store. Everything in the result is on stable storage.
+
+        `may_be_abandoned` says that the epoch can have two histories; see `recover_directory`.
+        """
         self.close()
         self._signing_record = signed = self._register.read_record()
         signed_rounds = signed.rounds if signed else None
-        recovery = recover_directory(self._directory, self._identity, signed_rounds, is_start=True)
+        recovery = recover_directory(
+            self._directory, self._identity, signed_rounds, may_be_abandoned
+        )
         state = replace(recovery.state, counters=signed.counters if signed else LOST_COUNTERS)
         if state.status != "intact":
             state = replace(state, signed_round=recovery.rounds.get_last_round())

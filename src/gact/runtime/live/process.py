@@ -89,7 +89,7 @@ async def _serve_node(
         stack.callback(register.close)
         store = NodeStore(files, identity, register=register)
         stack.callback(store.close)
-        recovered = store.recover()
+        recovered = store.recover(may_be_abandoned=not directory.membership.has_single_history)
         for finding in store.findings:
             print(f"node {node_id}: {finding}", file=sys.stderr)
         if launch.is_first_start and directory.config.preload:
