@@ -28,6 +28,7 @@ def initialize_disk(
         closing(SigningFile(cluster.get_signing_path(node), identity)) as register,
         closing(NodeStore(directory, identity, register=register)) as store,
     ):
+        store.set_counters(initial.counters if initial else ())
         store.initialize(initial)
 
 

@@ -44,7 +44,11 @@ from gact.runtime.launcher.standing.health import (
     warn_of_lost_disks,
 )
 from gact.runtime.launcher.standing.peer_queries import query_time_zero_ns
-from gact.runtime.launcher.standing.start_checks import prepare_start, upgrade_directory
+from gact.runtime.launcher.standing.start_checks import (
+    prepare_start,
+    upgrade_directory,
+    upgrade_network_constants,
+)
 from gact.runtime.live.launch import NodeLaunch
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent
@@ -186,6 +190,7 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
         check_public_keys(cluster)
         cluster.check_private_key(node)
         prepare_start(cluster, [node])
+        cluster = upgrade_network_constants(cluster)
         _check_limits(cluster, settings.spec, [node])
         if is_first_start:
             initialize_nodes(cluster, [node], should_ask_peers=True)

@@ -46,6 +46,7 @@ from gact.transport.membership import (
 
 _SETTINGS_FILE = "standing.json"
 CREATION_MARKER = "creating"
+PREVIOUS_MEMBERSHIP_FILE = "previous.json"  # in an epoch's directory
 
 
 class StandingSettings(Document, kw_only=True):
@@ -109,7 +110,7 @@ def create_standing_cluster(
         sync_path(path)
         write_settings(path, StandingSettings(spec=spec))
         write_settings(path, StandingSettings(spec=_copy_advisor(spec, path)))
-        cluster = provision_cluster(spec, path, endpoints)
+        cluster = update_network_constants(provision_cluster(spec, path, endpoints), spec)
         (path / CREATION_MARKER).unlink()
         sync_path(path)
         return cluster

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.shared import SharedWork
 from gact.errors import InputError
+from gact.runtime.launcher.standing.directory import PREVIOUS_MEMBERSHIP_FILE
 from gact.runtime.launcher.standing.fences import FENCE_SUFFIX
 from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
-    PREVIOUS_MEMBERSHIP_FILE,
     has_run_in_directory,
 )
 from gact.storage.inspection import has_store, read_identity

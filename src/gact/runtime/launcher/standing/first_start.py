@@ -9,26 +9,31 @@ import asyncio
 import logging
 import os
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import reduce
+
+from msgspec.structs import replace
 
 from gact.consensus.messages import RestartAnswer, RestartQuery
 from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import build_initial_state
 from gact.consensus.shared import SharedWork
+from gact.core.effects import LOST_COUNTERS, Counters
 from gact.core.views import get_last_round, get_view
 from gact.crypto.bitmaps import has_node
 from gact.errors import InputError
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.ports import reserve_ports
+from gact.runtime.launcher.standing.directory import PREVIOUS_MEMBERSHIP_FILE
 from gact.runtime.launcher.standing.peer_queries import query_peers
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.damage import erase_files
 from gact.storage.disk import DiskDirectory
+from gact.storage.files import StorageError
 from gact.storage.inspection import read_disk
 from gact.storage.signing import SignedRounds, SigningRecord
 from gact.storage.signing_file import read_signing_record
-from gact.transport.membership import ClusterDirectory
+from gact.transport.membership import ClusterDirectory, read_membership
 
 _ADVICE = "run the command without --first-start: a node with a lost disk then rejoins safely"
 _logger = logging.getLogger(__name__)
@@ -131,7 +136,24 @@ def initialize_nodes(
         return
     for node in unused_nodes:
         erase_files(DiskDirectory(cluster.get_data_directory(node)))
-        initialize_disk(cluster, node, initial)
+        initialize_epoch_disk(cluster, node, initial)
+
+
+def initialize_epoch_disk(cluster: ClusterDirectory, node: int, initial: RecoveredState) -> None:
+    """Store `initial`, with the cost budgets' debts that `node` had in the previous epoch."""
+    counters = _read_previous_counters(cluster, node)
+    initialize_disk(cluster, node, replace(initial, counters=counters))
+
+
+def _read_previous_counters(cluster: ClusterDirectory, node: int) -> Counters:
+    if not (path := cluster.epoch_path / PREVIOUS_MEMBERSHIP_FILE).exists():
+        return ()
+    with suppress(InputError, StorageError):
+        previous = ClusterDirectory(cluster.path, read_membership(path))
+        identity = previous.get_disk_identity(node)
+        if record := read_signing_record(previous.get_signing_path(node), identity):
+            return record.counters
+    return LOST_COUNTERS
 
 
 def _has_running_quorum(cluster: ClusterDirectory, nodes: Sequence[int], first_round: int) -> bool:

@@ -28,11 +28,11 @@ from gact.core.views import get_last_round, get_view
 from gact.durable_files import sync_path
 from gact.errors import InputError
 from gact.runtime.launcher.limits import raise_descriptor_limit
-from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.ports import is_local_address
 from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
 from gact.runtime.launcher.provisioning import name_data_root
 from gact.runtime.launcher.standing.directory import (
+    PREVIOUS_MEMBERSHIP_FILE,
     check_public_keys,
     is_one_host,
     lock_cluster,
@@ -47,7 +47,11 @@ from gact.runtime.launcher.standing.disk_copies import (
     read_cluster_id,
 )
 from gact.runtime.launcher.standing.fences import has_epoch_fence, has_fence
-from gact.runtime.launcher.standing.first_start import compute_rounds, read_initial_state
+from gact.runtime.launcher.standing.first_start import (
+    compute_rounds,
+    initialize_epoch_disk,
+    read_initial_state,
+)
 from gact.runtime.launcher.standing.health import find_listening_nodes, name_nodes
 from gact.runtime.launcher.standing.histories import (
     DiskHistory,
@@ -57,7 +61,6 @@ from gact.runtime.launcher.standing.histories import (
 from gact.runtime.launcher.standing.rejoins import describe_rejoin_risk
 from gact.runtime.launcher.standing.start_checks import (
     EPOCH_MEMBERSHIP_FILE,
-    PREVIOUS_MEMBERSHIP_FILE,
     check_latest_epoch,
     mark_epoch_usable,
     predates_signing_record,
@@ -479,7 +482,7 @@ def _create_epoch(
     # On several hosts this directory is copied, so it must not hold an intact disk.
     nodes = range(config.node_count if is_one_host(cluster) else 0)
     for node in nodes:
-        initialize_disk(cluster, node, initial)
+        initialize_epoch_disk(cluster, node, initial)
     sync_path(cluster.path)
     cluster = write_membership(cluster.path, cluster.membership)
     mark_epoch_usable(cluster, nodes)

@@ -17,8 +17,10 @@ from gact.runtime.launcher.ports import is_local_address, register_ports
 from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
 from gact.runtime.launcher.standing.directory import (
     CREATION_MARKER,
+    PREVIOUS_MEMBERSHIP_FILE,
     read_settings,
     read_settings_version,
+    update_network_constants,
     write_settings,
 )
 from gact.runtime.launcher.standing.fences import has_fence, remove_fences
@@ -44,7 +46,6 @@ from gact.transport.membership import (
 )
 
 EPOCH_MEMBERSHIP_FILE = "membership.json"
-PREVIOUS_MEMBERSHIP_FILE = "previous.json"
 _LOCK_NAME = "start checks"
 _FIRST_RECORDED_VERSION = 3  # of the settings
 _FIRST_MARKED_VERSION = 4  # of data whose start has called `create_first_epoch_records`
@@ -153,6 +154,15 @@ def upgrade_directory(cluster: ClusterDirectory) -> None:
                 if register.read_record() is None:
                     register.write_record(SigningRecord(_read_data_rounds(cluster, node)))
         write_settings(cluster.path, read_settings(cluster))
+
+
+def upgrade_network_constants(cluster: ClusterDirectory) -> ClusterDirectory:
+    """Store the constants that the `cluster.json` of an earlier version lacks."""
+    with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
+        cluster = ClusterDirectory(cluster.path)
+        if cluster.config.max_admitted_bytes is not None:
+            return cluster
+        return update_network_constants(cluster, read_settings(cluster).spec)
 
 
 def _read_data_rounds(cluster: ClusterDirectory, node: int) -> SignedRounds:
