@@ -72,7 +72,7 @@ def test_interrupted_recovery_changes_nothing_and_can_be_repeated(tmp_path, monk
         for name in (
             "create_key",
             "write_initial_checkpoint",
-            "initialize_disk",
+            "initialize_epoch_disk",
             "write_membership",
         ):
             with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
