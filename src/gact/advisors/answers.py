@@ -19,6 +19,7 @@ from blake3 import blake3
 
 from gact.errors import InputError, VersionError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY
+from gact.evidence.layout import ADVISED_DIRECTORY
 
 ANSWERS_FILE = "answers.jsonl.zst"
 _HEADER = b'{"format_version":4}\n'
@@ -119,6 +120,12 @@ class AnswerWriter:
         self._hasher.update(data)
         with self._path.open("ab") as file:
             file.write(data)
+
+
+def find_recorded_run(source: Path) -> Path:
+    """`source` is the directory of a run, or that of an experiment for its first advised run."""
+    is_run = (source / ADVISOR_DIRECTORY / ANSWERS_FILE).is_file()
+    return source if is_run else source / ADVISED_DIRECTORY
 
 
 def read_answers(run_directory: Path) -> Iterator[Answer]:

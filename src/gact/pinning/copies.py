@@ -301,7 +301,9 @@ def _list_files(root: Path) -> dict[str, Path]:
 def _is_intact(root: Path, index: CopyIndex) -> bool:
     try:
         digests = {name: hash_file(path) for name, path in _list_files(root).items()}
-        return read_index(root) == index and digests == index.file_digests
+        # An index of an earlier format can have the same digest, and its program may be running.
+        has_same_digest = read_index(root).compute_digest() == index.compute_digest()
+        return has_same_digest and digests == index.file_digests
     except (InputError, OSError):
         return False
 

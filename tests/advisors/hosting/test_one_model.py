@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 import gact
 from gact.advisors.answers import read_answers
-from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
+from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root, rebase_copy
 from gact.campaign.backends.archives import pack_entries, unpack_entries
 from gact.errors import InputError
 from gact.pinning.copies import read_index
@@ -560,3 +560,19 @@ def test_editable_module_is_copied_if_its_path_file_has_its_name(tmp_path, name)
     spec = pin_advisor(tmp_path, "__import__('lab').TIMEOUT_MS", sandbox=False, **keys)
     write_files(tmp_path, {"project/lab.py": "TIMEOUT_MS = 2000"})
     assert read_timeout_ms(tmp_path, spec) == 1000
+
+
+def test_intact_copy_of_format_2_is_not_rewritten_below_its_advisor(tmp_path):
+    path = get_copy_root(pin_advisor(tmp_path, 1000).advisor) / "copy.json"
+    table = json.loads(path.read_text()) | {"format_version": 2}
+    del table["has_complete_fingerprints"]
+    path.write_text(json.dumps(table))
+    assert read_timeout_ms(tmp_path, pin_advisor(tmp_path, 1000)) == 1000
+    assert json.loads(path.read_text()) == table
+
+
+def test_copy_of_a_disabled_advisor_moves_with_its_directory(tmp_path):
+    spec = pin_advisor(tmp_path, 1000)
+    directory = (tmp_path / "output").rename(tmp_path / "moved")
+    advisor = rebase_copy(replace(spec.advisor, kind="none"), directory)
+    assert read_timeout_ms(tmp_path, replace(spec, advisor=replace(advisor, kind="python"))) == 1000

@@ -13,7 +13,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gact.advisors.answers import ANSWERS_FILE
+from gact.advisors.answers import ANSWERS_FILE, find_recorded_run
 from gact.errors import GactError, InputError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY
 from gact.evidence.integrity import require_intact_file
@@ -182,7 +182,8 @@ def create_working_copy(spec: AdvisorSpec, root: Path, destination: Path) -> Ite
 
 def rebase_copy(spec: AdvisorSpec, output_directory: Path) -> AdvisorSpec:
     """Return the specification that runs the same copy after its output directory has moved."""
-    root = get_copy_root(spec)
+    # A standing cluster keeps the copy of an advisor that another `kind` has replaced.
+    root = find_copy_root(spec.directory_path, spec.digest) if spec.digest else None
     if root is None:
         return spec
     directory = Path(spec.directory_path).relative_to(root.parent)
@@ -224,10 +225,11 @@ def _iterate_texts(key: str, value: Any) -> Iterator[tuple[str, str]]:
 
 def _find_recorded_sources(spec: AdvisorSpec) -> Sources:
     answers = Path(ADVISED_DIRECTORY, ADVISOR_DIRECTORY, ANSWERS_FILE)
-    path = Path(spec.directory_path, spec.source or "", answers).absolute()
+    run_directory = find_recorded_run(Path(spec.directory_path, spec.source or "").absolute())
+    path = run_directory / ADVISOR_DIRECTORY / ANSWERS_FILE
     if not path.is_file():
         raise InputError(f"advisor.source = {spec.source!r}: expected a file at {path}")
-    require_intact_file(path.parents[1], f"{ADVISOR_DIRECTORY}/{ANSWERS_FILE}")
+    require_intact_file(run_directory, f"{ADVISOR_DIRECTORY}/{ANSWERS_FILE}")
     return Sources(paths_by_name={f"{FILES_DIRECTORY}/{_RECORDED_SOURCE}/{answers}": path})
 
 

@@ -6,9 +6,8 @@ from typing import get_args
 import msgspec
 from msgspec.structs import replace
 
-from gact.advisors.answers import Answer, read_answers
+from gact.advisors.answers import Answer, find_recorded_run, read_answers
 from gact.advisors.observation import Observation
-from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.guard.hints import decode_hint
 from gact.spec.advisor import HintField
 from gact.spec.experiment import ExperimentSpec
@@ -26,7 +25,7 @@ class RecordedAdvisor:
         self._nodes = frozenset(spec.resolve_nodes(spec.advisor.nodes))
         self._masked = dict.fromkeys(set(get_args(HintField)).difference(spec.advisor.fields))
         source = Path(spec.advisor.directory_path, spec.advisor.source or "")
-        self._answers = read_answers(source / ADVISED_DIRECTORY)
+        self._answers = read_answers(find_recorded_run(source))
         self._current = next(self._answers, None)
         self._next = next(self._answers, None)
         self._partial_call_us: int | None = None  # the call whose answer has a further part
