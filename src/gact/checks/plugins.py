@@ -17,6 +17,12 @@ from gact.spec.plugins.consent import describe_missing_consent
 from gact.spec.plugins.loading import PluginLoader
 from gact.spec.plugins.table import get_plugin_name
 
+EXCEPTION_PREFIX = "the plug-in "  # of a violation that stands for a checker's exception
+
+
+class MetricError(RunError):
+    """A plug-in metric gave no valid value."""
+
 
 class UnavailableEvidenceError(BaseException):
     """Ends a checker without a violation. A plug-in's `except Exception` does not catch it."""
@@ -89,7 +95,7 @@ def _run_checker(loader: PluginLoader, target: str, evidence: RunEvidence) -> Pr
     except UnavailableEvidenceError as error:
         findings.mark_undecided(str(error))
     except (Exception, SystemExit) as error:
-        findings.add_violation(f"the plug-in {target!r} raised {error!r}")
+        findings.add_violation(f"{EXCEPTION_PREFIX}{target!r} raised {error!r}")
     return findings.build_result()
 
 
@@ -98,9 +104,11 @@ def _run_metric(loader: PluginLoader, target: str, evidence: RunEvidence) -> flo
     try:
         value, repeated = (float(metric.measure_run(evidence)) for _ in range(2))
     except (Exception, SystemExit) as error:
-        raise RunError(f"the plug-in {target!r} raised {error!r} in measure_run") from error
+        raise MetricError(f"the plug-in {target!r} raised {error!r} in measure_run") from error
     if not (isfinite(value) and value >= 0):
-        raise RunError(f"the plug-in {target!r} measured {value}; expected a finite value from 0")
+        raise MetricError(
+            f"the plug-in {target!r} measured {value}; expected a finite value from 0"
+        )
     if value != repeated:
-        raise RunError(f"the plug-in {target!r} is impure: it measured {value}, then {repeated}")
+        raise MetricError(f"the plug-in {target!r} is impure: it measured {value}, then {repeated}")
     return value

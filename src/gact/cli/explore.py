@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from gact.cli.options import ExperimentArgument, OutputOption, SetOption, WorkersOption
-from gact.errors import InputError
+from gact.errors import InputError, RunError
 from gact.report.formatting import escape_controls
 from gact.spec.experiment import Runtime
 from gact.system import count_available_cores
@@ -25,12 +25,13 @@ def explore_schedules(
 ) -> None:
     """Search small random schedules for violations or harm."""
     from gact.cli.progress import show_progress
-    from gact.explore.findings import HARM_PREFIX
+    from gact.explore.findings import ADVISOR_FAILURE, HARM_PREFIX, INCONCLUSIVE
     from gact.explore.search import build_schedule, save_schedule, search_schedules
     from gact.spec.overrides import parse_assignments
 
     overrides = parse_assignments(assignments or ())
-    finished_count = finding_count = violation_count = 0
+    finished_count = finding_count = violation_count = harm_count = 0
+    inconclusive_count = advisor_failure_count = 0
     results = search_schedules(
         seed, count, overrides, harm, worker_count or count_available_cores()
     )
@@ -38,6 +39,14 @@ def explore_schedules(
         for index, findings in results:
             finished_count += 1
             display(finished_count / count)
+            is_inconclusive = findings.pop(INCONCLUSIVE, None) is not None
+            names = findings.keys() - {ADVISOR_FAILURE}
+            if any(not name.startswith(HARM_PREFIX) for name in names):
+                violation_count += 1
+            elif names:
+                harm_count += 1
+            elif is_inconclusive or findings:
+                inconclusive_count += 1
             if not findings:
                 continue
             spec = build_schedule(seed, index, overrides)
@@ -45,13 +54,19 @@ def explore_schedules(
             for name, description in findings.items():
                 print(escape_controls(f"{path}: {name}: {description}"), flush=True)
             finding_count += 1
-            violation_count += any(not name.startswith(HARM_PREFIX) for name in findings)
+            advisor_failure_count += ADVISOR_FAILURE in findings
             if finding_count == max_findings:
                 break
-    harm_summary = f", {finding_count - violation_count} with harm only" if harm else ""
-    print(f"{finished_count} schedules, {violation_count} with a violation{harm_summary}")
+    details = f", {harm_count} with harm only" if harm else ""
+    details += f", {inconclusive_count} inconclusive" if inconclusive_count else ""
+    print(f"{finished_count} schedules, {violation_count} with a violation{details}")
     if violation_count:
         raise typer.Exit(1)
+    if advisor_failure_count:
+        raise RunError(
+            f"the advisor failed in {advisor_failure_count} of {finished_count} schedules, "
+            "so they did not test its advice"
+        )
 
 
 def shrink_run(

@@ -5,22 +5,25 @@ from contextlib import suppress
 from pathlib import Path
 
 from gact.checks.results import PromiseResult
-from gact.checks.run import check_run
 from gact.durable_files import open_unsynced_directory
 from gact.errors import GactError
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.runtimes import execute_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
+from gact.verdict.caveats import describe_advisor_failure
 from gact.verdict.experiment import compute_verdict, request_pairs
 from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import DIMENSIONS, Verdict
+from gact.verdict.summary import compute_summary
 
 ERROR = "error"
+ADVISOR_FAILURE = "advisor-failure"
+INCONCLUSIVE = "inconclusive"
 HARM_PREFIX = "harm:"
 
 Findings = dict[str, str]
-"""Descriptions by name: a failed promise, HARM_PREFIX plus a dimension, or ERROR."""
+"""Descriptions by name: a failed promise, HARM_PREFIX plus a dimension, or another name above."""
 
 
 def list_verdict_findings(verdict: Verdict) -> Findings:
@@ -45,7 +48,11 @@ def run_for_findings(
         try:
             execute_run(spec, advised, runtime, None, None)
             if not with_harm:
-                return _list_failures(check_run(advised).promises)
+                summary = compute_summary(advised)
+                findings = _list_failures(summary.promises)
+                if reason := describe_advisor_failure({ADVISED_DIRECTORY: summary}):
+                    findings[ADVISOR_FAILURE] = reason
+                return findings
             cache = Path(cache_directory or directory)
             _link_control(
                 build_control_spec(spec), runtime, cache, Path(directory, CONTROL_DIRECTORY)
@@ -57,7 +64,12 @@ def run_for_findings(
                 execute_run(advised_run.spec, Path(directory, advised_run.path), runtime)
                 _link_control(control_run.spec, runtime, cache, Path(directory, control_run.path))
             verdict = compute_verdict(Path(directory))
-            return _list_failures(verdict.control_promises) | list_verdict_findings(verdict)
+            findings = _list_failures(verdict.control_promises) | list_verdict_findings(verdict)
+            if verdict.has_advisor_failed:
+                findings[ADVISOR_FAILURE] = "; ".join(verdict.untested_reasons)
+            if verdict.reasons and not findings:
+                findings[INCONCLUSIVE] = "; ".join(verdict.reasons.values())
+            return findings
         except (GactError, OSError):
             raise
         except Exception:  # a schedule that crashes a node or a checker is a finding too

@@ -8,9 +8,11 @@ from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
+from gact.advisors.hosting.copies import rebase_copy
 from gact.advisors.scripted.presets import PRESET_LATENCIES, PRESET_PHASES
+from gact.checks.plugins import EXCEPTION_PREFIX, MetricError
 from gact.errors import InputError, RunError
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, get_pair_paths
 from gact.evidence.manifest import read_manifest
 from gact.explore.findings import (
     HARM_PREFIX,
@@ -23,6 +25,8 @@ from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.loading import format_experiment
 from gact.verdict.experiment import read_verdict
+from gact.verdict.results import Verdict
+from gact.verdict.summary import load_summary
 
 
 def load_shrink_target(directory: Path, finding: str | None) -> tuple[ExperimentSpec, str]:
@@ -40,10 +44,14 @@ def load_shrink_target(directory: Path, finding: str | None) -> tuple[Experiment
     finding = finding or next(iter(arms))
     if finding not in arms:
         raise InputError(f"{directory}: --finding {finding!r}; expected one of {', '.join(arms)}")
-    spec = read_manifest(directory / arms[finding]).spec
-    advisor = spec.advisor
+    run_path = _find_failed_run(directory, verdict, arms[finding], finding)
+    spec = read_manifest(directory / run_path).spec
+    advisor = rebase_copy(spec.advisor, directory)
+    if not os.path.isdir(advisor.directory_path):  # an earlier release's campaign has no link
+        advisor = spec.advisor
     if advisor.is_external:
-        advisor = AdvisorSpec(kind="recorded", source=str(directory.resolve()))
+        source = directory.resolve() / ("" if run_path == ADVISED_DIRECTORY else run_path)
+        advisor = AdvisorSpec(kind="recorded", source=str(source))
     elif advisor.kind in PRESET_PHASES:
         advisor = replace(
             advisor,
@@ -52,6 +60,18 @@ def load_shrink_target(directory: Path, finding: str | None) -> tuple[Experiment
             latency=advisor.latency or PRESET_LATENCIES.get(advisor.kind),
         )
     return replace(spec, advisor=advisor), finding
+
+
+def _find_failed_run(directory: Path, verdict: Verdict, arm: str, finding: str) -> str:
+    """Return the path of the first run of `arm` that fails the promise `finding`, or else `arm`."""
+    if finding.startswith(HARM_PREFIX) or not verdict.replicate_count:
+        return arm
+    pairs = map(get_pair_paths, range(1, verdict.replicate_count + 1))
+    for path in (arm, *(pair[arm == CONTROL_DIRECTORY] for pair in pairs)):
+        result = load_summary(directory / path).promises.get(finding)
+        if result is not None and result.status == "fail":
+            return path
+    return arm
 
 
 def shrink_spec(
@@ -70,12 +90,14 @@ def shrink_spec(
         TemporaryDirectory(prefix="gact-shrink-") as cache,
         open_workers(batch_size) as map_function,
     ):
-        check_spec = partial(_has_finding, finding, runtime, cache)
-        if not check_spec(spec):
+        findings = run_for_findings(spec, finding.startswith(HARM_PREFIX), runtime, cache)
+        if finding not in findings:
             raise RunError(
                 f"{finding} does not recur with runtime = {runtime!r}; a live run may depend on "
                 "its timing, which --runtime live keeps"
             )
+        is_exception = findings[finding].startswith(EXCEPTION_PREFIX)
+        check_spec = partial(_has_finding, finding, is_exception, runtime, cache)
         candidates, start, offset = list_reductions(spec), 0, 0
         while start < len(candidates):
             if report_progress is not None:
@@ -100,8 +122,11 @@ def format_shrunk_spec(spec: ExperimentSpec, path: Path) -> str:
 
 
 def _has_finding(
-    finding: str, runtime: Runtime, cache_directory: str, spec: ExperimentSpec
+    finding: str, is_exception: bool, runtime: Runtime, cache_directory: str, spec: ExperimentSpec
 ) -> bool:
-    return finding in run_for_findings(
-        spec, finding.startswith(HARM_PREFIX), runtime, cache_directory
-    )
+    """A plug-in may raise because `spec` lacks a part of the original experiment."""
+    try:
+        findings = run_for_findings(spec, finding.startswith(HARM_PREFIX), runtime, cache_directory)
+    except MetricError:
+        return False
+    return finding in findings and findings[finding].startswith(EXCEPTION_PREFIX) == is_exception
