@@ -19,3 +19,4 @@ all of them rejected.
 
 **Cost.** None for a command that ends every answer. One that omits an answer's empty line looks a call behind until a hint
 identifies its answer, as one at a round's entry does. Until then, its timeouts' hints are dated from the round's entry, and late.
+That [lasted for the whole run](bug-dropped-observations.md) if it wrote hints only at timeouts.

@@ -2,6 +2,9 @@
 
 import asyncio
 import json
+import socketserver
+import threading
+import time
 
 import pytest
 
@@ -83,25 +86,88 @@ def test_command_that_skips_its_first_answer_is_called_again(tmp_path, request):
     assert read_status(tmp_path)["call_count"] >= 5
 
 
-def test_late_answer_to_a_round_entry_does_not_answer_its_timeout(tmp_path, request):
-    source = READER_THREAD + PAUSING_COMMAND % ("pass", "1.2", "\n\n")
-    host = start_advisor_host(create_spec(tmp_path, **create_command(source)), tmp_path)
+def receive_second_hint(directory, request, advisor, steps):
+    """Each step reports an evaluation, and has the next one's trigger and delay."""
+    host = start_advisor_host(create_spec(directory, **advisor), directory)
     request.addfinalizer(host.stop)
 
-    async def receive_second_hint():
+    async def exchange_calls():
         drivers, queues = [GuardDriver(node) for node in NODES], [asyncio.Queue() for _ in NODES]
-        links = [AdvisorLink(tmp_path, node, queues[node].put_nowait) for node in NODES]
+        links = [AdvisorLink(directory, node, queues[node].put_nowait) for node in NODES]
         while any(link._stream is None for link in links):
             await asyncio.sleep(0.01)
-        for next_trigger, delay_s in [("qc", 0.4), ("timeout", 1.5), ("timeout", 0)]:
+        for next_trigger, delay_s in steps:
             for driver, link in zip(drivers, links, strict=True):
                 link.send_decision(driver.decision)
                 driver.evaluate(next_trigger)
             await asyncio.sleep(delay_s)
         return [(await queues[0].get()).hint for _ in range(2)][1]
 
-    hint = asyncio.run(asyncio.wait_for(receive_second_hint(), 30))
+    return asyncio.run(asyncio.wait_for(exchange_calls(), 30))
+
+
+STEPS_WITH_ONE_TIMEOUT = [("qc", 0.4), ("timeout", 1.5), ("timeout", 0)]
+
+
+@pytest.mark.parametrize(
+    "wait",
+    [
+        ("pass", "1.2"),
+        ("threading.Event().wait(1.2)", "0"),
+        ("select.select([], [], [], 1.2)", "0"),
+    ],
+    ids=["sleep", "lock", "select"],
+)
+def test_late_answer_to_a_round_entry_does_not_answer_its_timeout(tmp_path, request, wait):
+    advisor = create_command(READER_THREAD + PAUSING_COMMAND % (*wait, "\n\n"))
+    hint = receive_second_hint(tmp_path, request, advisor, STEPS_WITH_ONE_TIMEOUT)
     assert hint.observed_round == 2 and hint.call_age_ms > 1500
+
+
+def test_late_answer_from_a_server_does_not_answer_the_timeout(tmp_path, request):
+    server = socketserver.TCPServer(("127.0.0.1", 0), lambda *_: time.sleep(1.2))
+    request.addfinalizer(server.server_close)
+    threading.Thread(target=server.serve_forever, args=[0.01]).start()
+    request.addfinalizer(server.shutdown)
+    wait = f"select.select([socket.create_connection({server.server_address})], [], [])"
+    source = "import socket" + READER_THREAD + PAUSING_COMMAND % (wait, "0", "\n\n")
+    advisor = create_command(source) | {"sandbox": False}
+    hint = receive_second_hint(tmp_path, request, advisor, STEPS_WITH_ONE_TIMEOUT)
+    assert hint.observed_round == 2 and hint.call_age_ms > 1500
+
+
+DROPPING_COMMAND = """
+import json, sys, time
+for index, line in enumerate(sys.stdin):
+    while index == 0 and lines.qsize() < 2:
+        time.sleep(0.01)
+    if lines.empty():
+        print(json.dumps({"observed_round": json.loads(line)["round"]}), end="\\n\\n")
+"""
+
+
+@pytest.mark.parametrize(
+    ("prefix", "sandbox"),
+    [
+        pytest.param("", True, id="sandboxed"),
+        pytest.param("", False, id="unconfined"),
+        pytest.param(
+            "import _thread, time; _thread.start_new_thread(time.sleep, (600,))",
+            True,
+            id="timer",
+            marks=pytest.mark.xfail(
+                reason="journal/bug-dropped-observations.md", raises=AssertionError
+            ),
+        ),
+    ],
+)
+def test_punctual_hint_after_dropped_observations_answers_the_timeout(
+    tmp_path, request, prefix, sandbox
+):
+    advisor = create_command(prefix + READER_THREAD + DROPPING_COMMAND) | {"sandbox": sandbox}
+    steps = [("qc", 0.1), ("timeout", 0.3), ("timeout", 1), ("timeout", 0)]
+    hint = receive_second_hint(tmp_path, request, advisor, steps)
+    assert hint.call_age_ms <= 800 < hint.call_delay_ms
 
 
 def export_live_calls(directory, source):
