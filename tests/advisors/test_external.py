@@ -11,7 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from gact.advisors.answers import merge_parts, read_answers
-from gact.advisors.hosting import blocking
+from gact.advisors.hosting import blocking, external
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.advisors.hosting.trial import try_advisor
 from gact.advisors.status import AdvisorStartError
@@ -385,3 +385,21 @@ while True: print(json.dumps(dict(observed_round=json.loads(input())["round"])),
     GuardGroup(tmp_path, sandbox=False, **create_command(source)).run_and_close(5)
     assert [len(answer.lines) for answer in read_answers(tmp_path)] == [1] * 5
     assert read_status(tmp_path)["state"] == "ok"
+
+
+def test_pause_between_activity_queries_of_the_setup_grows_with_their_duration(monkeypatch):
+    """The first query includes the supervisor's start, so one slow query changes nothing."""
+    stopwatch = Mock(**{"read_elapsed_s.return_value": 0.0})
+    monkeypatch.setattr(external, "Stopwatch", lambda: stopwatch)
+    durations_s = [3, 0.001, 0.5, 0.5, 0.5, 0.5]
+
+    def query_input_wait():
+        stopwatch.read_elapsed_s.return_value += durations_s.pop(0)
+        return not durations_s
+
+    advisor = Mock(is_running=True, _has_started=False, _is_waiting_for_input=query_input_wait)
+    advisor.read_lines.return_value = []
+    external.ExternalAdvisor._wait_for_setup(advisor, Mock(kind="command", setup_timeout_s=60))
+    assert [call.args[0] for call in advisor.read_lines.call_args_list] == pytest.approx(
+        [0.02, 0.02, 0.02, 2, 2, 0]
+    )

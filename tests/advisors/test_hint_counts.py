@@ -95,6 +95,15 @@ def test_long_malformed_lines_take_little_disk_space(tmp_path, runtime, duration
     assert {(len(row.hint), row.original_bytes) for row in rows} == {(256, 16_002)}
     lines = [line for answer in read_answers(tmp_path / "output/advised") for line in answer.lines]
     assert len(lines) == 10 * 100 and max(map(len, lines)) < 320
+    assert not run_gact("trace", tmp_path / "output", "--rounds", 1).stderr
+
+
+@pytest.mark.parametrize("runtime", RUNTIMES)
+def test_trace_reports_an_answer_that_is_throttled_when_the_run_ends(tmp_path, runtime):
+    expression = '[__import__("os").urandom(100).hex() for _ in range(3000)]'
+    rows, _ = run_model(tmp_path, runtime, expression, duration_s=2)
+    assert len(rows) < 4 * 3000
+    assert "answer for round 2 was throttled" in run_gact("trace", tmp_path / "output").stderr
 
 
 def test_recorded_advisor_repeats_the_trace_of_a_flood(tmp_path):

@@ -4,7 +4,8 @@ It is Zstandard frames of JSON lines. Since version 2 a skippable frame follows,
 digest of the compressed bytes. Version 1 has no digest, so it must end with its one frame.
 Version 3 may have several frames, and stores consecutive equal lines of an answer with their count.
 Version 4 stores a long line in the compact form that the nodes got; see `gact.guard.hints`.
-It also stores an answer beyond the limits of `LineBudget` as consecutive parts.
+It also stores an answer beyond the limits of `LineBudget` as consecutive parts, and the indexes of
+the lines that a command wrote between two answers.
 """
 
 import io
@@ -38,6 +39,7 @@ class Answer(msgspec.Struct, array_like=True):
     lines: list[bytes]
     discarded_count: int = 0  # before version 4: further lines, beyond the limit per call
     is_partial: bool = False  # the next `Answer` continues it
+    outside_indexes: list[int] = []  # of the `lines` that were written between two answers
 
 
 class _StoredAnswer(msgspec.Struct, array_like=True):
@@ -47,6 +49,7 @@ class _StoredAnswer(msgspec.Struct, array_like=True):
     lines: list[bytes | tuple[bytes, int]]
     discarded_count: int = 0
     is_partial: bool = False
+    outside_indexes: list[int] = []
 
 
 def count_repeats(lines: Iterable[bytes]) -> list[tuple[bytes, int]]:
@@ -64,6 +67,7 @@ def _encode_answer(answer: Answer) -> bytes:
             lines,
             answer.discarded_count,
             answer.is_partial,
+            answer.outside_indexes,
         )
     )
 
@@ -80,6 +84,7 @@ def _decode_answer(data: bytes) -> Answer:
         lines,
         stored.discarded_count,
         stored.is_partial,
+        stored.outside_indexes,
     )
 
 
@@ -154,6 +159,8 @@ def merge_parts(parts: Iterable[Answer]) -> list[Answer]:
     answers: list[Answer] = []
     for part in parts:
         if answers and answers[-1].is_partial:
+            offset = len(answers[-1].lines)
+            answers[-1].outside_indexes += [offset + index for index in part.outside_indexes]
             answers[-1].lines += part.lines
             answers[-1].is_partial = part.is_partial
         else:

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import islice
 from operator import attrgetter
 from pathlib import Path
@@ -10,6 +11,8 @@ from typing import Any, NamedTuple
 import msgspec
 
 from gact.errors import InputError
+from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
+from gact.evidence.documents import read_document
 from gact.evidence.entries import RecordedOutcome
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, MANIFEST_FILE
 from gact.evidence.manifest import read_manifest
@@ -84,6 +87,17 @@ def _report_ablations(
                 reported_levels.add(level)
                 print(f'ablation: guard.level was "{level}" in earlier rounds', file=sys.stderr)
         yield segment
+
+
+def report_truncated_answer(directory: Path) -> None:
+    with suppress(InputError):  # a run without an advisor has no status
+        status = read_document(directory / ADVISOR_DIRECTORY / STATUS_FILE, AdvisorStatus)
+        if status.truncated_round is not None:
+            print(
+                f"warning: the advisor's answer for round {status.truncated_round} was throttled "
+                "when the run ended; the lines that no node had evaluated have no row",
+                file=sys.stderr,
+            )
 
 
 def print_gap(node: int, description: str) -> None:

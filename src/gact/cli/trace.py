@@ -47,11 +47,12 @@ def show_trace(
 
     There is one row per hint per node, and one per evaluation with no hint.
     """
-    from gact.cli.rows import open_trace, print_json_lines, print_table
+    from gact.cli.rows import open_trace, print_json_lines, print_table, report_truncated_answer
     from gact.trace.queries import select_decision_rows
 
     ranges = _parse_range("--rounds", rounds, 1), _parse_range("--time", time, 1_000_000)
     trace = open_trace(directory, control, node, *ranges)
+    report_truncated_answer(trace.directory)
     rows = select_decision_rows(trace.segments, trace.default_guard_level, node, *ranges, verdict)
     if output_format is TraceFormat.table:
         print_table(rows, _TABLE_COLUMNS)

@@ -31,6 +31,7 @@ class AdvisorStatus(Document, kw_only=True):
     hint_count: int = 0  # all lines other than empty ones
     malformed_count: int = 0
     undelivered_count: int = 0  # lines that were forwarded to no node's rules
+    truncated_round: int | None = None  # of the answer that was throttled when the run ended
     latency_p50_ms: int = 0  # the response times that the nodes saw
     latency_p99_ms: int = 0
     latency_max_ms: int = 0

@@ -82,6 +82,7 @@ def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
     ):  # its logs continue with empty answers after the advisor's failure
         status = read_document(run_directory / ADVISOR_DIRECTORY / STATUS_FILE, AdvisorStatus)
         del answers[status.call_count :], observations[status.call_count :]
+    _move_outside_hints(answers)
     times_us = np.maximum.accumulate(np.array([answer.time_us for answer in answers], np.int64))
     tables = (
         _tabulate_observations(observations),
@@ -108,6 +109,26 @@ def _align_answers(answers: list[Answer], observations: list[Row]) -> list[Answe
             target.lines += answer.lines
             target.discarded_count += answer.discarded_count
     return [by_call[call] for call in calls]
+
+
+def _move_outside_hints(answers: list[Answer]) -> None:
+    """Move each hint that was written between two answers to the first call of its round.
+
+    The log has it at the time of its delivery, which a replay needs.
+    """
+    first_answers: dict[int, Answer] = {}
+    for answer in answers:
+        first_answers.setdefault(answer.round, answer)
+        if not (outside_indexes := set(answer.outside_indexes)):
+            continue
+        lines, answer.lines = answer.lines, []
+        ready_us, answer.latency_us = answer.time_us + answer.latency_us, 0
+        for index, line in enumerate(lines):
+            hint = decode_hint(line).hint if index in outside_indexes else None
+            target = answer if hint is None else first_answers.get(hint.observed_round, answer)
+            if not target.lines:
+                target.latency_us = ready_us - target.time_us
+            target.lines.append(line)
 
 
 def _build_table(rows: list[Row], schema: dict[str, Any]) -> pl.DataFrame:

@@ -59,6 +59,21 @@ def test_each_line_is_logged_with_its_call(transcript, expected):
     assert b"|".join(b" ".join(answer.lines) for answer in answers).decode() == expected
 
 
+@pytest.mark.parametrize(
+    ("transcript", "expected"),
+    [
+        ("c1 . c2 h2 . h1 c3 h1 .", [[], [1], []]),
+        ("c1 c2 h1 . h2 .", [[], []]),
+        ("c1 h1 c2 h2 c3 h1", [[], [], []]),
+        ("c1 . c2 h2 h2 h2 . h1 h1 h1", [[], [3, 4, 5]]),
+    ],
+    ids=["timer", "slow", "unterminated", "parts"],
+)
+def test_only_lines_after_the_end_of_all_answers_are_marked(transcript, expected):
+    answers = merge_parts(record_transcript(transcript)[0])
+    assert [answer.outside_indexes for answer in answers] == expected
+
+
 def test_latency_excludes_the_wait_for_the_previous_answer():
     parts, _ = record_transcript("c1 c2 h1 h1 h1 . h2 .")
     assert [part.latency_us for part in parts] == [2, 1]

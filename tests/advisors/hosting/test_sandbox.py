@@ -111,6 +111,22 @@ def test_advisor_can_use_only_what_is_allowed(tmp_path, probe_keys, mechanisms, 
         assert not has_exited(psutil.Process(json.loads(probe_keys["options"]["resources"])["pid"]))
 
 
+def test_advisor_can_copy_a_file_with_its_mode_in_the_scratch_directory(
+    tmp_path, request, mechanisms
+):
+    if "namespaces" not in mechanisms:
+        reason = "journal/bug-copy-without-namespaces.md"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+    source = """
+import os, shutil
+input()
+os.chdir(os.environ["TMPDIR"])
+os.close(os.open("original", os.O_CREAT, 0o700))
+print(oct(os.stat(shutil.copy("original", "copy")).st_mode), end="\\n\\n")
+"""
+    assert run_one_call(tmp_path, **create_command(source)) == ["0o100700"]
+
+
 def test_live_advisor_is_confined(tmp_path, probe_keys):
     spec = create_spec(tmp_path, **probe_keys)
     host = start_advisor_host(spec, tmp_path)

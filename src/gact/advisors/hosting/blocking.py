@@ -40,6 +40,7 @@ class BlockingCaller:
         self._tracker = tracker
         self._latency = LatencyModel(spec, context.seed)
         self._pending: deque[bytes] = deque()  # read, and not yet part of an answer
+        self._earlier_count = 0  # the first entries of `_pending` precede the latest observation
         self._is_partial = False  # the latest answer has a further part
         self._first_call = (-1, 0)  # of the latest observed round: its number and time
         # Each holds until such a wait times out.
@@ -63,8 +64,15 @@ class BlockingCaller:
         if not self._advisor.is_running:
             self._advisor.close()
             reject_host_failure(self._tracker.status)
+        outside_count = min(self._earlier_count, len(lines))
+        self._earlier_count -= outside_count
         return Answer(
-            observation.time_us, observation.round, latency_us, lines, is_partial=self._is_partial
+            observation.time_us,
+            observation.round,
+            latency_us,
+            lines,
+            is_partial=self._is_partial,
+            outside_indexes=list(range(outside_count)),
         )
 
     def _date_earlier_lines(self, observation: Observation) -> None:
@@ -79,7 +87,8 @@ class BlockingCaller:
                 return line
             return set_call_delay(received, 0, age_ms).raw
 
-        lines = filter(None, self._collect_earlier_lines())
+        lines = list(filter(None, self._collect_earlier_lines()))
+        self._earlier_count = len(lines)
         self._pending = deque((*(map(date_line, lines) if age_ms else lines), *self._pending))
 
     def _collect_earlier_lines(self) -> list[bytes]:

@@ -79,6 +79,7 @@ class SimAdvisor:
         self._busy_until_us = 0
         self._throttle_interval_us = get_throttle_interval_us(config.round_interval_us)
         self._throttled_call: OpenCall | None = None
+        self._throttled_round: int | None = None  # until an evaluation follows its last record
         self._is_partial = False  # of the latest answer
 
     def observe_reports(
@@ -87,6 +88,8 @@ class SimAdvisor:
         """Yield the deliveries that the reports cause. See `CallScheduler.add_reports`."""
         for call, observation in self._scheduler.add_reports(reports, decisions):
             if observation is not None:
+                if self._throttled_call is None and observation.time_us >= self._busy_until_us:
+                    self._throttled_round = None
                 clients = self.measure_clients(observation.time_us)
                 self._queue.add_call(call, replace(observation, clients=clients))
                 self._start_call(observation.time_us)
@@ -129,6 +132,8 @@ class SimAdvisor:
         return self._scheduler.get_timeout_rule()
 
     def close(self) -> None:
+        if self._evidence is not None:
+            self._evidence.tracker.status.truncated_round = self._throttled_round
         with ExitStack() as resources:
             for resource in (self._evidence, self.source.process):
                 if resource is not None:
@@ -144,6 +149,8 @@ class SimAdvisor:
     def _finish_interval(self, current: OpenCall, ready_us: int) -> None:
         is_throttled = self._is_partial or current.call.has_excess
         self.open_call, self._throttled_call = None, current if is_throttled else None
+        if is_throttled:
+            self._throttled_round = current.call.round
         self._busy_until_us = ready_us + is_throttled * self._throttle_interval_us
         self._schedule_waiting_call()
 

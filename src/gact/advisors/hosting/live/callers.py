@@ -38,10 +38,17 @@ class LiveCaller(ABC):
         self._throttle_interval_s = get_throttle_interval_us(context.round_interval_ms * 1000) / 1e6
         self._excess_calls: list[Call] = []
         self._is_throttled = False
+        self._throttled_round: int | None = None  # until an evaluation follows its last record
+
+    def record_truncation(self) -> None:
+        """At the end of a run, record which throttled answer the nodes have not evaluated."""
+        self._router.tracker.status.truncated_round = self._throttled_round
 
     def handle_decision(self, decision: Decision) -> None:
         call, observation = self._router.add_decision(decision)
         if observation is not None:
+            if not (self._is_throttled or self._has_further_part()):
+                self._throttled_round = None
             self._queue.add_call(call, observation)
             self._flush_excess()
             self._start_waiting_call()
@@ -70,6 +77,7 @@ class LiveCaller(ABC):
         self._excess_calls = [call for call in self._excess_calls if call.has_excess]
         self._is_throttled = bool(self._excess_calls)
         if self._is_throttled:
+            self._throttled_round = self._excess_calls[0].round
             self._loop.call_later(self._throttle_interval_s, self._send_next_records)
 
     def _send_next_records(self) -> None:
@@ -83,6 +91,9 @@ class LiveCaller(ABC):
 
     @abstractmethod
     def _is_busy(self) -> bool: ...
+
+    @abstractmethod
+    def _has_further_part(self) -> bool: ...
 
     @abstractmethod
     def _start_call(self, call: Call, observation: Observation) -> None: ...
@@ -99,10 +110,14 @@ class BuiltinCaller(LiveCaller):
         super().__init__(router, context)
         self._compute_answer = compute_answer
         self._on_failure = on_failure
+        self._is_partial = False  # of the latest routed answer
         self._is_answering = False
 
     def _is_busy(self) -> bool:
         return self._is_answering
+
+    def _has_further_part(self) -> bool:
+        return self._is_partial
 
     def _start_call(self, call: Call, observation: Observation) -> None:
         self._is_answering = True
@@ -125,7 +140,9 @@ class BuiltinCaller(LiveCaller):
         self._route_lines(call, answer.lines)
         self._router.route_omissions(call, answer.discarded_count)
         self._flush_excess()
+        self._is_partial = answer.is_partial
         if answer.is_partial:
+            self._throttled_round = call.round
             self._loop.call_later(self._throttle_interval_s, self._start_call, call, observation)
         else:
             self._is_answering = False
@@ -198,6 +215,9 @@ class ExternalCaller(LiveCaller):
         activity = advisor.query_activity()
         is_waiting = activity.is_polling_input or activity.is_quiescent
         return not is_waiting or advisor.has_unread_output()
+
+    def _has_further_part(self) -> bool:
+        return self._read_budget.is_exhausted
 
     def _start_waiting_call(self) -> None:
         """Poll while a timeout's call waits: no output signals that the advisor reads again."""
@@ -298,6 +318,7 @@ class ExternalCaller(LiveCaller):
             self._flush_excess()
             self._sent_s = None
         if self._read_budget.is_exhausted:
+            self._throttled_round = self._latest[0].round
             self._flush_excess()
             self._pause_reading(self._throttle_interval_s)
         elif self._advisor.is_running:

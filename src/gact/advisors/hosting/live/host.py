@@ -83,6 +83,7 @@ async def _run_host(
             tracker.publish_status()
             await _wait_for_stop(wait_for_start, router, link_server)
         return
+    resources.callback(caller.record_truncation)
     server = await asyncio.start_server(
         partial(link_server.serve_connection, caller.handle_decision),
         launch.bind_host,

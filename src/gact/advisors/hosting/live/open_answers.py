@@ -130,9 +130,11 @@ class OpenAnswers:
                 while self._entries[0] is not entry:  # an answer's parts are consecutive
                     self._record_oldest_answer()
                 self._record_answer(replace(entry.answer, is_partial=True))
-                entry.answer = replace(entry.answer, lines=[])
+                entry.answer = replace(entry.answer, lines=[], outside_indexes=[])
                 entry.budget = LineBudget(self._context)
             entry.budget.charge_line(line)
+            if entry.has_ended:
+                entry.answer.outside_indexes.append(len(entry.answer.lines))
             entry.answer.lines.append(line)
         self._unassigned_lines, self._unassigned_budget = [], LineBudget(self._context)
 
