@@ -7,9 +7,15 @@
 **Cause.** A row belongs to an evaluation, a node gets 8 KiB of excess per round, and no evaluation follows the run's
 end.
 
-**Fix.** None yet. A last, larger record would break the bound on a node's work per round, and a live host does not know
-which evaluation is the last.
+**Fix.** None for the rows: no node has applied or rejected these lines. The gap was silent, though. Both runtimes now store the
+round of a throttled answer that no evaluation has followed, as `truncated_round` in the advisor's status, and `gact trace` reports
+it. A standing cluster has it until its advisor starts again.
 
-**Test.** `test_long_malformed_lines_take_little_disk_space` with 12 s is expected to fail.
+**Rejected.** A last, larger record would break the bound on a node's work per round, and a live host does not know which
+evaluation is the last. Running until the flood is delivered would let the advisor choose the run's duration, and an endless flood
+has no end. Rows from the host's backlog would state verdicts that no guard gave, and still lack what waits in the pipe.
+
+**Test.** `test_trace_reports_an_answer_that_is_throttled_when_the_run_ends`. `test_long_malformed_lines_take_little_disk_space`
+with 12 s is expected to fail.
 
 **Cost.** `hint_count` in the advisor's status exceeds the number of rows.
