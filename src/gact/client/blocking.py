@@ -5,6 +5,7 @@ import os
 import threading
 import weakref
 from collections.abc import Coroutine
+from functools import partial
 from typing import Any, Self, TypeVar
 
 from gact.client.asynchronous import DEFAULT_TIMEOUT_S, AsyncClient
@@ -27,7 +28,9 @@ class Client:
         self._lock = threading.Lock()  # no call is scheduled after the request to stop
         self._loop = asyncio.new_event_loop()
         stop_event = asyncio.Event()
-        self._request_stop = weakref.finalize(self, self._loop.call_soon_threadsafe, stop_event.set)
+        self._request_stop = partial(self._loop.call_soon_threadsafe, stop_event.set)
+        self._finalizer = weakref.finalize(self, self._request_stop)
+        self._finalizer.atexit = False  # an `atexit` handler may still use the client
         self._thread = threading.Thread(
             target=_run_loop,
             args=(self._loop, self._client, stop_event),
@@ -49,7 +52,8 @@ class Client:
         if self._client.is_inherited:
             return
         with self._lock:
-            self._request_stop()
+            if self._finalizer.detach():  # calling a finalizer has no effect at interpreter exit
+                self._request_stop()
         self._thread.join()
 
     def __enter__(self) -> Self:
@@ -63,7 +67,7 @@ class Client:
             call.close()
             raise RuntimeError("a Client does not survive a fork: create one in each process")
         with self._lock:
-            if not self._request_stop.alive:
+            if not self._finalizer.alive:
                 call.close()
                 raise RunError("the client is closed")
             future = asyncio.run_coroutine_threadsafe(call, self._loop)
