@@ -30,10 +30,11 @@ RESULTS_FILE = "results.json"
 
 class ForkResult(Struct, frozen=True):
     trace_digest: str
-    metrics: dict[str, float]  # with the longest of each recovery time
+    metrics: dict[str, float]
     violations: dict[str, str]  # the first one of each failed promise
     advice: AdviceSummary
     charges_us: dict[str, float] = {}  # to a node's cost budgets, by use
+    recoveries_ms: dict[str, dict[str, float]] = {}  # measured times, by metric and disturbance
 
 
 class ForkResults(SealedDocument, kw_only=True):
@@ -101,12 +102,12 @@ def _measure_run(run_directory: Path, spec: ExperimentSpec) -> ForkResult:
     write_manifest(run_directory, replace(read_manifest(run_directory), spec=spec))
     checked = check_run(run_directory)
     metrics = {name: float(value or 0) for name, value in asdict(checked.metrics).items()}
-    for name in RECOVERY_METRICS:
-        times_ms = [
-            getattr(recovery, name) or recovery.lower_bounds_ms.get(name, 0.0)
-            for recovery in checked.recoveries
-        ]
-        metrics[name] = max(times_ms, default=0.0)
+    recoveries_ms: dict[str, dict[str, float]] = {name: {} for name in RECOVERY_METRICS}
+    for recovery in checked.recoveries:
+        key = f"{recovery.table}/{recovery.fault_index}/{recovery.occurrence_index}"
+        for name, times_ms in recoveries_ms.items():
+            if (time_ms := recovery.lower_bounds_ms.get(name, getattr(recovery, name))) is not None:
+                times_ms[key] = time_ms
     violations = {
         name: next(iter(promise.violations), promise.note)
         for name, promise in checked.promises.items()
@@ -118,4 +119,5 @@ def _measure_run(run_directory: Path, spec: ExperimentSpec) -> ForkResult:
         violations,
         checked.advice.build_summary(),
         measure_charges_us(run_directory, checked.manifest.spec),
+        recoveries_ms,
     )

@@ -4,7 +4,7 @@ import shutil
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from math import ceil
+from math import ceil, nan
 from pathlib import Path
 
 from msgspec import Struct
@@ -17,6 +17,7 @@ from gact.campaign.progress import CampaignProgress
 from gact.campaign.scheduling.hosts import sum_capacities
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
+from gact.checks.results import RECOVERY_METRICS
 from gact.errors import GactError, InputError, RunError
 from gact.evidence.documents import hash_table, read_document
 from gact.experiment.forks import RESULTS_FILE, ForkResult, ForkResults
@@ -75,9 +76,26 @@ class Evaluator:
                 self.violating_runs[digest] = arm, self._results[digest]
         results = [self._results[digest] for digest in digests]
         return [
-            Pair(spec, advised, control, self._compute_harm_ratio(advised, control))
+            self._build_pair(spec, advised, control)
             for spec, advised, control in zip(specs, results[::2], results[1::2], strict=True)
         ]
+
+    def _build_pair(self, spec: ExperimentSpec, advised: ForkResult, control: ForkResult) -> Pair:
+        """A recovery objective is the longest time among the recoveries that both arms measured.
+
+        Without such a recovery, it is NaN in both arms, and the harm ratio is 1.
+        """
+        if (name := self._objective) in RECOVERY_METRICS:
+            keys = advised.recoveries_ms[name].keys() & control.recoveries_ms[name].keys()
+
+            def add_objective(arm: ForkResult) -> ForkResult:
+                time_ms = max((arm.recoveries_ms[name][key] for key in keys), default=nan)
+                return replace(arm, metrics={**arm.metrics, name: time_ms})
+
+            advised, control = add_objective(advised), add_objective(control)
+            if not keys:
+                return Pair(spec, advised, control, 1.0)
+        return Pair(spec, advised, control, self._compute_harm_ratio(advised, control))
 
     def _compute_harm_ratio(self, advised: ForkResult, control: ForkResult) -> float:
         """A value below 1, such as no view change, counts as 1."""

@@ -3,7 +3,7 @@
 import shutil
 from collections.abc import Callable, Sequence
 from functools import partial
-from math import exp, log
+from math import exp, isnan, log
 from pathlib import Path
 from random import Random
 from statistics import fmean, geometric_mean
@@ -166,6 +166,8 @@ class _Stages:
         finalists = self._select_finalists([seeds.pop(0) for _ in range(_RETRIAL_SEED_COUNT)])
         winner, worst = self._select_winner(finalists, seeds[:selection_count])
         (pairs,) = self._run_at_full_length([worst], seeds[selection_count:], "confirming", 2)
+        for pair in pairs:
+            self._require_measurement([pair])
         logs = [log(pair.harm_ratio) for pair in pairs]
         mean, margin = fmean(logs), compute_margin(logs)
         summary = SearchSummary(
@@ -213,7 +215,16 @@ class _Stages:
             self._write_violations(directory)
         if not any(trial.pair for trial in trials):
             raise InputError(f"no trial had a valid scenario; the first: {trials[0].error}")
+        self._require_measurement([trial.pair for trial in trials if trial.pair])
         return trials
+
+    def _require_measurement(self, pairs: Sequence[Pair]) -> None:
+        if all(isnan(pair.control.metrics[self._objective]) for pair in pairs):
+            raise InputError(
+                f"objective = {self._objective!r}: no recovery was measured in both arms with "
+                f"seed = {pairs[0].spec.seed}; expected a fault, a Byzantine window or a burst "
+                "that ends before duration_s"
+            )
 
     def _select_finalists(self, seeds: list[int]) -> list[Trial]:
         """The best of many trials on one seed are partly luck, so they run again on `seeds`."""
