@@ -19,3 +19,6 @@ that by the entry's other occurrences. Comparing the worst recovery biases the t
 
 **Cost.** Measured on 400 draws of `benchmarks/false_alarms.py`, from `flapping*`, `periodic-bursts` and `rolling-restarts`, which have many
 recoveries. Two were `harmed`, before and after. `inconclusive` rose from 11 to 14 for ordinary advice, and from 28 to 55 for risky advice.
+
+**Still open.** A model's independent test of the fix added six crashes of 1 s. Their recoveries differ materially by chance, so they
+stay in the mean, and recovery is `unharmed` again. No further fix was tried. `tests/known_issues/test_chance_recoveries.py` shows it.

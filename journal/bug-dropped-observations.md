@@ -24,3 +24,6 @@ late answers beside it cover the opposite error.
 
 **Cost.** Reasoned: one more query of the threads per timeout, only while a command seems to be behind. A command that is behind
 and delays its answer only by a signal timer or a timerfd looks idle, so that answer can pass as the timeout's.
+
+**Undone; the bug is open, and its test is expected to fail.** A model's independent test of that fix found a worse bug. A command that
+answers observation k when it reads k + 1 also waits only for input, so its hint of 2 s ago was applied, against a deadline of 800 ms.

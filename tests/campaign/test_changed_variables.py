@@ -95,3 +95,14 @@ def test_value_cannot_be_verified_without_the_private_key(path, tmp_path, monkey
     monkeypatch.setenv("MAX_TOKENS", "3000")
     assert run_experiment(path, output)
     assert "MAX_TOKENS,MODE must have the same value" in caplog.text
+
+
+@pytest.mark.xfail(raises=InputError, reason="an unverified value is recorded as the original")
+def test_original_value_resumes_after_a_failure_on_another_host(path, tmp_path, monkeypatch):
+    run_experiment(path, output := tmp_path / "output", control=False)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.delenv("MAX_TOKENS")
+        patch.setattr("gact.experiment.runner.execute_run", lambda *_: 1 / 0)
+        run_experiment(path, output)
+    assert run_experiment(path, output)

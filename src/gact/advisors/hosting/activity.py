@@ -9,8 +9,6 @@ from typing import NamedTuple
 from gact.advisors.hosting.protocol import ProcessActivity
 
 _SLEEP_CALLS = ("nanosleep", "restart_syscall")
-_READ_CALLS = ("read", "readv")
-_POLL_CALLS = ("epoll_wait", "epoll_pwait", "poll", "ppoll", "select", "pselect6")
 _INT_MASK = 0xFFFF_FFFF  # also the timeout -1 of poll and epoll_wait
 
 
@@ -27,7 +25,6 @@ def measure_activity(list_pids: Callable[[], list[int]], input_inode: int) -> Pr
     try:
         threads = _list_threads(list_pids())
         waits = [_inspect_input_wait(thread, input_inode) for thread in threads]
-        may_wait_for_socket = any(map(_may_wait_for_socket, threads))
         is_stable = threads == _list_threads(list_pids())
     except OSError:  # a thread has exited
         return ProcessActivity()
@@ -37,11 +34,6 @@ def measure_activity(list_pids: Callable[[], list[int]], input_inode: int) -> Pr
         has_sleeping_thread=any(item.call.endswith(_SLEEP_CALLS) for item in threads),
         is_polling_input=any(is_polling for is_polling, _ in waits),
         is_blocked_on_input=(True, False) in waits,
-        has_only_untimed_waits=all(
-            _is_untimed_wait(thread, has_timeout)
-            for thread, (_, has_timeout) in zip(threads, waits, strict=True)
-        ),
-        may_wait_for_socket=may_wait_for_socket,
     )
 
 
@@ -81,30 +73,13 @@ def _is_active(thread: _Thread) -> bool:
     return thread.is_running or (is_main and thread.call.endswith(_SLEEP_CALLS))
 
 
-def _is_untimed_wait(thread: _Thread, has_poll_timeout: bool) -> bool:
-    if thread.call in _POLL_CALLS:
-        return not has_poll_timeout
-    if thread.call == "futex":
-        return not thread.arguments[3]
-    return thread.call in ("wait4", "waitid", *_READ_CALLS)
-
-
-def _may_wait_for_socket(thread: _Thread) -> bool:
-    if thread.call in _READ_CALLS:
-        return not _resolve_read_target(thread).startswith("pipe:")
-    return thread.call in _POLL_CALLS
-
-
-def _resolve_read_target(thread: _Thread) -> str:
-    return os.readlink(thread.directory / "fd" / str(thread.arguments[0] & _INT_MASK))
-
-
 def _inspect_input_wait(thread: _Thread, input_inode: int) -> tuple[bool, bool]:
     """Return whether the thread waits for input, and whether that wait has a timeout."""
     arguments = thread.arguments
     match thread.call:
         case "read" | "readv":
-            return _resolve_read_target(thread) == f"pipe:[{input_inode}]", False
+            target = os.readlink(thread.directory / "fd" / str(arguments[0] & _INT_MASK))
+            return target == f"pipe:[{input_inode}]", False
         case "epoll_wait" | "epoll_pwait":
             watched = (thread.directory / "fdinfo" / str(arguments[0] & _INT_MASK)).read_text()
             return f" ino:{input_inode:x} " in watched, arguments[3] & _INT_MASK != _INT_MASK

@@ -64,7 +64,6 @@ class ExternalAdvisor:
         self.is_command = spec.kind == "command"  # only a command can write between its answers
         self._tracker = tracker
         self._has_network = spec.allow_network
-        self._is_isolated = spec.sandbox and not spec.allow_network
         self._has_started = False
         self._is_closed = False
         self._has_answered = False
@@ -129,18 +128,6 @@ class ExternalAdvisor:
         if not self.is_idle(has_answered=False) or self._process.query_activity().has_timed_wait:
             return True
         return self.has_unread_output()
-
-    def is_waiting_only_for_input(self) -> bool:
-        """Whether all output is read, and no timeout or server can resume the advisor."""
-        if self.has_unread_input():
-            return False
-        activity = self._process.query_activity()
-        return (
-            activity.is_quiescent
-            and activity.has_only_untimed_waits
-            and (self._is_isolated or not activity.may_wait_for_socket)
-            and not self.has_unread_output()
-        )
 
     def query_activity(self) -> ProcessActivity:
         return self._process.query_activity()

@@ -44,8 +44,6 @@ class ProcessActivity(Struct, frozen=True, tag=True):
     has_sleeping_thread: bool = False
     is_polling_input: bool = False  # a thread waits for standard input
     is_blocked_on_input: bool = False  # it does so without a timeout
-    has_only_untimed_waits: bool = False  # for a lock, a child process or descriptors
-    may_wait_for_socket: bool = False  # a thread waits for descriptors other than one pipe
 
 
 class AdvisorExit(Struct, frozen=True, tag=True):

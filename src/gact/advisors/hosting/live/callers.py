@@ -237,8 +237,6 @@ class ExternalCaller(LiveCaller):
         elif not (self._is_in_answer or self._advisor.may_answer_later()):
             self._is_in_answer = True
             self._loop.call_later(_IDLE_POLL_S, self._end_answer_when_idle, call)
-        elif self._answers.is_earlier_answer_open() and self._advisor.is_waiting_only_for_input():
-            self._answers.skip_earlier_answers()
         if len(self._calls) > _ANSWERABLE_CALL_COUNT:
             del self._calls[next(iter(self._calls))]
         self._sent_s, self._stopwatch = time.monotonic(), Stopwatch()

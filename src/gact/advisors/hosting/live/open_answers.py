@@ -61,11 +61,6 @@ class OpenAnswers:
         while entries[0].has_ended or len(entries) > _MAX_ANSWER_COUNT:
             self._record_oldest_answer()
 
-    def skip_earlier_answers(self) -> None:
-        """Expect the latest call's answer next: the command has dropped the other observations."""
-        self._identified = None
-        self._skip_entries_before(self._entries[-1])
-
     def add_line(
         self, line: bytes, observed_round: int | None, is_in_latest_answer: bool, now_us: int
     ) -> None:
@@ -78,11 +73,9 @@ class OpenAnswers:
             for entry in ([self._entries[-1]] if is_in_latest_answer else self._entries)
             if entry.answer.round == observed_round and self._is_open(entry)
         ]
-        if candidates:
-            self._has_matched_hint = True
-            self._skip_entries_before(candidates[0])
+        self._has_matched_hint |= bool(candidates)
         if len(candidates) == 1:
-            self._identified = candidates[0]
+            self._select_entry(candidates[0])
             self._assign_lines(candidates[0])
         elif observed_round is not None and not (candidates or self._has_empty_lines):
             self._identified = None
@@ -118,9 +111,11 @@ class OpenAnswers:
         expected = (entry for entry in self._entries if not (entry.has_ended or entry.is_skipped))
         return self._identified or next(expected, self._entries[-1])
 
-    def _skip_entries_before(self, entry: _Entry) -> None:
-        for index in range(self._entries.index(entry)):
-            self._entries[index].is_skipped = True
+    def _select_entry(self, entry: _Entry) -> None:
+        if entry is not self._identified:
+            self._identified = entry
+            for index in range(self._entries.index(entry)):
+                self._entries[index].is_skipped = True
 
     def _assign_lines(self, entry: _Entry) -> None:
         if self._unassigned_lines and not entry.answer.lines:
