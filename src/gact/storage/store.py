@@ -157,7 +157,7 @@ class NodeStore:
         self._signing_record = signed = self._register.read_record()
         signed_rounds = signed.rounds if signed else None
         recovery = recover_directory(
-            self._directory, self._identity, signed_rounds, may_be_abandoned
+            self._directory, self._identity, signed_rounds, may_be_abandoned=may_be_abandoned
         )
         state = replace(recovery.state, counters=signed.counters if signed else LOST_COUNTERS)
         if state.status != "intact":
