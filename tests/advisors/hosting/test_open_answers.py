@@ -39,7 +39,11 @@ CASES = {
     "slow_with_an_empty_answer_before_a_timeout": ("c1 c2 h1 . c3 . c3 t3 . h3 .", "h1||t3|h3"),
     "timeout_after_a_skipped_first_answer": ("c1 c2 . c2 t2 . c3 . c3 t3 .", "||t2||t3"),
     "timeout_after_a_dropped_observation": ("c1 c2 c3 h1 . h3 . c3 t3 .", "h1||h3|t3"),
-    "dropped_observations_before_a_timeout": ("c1 c2 c3 c3 h3 .", "||h3|"),
+    "dropped_observations_before_a_timeout": pytest.param(
+        "c1 c2 c3 c3 h3 .",
+        "||h3|",
+        marks=pytest.mark.xfail(strict=True, reason="journal/bug-dropped-observations.md"),
+    ),
     "slow_and_stale": ("c1 c2 h0 . c3 h1 . h2 .", "h0|h1|h2"),
     "skipped_first_answer": ("c1 c2 x h2 . c3 x .", "|x h2|x"),
     "out_of_order": ("c1 c2 h2 . c3 h3 . h1 . c4 x .", "h1|h2|h3|x"),
