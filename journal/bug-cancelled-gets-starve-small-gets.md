@@ -12,8 +12,22 @@ up to 8 MiB of cancelled gets' values. Outstanding result bytes do not limit new
 a connection that also carries a needed result. A dropped or aborted result leaves the nodes' window of 8 entries in about 3 s.
 Its get is repeated only after `RESULT_QUERY_LIMIT` queries, under the same load.
 
-**Fix.** None was attempted: there was no time to test one, and an earlier fix of this code caused a regression.
-Await large gets instead of cancelling and repeating them.
+**Fix.** None. Await large gets instead of cancelling and repeating them.
+
+**Failed attempt.** The queue signed no get while a large result was in transit, an earlier get was awaited, and 1 or 8 later requests
+had been abandoned. That helps the reported case, but blocks small gets behind one slow download. The table has the longest of
+12 small gets, or their timeouts at 60 s, from one run each in virtual time.
+
+| Workload | Unchanged | After 1 request | After 8 requests |
+|---|---|---|---|
+| 8 tasks cancel gets of 1 MB after 1 s, on 4 Mbit/s | 2 timeouts | 32 s | 50 s |
+| 20 such tasks | 9 timeouts | 49 s | 1 timeout |
+| 8 such tasks on 2 Mbit/s | 8 timeouts | 5 timeouts | 8 timeouts |
+| One awaited get of 1 MB on 0.2 Mbit/s, and 12 others that are cancelled once | 3 s | 40 s | 3 s |
+| That awaited get, and 8 tasks that cancel small gets after 1.2 s | 2 s | 41 s | 35 s |
+
+The client cannot know a get's result size before it signs the get, so a pause also delays small gets. A complete fix probably needs
+result entries that prove one get's value without the others of its block, which changes the certified results root.
 
 **Test.** `tests/known_issues/test_cancelled_large_gets.py` runs the 8 tasks in virtual time, and is expected to fail: 7 of 12 small gets time out.
 In its control, which cancels nothing, all 12 are answered.
