@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import sys
 import threading
 import weakref
 from collections.abc import Coroutine
@@ -20,9 +21,17 @@ class Client:
     Any number of threads may share it. Their concurrent calls are batched.
     """
 
+    # A finalizing interpreter runs no other thread, and may have set module globals to None.
+    _is_finalizing = staticmethod(sys.is_finalizing)
+    _build_exit_error = staticmethod(
+        partial(RunError, "the interpreter is exiting; use the client in an `atexit` handler")
+    )
+
     def __init__(
         self, directory: str | os.PathLike[str], *, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> None:
+        if self._is_finalizing():
+            raise self._build_exit_error()
         self._client = AsyncClient(directory, timeout_s=timeout_s)
         self.session = self._client.session
         self._lock = threading.Lock()  # no call is scheduled after the request to stop
@@ -49,7 +58,7 @@ class Client:
 
     def close(self) -> None:
         """Fail the open calls, close the connections and release the session."""
-        if self._client.is_inherited:
+        if self._is_finalizing() or self._client.is_inherited:
             return
         with self._lock:
             if self._finalizer.detach():  # calling a finalizer has no effect at interpreter exit
@@ -63,6 +72,9 @@ class Client:
         self.close()
 
     def _run_call(self, call: Coroutine[Any, Any, _Result]) -> _Result:
+        if self._is_finalizing():
+            call.close()
+            raise self._build_exit_error()
         if self._client.is_inherited:
             call.close()
             raise RuntimeError("a Client does not survive a fork: create one in each process")
