@@ -13,5 +13,4 @@ already report failed advisors, and `search` runs only scripted ones.
 
 **Test.** `test_failed_advisor_is_a_finding` and `test_inconclusive_schedules_are_counted`.
 
-**Still open.** A model's independent test of the fix found that under a weakened guard, a failed `progress` in both arms counts as clean:
-`search.py` removes that only finding. `test_stall_of_both_arms_under_a_weakened_guard_is_not_clean` is expected to fail.
+The remaining case is in bug-explore-counts-stalls-as-clean.md.

@@ -114,10 +114,10 @@ def test_moved_result_of_a_recorded_advisor_recurs(tmp_path):
     assert "progress" in run_for_findings(spec, with_harm=False)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the removal of `progress` leaves no finding")
 def test_stall_of_both_arms_under_a_weakened_guard_is_not_clean(tmp_path):
     options = ["--set=guard.level=off", "--set=verdict.progress_deadline_ms=1000"]
     options += ['--set=faults=[{nodes="leader", window_s=[3, 8]}]', "--set=byzantine=[]"]
     options += ["--set=duration_s=12", "--set=advisor.kind=neutral"]
     result = run_gact("explore", "--count=1", "--harm", "--output", tmp_path, *options)
-    assert result.stdout != "1 schedules, 0 with a violation, 0 with harm only\n"
+    assert result.stdout == "1 schedules, 0 with a violation, 0 with harm only, 1 inconclusive\n"
+    assert result.returncode == 0

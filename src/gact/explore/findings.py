@@ -67,7 +67,8 @@ def run_for_findings(
             findings = _list_failures(verdict.control_promises) | list_verdict_findings(verdict)
             if verdict.has_advisor_failed:
                 findings[ADVISOR_FAILURE] = "; ".join(verdict.untested_reasons)
-            if verdict.reasons and not findings:
+            # A search discards `progress` under a weakened guard, which must not leave a pass.
+            if verdict.reasons and findings.keys() <= {"progress"}:
                 findings[INCONCLUSIVE] = "; ".join(verdict.reasons.values())
             return findings
         except (GactError, OSError):
