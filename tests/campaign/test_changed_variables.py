@@ -97,12 +97,49 @@ def test_value_cannot_be_verified_without_the_private_key(path, tmp_path, monkey
     assert "MAX_TOKENS,MODE must have the same value" in caplog.text
 
 
-@pytest.mark.xfail(raises=InputError, reason="an unverified value is recorded as the original")
-def test_original_value_resumes_after_a_failure_on_another_host(path, tmp_path, monkeypatch):
-    run_experiment(path, output := tmp_path / "output", control=False)
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+def interrupt_run(run, path, output, monkeypatch, **variables):
+    """Stop `run` after it has recorded the variables, and before it stores a run."""
     with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
-        patch.delenv("MAX_TOKENS")
-        patch.setattr("gact.experiment.runner.execute_run", lambda *_: 1 / 0)
-        run_experiment(path, output)
-    assert run_experiment(path, output)
+        for name, value in variables.items():
+            patch.setenv(name, value)
+        for module in ("campaign", "experiment"):
+            patch.setattr(f"gact.{module}.runner.store_source", lambda *_: 1 / 0)
+        run(path, output)
+
+
+@pytest.mark.parametrize("run", [run_campaign, run_experiment])
+def test_original_value_resumes_after_a_failure_on_another_host(
+    path, tmp_path, monkeypatch, caplog, run
+):
+    run(path, output := tmp_path / "output", control=False)
+    with monkeypatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+        interrupt_run(run, path, output, monkeypatch, MAX_TOKENS="3000")
+        caplog.clear()
+        interrupt_run(run, path, output, monkeypatch, MAX_TOKENS="3000")
+        assert "MAX_TOKENS,MODE must have the same value" in caplog.text
+        interrupt_run(run, path, output, monkeypatch)
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="of MAX_TOKENS in"):
+        patch.setenv("MAX_TOKENS", "3000")
+        run(path, output)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+    assert run(path, output)
+
+
+@pytest.mark.parametrize("run", [run_campaign, run_experiment])
+def test_ignored_value_does_not_replace_the_original(path, tmp_path, monkeypatch, run):
+    run(path, output := tmp_path / "output", control=False)
+    interrupt_run(run, path, output, monkeypatch, MODE="verbose", GACT_IGNORE_VARIABLES="MODE")
+    assert run(path, output)
+
+
+@pytest.mark.parametrize("run", [run_campaign, run_experiment])
+def test_value_that_no_run_used_is_discarded_for_every_key(
+    path, tmp_path, monkeypatch, caplog, run
+):
+    interrupt_run(run, path, output := tmp_path / "output", monkeypatch, MAX_TOKENS="3000")
+    with monkeypatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+        run(path, output, control=False)
+    assert run(path, output)
+    assert "MAX_TOKENS,MODE must have the same value" in caplog.text

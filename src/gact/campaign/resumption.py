@@ -61,17 +61,20 @@ def require_continuation(plan: CampaignPlan, directory: Path) -> None:
                 )
 
 
-def _require_original_variables(plan: CampaignPlan, directory: Path) -> None:
-    """Raise InputError if a variable changed that an advised run in `directory` has used."""
+def list_unused_variable_names(plan: CampaignPlan, directory: Path) -> set[str]:
+    return _list_variable_names(plan.experiments) - _list_used_variable_names(plan, directory)
+
+
+def _list_used_variable_names(plan: CampaignPlan, directory: Path) -> set[str]:
+    """Return the names in `advisor.environment` that an advised run in `directory` has used."""
     started_ids = _list_started_ids(directory)
     # A deleted experiment reuses its pairs, except behind a link, where their names have a digest.
     if not (directory / REPLICATES_DIRECTORY).is_symlink():
         started_ids |= list_replicate_owners(directory)
-    experiments = (item for item in plan.experiments if item.id in started_ids)
-    require_equal_variables(directory, list_variable_names(experiments))
+    return _list_variable_names(item for item in plan.experiments if item.id in started_ids)
 
 
-def list_variable_names(experiments: Iterable[PlannedExperiment]) -> set[str]:
+def _list_variable_names(experiments: Iterable[PlannedExperiment]) -> set[str]:
     advisors = (item.spec.advisor for item in experiments if item.spec)
     return {name for advisor in advisors if advisor.is_external for name in advisor.environment}
 
@@ -79,7 +82,7 @@ def list_variable_names(experiments: Iterable[PlannedExperiment]) -> set[str]:
 def list_remaining_jobs(plan: CampaignPlan, directory: Path) -> list[Job]:
     """Raise InputError if an input changed. An experiment that has a control keeps it."""
     require_continuation(plan, directory)
-    _require_original_variables(plan, directory)
+    require_equal_variables(directory, _list_used_variable_names(plan, directory))
     controlled_ids = {
         name
         for name in _list_started_ids(directory)

@@ -24,7 +24,7 @@ from gact.campaign.repairs import CampaignRepair
 from gact.campaign.resumption import (
     create_copier,
     list_remaining_jobs,
-    list_variable_names,
+    list_unused_variable_names,
     require_continuation,
 )
 from gact.campaign.run_links import SharedRuns
@@ -73,7 +73,7 @@ def run_campaign(
             resources.callback(backend.close)
             delete_staged_outputs(directory)
             write_plan(directory, plan)
-            store_variables(directory, list_variable_names(plan.experiments))
+            store_variables(directory, list_unused_variable_names(plan, directory))
             store_source(directory)
             observer.handle_start(sum(job.kind == "verdict" for job in jobs))
             try:

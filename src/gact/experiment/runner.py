@@ -167,7 +167,9 @@ def _prepare_directory(
             f"{directory}: the output directory already holds results; "
             "expected a new or empty directory"
         )
-    if previous == identity and any(run in finished_runs for run in runs[::2]):  # advised runs
+    advised_runs = runs[::2]
+    are_variables_used = previous == identity and any(run in finished_runs for run in advised_runs)
+    if are_variables_used:
         require_equal_variables(directory, variable_names)
     for run in runs:
         if run in finished_runs and previous == identity:
@@ -176,4 +178,5 @@ def _prepare_directory(
         elif run.exists():  # unfinished, or the control of an advisor that did not start
             shutil.rmtree(run)
     write_document(identity_path, identity)
-    store_variables(directory, variable_names)
+    if not are_variables_used:
+        store_variables(directory, variable_names)

@@ -69,7 +69,7 @@ def require_equal_variables(directory: Path, names: Collection[str]) -> None:
 
 
 def store_variables(directory: Path, names: Collection[str]) -> None:
-    """Record the current values of `names`. The digests of other users' keys are kept."""
+    """Record the current values of `names`, which no advised run in `directory` may have used."""
     if not (names := _select_settings(names)):
         return
     if not _read_keys():
@@ -79,9 +79,12 @@ def store_variables(directory: Path, names: Collection[str]) -> None:
             path = _get_key_directory() / f"{secrets.token_hex(8)}.key"
             write_durably(path, secrets.token_bytes(_KEY_BYTES), 0o600)
     record = _read_record(directory)
+    for digests in record.digests.values():  # other users' keys have digests of earlier values
+        for name in names:
+            digests.pop(name, None)
     for key in _read_keys():
-        digests = {name: record.compute_digest(key, name) for name in sorted(names)}
-        record.digests[record.compute_digest(key)] = digests
+        digests = record.digests.setdefault(record.compute_digest(key), {})
+        digests.update({name: record.compute_digest(key, name) for name in sorted(names)})
     write_document(directory / VARIABLES_FILE, record)
 
 
