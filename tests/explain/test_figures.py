@@ -22,6 +22,10 @@ class HintCount:
     def measure_run(self, evidence):
         decisions = evidence.iterate_decisions()
         return sum(len(item.nodes) * len(item.outcome.hints) for item in decisions)
+
+class SecondFaultStartUs:
+    def measure_run(self, evidence):
+        return evidence.faults[1].start_us
 """
 
 
@@ -87,6 +91,22 @@ def test_value_with_no_hints_is_the_controls(tmp_path, kind):
         result.effect.all_hints, rel=0.05
     )
     assert result.summary.startswith("The hints for ")
+
+
+def test_plugin_metric_does_not_run_on_a_truncated_trial(tmp_path):
+    (tmp_path / "metric.py").write_text(METRIC)
+    table = {
+        "duration_s": 70,
+        "advisor": {"kind": "scripted", "phases": [{"window_s": [0, 22], "batch_limit": 1000}]},
+        "load": {"rate_per_s": 5000},
+        "guard": {"level": "envelope-only"},
+        "faults": [{"nodes": "1", "window_s": [15, 18]}, {"nodes": "2", "window_s": [60, 63]}],
+        "verdict": {"max_replicate_count": 0},
+        "plugins": {"metrics": [f"{tmp_path}/metric.py:SecondFaultStartUs"]},
+    }
+    _, result = explain_metric(tmp_path / "run", table, "drain_ms")
+    assert (result.status, result.fields) == ("explained", ("batch_limit",))
+    assert result.effect.window_s[1] < 50
 
 
 def test_time_that_never_ended_is_marked_as_a_lower_bound(tmp_path):

@@ -54,7 +54,7 @@ def measure_window(
     With `is_phase`, a commit gap omits the time without a quorum, as in a verdict's phases.
     """
     if needs_checkers(manifest.spec, metric):
-        value, is_open = _measure_checked_run(run_directory, metric, window_s, recovery)
+        value, is_open = _measure_checked_run(run_directory, manifest, metric, window_s, recovery)
     elif metric == "failover_ms":
         value, is_open = _measure_failover(run_directory, manifest, window_s, recovery)
     elif metric == "max_commit_gap_ms":
@@ -172,9 +172,15 @@ def _measure_failover(
 
 
 def _measure_checked_run(
-    run_directory: Path, metric: str, window_s: tuple[int, int], recovery: Recovery | None
+    run_directory: Path,
+    manifest: Manifest,
+    metric: str,
+    window_s: tuple[int, int],
+    recovery: Recovery | None,
 ) -> tuple[float, bool]:
-    run = check_run(run_directory)
+    # A plug-in metric may need the whole run, and the trials of any other metric may end early.
+    is_plugin_metric = metric in manifest.spec.plugins.list_metric_names()
+    run = check_run(run_directory, is_disturbed=not is_plugin_metric)
     if metric in run.plugin_metrics:
         return run.plugin_metrics[metric], False
     if metric in PROMISE_NAMES:
