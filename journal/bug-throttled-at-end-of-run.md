@@ -15,7 +15,8 @@ it. A standing cluster has it until its advisor starts again.
 evaluation is the last. Running until the flood is delivered would let the advisor choose the run's duration, and an endless flood
 has no end. Rows from the host's backlog would state verdicts that no guard gave, and still lack what waits in the pipe.
 
-**Test.** `test_trace_reports_an_answer_that_is_throttled_when_the_run_ends`. `test_long_malformed_lines_take_little_disk_space`
-with 12 s is expected to fail.
+**Test.** `test_trace_reports_an_answer_that_is_throttled_when_the_run_ends`. `test_every_line_of_a_throttled_answer_has_a_row`
+is expected to fail with 2 s, and passes with 20 s. An earlier test expected ten answers, of which a throttled advisor gave only eight, so no
+fix could have passed it.
 
 **Cost.** `hint_count` in the advisor's status exceeds the number of rows.

@@ -87,10 +87,9 @@ def test_long_hint_is_whole_within_the_budget_and_described_beyond_it(tmp_path, 
 
 
 @pytest.mark.parametrize("runtime", RUNTIMES)
-@pytest.mark.parametrize("duration_s", [pytest.param(12, marks=ENDS_WHILE_THROTTLED), 20])
-def test_long_malformed_lines_take_little_disk_space(tmp_path, runtime, duration_s):
+def test_long_malformed_lines_take_little_disk_space(tmp_path, runtime):
     expression = '[__import__("os").urandom(8000).hex() for _ in range(100)]'
-    rows, excess_count = run_model(tmp_path, runtime, expression, duration_s)
+    rows, excess_count = run_model(tmp_path, runtime, expression, duration_s=20)
     assert (len(rows), excess_count) == (4 * 10 * 100, 0)
     assert {(len(row.hint), row.original_bytes) for row in rows} == {(256, 16_002)}
     lines = [line for answer in read_answers(tmp_path / "output/advised") for line in answer.lines]
@@ -104,6 +103,22 @@ def test_trace_reports_an_answer_that_is_throttled_when_the_run_ends(tmp_path, r
     rows, _ = run_model(tmp_path, runtime, expression, duration_s=2)
     assert len(rows) < 4 * 3000
     assert "answer for round 2 was throttled" in run_gact("trace", tmp_path / "output").stderr
+
+
+@pytest.mark.parametrize(
+    ("runtime", "duration_s"),
+    [
+        pytest.param("sim", 2, marks=ENDS_WHILE_THROTTLED),
+        pytest.param("live", 2, marks=[ENDS_WHILE_THROTTLED, pytest.mark.live]),
+        ("sim", 20),
+    ],
+)
+def test_every_line_of_a_throttled_answer_has_a_row(tmp_path, runtime, duration_s):
+    """Only the first call has lines, so the advisor writes all of them in either duration."""
+    line_count = "1000 * (self.remaining_call_count == 9)"
+    expression = f'[__import__("os").urandom(100).hex() for _ in range({line_count})]'
+    rows, excess_count = run_model(tmp_path, runtime, expression, duration_s)
+    assert (len(rows), excess_count) == (4 * 1000, 0)
 
 
 def test_recorded_advisor_repeats_the_trace_of_a_flood(tmp_path):
