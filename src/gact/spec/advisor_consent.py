@@ -31,12 +31,20 @@ def grant_advisor_consent(spec: AdvisorSpec) -> None:
         store_consent(_compute_digest(asdict(spec), Path()))
 
 
+def grant_disabled_advisor_consent(spec: AdvisorSpec, directory: Path) -> None:
+    """This user chose `spec` for `directory`. An override of `kind` may run its program later."""
+    if not spec.is_external and _is_unconfined(asdict(spec)):
+        store_consent(_compute_digest(asdict(spec), directory))
+
+
 def require_advisor_consent(spec: AdvisorSpec, stored: Mapping[str, Any], path: Path) -> None:
     """`stored` is the `[advisor]` table of the result at `path`, without the user's overrides."""
     table = _DEFAULTS | dict(stored)
-    if not (spec.is_external and _is_unconfined(asdict(spec)) and _is_unconfined(table)):
+    if not _is_unconfined(asdict(spec)):
         return
-    if not has_consent(digest := _compute_digest(table, path.parent)):
+    if not _is_unconfined(table) or has_consent(digest := _compute_digest(table, path.parent)):
+        grant_disabled_advisor_consent(spec, path.parent)
+    elif spec.is_external:
         key = "allow_network = true" if spec.sandbox else "sandbox = false"
         raise InputError(
             f"{path} has advisor.{key}, and its advisor was not loaded from your own "

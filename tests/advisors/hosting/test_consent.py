@@ -131,6 +131,21 @@ def test_override_is_no_consent_to_the_advisor_of_a_cluster(tmp_path, foreign_cl
 
 
 @pytest.mark.live
+@pytest.mark.parametrize("is_creator", [True, False])
+def test_disabling_the_advisor_of_a_cluster_neither_revokes_nor_grants_consent(
+    tmp_path, monkeypatch, foreign_cluster, is_creator
+):
+    if is_creator:
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    run_gact("cluster", "up", foreign_cluster, "--first-start", "--advisor=none", "--no-wait")
+    run_gact("cluster", "down", foreign_cluster)
+    arguments = ["cluster", "up", foreign_cluster, "--advisor=command", "--no-wait"]
+    result = CliRunner().invoke(app, arguments)
+    assert (CONSENT_VARIABLE not in str(result.exception)) == is_creator
+    assert (result.exit_code == 0) == (tmp_path / "started").exists() == is_creator
+
+
+@pytest.mark.live
 def test_own_advisor_starts_without_a_writable_state_directory(tmp_path, foreign_cluster):
     shutil.rmtree(tmp_path / "cluster")
     (tmp_path / "another-user").touch()

@@ -1,0 +1,19 @@
+# An advisor lost its consent while it was disabled
+
+**Found by** a model's independent test of the operator's tools.
+
+**Symptom.** With `sandbox = false`, `cluster up --advisor python` after `up --advisor none` exited with status 2, and asked for
+consent to the operator's own advisor.
+
+**Cause.** Consent covers the stored `kind`, and was stored only when an external advisor was copied or started.
+
+**Fix.** Settings of another kind get consent if the user derives them by overrides from settings that are confined or have consent.
+Disabling someone else's unconfined advisor grants nothing.
+
+**Rejected.** Computing the digest with the overriding `kind` misses a permission that was added while the advisor was disabled.
+Granting consent whenever the user's own file is loaded did not work: a disabled advisor keeps `directory = "."`, so the digest covered the
+working directory instead of the cluster's.
+
+**Test.** `test_disabling_the_advisor_of_a_cluster_neither_revokes_nor_grants_consent`
+
+**Cost.** Reasoned: one empty file in the state directory for each such table.
