@@ -35,3 +35,23 @@ def test_leader_that_crashes_during_its_view_is_faulty(tmp_path):
     (failed,) = (view for view in views if view.has_failed)
     assert failed.start_s < 5.5
     assert [view for view in views if view.is_leader_faulty] == [failed]
+
+
+def test_views_do_not_depend_on_the_start_of_the_window(tmp_path):
+    """The isolated node evaluates an old view until 16 s."""
+    faults = [
+        {"kind": "crash", "nodes": "leader", "window_s": [5.5, 6.5]},
+        {"kind": "partition", "nodes": "3", "window_s": [10, 16]},
+    ]
+    spec = build_experiment({"duration_s": 20, "load": {"rate_per_s": 100}, "faults": faults})
+    gact.run_experiment(spec, tmp_path, "sim")
+
+    def list_views(start_s):
+        hint_set = HintSet(fields=(), nodes=frozenset(range(4)), window_s=(start_s, 20))
+        return Activity(tmp_path / "control", hint_set, 20).views
+
+    all_views = list_views(0)
+    assert any(view.has_failed and view.start_s < 7 for view in all_views)
+    for start_s in range(1, 20):
+        expected = [view for view in all_views if view.start_s + view.duration_ms / 1000 > start_s]
+        assert list_views(start_s) == expected

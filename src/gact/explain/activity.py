@@ -17,7 +17,7 @@ class Activity:
     """The counters cover the evaluations of the set's nodes; the views and blocks, all nodes."""
 
     def __init__(self, run_directory: Path, hint_set: HintSet, end_s: int) -> None:
-        """Views that start in the set's window are followed until `end_s`."""
+        """Views that overlap the set's window are followed from their start until `end_s`."""
         self.value_counts: dict[str, Counter[tuple[int, int]]] = {
             name: Counter() for name in hint_set.fields
         }  # by the value in force and the baseline's; for an ordering, by its first node and 0
@@ -35,8 +35,9 @@ class Activity:
         # A hint takes effect at the evaluation after its call.
         end_us += 1000 * manifest.spec.cluster.min_round_interval_ms
         last_us = min(1_000_000 * end_s, manifest.end_us)
-        for group in iterate_evaluation_groups(run_directory, manifest, (start_us, last_us)):
+        for group in iterate_evaluation_groups(run_directory, manifest, (0, last_us)):
             self._add_view(group)
+        for group in iterate_evaluation_groups(run_directory, manifest, (start_us, last_us)):
             if group.arrival_us <= end_us:
                 self._add_decisions(group)
         views = sorted(self._views.values(), key=lambda view: view.view)
@@ -49,7 +50,12 @@ class Activity:
                 and 1e6 * view.start_s < (fault.end_us or inf)
                 for fault in manifest.faults
             )
-        self.views = [view for view in views if view.start_s <= end_us / 1e6]
+        self.views = [
+            view
+            for view in views
+            if view.start_s <= end_us / 1e6
+            and view.start_s + view.duration_ms / 1000 > start_us / 1e6
+        ]
 
     def _add_view(self, group: EvaluationGroup) -> None:
         observation, get_view = group.observation, self._manifest.get_protocol().get_view
