@@ -490,3 +490,21 @@ def test_checker_gets_the_spec_of_each_fork(tmp_path):
         violations = results[compute_input_digest(spec, "sim")].violations
         [phase] = spec.advisor.phases
         assert violations == {"ShowPhase": f"{phase.timeout_ms} {phase.window_s}"}
+
+
+def test_search_runs_checkers_but_no_metric(tmp_path):
+    code = """
+    class AlwaysFails:
+        def check_run(self, evidence):
+            yield "violation"
+
+    class LateWaitUs:
+        def measure_run(self, evidence):
+            requests = evidence.get_requests()
+            return requests.latency_us[requests.scheduled_us >= 100e6].max()
+    """
+    plugins = {"checkers": ["lab.py:AlwaysFails"], "metrics": ["lab.py:LateWaitUs"]}
+    spec = build_spec(tmp_path, code, plugins)
+    run_forks(spec, [spec.advisor], tmp_path / "forks", lambda fraction: None)
+    results = read_document(tmp_path / "forks" / RESULTS_FILE, ForkResults).results
+    assert results[compute_input_digest(spec, "sim")].violations == {"AlwaysFails": "violation"}

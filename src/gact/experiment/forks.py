@@ -99,6 +99,8 @@ def _run_group(
 
 
 def _measure_run(run_directory: Path, spec: ExperimentSpec) -> ForkResult:
+    # No objective reads a plug-in metric, and one may raise on a shortened scenario.
+    spec = replace(spec, plugins=replace(spec.plugins, metrics=()))
     write_manifest(run_directory, replace(read_manifest(run_directory), spec=spec))
     checked = check_run(run_directory)
     metrics = {name: float(value or 0) for name, value in asdict(checked.metrics).items()}
