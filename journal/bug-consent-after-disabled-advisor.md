@@ -7,13 +7,15 @@ consent to the operator's own advisor.
 
 **Cause.** Consent covers the stored `kind`, and was stored only when an external advisor was copied or started.
 
-**Fix.** Settings of another kind get consent if the user derives them by overrides from settings that are confined or have consent.
+**Fix.** Settings of another kind get consent if the user derives them by overrides from settings that are confined or have consent,
+or gives them to a cluster on the command line or in a file outside any result.
 Disabling someone else's unconfined advisor grants nothing.
 
 **Rejected.** Computing the digest with the overriding `kind` misses a permission that was added while the advisor was disabled.
 Granting consent whenever the user's own file is loaded did not work: a disabled advisor keeps `directory = "."`, so the digest covered the
 working directory instead of the cluster's.
 
-**Test.** `test_disabling_the_advisor_of_a_cluster_neither_revokes_nor_grants_consent`
+**Test.** `test_disabling_the_advisor_of_a_cluster_neither_revokes_nor_grants_consent` and
+`test_new_clusters_disabled_advisor_has_consent_unless_a_result_names_it`
 
 **Cost.** Reasoned: one empty file in the state directory for each such table.

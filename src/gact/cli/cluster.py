@@ -63,13 +63,13 @@ def start_standing_cluster(
 
     with ExitStack() as locks:
         if is_new := not is_cluster_directory(directory):
-            spec = _build_spec(None, node_count, advisor, spec_path, assignments)
+            spec = _build_spec(directory, None, node_count, advisor, spec_path, assignments)
             cluster = standing_directory.create_standing_cluster(directory, spec, locks)
             spec = standing_directory.read_settings(cluster).spec
         else:
             cluster = standing_directory.lock_cluster(directory, locks)
             stored_spec = standing_directory.read_settings(cluster).spec
-            spec = _build_spec(stored_spec, node_count, advisor, spec_path, assignments)
+            spec = _build_spec(directory, stored_spec, node_count, advisor, spec_path, assignments)
             if spec_path is None and spec.advisor != stored_spec.advisor:  # it is tried at once
                 require_cluster_consent(spec.advisor, stored_spec.advisor, cluster.path)
             spec = standing_directory.prepare_advisor(cluster, spec)
@@ -90,7 +90,7 @@ def create_directory(
     """Create a cluster directory without starting it, to copy it to several hosts."""
     from gact.runtime.launcher.standing.directory import create_standing_cluster
 
-    spec = _build_spec(None, node_count, advisor, spec_path, assignments)
+    spec = _build_spec(directory, None, node_count, advisor, spec_path, assignments)
     create_standing_cluster(directory, spec)
 
 
@@ -225,6 +225,7 @@ def _print_warnings(warnings: list[str]) -> None:
 
 
 def _build_spec(
+    directory: Path,
     stored_spec: "ExperimentSpec | None",
     node_count: int | None,
     advisor: str | None,
@@ -232,14 +233,20 @@ def _build_spec(
     assignments: list[str] | None,
 ) -> "ExperimentSpec":
     """Apply the options to the file at `spec_path`, or else to `stored_spec`."""
+    from gact.spec.advisor_consent import grant_disabled_advisor_consent
     from gact.spec.loading import build_experiment, load_experiment, override_stored_experiment
+    from gact.spec.output_directories import is_inside_result
     from gact.spec.overrides import apply_overrides, parse_assignments
 
     options = {"cluster.node_count": node_count, "advisor.kind": advisor}
     overrides = parse_assignments(assignments or ())
     overrides |= {key: value for key, value in options.items() if value is not None}
     if spec_path is not None:
-        return load_experiment(spec_path, overrides)
-    if stored_spec is not None:
+        spec = load_experiment(spec_path, overrides)
+    elif stored_spec is not None:
         return override_stored_experiment(stored_spec, overrides, "command line")
-    return build_experiment(apply_overrides({}, overrides, "command line"), "command line")
+    else:
+        spec = build_experiment(apply_overrides({}, overrides, "command line"), "command line")
+    if spec_path is None or not is_inside_result(spec_path):
+        grant_disabled_advisor_consent(spec.advisor, directory)
+    return spec

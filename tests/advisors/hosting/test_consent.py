@@ -4,6 +4,7 @@ import re
 import shutil
 import sys
 import tomllib
+from contextlib import nullcontext
 
 import pytest
 import tomli_w
@@ -15,7 +16,10 @@ from gact.advisors.hosting.copies import AdvisorCopier
 from gact.cli.main import app
 from gact.errors import InputError
 from gact.experiment.output import write_spec_file
+from gact.runtime.launcher.standing.directory import read_settings
+from gact.spec.advisor_consent import require_cluster_consent
 from gact.spec.plugins.consent import CONSENT_VARIABLE
+from gact.transport.membership import ClusterDirectory
 from tests.advisors.builders import create_spec, read_status, write_files
 from tests.campaign.support import run_gact
 from tests.runtime.launcher.processes import wait_until
@@ -143,6 +147,20 @@ def test_disabling_the_advisor_of_a_cluster_neither_revokes_nor_grants_consent(
     result = CliRunner().invoke(app, arguments)
     assert (CONSENT_VARIABLE not in str(result.exception)) == is_creator
     assert (result.exit_code == 0) == (tmp_path / "started").exists() == is_creator
+
+
+@pytest.mark.parametrize("source", ["command line", "lab/spec.toml", "result/experiment.toml"])
+def test_new_clusters_disabled_advisor_has_consent_unless_a_result_names_it(tmp_path, source):
+    text = '[advisor]\nkind = "none"\nsandbox = false'
+    files = {"lab/spec.toml": text, "result/experiment.toml": text, "result/verdict.json": ""}
+    write_files(tmp_path, files)
+    option = f"--spec={tmp_path / source}" if source in files else "--set=advisor.sandbox=false"
+    run_gact("cluster", "create", f"--directory={tmp_path / 'cluster'}", "--nodes=4", option)
+    stored = read_settings(ClusterDirectory(tmp_path / "cluster")).spec.advisor
+    enabled = replace(stored, kind="python", target="model.py:Model")
+    is_foreign = source.startswith("result")
+    with pytest.raises(InputError, match=CONSENT_VARIABLE) if is_foreign else nullcontext():
+        require_cluster_consent(enabled, stored, tmp_path / "cluster")
 
 
 @pytest.mark.live
