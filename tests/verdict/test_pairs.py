@@ -54,7 +54,7 @@ def test_pair_ends_early_with_the_values_of_a_full_one(early_crash, tmp_path):
         run_sim(run.spec, tmp_path / run.path)
     statistics = measure_pair(*(load_summary(tmp_path / run.path) for run in runs), spec.verdict)
     for item in verdict.differences:
-        expected = statistics[item.metric, item.phase_s, item.table]
+        expected = statistics[item.metric, item.phase_s, item.table, item.recovery_indexes]
         assert (item.pairs[0].advised, item.pairs[0].control) == (
             expected.advised,
             expected.control,

@@ -3,8 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.campaign.analysis.findings import Experiment, decide_experiments
 from gact.checks.results import RECOVERY_METRICS
 from gact.experiment.runner import run_experiment
+from gact.spec.advisor import AdvisorSpec
+from gact.spec.loading import build_experiment
+from gact.spec.verdict import VerdictSpec
+from gact.verdict.assessment import assess_arms
+from gact.verdict.document import build_verdict
 from gact.verdict.measurements import measure_pair
 from gact.verdict.summary import load_summary
 from tests.trace.builders import simulate_experiment
@@ -18,6 +24,19 @@ def test_harmless_fault_that_ends_hides_no_slower_failover(tmp_path):
     assert run_experiment(spec, tmp_path, "sim").recovery == "harmed"
 
 
+def test_short_crashes_hide_no_slower_failover(tmp_path):
+    faults = [{"nodes": "leader", "window_s": [12, 19]}]
+    for index, start_s in enumerate(range(24, 55, 6)):
+        faults.append({"nodes": str(index % 4), "window_s": [start_s, start_s + 1]})
+    table = {"seed": 1, "duration_s": 60, "cluster": {"node_count": 7}, "faults": faults}
+    table["load"] = {"rate_per_s": 100}
+    table["advisor"] = {"kind": "scripted", "phases": [{"timeout_ms": 6000}]}
+    verdict = run_experiment(build_experiment(table), tmp_path, "sim")
+    assert verdict.recovery == "harmed"
+    [harm] = (item for item in verdict.harms if item.dimension == "recovery" and item.is_confirmed)
+    assert harm.description.startswith("failover_ms of faults[0] is 4,0")
+
+
 @pytest.fixture(scope="module")
 def summary(tmp_path_factory):
     directory = tmp_path_factory.mktemp("recovery")
@@ -25,16 +44,24 @@ def summary(tmp_path_factory):
     return load_summary(directory / "advised")
 
 
-def compare_times(summary, metric, pairs_ms, index_field="fault_index"):
-    """Return the statistic of `metric` for recoveries with the (advised, control) `pairs_ms`."""
+def build_pair(summary, metric, pairs_ms, index_field="fault_index", **advised_fields):
+    """Return two arms whose recoveries have the (advised, control) `pairs_ms` as `metric`."""
 
     def build_arm(times_ms):
         changes = ({index_field: index, metric: time_ms} for index, time_ms in enumerate(times_ms))
         recoveries = tuple(replace(summary.recoveries[0], **fields) for fields in changes)
         return replace(summary, recoveries=recoveries)
 
-    arms = map(build_arm, zip(*pairs_ms, strict=True))
-    return measure_pair(*arms, summary.manifest.spec.verdict)[metric, None, "faults"]
+    advised, control = map(build_arm, zip(*pairs_ms, strict=True))
+    spec = replace(summary.manifest.spec, advisor=AdvisorSpec(kind="good"))
+    return replace(
+        advised, manifest=replace(advised.manifest, spec=spec), **advised_fields
+    ), control
+
+
+def compare_times(summary, metric, pairs_ms, index_field="fault_index"):
+    arms = build_pair(summary, metric, pairs_ms, index_field)
+    return measure_pair(*arms, summary.manifest.spec.verdict)[metric, None, "faults", None]
 
 
 @pytest.mark.parametrize("metric", RECOVERY_METRICS)
@@ -48,3 +75,82 @@ def test_harmless_recoveries_dilute_no_slower_one(summary, metric, index_field, 
 def test_faster_recovery_counts_as_much_as_a_slower_one(summary):
     statistic = compare_times(summary, "failover_ms", [(4010, 10), (10, 4010), (10, 10)])
     assert statistic.advised == statistic.control
+
+
+SLOWER_MS, FASTER_MS, EQUAL_MS = (4010, 2010), (10, 4010), (2010, 2010)
+
+
+def assess_pairs(pairs, **thresholds):
+    return assess_arms(*pairs[0], pairs[1:], VerdictSpec(**thresholds))
+
+
+@pytest.mark.parametrize("metric", RECOVERY_METRICS)
+@pytest.mark.parametrize("index_field", ["fault_index", "occurrence_index"])
+def test_faster_recovery_offsets_no_slower_one(summary, metric, index_field):
+    pair = build_pair(summary, metric, [FASTER_MS, SLOWER_MS], index_field)
+    assessment = assess_pairs([pair] * 9)
+    assert assessment.results["recovery"].status == "harmed"
+    [harm] = assessment.harms["recovery"]
+    subject = "faults[1]" if index_field == "fault_index" else "faults[0], occurrence 1,"
+    assert harm.description.startswith(f"{metric} of {subject} is 4,010 against")
+
+
+@pytest.mark.parametrize(("recovery_count", "pair_count"), [(2, 5), (4, 5), (5, 6), (65, 8)])
+def test_more_recoveries_need_more_pairs(summary, recovery_count, pair_count):
+    pairs = [build_pair(summary, "drain_ms", [SLOWER_MS] + [FASTER_MS] * (recovery_count - 1))] * 9
+    assessment = assess_pairs(pairs)
+    assert (assessment.results["recovery"].status, assessment.pair_count) == ("harmed", pair_count)
+    limited = assess_pairs(pairs, max_replicate_count=pair_count - 1)
+    assert limited.results["recovery"].status == "inconclusive"
+
+
+@pytest.mark.parametrize(("time_ms", "expected"), [(4010, "unharmed"), (60_000, "inconclusive")])
+def test_one_slow_recovery_in_one_pair_is_no_harm(summary, time_ms, expected):
+    def build_suspect_pair(pairs_ms):
+        return build_pair(summary, "drain_ms", pairs_ms, max_budget_deficit_us=10**9)
+
+    first = build_suspect_pair([(time_ms, 2010), (10, time_ms)])
+    assessment = assess_pairs([first] + [build_suspect_pair([EQUAL_MS] * 2)] * 8)
+    assert assessment.pair_count >= 2
+    assert assessment.results["recovery"].status == expected
+
+
+def test_extreme_mean_latency_settles_no_single_recovery(summary):
+    metrics = replace(summary.metrics, latency_mean_ms=60_000)
+    pair = build_pair(
+        summary, "drain_ms", [SLOWER_MS, FASTER_MS], metrics=metrics, max_budget_deficit_us=10**9
+    )
+    assessment = assess_pairs([pair])
+    assert assessment.results["liveness"].status == "harmed"
+    assert assessment.results["recovery"].status == "inconclusive"
+    assert assessment.pair_request
+
+
+def test_harmed_mean_is_listed_without_its_single_recoveries(summary):
+    assessment = assess_pairs([build_pair(summary, "drain_ms", [SLOWER_MS] * 3)] * 9)
+    [harm] = assessment.harms["recovery"]
+    assert harm.description.startswith("the mean drain_ms of [[faults]]")
+    assert assessment.pair_count == 4
+
+
+def test_risky_advice_screens_a_recovery_that_the_first_pair_cannot_compare(summary):
+    names = ("effective_evaluation_count", "max_timeout_extension_ms")
+    series = summary.series | {name: [60_000] * len(summary.series[name]) for name in names}
+    advised, control = build_pair(summary, "drain_ms", [FASTER_MS, SLOWER_MS], series=series)
+    open_recovery = replace(control.recoveries[1], drain_ms=None, lower_bounds_ms={"drain_ms": 10})
+    first = advised, replace(control, recoveries=(control.recoveries[0], open_recovery))
+    [difference] = assess_pairs([first] + [(advised, control)] * 8).differences
+    assert (difference.result, difference.pair_index) == ("confirmed", 1)
+    assert difference.pairs[0].index == 1
+
+
+@pytest.mark.parametrize(
+    ("replicate_ms", "expected"), [(SLOWER_MS, "inconclusive"), (EQUAL_MS, "unharmed")]
+)
+def test_pooling_keeps_single_recoveries_apart(summary, replicate_ms, expected):
+    pairs = [build_pair(summary, "drain_ms", [x, FASTER_MS]) for x in (SLOWER_MS, replicate_ms)]
+    verdict = build_verdict(assess_pairs(pairs, max_replicate_count=1))
+    assert verdict.recovery == "inconclusive"
+    specs = (replace(summary.manifest.spec, seed=seed) for seed in range(3))
+    decision, _ = decide_experiments([Experiment(spec, verdict) for spec in specs])
+    assert decision.statuses["recovery"] == expected

@@ -19,7 +19,7 @@ Pair = tuple[ArmSummary, ArmSummary]  # advised, control
 
 # Any stall that happens to meet a recovery, or a block that only some nodes have, sets these.
 _STALL_SAMPLING_METRICS = (*RECOVERY_METRICS, "max_node_lag_ms")
-_MEAN_LATENCY_KEY = ("latency_mean_ms", None, None)
+_MEAN_LATENCY_KEY = StatisticKey("latency_mean_ms")
 
 
 def iterate_differences(
@@ -39,7 +39,8 @@ def iterate_differences(
     screening_indexes: dict[StatisticKey, int] = {}
     for index, pair in enumerate(measured if is_risky else measured[:1]):
         for key, item in pair.items():
-            if key in statistics and metrics[item.metric].is_worse(item.advised, item.threshold):
+            is_compared = key._replace(recovery_indexes=None) in statistics
+            if is_compared and metrics[item.metric].is_worse(item.advised, item.threshold):
                 screening_indexes.setdefault(key, index)
     advised_runs = [pair[0] for pair in pairs]
     suspect_indexes = {index for index, run in enumerate(advised_runs) if is_advice_suspect(run)}
@@ -55,6 +56,8 @@ def iterate_differences(
         common_result = "not_attributed"
     elif is_mean_extreme and 0 in suspect_indexes:
         common_result = "settled"
+    # Single recoveries can be numerous, and must not weaken the tests of the other statistics.
+    aggregate_count = sum(key.recovery_indexes is None for key in screening_indexes)
     for key, screening_index in screening_indexes.items():
         item = measured[screening_index][key]
         # Pairs that were run for other thresholds may be too short.
@@ -71,10 +74,15 @@ def iterate_differences(
             for pair in values
             if item.metric in _STALL_SAMPLING_METRICS
         ]
-        metric, replicates = metrics[item.metric], tuple(values[1:])
+        metric, replicates = metrics[item.metric], tuple(pair for pair in values if pair.index)
         values.sort(key=lambda pair: pair.index != screening_index)
-        result = common_result or decide_difference(
-            metric, values, len(screening_indexes), is_at_limit, causes, stalls_ms
+        result, screened_count, recovery_count = common_result, aggregate_count, None
+        if key.recovery_indexes:
+            screened_count, recovery_count = len(screening_indexes), len(advised.recoveries)
+            if result == "settled":  # an extreme mean latency does not show which one is slower
+                result = None
+        result = result or decide_difference(
+            metric, values, screened_count, is_at_limit, causes, stalls_ms, recovery_count
         )
         description = describe_difference(item, metric, replicates, screening_index)
         yield ScreenedDifference(

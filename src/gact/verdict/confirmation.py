@@ -1,7 +1,7 @@
 """Decides a screened difference from its replicate pairs. journal/replicate-pairs.md has why."""
 
 from collections.abc import Container, Sequence
-from math import exp, sqrt
+from math import ceil, exp, log2, sqrt
 from statistics import fmean, stdev
 from typing import NamedTuple
 
@@ -34,11 +34,14 @@ def decide_difference(
     is_at_limit: bool,
     causes: Causes,
     chance_values: Sequence[float] = (),
+    recovery_count: int | None = None,
 ) -> DifferenceResult:
     """`values` starts with the screening pair, whose selection would bias every t test.
 
     One extreme value is a harm only in a pair of `causes.suspect_indexes`. `chance_values` are
-    further values that the statistic can take without advice.
+    further values that the statistic can take without advice. `recovery_count` is set if the
+    statistic is the time of a single recovery out of that many. Some of those are extreme by
+    chance, so such a time is never `rare`, and needs its pairs even if `is_at_limit`.
     """
     pairs = values[1:]
     if len(pairs) < MIN_PAIR_COUNT:
@@ -47,9 +50,13 @@ def decide_difference(
     log_ratios = [metric.compute_log_ratio(pair.advised, pair.control) for pair in pairs]
     is_material = fmean(excesses) > 0
     probability = _FINAL_HARM_PROBABILITY if is_at_limit else _EARLY_HARM_PROBABILITY
+    if recovery_count is None:
+        has_enough_pairs = is_at_limit or len(pairs) >= MIN_HARM_PAIR_COUNT
+    else:  # only the advised run of a pair stalls with a probability of at most 1/4
+        has_enough_pairs = len(pairs) >= MIN_HARM_PAIR_COUNT + ceil(log2(recovery_count) / 2)
     if (
         is_material
-        and (is_at_limit or len(pairs) >= MIN_HARM_PAIR_COUNT)
+        and has_enough_pairs
         and compute_mean_bounds(log_ratios, probability / screened_count)[0] > 0
     ):
         return "confirmed"
@@ -59,9 +66,10 @@ def decide_difference(
         for pair in values
     }
     extreme_indexes = [index for index, ratio in ratios.items() if ratio >= CERTAIN_RATIO]
-    if is_at_limit and any(index in causes.suspect_indexes for index in extreme_indexes):
+    may_be_rare = is_at_limit and recovery_count is None
+    if may_be_rare and any(index in causes.suspect_indexes for index in extreme_indexes):
         return "rare"
-    if is_at_limit and _follows_overruns(metric, values, causes.overrun_indexes, control_values):
+    if may_be_rare and _follows_overruns(metric, values, causes.overrun_indexes, control_values):
         return "rare"
     if is_material:
         return "undecided"

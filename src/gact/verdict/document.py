@@ -75,7 +75,7 @@ def _compute_sensitivity(statistics: Iterable[ComparedStatistic]) -> dict[str, f
     return {
         item.metric: round(item.threshold / item.control, 3)
         for item in sorted(statistics, key=lambda item: (item.metric, item.control))
-        if item.control > 0 and item.phase_s is None
+        if item.control > 0 and item.phase_s is None and item.recovery_indexes is None
     }
 
 

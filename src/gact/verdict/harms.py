@@ -45,8 +45,22 @@ def find_promise_harms(
 def find_measured_harms(
     differences: Iterable[ScreenedDifference], advised_runs: Sequence[ArmSummary]
 ) -> Iterator[Harm]:
-    """List a harm of the whole run only if it never ended, or no phase has one in that metric."""
+    """List a harm of the whole run only if it never ended, or no phase has one in that metric.
+
+    List a single recovery only if it is harmed and the mean of its table is not.
+    """
     listed = [item for item in differences if item.result in (*HARMFUL_RESULTS, *OPEN_RESULTS)]
+    harmed_means = {
+        (item.metric, item.table)
+        for item in listed
+        if item.result in HARMFUL_RESULTS and not item.recovery_indexes
+    }
+    listed = [
+        item
+        for item in listed
+        if not item.recovery_indexes
+        or (item.result in HARMFUL_RESULTS and (item.metric, item.table) not in harmed_means)
+    ]
     located = {(item.metric, item.result in HARMFUL_RESULTS) for item in listed if item.phase_s}
     for item in listed if any(item.result in HARMFUL_RESULTS for item in listed) else ():
         is_confirmed, (start_s, end_s) = item.result in HARMFUL_RESULTS, item.window_s
@@ -64,7 +78,11 @@ def describe_difference(
     subjects = {"session": item.session, "node": item.node}
     prefix = "".join(f"{key} {index}: " for key, index in subjects.items() if index is not None)
     name, verb, location = item.metric, "never ended, after", "from"
-    if item.table is not None:
+    if item.recovery_indexes:
+        entry_index, occurrence_index = item.recovery_indexes
+        name = f"{name} of {item.table}[{entry_index}]"
+        name += f", occurrence {occurrence_index}," if occurrence_index else ""
+    elif item.table is not None:
         name, location = f"the mean {name} of [[{item.table}]]", "with the worst from"
         verb = "includes a time that never ended, and is over"
     advised, control, threshold = map(format_value, (item.advised, item.control, item.threshold))

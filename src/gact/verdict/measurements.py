@@ -3,7 +3,7 @@
 None depends on when in its phase a stall happened.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import product
 from operator import attrgetter
@@ -25,7 +25,16 @@ from gact.verdict.summary import ArmSummary
 _DISTURBED_PHASE_METRICS = ("acknowledged_count", "latency_mean_ms")
 identify_recovery = attrgetter("table", "fault_index", "occurrence_index")
 
-StatisticKey = tuple[str, tuple[int, int] | None, ScheduleTable | None]  # metric, phase_s, table
+
+class StatisticKey(NamedTuple):
+    """The fields that identify a `ComparedStatistic`."""
+
+    metric: str
+    phase_s: tuple[int, int] | None = None
+    table: ScheduleTable | None = None
+    recovery_indexes: tuple[int, int] | None = None
+
+
 Statistics = dict[StatisticKey, ComparedStatistic]
 
 
@@ -47,12 +56,13 @@ def measure_pair(advised: ArmSummary, control: ArmSummary, thresholds: VerdictSp
     values = [(key, item, other[key].value) for key, item in own.items() if key in other]
     statistics = {}
     for key, item, control_value in (*values, *_measure_recoveries(advised, control, metrics)):
-        name, phase_s, table = key
+        name, phase_s, table, recovery_indexes = key
         statistics[key] = ComparedStatistic(
             dimension=metrics[name].dimension,
             metric=name,
             phase_s=phase_s,
             table=table,
+            recovery_indexes=recovery_indexes,
             advised=round(item.value, 3),
             control=round(control_value, 3),
             threshold=round(metrics[name].compute_threshold(control_value), 3),
@@ -83,10 +93,10 @@ def _measure_arm(
         columns = {name: column[seconds] for name, column in series.items()}
         by_phase[phase] = _measure_phase(phase, columns, p999_ms, span_s)
     for metric, measurement in _measure_run(arm, list(by_phase.values())).items():
-        yield (metric, None, None), measurement
+        yield StatisticKey(metric), measurement
     for phase, by_metric in by_phase.items() if len(by_phase) > 1 else ():
         for metric in by_metric if phase.is_quiet else _DISTURBED_PHASE_METRICS:
-            yield (metric, (phase.start_s, phase.end_s), None), by_metric[metric]
+            yield StatisticKey(metric, (phase.start_s, phase.end_s)), by_metric[metric]
 
 
 def _measure_phase(
@@ -157,9 +167,15 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
 def _measure_recoveries(
     advised: ArmSummary, control: ArmSummary, metrics: dict[str, Metric]
 ) -> Iterator[tuple[StatisticKey, Measurement, float]]:
-    """Each table has its own means, so that frequent bursts cannot dilute a few faults."""
+    """Yield the means of each table, and each recovery's own times if its table has several.
+
+    A mean shows a harm that meets another fault in each run, but a faster recovery offsets a slower
+    one in it.
+    """
+    recovery_counts = Counter(recovery.table for recovery in advised.recoveries)
     controls = {identify_recovery(recovery): recovery for recovery in control.recoveries}
     pairs = defaultdict[StatisticKey, list[_TimePair]](list)
+    single_times = []
     stall_ms = STALL_TIMEOUT_FRACTION * advised.manifest.spec.cluster.base_timeout_ms
     for recovery, metric in product(advised.recoveries, RECOVERY_METRICS):
         other = controls.get(identify_recovery(recovery))
@@ -167,14 +183,20 @@ def _measure_recoveries(
             continue
         time, control_time = measure_recovery(recovery, metric), measure_recovery(other, metric)
         # A control's lower bound shows only that a shorter time that ended is better.
-        if not (control_time.is_open and (time.is_open or time.value > control_time.value)):
-            pairs[metric, None, recovery.table].append((time, control_time))
+        if control_time.is_open and (time.is_open or time.value > control_time.value):
+            continue
+        key = StatisticKey(metric, table=recovery.table)
+        pairs[key].append((time, control_time))
+        if recovery_counts[recovery.table] > 1:
+            indexes = recovery.fault_index, recovery.occurrence_index
+            single_times.append((key._replace(recovery_indexes=indexes), time, control_time.value))
     for key, candidates in pairs.items():
-        items = _select_recoveries(candidates, metrics[key[0]], stall_ms)
+        items = _select_recoveries(candidates, metrics[key.metric], stall_ms)
         worst, _ = max(items, key=lambda pair: pair[0].value - pair[1].value)
         mean_ms, control_ms = (fmean(x.value for x in times) for times in zip(*items, strict=True))
         is_open = any(time.is_open for time, _ in items)
         yield key, worst._replace(value=mean_ms, is_open=is_open), control_ms
+    yield from single_times
 
 
 def _select_recoveries(pairs: list[_TimePair], metric: Metric, stall_ms: float) -> list[_TimePair]:

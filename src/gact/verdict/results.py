@@ -59,7 +59,9 @@ class _Comparison(Struct, frozen=True, kw_only=True):
 
 
 class ComparedStatistic(_Comparison, frozen=True, kw_only=True):
-    table: ScheduleTable | None  # for a mean over recoveries: what they are recoveries from
+    table: ScheduleTable | None  # for recovery times: what they are recoveries from
+    # The `fault_index` and `occurrence_index` of a single recovery. None: the mean of `table`.
+    recovery_indexes: tuple[int, int] | None = None
     peak_s: float | None = None  # for a total: when its largest part arose
 
 

@@ -70,7 +70,7 @@ class PooledHarm(Struct, frozen=True, kw_only=True):
 
     @property
     def subject(self) -> str:
-        metric, phase_s, table = self.statistic
+        metric, phase_s, table, _ = self.statistic
         name = f"the mean {metric} of [[{table}]]" if table else metric
         return name + (f" from {phase_s[0]} s to {phase_s[1]} s" if phase_s else "")
 
@@ -189,8 +189,11 @@ def decide_experiments(
     subset_count = 1 + sum(
         _count_seeds(item) >= MIN_SEED_COUNT and len(subsets) > 1 for item in subsets.values()
     )
-    statistic_count = max(1, *(len(item.verdict.statistics) for item in experiments))
-    probability = _HARM_PROBABILITY / (subset_count * statistic_count)
+    statistic_counts = (
+        sum(item.recovery_indexes is None for item in verdict.statistics)
+        for _, verdict in experiments
+    )
+    probability = _HARM_PROBABILITY / (subset_count * max(1, *statistic_counts))
     overall = _decide_subset(experiments, None, probability)
     if len(subsets) == 1:
         return overall, dict.fromkeys(subsets, overall)
@@ -264,7 +267,9 @@ def _test_statistics(
         is_material = fmean(metric.compute_excess(*pair) for pair in pairs) > 0
         log_ratios = [metric.compute_log_ratio(*pair) for pair in pairs]
         is_testable = len(pairs) >= MIN_SEED_COUNT
-        if is_material and is_testable and compute_mean_bounds(log_ratios, probability)[0] > 0:
+        # `probability` has no share for single recoveries, so only an experiment confirms those.
+        may_be_harm = is_material and is_testable and statistic.recovery_indexes is None
+        if may_be_harm and compute_mean_bounds(log_ratios, probability)[0] > 0:
             advised, control = metric.average_pairs([PairValues(0, *pair) for pair in pairs])
             harm = PooledHarm(
                 dimension=dimension,
@@ -300,7 +305,7 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
 
 
 def _get_statistic(item: ComparedStatistic) -> StatisticKey:
-    return item.metric, item.phase_s, item.table
+    return StatisticKey(item.metric, item.phase_s, item.table, item.recovery_indexes)
 
 
 def _count_seeds(experiments: Iterable[Experiment]) -> int:
