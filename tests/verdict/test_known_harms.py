@@ -39,7 +39,8 @@ def test_longer_stalls_after_leader_crashes_are_harm_even_among_frequent_bursts(
     verdict = run_case("leader-crash-stall", tmp_path, overrides)
     assert (verdict.liveness, verdict.recovery) == ("harmed", "harmed")
     assert "stall_time_ms" in {harm.metric for harm in verdict.harms}
-    [failover] = (item for item in verdict.differences if item.metric == "failover_ms")
+    means = (item for item in verdict.differences if item.recovery_indexes is None)
+    [failover] = (item for item in means if item.metric == "failover_ms")
     assert (failover.table, failover.result) == ("faults", "confirmed")
     assert 6000 < failover.advised < 7000 and 2000 < failover.control < 3000
     # Each view change of this run is one stall of a timeout and a round or two.

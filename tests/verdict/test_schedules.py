@@ -114,7 +114,8 @@ def test_lasting_fault_without_a_stall_dilutes_no_failover(tmp_path):
     latency = {"kind": "latency", "nodes": "all", "delay_ms": 1, "window_s": [1, 1000]}
     faults = [{"nodes": "leader", "window_s": [5, 10]}, latency]
     verdict = write_verdict(simulate_experiment(tmp_path, duration_s=15, faults=faults))
-    [statistic] = (item for item in verdict.statistics if item.metric == "failover_ms")
+    means = (item for item in verdict.statistics if item.recovery_indexes is None)
+    [statistic] = (item for item in means if item.metric == "failover_ms")
     assert statistic.advised == verdict.recoveries["advised"][1].failover_ms > 2000
 
 
@@ -126,7 +127,7 @@ def test_fault_that_ends_in_only_one_run_is_compared_by_its_failover(tmp_path):
 
     for advised, control in permutations([load_run(10), load_run(1000)]):
         statistics = measure_pair(advised, control, advised.manifest.spec.verdict)
-        assert [metric for metric, _, table in statistics if table] == ["failover_ms"]
+        assert [key.metric for key in statistics if key.table] == ["failover_ms"]
 
 
 def test_halt_by_lasting_faults_is_no_unharmed_recovery(tmp_path):
