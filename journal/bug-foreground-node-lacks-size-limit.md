@@ -6,6 +6,6 @@
 
 **Cause.** Only `up` stored `max_admitted_bytes`, and the other network constants that 0.2.0 lacked, in `cluster.json`.
 
-**Fix.** The creation stores them, and `gact node` does if the limit is missing.
+**Fix.** The creation stores them, and so does `gact node`.
 
 **Test.** `tests/cli/test_foreground_node_limits.py`. **Cost.** Reasoned: one more write of `cluster.json` per directory.

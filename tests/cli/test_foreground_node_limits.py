@@ -1,4 +1,4 @@
-"""The request size limit in a directory in which no `gact cluster up` has run."""
+"""The request size limit in a directory in which no `gact cluster up` has succeeded."""
 
 import shutil
 from contextlib import ExitStack
@@ -6,9 +6,11 @@ from pathlib import Path
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from gact.errors import InputError
 from gact.runtime.launcher.jobs import NodeJob
-from gact.runtime.launcher.standing.cluster import run_foreground_node
+from gact.runtime.launcher.standing.cluster import run_foreground_node, start_cluster
 from gact.runtime.launcher.standing.directory import create_standing_cluster, read_settings
 from gact.spec.experiment import compute_max_admitted_bytes
 from gact.spec.loading import build_experiment
@@ -35,3 +37,19 @@ def test_foreground_node_stores_the_limit_of_an_earlier_directory(tmp_path, rele
     expected = compute_max_admitted_bytes(read_settings(cluster).spec)
     assert cluster.config.max_admitted_bytes == expected
     assert not cluster.membership.has_single_history
+
+
+@pytest.mark.parametrize(("stored_mbit_per_s", "refused_mbit_per_s"), [(1, 1000), (1000, 1)])
+def test_foreground_node_discards_the_constants_of_a_refused_start(
+    tmp_path, stored_mbit_per_s, refused_mbit_per_s
+):
+    spec = build_experiment({"network": {"bandwidth_mbit_per_s": stored_mbit_per_s}})
+    cluster = create_standing_cluster(tmp_path / "cluster", spec)
+    spec = read_settings(cluster).spec
+    spec = replace(spec, network=replace(spec.network, bandwidth_mbit_per_s=refused_mbit_per_s))
+    refusal = patch(f"{start_cluster.__module__}.check_host_limits", side_effect=InputError("low"))
+    with refusal, pytest.raises(InputError, match=r"^low$"):
+        start_cluster(cluster, spec, range(4))
+    with patch.object(NodeJob, "prepare_runner"):
+        run_foreground_node(ClusterDirectory(cluster.path), 0)
+    assert ClusterDirectory(cluster.path).config == cluster.config

@@ -157,11 +157,12 @@ def upgrade_directory(cluster: ClusterDirectory) -> None:
 
 
 def upgrade_network_constants(cluster: ClusterDirectory) -> ClusterDirectory:
-    """Store the constants that the `cluster.json` of an earlier version lacks."""
+    """Make the constants in `cluster.json` follow this host's stored settings.
+
+    An earlier version lacks some, and an `up --set` that did not finish has changed them.
+    """
     with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
         cluster = ClusterDirectory(cluster.path)
-        if cluster.config.max_admitted_bytes is not None:
-            return cluster
         return update_network_constants(cluster, read_settings(cluster).spec)
 
 
