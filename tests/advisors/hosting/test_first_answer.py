@@ -136,6 +136,32 @@ def test_late_answer_from_a_server_does_not_answer_the_timeout(tmp_path, request
     assert hint.observed_round == 2 and hint.call_age_ms > 1500
 
 
+LOOKS_PUNCTUAL = pytest.mark.xfail(
+    reason="journal/bug-command-one-call-behind.md", raises=AssertionError
+)
+PIPELINED_COMMAND = """
+import json, sys
+answer = %r
+for line in sys.stdin:
+    print(answer, end="", flush=True)
+    answer = json.dumps({"observed_round": json.loads(line)["round"]}) + %r
+"""
+
+
+@pytest.mark.parametrize(
+    "outputs",
+    [
+        pytest.param(("", "\n\n"), id="no_first_answer"),
+        pytest.param(("", "\n"), id="no_empty_lines", marks=LOOKS_PUNCTUAL),
+        pytest.param(("\n", "\n\n"), id="empty_first_answer", marks=LOOKS_PUNCTUAL),
+    ],
+)
+def test_hint_of_a_command_that_is_one_call_behind_is_late(tmp_path, request, outputs):
+    advisor = create_command(PIPELINED_COMMAND % outputs)
+    hint = receive_second_hint(tmp_path, request, advisor, STEPS_WITH_ONE_TIMEOUT)
+    assert hint.observed_round == 2 and hint.call_age_ms > 800
+
+
 DROPPING_COMMAND = """
 import json, sys, time
 for index, line in enumerate(sys.stdin):
