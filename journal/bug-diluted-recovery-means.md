@@ -13,12 +13,10 @@ A mean that was material before stays material, because only immaterial times le
 **Rejected.** Omitting only the faults without a stall leaves the dilution by faults that stall both arms equally. A mean per entry leaves
 that by the entry's other occurrences. Comparing the worst recovery biases the t test against harmless advice.
 
-**Limit.** A materially faster recovery still offsets a slower one of the same table.
+**Limit.** A materially faster recovery still offsets a slower one of the same table in the mean. That hid a harm again, until
+[each recovery was also compared on its own](bug-offset-recovery-means.md).
 
 **Test.** `tests/verdict/test_recovery_means.py`
 
 **Cost.** Measured on 400 draws of `benchmarks/false_alarms.py`, from `flapping*`, `periodic-bursts` and `rolling-restarts`, which have many
 recoveries. Two were `harmed`, before and after. `inconclusive` rose from 11 to 14 for ordinary advice, and from 28 to 55 for risky advice.
-
-**Still open.** A model's independent test of the fix added six crashes of 1 s. Their recoveries differ materially by chance, so they
-stay in the mean, and recovery is `unharmed` again. No further fix was tried. `tests/known_issues/test_chance_recoveries.py` shows it.
