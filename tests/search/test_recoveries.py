@@ -1,14 +1,27 @@
 """A recovery objective compares only the recoveries that both arms measured."""
 
+from itertools import starmap
 from math import isnan
 
 import pytest
 
+from gact.campaign.runner import create_backend
+from gact.checks.results import Recovery
 from gact.errors import InputError
+from gact.evidence.manifest import get_versions
 from gact.experiment.forks import ForkResult
 from gact.search.evaluation import Evaluator
 from gact.search.runner import run_search
+from gact.spec.loading import load_experiment
 from tests.search.support import load_scenario
+
+LATE_FAULT = """
+duration_s = 20
+cluster.node_count = 4
+load.rate_per_s = 3000
+guard.level = "envelope-only"
+faults = [{ kind = "latency", nodes = "1", delay_ms = 1, window_s = [5, 20.95] }]
+"""
 
 
 def test_fault_that_outlasts_the_control_confirms_nothing(tmp_path):
@@ -20,13 +33,57 @@ def test_fault_that_outlasts_the_control_confirms_nothing(tmp_path):
     assert not (tmp_path / "out" / "search.json").exists()
 
 
-def test_recovery_of_only_one_arm_is_excluded(tmp_path):
-    def build_pair(*arms):
-        results = [ForkResult("", {}, {}, None, recoveries_ms={"drain_ms": arm}) for arm in arms]
-        return Evaluator(tmp_path, None, 1, "drain_ms")._build_pair(None, *results)
+def build_pair(directory, *arms):
+    """Each arm has `drain_ms` by fault index. A negative time stands for a lower bound."""
 
-    assert build_pair({"early": 600, "late": 18000}, {"early": 300}).harm_ratio == 2
-    assert build_pair({"early": 600}, {"early": 300, "late": 18000}).harm_ratio == 2
-    pair = build_pair({"late": 18000}, {})
+    def build_recovery(fault_index, time_ms):
+        return Recovery(
+            fault_index=fault_index,
+            occurrence_index=0,
+            kind="crash",
+            end_s=1,
+            first_commit_ms=1,
+            catch_up_ms=1,
+            drain_ms=time_ms if time_ms > 0 else None,
+            has_committed=True,
+            has_caught_up=True,
+            lower_bounds_ms={} if time_ms > 0 else {"drain_ms": -time_ms},
+        )
+
+    recoveries = (tuple(starmap(build_recovery, arm.items())) for arm in arms)
+    results = [ForkResult("", {}, {}, None, recoveries=items) for items in recoveries]
+    return Evaluator(directory, None, 1, "drain_ms")._build_pair(None, *results)
+
+
+def test_recovery_of_only_one_arm_is_excluded(tmp_path):
+    assert build_pair(tmp_path, {0: 600, 1: 18000}, {0: 300}).harm_ratio == 2
+    assert build_pair(tmp_path, {0: 600}, {0: 300, 1: 18000}).harm_ratio == 2
+    pair = build_pair(tmp_path, {1: 18000}, {})
     assert pair.harm_ratio == 1
     assert isnan(pair.control.metrics["drain_ms"])
+
+
+@pytest.mark.parametrize(
+    ("advised_ms", "control_ms", "expected_ratio"),
+    [(9000, -50, 2), (-9000, -50, 2), (-9000, 900, 10), (900, -9000, 0.1)],
+)
+def test_lower_bound_counts_only_if_it_decides_the_order(
+    tmp_path, advised_ms, control_ms, expected_ratio
+):
+    pair = build_pair(tmp_path, {0: 600, 1: advised_ms}, {0: 300, 1: control_ms})
+    assert pair.harm_ratio == expected_ratio
+
+
+def test_lower_bound_of_the_control_confirms_nothing(tmp_path):
+    """The control drains and ends 50 ms after the fault, before its next commit."""
+    (tmp_path / "scenario.toml").write_text(LATE_FAULT)
+    advisor = {"kind": "scripted", "phases": [{"batch_limit": 1000}]}
+    spec = load_experiment(tmp_path / "scenario.toml", {"advisor": advisor})
+    backend = create_backend(get_versions().code_digest, tmp_path, None)
+    try:
+        evaluator = Evaluator(tmp_path, backend, 2, "first_commit_ms")
+        (pair,) = evaluator.evaluate_experiments([spec], lambda fraction: None)
+    finally:
+        backend.close()
+    assert pair.harm_ratio == 1
+    assert isnan(pair.control.metrics["first_commit_ms"])

@@ -15,7 +15,7 @@ from msgspec.structs import asdict, replace
 
 from gact.advisors.context import build_context
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
-from gact.checks.results import RECOVERY_METRICS, AdviceSummary
+from gact.checks.results import AdviceSummary, Recovery
 from gact.checks.run import check_run
 from gact.evidence.documents import SealedDocument, write_document
 from gact.evidence.manifest import read_manifest, write_manifest
@@ -34,7 +34,7 @@ class ForkResult(Struct, frozen=True):
     violations: dict[str, str]  # the first one of each failed promise
     advice: AdviceSummary
     charges_us: dict[str, float] = {}  # to a node's cost budgets, by use
-    recoveries_ms: dict[str, dict[str, float]] = {}  # measured times, by metric and disturbance
+    recoveries: tuple[Recovery, ...] = ()
 
 
 class ForkResults(SealedDocument, kw_only=True):
@@ -104,12 +104,6 @@ def _measure_run(run_directory: Path, spec: ExperimentSpec) -> ForkResult:
     write_manifest(run_directory, replace(read_manifest(run_directory), spec=spec))
     checked = check_run(run_directory)
     metrics = {name: float(value or 0) for name, value in asdict(checked.metrics).items()}
-    recoveries_ms: dict[str, dict[str, float]] = {name: {} for name in RECOVERY_METRICS}
-    for recovery in checked.recoveries:
-        key = f"{recovery.table}/{recovery.fault_index}/{recovery.occurrence_index}"
-        for name, times_ms in recoveries_ms.items():
-            if (time_ms := recovery.lower_bounds_ms.get(name, getattr(recovery, name))) is not None:
-                times_ms[key] = time_ms
     violations = {
         name: next(iter(promise.violations), promise.note)
         for name, promise in checked.promises.items()
@@ -121,5 +115,5 @@ def _measure_run(run_directory: Path, spec: ExperimentSpec) -> ForkResult:
         violations,
         checked.advice.build_summary(),
         measure_charges_us(run_directory, checked.manifest.spec),
-        recoveries_ms,
+        checked.recoveries,
     )

@@ -25,6 +25,7 @@ from gact.experiment.identity import compute_input_digest
 from gact.search.results import MAXIMIZED_METRICS, Objective
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_control_spec
+from gact.verdict.measurements import is_comparable, iterate_recovery_pairs
 
 RUNS_DIRECTORY = "runs"
 _MAX_FORK_COUNT = 16  # per job; an interruption loses the running jobs
@@ -81,19 +82,20 @@ class Evaluator:
         ]
 
     def _build_pair(self, spec: ExperimentSpec, advised: ForkResult, control: ForkResult) -> Pair:
-        """A recovery objective is the longest time among the recoveries that both arms measured.
+        """A recovery objective is the longest time among the comparable recoveries of both arms.
 
         Without such a recovery, it is NaN in both arms, and the harm ratio is 1.
         """
         if (name := self._objective) in RECOVERY_METRICS:
-            keys = advised.recoveries_ms[name].keys() & control.recoveries_ms[name].keys()
+            pairs = iterate_recovery_pairs(advised.recoveries, control.recoveries, [name])
+            times = [(time, other) for _, _, time, other in pairs if is_comparable(time, other)]
 
-            def add_objective(arm: ForkResult) -> ForkResult:
-                time_ms = max((arm.recoveries_ms[name][key] for key in keys), default=nan)
+            def add_objective(arm: ForkResult, arm_index: int) -> ForkResult:
+                time_ms = max((pair[arm_index].value for pair in times), default=nan)
                 return replace(arm, metrics={**arm.metrics, name: time_ms})
 
-            advised, control = add_objective(advised), add_objective(control)
-            if not keys:
+            advised, control = add_objective(advised, 0), add_objective(control, 1)
+            if not times:
                 return Pair(spec, advised, control, 1.0)
         return Pair(spec, advised, control, self._compute_harm_ratio(advised, control))
 

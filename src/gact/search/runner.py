@@ -223,7 +223,7 @@ class _Stages:
             raise InputError(
                 f"objective = {self._objective!r}: no recovery was measured in both arms with "
                 f"seed = {pairs[0].spec.seed}; expected a fault, a Byzantine window or a burst "
-                "that ends before duration_s"
+                "that ends before duration_s, and from which the control recovers"
             )
 
     def _select_finalists(self, seeds: list[int]) -> list[Trial]:

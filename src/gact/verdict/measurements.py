@@ -4,7 +4,7 @@ None depends on when in its phase a stall happened.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 from operator import attrgetter
 from statistics import fmean
@@ -173,17 +173,13 @@ def _measure_recoveries(
     one in it.
     """
     recovery_counts = Counter(recovery.table for recovery in advised.recoveries)
-    controls = {identify_recovery(recovery): recovery for recovery in control.recoveries}
     pairs = defaultdict[StatisticKey, list[_TimePair]](list)
     single_times = []
     stall_ms = STALL_TIMEOUT_FRACTION * advised.manifest.spec.cluster.base_timeout_ms
-    for recovery, metric in product(advised.recoveries, RECOVERY_METRICS):
-        other = controls.get(identify_recovery(recovery))
-        if other is None or not (recovery.has_metric(metric) and other.has_metric(metric)):
-            continue
-        time, control_time = measure_recovery(recovery, metric), measure_recovery(other, metric)
-        # A control's lower bound shows only that a shorter time that ended is better.
-        if control_time.is_open and (time.is_open or time.value > control_time.value):
+    for recovery, metric, time, control_time in iterate_recovery_pairs(
+        advised.recoveries, control.recoveries, RECOVERY_METRICS
+    ):
+        if not is_comparable(time, control_time):
             continue
         key = StatisticKey(metric, table=recovery.table)
         pairs[key].append((time, control_time))
@@ -220,3 +216,25 @@ def measure_recovery(recovery: Recovery, metric: str) -> Measurement:
     value_ms = recovery.lower_bounds_ms[metric] if is_open else getattr(recovery, metric)
     start_s = recovery.start_s if metric == "failover_ms" else recovery.end_s
     return Measurement(value_ms, (start_s, start_s + value_ms / 1000), is_open)
+
+
+def iterate_recovery_pairs(
+    advised: Iterable[Recovery], control: Iterable[Recovery], metrics: Sequence[str]
+) -> Iterator[tuple[Recovery, str, Measurement, Measurement]]:
+    """Yield each recovery and metric for which both arms have a time, with the two times."""
+
+    def has_time(recovery: Recovery, metric: str) -> bool:
+        """A verdict of format version 1 or 2 lacks some metrics."""
+        time_ms = recovery.lower_bounds_ms.get(metric, getattr(recovery, metric))
+        return recovery.has_metric(metric) and time_ms is not None
+
+    controls = {identify_recovery(recovery): recovery for recovery in control}
+    for item, metric in product(advised, metrics):
+        other = controls.get(identify_recovery(item))
+        if other is not None and has_time(item, metric) and has_time(other, metric):
+            yield item, metric, measure_recovery(item, metric), measure_recovery(other, metric)
+
+
+def is_comparable(time: Measurement, control_time: Measurement) -> bool:
+    """A control's lower bound shows only that a shorter time that ended is better."""
+    return not (control_time.is_open and (time.is_open or time.value > control_time.value))
