@@ -106,11 +106,10 @@ def _format_effect_change(item: EffectChange) -> str:
     change, metric = item.change, item.change.metric
     is_effect = item.quantity == "effect"
     first, second = (
-        format_bound(open_count > 0)
+        format_bound(open_count > 0, control_open_count > 0)
         + (format_effect_value(metric, value) if is_effect else format_number(value) + metric.unit)
-        for value, open_count in (
-            (change.control, change.control_open_count),
-            (change.advised, change.open_count),
+        for value, (open_count, control_open_count) in zip(
+            (change.control, change.advised), item.open_counts, strict=True
         )
     )
     seeds = format_count(change.seed_count, "paired seed" if item.is_paired else "unpaired seed")

@@ -36,6 +36,8 @@ class EffectChange(Struct, frozen=True, kw_only=True):
     change: PooledEffect  # `control` is the first campaign's value, and `advised` the second's
     is_paired: bool
     is_significant: bool
+    # By campaign: the lower bounds among the advised runs and, for an effect, the controls.
+    open_counts: tuple[tuple[int, int], tuple[int, int]]
 
 
 def list_effect_changes(
@@ -111,7 +113,7 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
     changed_keys = set()
     quantity: _Quantity
     for quantity in ("effect", "advised"):
-        old, new = _measure_seeds(first, quantity), _measure_seeds(second, quantity)
+        old, new = _measure_seeds(first, second, quantity), _measure_seeds(second, first, quantity)
         for metric in (replace(item, min_value=0) for item in METRICS if not item.is_total):
             old_values, new_values = old[metric.key], new[metric.key]
             seeds = sorted(old_values.keys() & new_values.keys())
@@ -126,10 +128,13 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
                 is_significant = change.direction != "unclear" and _measure_size(change) >= 1
                 if is_significant:
                     changed_keys.add(metric.key)
+                old_counts = _count_open_runs(first, second, quantity, metric.key)
+                new_counts = _count_open_runs(second, first, quantity, metric.key)
+                # The lower bound of a control makes its campaign's effect an upper bound.
                 change = replace(
                     change,
-                    open_count=_count_open_runs(second, metric.key),
-                    control_open_count=_count_open_runs(first, metric.key),
+                    open_count=new_counts[0] + old_counts[1],
+                    control_open_count=old_counts[0] + new_counts[1],
                 )
                 yield EffectChange(
                     group=name,
@@ -137,20 +142,36 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
                     change=change,
                     is_paired=is_paired,
                     is_significant=is_significant,
+                    open_counts=(old_counts, new_counts),
                 )
 
 
-def _count_open_runs(group: _Group, key: str) -> int:
-    arms: list[Arm] = [(item, "advised") for verdicts in group.values() for item in verdicts]
-    return compare_arms([(0, arm, arm) for arm in arms])[key].open_count
+def _list_arm_pairs(
+    group: _Group, other: _Group, quantity: _Quantity, seed: int
+) -> list[tuple[int, Arm, Arm]]:
+    """An advised value covers only the recoveries that a run of `other` measured too."""
+    reference: Arm = (other.get(seed) or other[min(other)])[0], "advised"
+    return [
+        (seed, (item, "advised"), (item, "control") if quantity == "effect" else reference)
+        for item in group[seed]
+    ]
 
 
-def _measure_seeds(group: _Group, quantity: _Quantity) -> dict[str, dict[int, float]]:
-    """Return the values by metric and seed."""
+def _count_open_runs(
+    group: _Group, other: _Group, quantity: _Quantity, key: str
+) -> tuple[int, int]:
+    pairs = [pair for seed in group for pair in _list_arm_pairs(group, other, quantity, seed)]
+    effect = compare_arms(pairs)[key]
+    return effect.open_count, effect.control_open_count if quantity == "effect" else 0
+
+
+def _measure_seeds(
+    group: _Group, other: _Group, quantity: _Quantity
+) -> dict[str, dict[int, float]]:
+    """Return the values of `group` by metric and seed."""
     values: dict[str, dict[int, float]] = defaultdict(dict)
-    arm = "control" if quantity == "effect" else "advised"
-    for seed, verdicts in group.items():
-        effects = compare_arms([(seed, (item, "advised"), (item, arm)) for item in verdicts])
+    for seed in group:
+        effects = compare_arms(_list_arm_pairs(group, other, quantity, seed))
         for key, effect in effects.items():
             values[key][seed] = effect.value if quantity == "effect" else effect.advised
     return values

@@ -30,7 +30,7 @@ _SCHEMA: dict[str, Any] = {
     **dict.fromkeys(("ratio", "interval_low", "interval_high", "advised", "control"), float),
     **dict.fromkeys(("seed_count", "open_count", "experiment_count", "harmed_count"), int),
     "failed_promises": str,
-    "version_count": int,
+    **dict.fromkeys(("version_count", "control_open_count"), int),
 }
 
 
@@ -115,6 +115,7 @@ def format_figure_csv(trade_offs: Sequence[TradeOff], version_count: int = 1) ->
             "control": effect.control,
             "seed_count": effect.seed_count,
             "open_count": effect.open_count,
+            "control_open_count": effect.control_open_count,
             "experiment_count": item.experiment_count,
             "harmed_count": item.harmed_count,
             "failed_promises": " ".join(item.failed_promises),

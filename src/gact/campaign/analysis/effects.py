@@ -15,8 +15,9 @@ from gact.campaign.analysis.untested import list_untested_reasons
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
-from gact.checks.results import RunMetrics
+from gact.checks.results import RECOVERY_METRICS, Recovery, RunMetrics
 from gact.verdict.confirmation import compute_mean_bounds
+from gact.verdict.measurements import iterate_recovery_pairs
 from gact.verdict.results import Verdict
 
 CONFIDENCE = 0.95
@@ -33,7 +34,7 @@ _SCHEMA: dict[str, Any] = {
     **dict.fromkeys(("node_count", "experiment_count", "harmed_count"), int),
     **dict.fromkeys(("metric", "scale"), str),
     **dict.fromkeys(("advised", "control", "effect", "interval_low", "interval_high"), float),
-    **dict.fromkeys(("seed_count", "open_count"), int),
+    **dict.fromkeys(("seed_count", "open_count", "control_open_count"), int),
 }
 
 
@@ -157,6 +158,7 @@ def build_effects_table(outcomes: Sequence[ExperimentOutcome]) -> pl.DataFrame:
             **dict(zip(("interval_low", "interval_high"), effect.interval or (), strict=False)),
             "seed_count": effect.seed_count,
             "open_count": effect.open_count,
+            "control_open_count": effect.control_open_count,
         }
         for grouping, columns in GROUPINGS.items()
         for group in compute_effect_groups(outcomes, labels, columns)
@@ -244,11 +246,33 @@ def compute_margin(values: Sequence[float]) -> float:
 
 
 def _find_pair(arm: Arm, control_arm: Arm, key: str) -> ArmValues | None:
-    advised, is_open = _measure_arm(*arm, key)
-    control, is_control_open = _measure_arm(*control_arm, key)
+    arms = arm, control_arm
+    advised, control = (getattr(verdict, name) for verdict, name in arms)
     if advised is None or control is None:
         return None
-    return ArmValues(advised, control, is_open, is_control_open)
+    if key in RECOVERY_METRICS:
+        recoveries, control_recoveries = (verdict.recoveries[name] for verdict, name in arms)
+        return _find_recovery_pair(recoveries, control_recoveries, key)
+    value, control_value = getattr(advised, key), getattr(control, key)
+    if value is None or control_value is None:
+        return None
+    is_open, is_control_open = is_lower_bound(advised, key), is_lower_bound(control, key)
+    return ArmValues(value, control_value, is_open, is_control_open)
+
+
+def _find_recovery_pair(
+    advised: Sequence[Recovery], control: Sequence[Recovery], key: str
+) -> ArmValues | None:
+    """Return each arm's longest time among the recoveries that both arms measured."""
+    pairs = [(time, other) for _, _, time, other in iterate_recovery_pairs(advised, control, [key])]
+    if not pairs:
+        return None
+    return ArmValues(
+        advised=max(time.value for time, _ in pairs),
+        control=max(time.value for _, time in pairs),
+        is_open=any(time.is_open for time, _ in pairs),
+        is_control_open=any(time.is_open for _, time in pairs),
+    )
 
 
 def is_lower_bound(metrics: RunMetrics, key: str) -> bool:
@@ -258,15 +282,3 @@ def is_lower_bound(metrics: RunMetrics, key: str) -> bool:
     if key in ("max_commit_gap_ms", "stall_time_ms"):
         return metrics.is_commit_gap_open
     return key == "max_node_lag_ms" and metrics.is_node_lag_open
-
-
-def _measure_arm(verdict: Verdict, arm: str, key: str) -> tuple[float | None, bool]:
-    """Return the value, and whether it is the lower bound of a time that never ended."""
-    if (metrics := getattr(verdict, arm)) is None:
-        return None, False
-    if hasattr(metrics, key):
-        return getattr(metrics, key), is_lower_bound(metrics, key)
-    recoveries = [item for item in verdict.recoveries[arm] if item.has_metric(key)]
-    times_ms = (item.lower_bounds_ms.get(key, getattr(item, key)) for item in recoveries)
-    longest_ms = max((time_ms for time_ms in times_ms if time_ms is not None), default=None)
-    return longest_ms, any(key in item.lower_bounds_ms for item in recoveries)
