@@ -133,13 +133,18 @@ def test_harmed_mean_is_listed_without_its_single_recoveries(summary):
     assert assessment.pair_count == 4
 
 
-def test_risky_advice_screens_a_recovery_that_the_first_pair_cannot_compare(summary):
+def build_risky_pairs(summary):
+    """The first pair cannot compare the slower recovery, because its control's time is open."""
     names = ("effective_evaluation_count", "max_timeout_extension_ms")
     series = summary.series | {name: [60_000] * len(summary.series[name]) for name in names}
     advised, control = build_pair(summary, "drain_ms", [FASTER_MS, SLOWER_MS], series=series)
     open_recovery = replace(control.recoveries[1], drain_ms=None, lower_bounds_ms={"drain_ms": 10})
     first = advised, replace(control, recoveries=(control.recoveries[0], open_recovery))
-    [difference] = assess_pairs([first] + [(advised, control)] * 8).differences
+    return [first] + [(advised, control)] * 8
+
+
+def test_risky_advice_screens_a_recovery_that_the_first_pair_cannot_compare(summary):
+    [difference] = assess_pairs(build_risky_pairs(summary)).differences
     assert (difference.result, difference.pair_index) == ("confirmed", 1)
     assert difference.pairs[0].index == 1
 
@@ -154,3 +159,18 @@ def test_pooling_keeps_single_recoveries_apart(summary, replicate_ms, expected):
     specs = (replace(summary.manifest.spec, seed=seed) for seed in range(3))
     decision, _ = decide_experiments([Experiment(spec, verdict) for spec in specs])
     assert decision.statuses["recovery"] == expected
+
+
+@pytest.mark.parametrize("other_seed_count", [0, 3])
+def test_pooling_includes_a_recovery_that_only_replicates_compare(summary, other_seed_count):
+    verdict = build_verdict(assess_pairs(build_risky_pairs(summary), max_replicate_count=4))
+    other = build_verdict(
+        assess_pairs([build_pair(summary, "drain_ms", [FASTER_MS, (3000, 2010)])])
+    )
+    assert (verdict.recovery, other.recovery) == ("inconclusive", "unharmed")
+    verdicts = [verdict] * 6 + [other] * other_seed_count
+    spec = summary.manifest.spec
+    decision, _ = decide_experiments(
+        [Experiment(replace(spec, seed=seed), item) for seed, item in enumerate(verdicts)]
+    )
+    assert decision.statuses["recovery"] == "inconclusive"

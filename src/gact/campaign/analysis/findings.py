@@ -301,7 +301,9 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
             statistic,
             PairValues(0, item.advised if is_attributed else item.control, item.control),
         )
-        yield from ((statistic, pair) for pair in (difference.pairs if difference else ()))
+    # A recovery that only replicate pairs compare is not in `verdict.statistics`.
+    for statistic, difference in differences.items():
+        yield from ((statistic, pair) for pair in difference.pairs)
 
 
 def _get_statistic(item: ComparedStatistic) -> StatisticKey:
