@@ -36,12 +36,14 @@ def test_clients_accept_calls_and_close_in_an_exit_handler(directory: Path) -> N
 
 
 FINALIZED_PROGRAM = """
-import os, sys, gact
+import os, sys, threading, gact
 from gact.errors import RunError
 
 class Owner:
     def __init__(self):
         self.path, self.client = sys.argv[1], gact.Client(sys.argv[1])
+        # A daemon thread of the caller may have stopped while it held the lock.
+        threading.Thread(target=self.client._lock.acquire).start()
 
     def __del__(self, write=os.write, error_type=RunError):
         {statement}
@@ -55,8 +57,7 @@ REFUSED_CALL = """try:
 @pytest.mark.parametrize(
     ("statement", "expected_output"),
     [
-        # A daemon thread of the caller may have stopped while it held the lock.
-        ('self.client._lock.acquire(); self.client.close(); write(1, b"closed")', b"closed"),
+        ('self.client.close(); write(1, b"closed")', b"closed"),
         (REFUSED_CALL.format(call='self.client.put(b"key", b"value")'), b"refused"),
         (REFUSED_CALL.format(call="self.client.__class__(self.path)"), b"refused"),
     ],

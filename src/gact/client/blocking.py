@@ -5,9 +5,10 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from functools import partial
-from typing import Any, Self, TypeVar
+from queue import SimpleQueue
+from typing import Any, Generic, Self, TypeVar
 
 from gact.client.asynchronous import DEFAULT_TIMEOUT_S, AsyncClient
 from gact.errors import RunError
@@ -34,10 +35,10 @@ class Client:
             raise self._build_exit_error()
         self._client = AsyncClient(directory, timeout_s=timeout_s)
         self.session = self._client.session
-        self._lock = threading.Lock()  # no call is scheduled after the request to stop
+        self._lock = threading.RLock()  # no other thread schedules a call after a request to stop
         self._loop = asyncio.new_event_loop()
         stop_event = asyncio.Event()
-        self._request_stop = partial(self._loop.call_soon_threadsafe, stop_event.set)
+        self._request_stop = partial(_schedule_callback, self._loop, stop_event.set)
         self._finalizer = weakref.finalize(self, self._request_stop)
         self._finalizer.atexit = False  # an `atexit` handler may still use the client
         self._thread = threading.Thread(
@@ -61,8 +62,10 @@ class Client:
         if self._is_finalizing() or self._client.is_inherited:
             return
         with self._lock:
-            if self._finalizer.detach():  # calling a finalizer has no effect at interpreter exit
-                self._request_stop()
+            self._finalizer.detach()  # calling it would have no effect at interpreter exit
+            # This is repeated, because a signal handler may have interrupted another `close`.
+            if not self._request_stop():
+                return
         self._thread.join()
 
     def __enter__(self) -> Self:
@@ -78,15 +81,54 @@ class Client:
         if self._client.is_inherited:
             call.close()
             raise RuntimeError("a Client does not survive a fork: create one in each process")
-        with self._lock:
-            if not self._finalizer.alive:
+        loop, pending = self._loop, _PendingCall(call)
+        try:
+            with self._lock:
+                is_queued = self._finalizer.alive and _schedule_callback(loop, pending.start_task)
+                if is_queued and self._finalizer.alive:  # a signal handler may have closed it
+                    pending.is_accepted = True
+            if not pending.is_accepted:
                 call.close()
                 raise RunError("the client is closed")
-            future = asyncio.run_coroutine_threadsafe(call, self._loop)
-        try:
-            return future.result()
-        finally:
-            future.cancel()  # has an effect only after a KeyboardInterrupt
+            task = pending.finished_tasks.get()
+        except BaseException:  # such as a KeyboardInterrupt
+            _schedule_callback(loop, pending.cancel_task)
+            raise
+        return task.result()
+
+
+class _PendingCall(Generic[_Result]):
+    """Unlike a `concurrent.futures.Future`, it has no lock that an interrupted caller can hold."""
+
+    def __init__(self, call: Coroutine[Any, Any, _Result]) -> None:
+        self.is_accepted = False  # `start_task` has run, or precedes any request to stop
+        self.finished_tasks: SimpleQueue[asyncio.Task[_Result]] = SimpleQueue()
+        self._call = call
+        self._task: asyncio.Task[_Result] | None = None
+
+    def start_task(self) -> None:
+        self.is_accepted, self._task = True, asyncio.create_task(self._call)
+        self._task.add_done_callback(self._publish_task)
+
+    def cancel_task(self) -> None:
+        if self._task is not None:
+            self._task.cancel()
+
+    def _publish_task(self, task: asyncio.Task[_Result]) -> None:
+        if not task.cancelled():
+            task.exception()  # asyncio logs one that an interrupted caller never retrieves
+        self.finished_tasks.put(task)
+
+
+def _schedule_callback(loop: asyncio.AbstractEventLoop, callback: Callable[[], None]) -> bool:
+    """Return False if `loop` is closed."""
+    try:
+        loop.call_soon_threadsafe(callback)
+    except RuntimeError:
+        if not loop.is_closed():
+            raise
+        return False
+    return True
 
 
 def _run_loop(
