@@ -4,6 +4,7 @@ from itertools import starmap
 from math import isnan
 
 import pytest
+from msgspec.structs import replace
 
 from gact.campaign.runner import create_backend
 from gact.checks.results import Recovery
@@ -87,3 +88,22 @@ def test_lower_bound_of_the_control_confirms_nothing(tmp_path):
         backend.close()
     assert pair.harm_ratio == 1
     assert isnan(pair.control.metrics["first_commit_ms"])
+
+
+def test_refused_confirmation_keeps_the_violations_of_later_stages(tmp_path, monkeypatch):
+    """Only the trials use seed 1. With any other, a promise fails and the control has no time."""
+    evaluate_pair = Evaluator._build_pair
+
+    def build_failing_pair(self, spec, advised, control):
+        if spec.seed != 1:
+            advised = replace(advised, violations={"progress": "late"})
+            control = replace(control, recoveries=())
+            self.violating_runs["digest"] = spec, advised
+        return evaluate_pair(self, spec, advised, control)
+
+    monkeypatch.setattr(Evaluator, "_build_pair", build_failing_pair)
+    search = load_scenario(tmp_path, faults=[{"nodes": "0", "window_s": [3, 5]}])
+    search = replace(search, settings=replace(search.settings, confirmation_seed_count=2))
+    with pytest.raises(InputError, match=r"both arms.* A promise failed in 1 of the runs"):
+        run_search(search, tmp_path / "out", 1, "drain_ms", worker_count=2)
+    assert (tmp_path / "out/violations/digest.toml").exists()

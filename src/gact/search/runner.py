@@ -166,6 +166,7 @@ class _Stages:
         finalists = self._select_finalists([seeds.pop(0) for _ in range(_RETRIAL_SEED_COUNT)])
         winner, worst = self._select_winner(finalists, seeds[:selection_count])
         (pairs,) = self._run_at_full_length([worst], seeds[selection_count:], "confirming", 2)
+        violations = self._write_violations(directory)
         for pair in pairs:
             self._require_measurement([pair])
         logs = [log(pair.harm_ratio) for pair in pairs]
@@ -196,7 +197,7 @@ class _Stages:
             interval=(exp(mean - margin), exp(mean + margin)),
             is_confirmed=mean > margin,
             violating_run_count=len(self._evaluator.violating_runs),
-            violations=self._write_violations(directory),
+            violations=violations,
         )
         write_durably(directory / WORST_FILE, format_experiment(worst).encode())
         write_document(directory / SUMMARY_FILE, summary)
@@ -220,10 +221,13 @@ class _Stages:
 
     def _require_measurement(self, pairs: Sequence[Pair]) -> None:
         if all(isnan(pair.control.metrics[self._objective]) for pair in pairs):
+            count = len(self._evaluator.violating_runs)
+            note = f". A promise failed in {count} of the runs; see {VIOLATIONS_DIRECTORY}/"
             raise InputError(
                 f"objective = {self._objective!r}: no recovery was measured in both arms with "
                 f"seed = {pairs[0].spec.seed}; expected a fault, a Byzantine window or a burst "
                 "that ends before duration_s, and from which the control recovers"
+                + (note if count else "")
             )
 
     def _select_finalists(self, seeds: list[int]) -> list[Trial]:
