@@ -116,14 +116,15 @@ def test_rollback_is_detected_without_a_readable_record(files, defect):
     assert files.recover_state().status == "old"
 
 
-def test_record_that_is_behind_is_rebuilt_from_the_directory(files):
+@pytest.mark.parametrize("may_be_abandoned", [False, True])
+def test_record_that_is_behind_is_rebuilt_from_the_directory(files, may_be_abandoned):
     files.vote_in_rounds([3, 4])
     files.signing_path.write_bytes(files.old_record)
-    with files.open_store() as store:
+    with files.open_store(may_be_abandoned) as store:
         assert files.state.status == "intact"
         assert store.findings == ["rebuilt the signing record from the data directory"]
     files.restore_data()
-    assert files.recover_state().status == "old"
+    assert files.recover_state(may_be_abandoned).status == "old"
 
 
 def test_starts_on_an_empty_mount_point_leave_the_volume_intact(files):
