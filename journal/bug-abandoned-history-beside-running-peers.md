@@ -1,4 +1,4 @@
-# A node with an abandoned history replaces its running peers' log (open)
+# A node with an abandoned history replaced its running peers' log
 
 **Found by** the model that fixed bug-hidden-abandoned-history.md. Another model reproduced it on the real programs.
 
@@ -6,14 +6,23 @@
 record, contrary to that release's guide. After an upgrade without `recover`, its `up` exited with 0, the peers went from height 44 to
 above 330, and a get returned the abandoned value.
 
-The put survived if that data was deleted, or if `recover` came first. It also survived if only the record was deleted: that node
-did not rejoin within 40 s. Each case ran once.
+**Cause.** That restore left two certified histories in one epoch. A snapshot above a node's log in both round and height proves no conflict,
+and the fourth host's files are those of a correct node. Only the changelog asked for the `recover` that voids one history.
 
-**Cause.** That restore left two certified histories in one epoch. A snapshot above a node's log in both round and height proves no conflict.
+**Fix.** Used data of versions 1 to 3 does not start on several hosts: the message names `down --fence` and `recover`. The only host of a
+cluster has all disks and signing records, so its first start runs the analysis of `recover`. It continues the epoch if that needs no
+confirmation, and stores `history-checked`.
 
-**Is a fix possible?** Not by detection in general (reasoned; none was attempted). This is bug-whole-directory-rollback.md with more than f
-nodes rolled back. The fourth host's files are those of a correct node, and its checkpoint has replaced the blocks that show the fork.
-`up` could prevent the loss by requiring a new epoch wherever `has_single_history` is unset. That forces a recovery on each upgraded
-cluster, including those that were never restored.
+**Rejected** (reasoned).
+- Refusing each epoch without `has_single_history`. That includes one that an earlier release created and never ran.
+- Asking the peers at the first start. Hosts start together, so none has a running quorum to ask.
+- A recovery within `up` on one host. It moves the data directories, which backup scripts for 0.2.0 name.
+- Checking at each start. A foreground node would read disks while their nodes write them, and could be refused falsely.
 
-**Test.** `tests/known_issues/test_abandoned_history_beside_running_peers.py` is expected to fail.
+**Limit.** A log that was already replaced under 0.2.0 is lost. If a checkpoint hides the fork, the operator chooses with `--restore`.
+
+**Test.** `tests/cli/test_upgraded_epochs.py`. It replaces an expected failure that started such a node in a scripted network, without the
+start checks. Consensus is unchanged, and that case is still bug-whole-directory-rollback.md.
+
+**Cost.** Each upgraded cluster on several hosts needs one recovery, and its clients need the new `cluster.json`, even if it was never
+restored. On one host, an upgraded cluster without a quorum of intact disks is refused, where it used to start halted.

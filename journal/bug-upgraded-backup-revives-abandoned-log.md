@@ -9,8 +9,8 @@ later restored on the replacement, all nodes adopted that log, and an acknowledg
 
 **Fix.** The check depends on the epoch's `has_single_history` instead.
 
-**Limit.** It needs the record of the later history. A host that keeps the abandoned data beside a matching record, or none, passes it, so a
-cluster that 0.2.0 restored still needs one `recover` before that host rejoins.
+**Limit.** It needs the record of the later history. A host that keeps the abandoned data beside a matching record, or none, passes it. See
+bug-abandoned-history-beside-running-peers.md.
 
 **Test.** `test_node_does_not_start_from_an_upgraded_backup_of_an_abandoned_history`.
 

@@ -342,6 +342,9 @@ def test_record_without_a_vote_does_not_make_restored_data_intact(tmp_path, rele
                 register.write_record(SigningRecord())
         error = run_command(directory, "cluster", "recover", expected_status=2)
         assert "intact: 0-1; without a signing record: 2-3" in error
+        error = run_command(directory, "cluster", "up", expected_status=2)
+        assert "intact: 0-1; without a signing record: 2-3" in error
+        (directory / start_checks.HISTORY_MARKER).touch()  # as if the data was restored later
         error = run_command(directory, "cluster", "up", expected_status=3)
         assert "nodes 2-3 have lost their disks" in error
 

@@ -43,6 +43,7 @@ from gact.runtime.launcher.standing.health import (
     name_nodes,
     warn_of_lost_disks,
 )
+from gact.runtime.launcher.standing.history_check import check_one_history
 from gact.runtime.launcher.standing.peer_queries import query_time_zero_ns
 from gact.runtime.launcher.standing.start_checks import (
     prepare_start,
@@ -83,6 +84,7 @@ def start_cluster(
         if is_first_start and should_unfence and not is_one_host(cluster):
             raise InputError("--first-start cannot be combined with --unfence on several hosts")
     prepare_start(cluster, nodes, should_unfence)
+    check_one_history(cluster, nodes)
     with closing(start_process_group(cluster.path, cluster.path / LOG_DIRECTORY)) as group:
         settings = read_settings(cluster)
         if is_first_start:
@@ -190,6 +192,7 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
         check_public_keys(cluster)
         cluster.check_private_key(node)
         prepare_start(cluster, [node])
+        check_one_history(cluster, [node])
         cluster = upgrade_network_constants(cluster)
         _check_limits(cluster, settings.spec, [node])
         if is_first_start:

@@ -158,6 +158,18 @@ def recover_cluster(
         return _create_epoch(cluster, epoch, kept, summary, None if accepts_loss else vote_limits)
 
 
+def describe_recovery_risk(cluster: ClusterDirectory) -> str | None:
+    """Return why `recover_cluster` would need a confirmation or a choice on the only host."""
+    blocks = _create_epoch_blocks(cluster)
+    disks = _read_disks(cluster, (), blocks)
+    try:
+        kept = _execute_last_history(cluster, blocks, disks.histories, disks.stale_nodes)
+    except InputError:
+        return "The disks may hold conflicting histories."
+    risk = _describe_risk(cluster, disks.statuses.count("intact"), kept, disks.entered_round)
+    return risk and "\n".join([*_summarize_disks(disks.statuses, kept), risk])
+
+
 def restore_cluster(path: Path, backup_paths: Sequence[Path], accepts_loss: bool) -> RecoveryResult:
     """Start the new epoch from `backup_paths` alone, which may be of any one epoch."""
     with ExitStack() as locks:

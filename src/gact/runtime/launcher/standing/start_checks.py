@@ -2,6 +2,7 @@
 
 epochs/E/previous.json     the `cluster.json` that epoch E replaced; a recovery writes it first
 epochs/E/membership.json   the `cluster.json` of epoch E, written once the epoch may run
+history-checked            the only host's data of an earlier version has passed `check_one_history`
 """
 
 from collections.abc import Sequence
@@ -18,6 +19,7 @@ from gact.runtime.launcher.process_locks import find_process, get_node_name, hol
 from gact.runtime.launcher.standing.directory import (
     CREATION_MARKER,
     PREVIOUS_MEMBERSHIP_FILE,
+    is_one_host,
     read_settings,
     read_settings_version,
     update_network_constants,
@@ -46,9 +48,11 @@ from gact.transport.membership import (
 )
 
 EPOCH_MEMBERSHIP_FILE = "membership.json"
+HISTORY_MARKER = "history-checked"
 _LOCK_NAME = "start checks"
 _FIRST_RECORDED_VERSION = 3  # of the settings
 _FIRST_MARKED_VERSION = 4  # of data whose start has called `create_first_epoch_records`
+_LAST_RESTORABLE_VERSION = 3  # of data whose release restored backups within an epoch
 
 
 def prepare_start(
@@ -68,6 +72,15 @@ def prepare_start(
             f"in epoch {cluster.membership.epoch}; finish the recovery, or, if this is the only "
             "host or a quorum of the others still runs, use `gact cluster up --unfence`"
         )
+    if not is_one_host(cluster) and (earlier_nodes := list_earlier_nodes(cluster, nodes)):
+        raise InputError(
+            f"{cluster.path}: version 0.2.0 or earlier wrote the data of "
+            f"{name_nodes(earlier_nodes)}. A restore by that version can leave two histories, "
+            "which no host can rule out alone, so the upgrade of several hosts needs a new epoch. "
+            "Nothing was changed. Run `gact cluster down --fence` on every host, copy their "
+            "directories to one host, and run `gact cluster recover` there, with --from for each "
+            "copy."
+        )
     _check_previous_epoch(cluster, nodes)
     sync_start_files(cluster, nodes)
     upgrade_directory(cluster)
@@ -79,6 +92,17 @@ def prepare_start(
         mark_epoch_usable(cluster, nodes)
     ports = [endpoint.port for endpoint in cluster.membership.endpoints]
     register_ports(range(min(ports), max(ports) + 1), cluster.path)  # it may have been moved
+
+
+def list_earlier_nodes(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[int]:
+    """Return those of `nodes` whose data may be of a history that a restore has abandoned."""
+    return [
+        node
+        for node in nodes
+        if not cluster.membership.has_single_history
+        and 0 < read_data_version(cluster.get_data_directory(node)) <= _LAST_RESTORABLE_VERSION
+        and not _is_initial(cluster, node)
+    ]
 
 
 def check_latest_epoch(cluster: ClusterDirectory) -> None:
@@ -153,6 +177,7 @@ def upgrade_directory(cluster: ClusterDirectory) -> None:
             with closing(SigningFile(path, identity)) as register:
                 if register.read_record() is None:
                     register.write_record(SigningRecord(_read_data_rounds(cluster, node)))
+        (cluster.path / HISTORY_MARKER).unlink(missing_ok=True)  # if the upgrade was rolled back
         write_settings(cluster.path, read_settings(cluster))
 
 

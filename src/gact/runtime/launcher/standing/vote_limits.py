@@ -46,6 +46,12 @@ def check_vote_limits(
         ) from error
     for node in nodes:
         if (voted_round := _read_voted_round(previous, node)) > (limit := limits.get(node, 0)):
+            abandonment_note = (
+                ""
+                if previous.membership.has_single_history
+                else " Deleting it loses nothing if a restore by version 0.2.0 or earlier "
+                f"abandoned the history of node {node}; never pass that data to --restore."
+            )
             raise InputError(
                 f"{cluster.path}: epoch {epoch} was recovered from outdated copies, and may lack "
                 f"acknowledged commands: node {node} voted in round {voted_round} of epoch "
@@ -54,6 +60,7 @@ def check_vote_limits(
                 f"with --restore for new copies of {previous.get_data_directory(node).parent} "
                 f"from all hosts, which discards the commands of epoch {epoch}. "
                 f"To accept the loss and start epoch {epoch} instead, delete {path}."
+                f"{abandonment_note}"
             )
 
 
