@@ -10,7 +10,7 @@ import pytest
 from gact.errors import InputError
 from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
 from gact.storage.disk import BLOCK_BYTES, DiskDirectory
-from gact.storage.inspection import has_log_end, read_disk
+from gact.storage.inspection import has_log_end, read_disk, read_disk_status
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import SigningFile
 from gact.storage.store import NodeStore
@@ -62,6 +62,40 @@ def test_incomplete_backup_needs_an_acceptance(tmp_path, directory, fault):
     assert "intact: 1." in restore_cluster(directory, [directory / "nodes/1"], True).summary[0]
     (backup / "accept-incomplete").touch()
     assert "intact" not in restore_cluster(directory, [backup], True).summary[0]
+
+
+def start_without_signing_record(directory, node):
+    cluster = ClusterDirectory(directory)
+    path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
+    with (
+        closing(SigningFile(cluster.get_signing_path(node), identity)) as register,
+        closing(NodeStore(DiskDirectory(path), identity, register=register)) as store,
+    ):
+        assert store.recover().status != "intact"
+    return path
+
+
+@pytest.mark.parametrize("start_count", [1, 2])
+def test_complete_backup_in_which_a_node_has_started_needs_no_acceptance(directory, start_count):
+    copy_path = shutil.copytree(directory, directory.with_name("copy"))
+    expected = restore_cluster(copy_path, [directory / "nodes/0"], True).summary
+    for _ in range(start_count):
+        path = start_without_signing_record(directory, 0)
+    assert read_disk_status(path) == "old"
+    assert restore_cluster(directory, [path], True).summary == expected
+
+
+@pytest.mark.parametrize("start_counts", [(0, 1), (0, 2), (1, 0), (1, 1)], ids=str)
+@pytest.mark.parametrize("fault", SEGMENT_FAULTS)
+def test_start_does_not_hide_that_a_backup_is_incomplete(directory, fault, start_counts):
+    path, (earlier_count, later_count) = directory / "nodes/0", start_counts
+    for _ in range(earlier_count):
+        start_without_signing_record(directory, 0)
+    SEGMENT_FAULTS[fault](max(path.glob("log-*")))
+    for _ in range(later_count):
+        start_without_signing_record(directory, 0)
+    with pytest.raises(InputError, match="backups are incomplete"):
+        restore_cluster(directory, [path], True)
 
 
 def test_command_refuses_a_backup_without_its_last_segment(tmp_path, directory):

@@ -23,6 +23,7 @@ class Genesis(Struct, frozen=True, array_like=True):
     marker_nonce: bytes
     status: DiskStatus
     first_required_segment: Annotated[int, Meta(ge=0)]  # earlier losses have been reported
+    is_log_complete: bool = False  # of "old" data: no start has repaired a truncated log
 
 
 _ENVELOPE_DECODER = msgpack.Decoder(tuple[int, Raw])

@@ -8,11 +8,11 @@ from gact.consensus.records import RecoveredState
 from gact.errors import GactError
 from gact.storage.checkpoints import CHECKPOINT_NAME
 from gact.storage.damage import restore_image
-from gact.storage.disk import MIN_PADDING_BYTES, translate_errors
+from gact.storage.disk import translate_errors
 from gact.storage.files import Extent
 from gact.storage.genesis import GENESIS_NAME, decode_genesis, decode_version
 from gact.storage.memory import MemoryDirectory
-from gact.storage.recovery import recover_directory
+from gact.storage.recovery import has_padding, recover_directory
 from gact.storage.segments import (
     format_segment_name,
     is_interrupted_switch,
@@ -55,9 +55,14 @@ def has_log_end(path: Path) -> bool:
         ]
     if len(scans) == 2 and is_interrupted_switch(*scans):
         scans.pop()
-    if not scans or not scans[-1].valid_bytes:
-        return False
-    return scans[-1].remainder.startswith(bytes(MIN_PADDING_BYTES))
+    return bool(scans) and has_padding(scans[-1])
+
+
+def was_log_complete(path: Path) -> bool:
+    """Return whether the data's log had its end at each start since it was found to be "old"."""
+    with translate_errors("read", path):
+        genesis = decode_genesis([Extent((path / GENESIS_NAME).read_bytes())])
+    return genesis is not None and genesis.is_log_complete
 
 
 def has_store(path: Path) -> bool:

@@ -5,10 +5,12 @@ from collections.abc import Sequence
 from functools import reduce
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.consensus.records import DiskStatus, LogRecord, RecoveredState, SafetyRecord
 from gact.errors import InputError
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
+from gact.storage.disk import MIN_PADDING_BYTES
 from gact.storage.files import TEMPORARY_SUFFIX, Directory, write_file
 from gact.storage.genesis import (
     GENESIS_NAME,
@@ -102,10 +104,14 @@ def recover_directory(
         cause = f"older than the signing record's {signed}" if signed else "but no signing record"
         findings = [f"the data directory has {rounds}, {cause}"]
 
+    has_end = has_padding(segments[max(segments)])
     if genesis is None or findings:
         # The repairs erase the evidence of the loss, so the status is stored first.
         nonce = genesis.marker_nonce if genesis else secrets.token_bytes(MARKER_NONCE_BYTES)
-        genesis = Genesis(identity, nonce, status, max(segments))
+        genesis = Genesis(identity, nonce, status, max(segments), status == "old" and has_end)
+        write_genesis(directory, genesis)
+    elif genesis.is_log_complete and not has_end:
+        genesis = replace(genesis, is_log_complete=False)
         write_genesis(directory, genesis)
     else:
         upgrade_genesis(directory, genesis)
@@ -121,6 +127,10 @@ def recover_directory(
 
     state = RecoveredState(genesis.status, stored.checkpoint if stored else None, tuple(records))
     return DiskRecovery(state, genesis, segments, findings, all_rounds)
+
+
+def has_padding(scan: SegmentScan) -> bool:
+    return bool(scan.valid_bytes) and scan.remainder.startswith(bytes(MIN_PADDING_BYTES))
 
 
 def has_unrecorded_votes(records: Sequence[LogRecord], signed: SignedRounds) -> bool:

@@ -70,7 +70,13 @@ from gact.spec.node_sets import format_node_set
 from gact.storage.checkpoints import write_initial_checkpoint
 from gact.storage.disk import DiskDirectory
 from gact.storage.files import StorageError
-from gact.storage.inspection import has_log_end, has_store, read_disk, read_identity
+from gact.storage.inspection import (
+    has_log_end,
+    has_store,
+    read_disk,
+    read_identity,
+    was_log_complete,
+)
 from gact.storage.recovery import has_unrecorded_votes
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
@@ -375,6 +381,8 @@ def _read_backups(
     for disk in disks:
         state = _read_copy(disk, source.get_disk_identity(disk.node), SignedRounds())
         status: str = state.status if state else "unreadable"
+        if status == "old" and was_log_complete(disk.path):  # as old as any backup
+            status = "intact"
         if status == "intact" and not has_log_end(disk.path):
             status = _TRUNCATED_STATUS
         elif state and status == "intact" and _lacks_checkpoint(state):
