@@ -13,6 +13,9 @@ and the fourth host's files are those of a correct node. Only the changelog aske
 cluster has all disks and signing records, so its first start runs the analysis of `recover`. It continues the epoch if that needs no
 confirmation, and stores `history-checked`.
 
+**Missed at first.** After that check, an abandoned backup without a signing record started as a lost disk. On the real programs, its peers
+jumped to its round and stopped committing. Such data now repeats the check.
+
 **Rejected** (reasoned).
 - Refusing each epoch without `has_single_history`. That includes one that an earlier release created and never ran.
 - Asking the peers at the first start. Hosts start together, so none has a running quorum to ask.
@@ -24,5 +27,5 @@ confirmation, and stores `history-checked`.
 **Test.** `tests/cli/test_upgraded_epochs.py`. It replaces an expected failure that started such a node in a scripted network, without the
 start checks. Consensus is unchanged, and that case is still bug-whole-directory-rollback.md.
 
-**Cost.** Each upgraded cluster on several hosts needs one recovery, and its clients need the new `cluster.json`, even if it was never
+**Cost.** Reasoned: each upgraded cluster on several hosts needs one recovery, and its clients need the new `cluster.json`, even if it was never
 restored. On one host, an upgraded cluster without a quorum of intact disks is refused, where it used to start halted.

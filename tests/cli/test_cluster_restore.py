@@ -11,8 +11,10 @@ import pytest
 
 from gact.runtime.launcher.standing import start_checks
 from gact.runtime.live.status import StatusWriter, read_status
+from gact.storage.disk import DiskDirectory
 from gact.storage.inspection import read_data_version
-from gact.storage.signing import SigningRecord
+from gact.storage.recovery import recover_directory
+from gact.storage.signing import SignedRounds, SigningRecord
 from gact.storage.signing_file import SigningFile
 from gact.transport.membership import ClusterDirectory
 from tests.campaign.support import read_files
@@ -344,9 +346,10 @@ def test_record_without_a_vote_does_not_make_restored_data_intact(tmp_path, rele
         assert "intact: 0-1; without a signing record: 2-3" in error
         error = run_command(directory, "cluster", "up", expected_status=2)
         assert "intact: 0-1; without a signing record: 2-3" in error
-        (directory / start_checks.HISTORY_MARKER).touch()  # as if the data was restored later
-        error = run_command(directory, "cluster", "up", expected_status=3)
-        assert "nodes 2-3 have lost their disks" in error
+        for node in (2, 3):  # a node's own check, without that of `up`
+            path, identity = cluster.get_data_directory(node), cluster.get_disk_identity(node)
+            state = recover_directory(DiskDirectory(path), identity, SignedRounds(), True).state
+            assert state.status == "old"
 
 
 def test_copies_of_the_first_release_count_without_signing_records(tmp_path):

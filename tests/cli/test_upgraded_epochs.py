@@ -130,6 +130,17 @@ def test_only_host_checks_one_history_once(cluster, has_lost_disk):
         run_start_checks(cluster, 3)  # the disk of the running node 1 may change during a read
 
 
+def test_check_is_repeated_for_later_data_without_a_signing_record(cluster):
+    write_partly_restored_disks([cluster] * 4)
+    path = cluster.get_data_directory(0)
+    backup = path.rename(cluster.path.with_name("backup"))
+    cluster.get_signing_path(0).unlink()
+    run_start_checks(cluster, 1)
+    backup.rename(path)
+    with pytest.raises(InputError, match="gact cluster recover"):
+        run_start_checks(cluster, 0)
+
+
 def test_check_is_repeated_after_a_rollback_of_the_upgrade(cluster):
     with use_earlier_format():
         write_disks_with_lagging_node([cluster] * 4)
