@@ -2,8 +2,8 @@
 
 A restore by such a version can leave one node with a higher, abandoned history, whose certificates
 would replace its peers' log. If a recovery would lose nothing, a quorum holds the highest chain and
-no signing record is far ahead of it. So one check suffices for the nodes whose records have votes: each
-refuses data that appears later and is far ahead of its record.
+no signing record is far ahead of it. So one check suffices for the nodes whose records have
+votes: each refuses data that appears later and is far ahead of its record.
 """
 
 from collections.abc import Sequence
