@@ -233,8 +233,14 @@ def _build_spec(
     assignments: list[str] | None,
 ) -> "ExperimentSpec":
     """Apply the options to the file at `spec_path`, or else to `stored_spec`."""
+    from gact.spec.advisor import AdvisorSpec
     from gact.spec.advisor_consent import grant_disabled_advisor_consent
-    from gact.spec.loading import build_experiment, load_experiment, override_stored_experiment
+    from gact.spec.loading import (
+        build_experiment,
+        load_experiment,
+        override_stored_experiment,
+        resolve_advisor_directory,
+    )
     from gact.spec.output_directories import is_inside_result
     from gact.spec.overrides import apply_overrides, parse_assignments
 
@@ -244,9 +250,13 @@ def _build_spec(
     if spec_path is not None:
         spec = load_experiment(spec_path, overrides)
     elif stored_spec is not None:
-        return override_stored_experiment(stored_spec, overrides, "command line")
+        spec = override_stored_experiment(stored_spec, overrides, "command line")
     else:
         spec = build_experiment(apply_overrides({}, overrides, "command line"), "command line")
-    if spec_path is None or not is_inside_result(spec_path):
+    base = stored_spec.advisor if stored_spec and spec_path is None else AdvisorSpec()
+    if (spec.advisor.target, spec.advisor.argv) != (base.target, base.argv):
+        # A disabled advisor may be enabled later, from another working directory.
+        spec = resolve_advisor_directory(spec, spec_path.parent if spec_path else Path())
+    if not is_inside_result(spec_path) if spec_path else stored_spec is None:
         grant_disabled_advisor_consent(spec.advisor, directory)
     return spec

@@ -111,6 +111,10 @@ def build_experiment(
     spec = replace(spec, plugins=plugins)
     if spec.advisor.kind not in FILE_ADVISOR_KINDS:
         return spec
+    return resolve_advisor_directory(spec, base_directory)
+
+
+def resolve_advisor_directory(spec: ExperimentSpec, base_directory: Path) -> ExperimentSpec:
     directory = (base_directory / spec.advisor.directory_path).resolve()
     return replace(spec, advisor=replace(spec.advisor, directory=encode_directory(directory)))
 

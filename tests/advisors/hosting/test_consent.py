@@ -13,6 +13,7 @@ from typer.testing import CliRunner
 
 import gact
 from gact.advisors.hosting.copies import AdvisorCopier
+from gact.cli.cluster import _build_spec
 from gact.cli.main import app
 from gact.errors import InputError
 from gact.experiment.output import write_spec_file
@@ -161,6 +162,24 @@ def test_new_clusters_disabled_advisor_has_consent_unless_a_result_names_it(tmp_
     is_foreign = source.startswith("result")
     with pytest.raises(InputError, match=CONSENT_VARIABLE) if is_foreign else nullcontext():
         require_cluster_consent(enabled, stored, tmp_path / "cluster")
+
+
+@pytest.mark.parametrize("source", ["file", "command line", "override"])
+def test_disabled_advisor_keeps_the_directory_of_its_program(tmp_path, monkeypatch, source):
+    text = '[advisor]\nkind = "none"\ntarget = "model.py:Model"'
+    write_files(tmp_path, {"lab/spec.toml": text, "lab/model.py": "", "other/model.py": ""})
+    assignments = ["advisor.kind=none", "advisor.target=model.py:Model"]
+    monkeypatch.chdir(tmp_path / ("other" if source == "file" else "lab"))
+    cluster_path = tmp_path / "cluster"
+    if source == "file":
+        stored = _build_spec(cluster_path, None, 4, None, tmp_path / "lab/spec.toml", None)
+    else:
+        previous = create_spec(tmp_path) if source == "override" else None
+        stored = _build_spec(cluster_path, previous, None, None, None, assignments)
+    monkeypatch.chdir(tmp_path / "other")
+    assert _build_spec(cluster_path, stored, None, None, None, None) == stored
+    enabled = _build_spec(cluster_path, stored, None, "python", None, None)
+    assert enabled.advisor.directory == str(tmp_path.resolve() / "lab")
 
 
 @pytest.mark.live
