@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from gact.campaign.analysis.findings import Experiment, decide_experiments
 from gact.checks.results import RECOVERY_METRICS
 from gact.experiment.runner import run_experiment
+from gact.explain.subjects import choose_subject
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.loading import build_experiment
 from gact.spec.verdict import VerdictSpec
@@ -174,3 +175,11 @@ def test_pooling_includes_a_recovery_that_only_replicates_compare(summary, other
         [Experiment(replace(spec, seed=seed), item) for seed, item in enumerate(verdicts)]
     )
     assert decision.statuses["recovery"] == "inconclusive"
+
+
+def test_explanation_of_a_gain_names_the_mean(summary, tmp_path):
+    """Its trials measure the largest absolute gain, which need not have the largest ratio."""
+    pair = build_pair(summary, "drain_ms", [FASTER_MS, (20_000, 30_000)])
+    verdict = build_verdict(assess_pairs([pair]))
+    subject = choose_subject(tmp_path, summary.manifest.spec, verdict, [], "drain_ms")
+    assert subject.description.startswith("the mean drain_ms of [[faults]]")

@@ -35,7 +35,11 @@ def choose_subject(
         )
         statistics = list(measure_pair(advised, control, thresholds).values())
     screened = [item for item in verdict.differences or () if item.metric == metric_name]
-    compared = [item for item in statistics if item.metric == metric_name and not item.phase_s]
+    compared = [
+        item
+        for item in statistics
+        if item.metric == metric_name and not (item.phase_s or item.recovery_indexes)
+    ]
     if not compared:
         names = sorted(
             {item.metric for item in ranked_harms} | {item.metric for item in statistics}
