@@ -1,6 +1,8 @@
 """The request size limit in a directory in which no `gact cluster up` has succeeded."""
 
 import shutil
+import subprocess
+import sys
 from contextlib import ExitStack
 from pathlib import Path
 from unittest.mock import patch
@@ -11,7 +13,12 @@ from msgspec.structs import replace
 from gact.errors import InputError
 from gact.runtime.launcher.jobs import NodeJob
 from gact.runtime.launcher.standing.cluster import run_foreground_node, start_cluster
-from gact.runtime.launcher.standing.directory import create_standing_cluster, read_settings
+from gact.runtime.launcher.standing.directory import (
+    create_standing_cluster,
+    lock_cluster,
+    read_settings,
+    update_network_constants,
+)
 from gact.spec.experiment import compute_max_admitted_bytes
 from gact.spec.loading import build_experiment
 from gact.transport.membership import ClusterDirectory
@@ -53,3 +60,21 @@ def test_foreground_node_discards_the_constants_of_a_refused_start(
     with patch.object(NodeJob, "prepare_runner"):
         run_foreground_node(ClusterDirectory(cluster.path), 0)
     assert ClusterDirectory(cluster.path).config == cluster.config
+
+
+NODE_PROGRAM = """
+import sys
+from unittest.mock import patch
+from gact.runtime.launcher.standing.cluster import ClusterDirectory, NodeJob, run_foreground_node
+with patch.object(NodeJob, "prepare_runner"):
+    run_foreground_node(ClusterDirectory(sys.argv[1]), 0)
+"""
+
+
+def test_foreground_node_keeps_the_constants_of_a_running_start(tmp_path):
+    path = create_standing_cluster(tmp_path / "cluster", build_experiment({})).path
+    spec = build_experiment({"network": {"bandwidth_mbit_per_s": 1}})
+    with ExitStack() as locks:
+        expected = update_network_constants(lock_cluster(path, locks), spec).config
+        subprocess.run([sys.executable, "-c", NODE_PROGRAM, path], check=True, timeout=60)
+    assert ClusterDirectory(path).config == expected

@@ -13,9 +13,14 @@ from msgspec.structs import replace
 
 from gact.consensus.records import SafetyRecord
 from gact.durable_files import sync_path
-from gact.errors import GactError, InputError
+from gact.errors import GactError, InputError, RunError
 from gact.runtime.launcher.ports import is_local_address, register_ports
-from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
+from gact.runtime.launcher.process_locks import (
+    OPERATOR_PROCESS,
+    find_process,
+    get_node_name,
+    hold_process_lock,
+)
 from gact.runtime.launcher.standing.directory import (
     CREATION_MARKER,
     PREVIOUS_MEMBERSHIP_FILE,
@@ -187,8 +192,20 @@ def upgrade_network_constants(cluster: ClusterDirectory) -> ClusterDirectory:
     An earlier version lacks some, and an `up --set` that did not finish has changed them.
     """
     with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
+        # A running `up --set` has yet to store its settings. A later one waits for this lock,
+        # and then refuses to change them, because the caller's node is running.
+        is_operator_running = _is_operator_running(cluster.path)
         cluster = ClusterDirectory(cluster.path)
+        if is_operator_running and cluster.config.max_admitted_bytes is not None:
+            return cluster
         return update_network_constants(cluster, read_settings(cluster).spec)
+
+
+def _is_operator_running(path: Path) -> bool:
+    try:
+        return find_process(path, OPERATOR_PROCESS) is not None
+    except RunError:  # it runs in another pid namespace
+        return True
 
 
 def _read_data_rounds(cluster: ClusterDirectory, node: int) -> SignedRounds:
