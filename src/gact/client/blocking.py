@@ -66,7 +66,8 @@ class Client:
             # This is repeated, because a signal handler may have interrupted another `close`.
             if not self._request_stop():
                 return
-        self._thread.join()
+        if threading.current_thread() is not self._thread:
+            self._thread.join()
 
     def __enter__(self) -> Self:
         return self
@@ -81,6 +82,9 @@ class Client:
         if self._client.is_inherited:
             call.close()
             raise RuntimeError("a Client does not survive a fork: create one in each process")
+        if threading.current_thread() is self._thread:  # the garbage collector runs in any thread
+            call.close()
+            raise RunError("a call in the client's own thread, as by `__del__`, cannot be answered")
         loop, pending = self._loop, _PendingCall(call)
         try:
             with self._lock:
