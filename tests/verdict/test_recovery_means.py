@@ -183,3 +183,20 @@ def test_explanation_of_a_gain_names_the_mean(summary, tmp_path):
     verdict = build_verdict(assess_pairs([pair]))
     subject = choose_subject(tmp_path, summary.manifest.spec, verdict, [], "drain_ms")
     assert subject.description.startswith("the mean drain_ms of [[faults]]")
+
+
+@pytest.mark.parametrize("has_failover", [True, False])
+@pytest.mark.parametrize(("pair_count", "expected"), [(8, "harmed"), (1, "inconclusive")])
+def test_risky_advice_screens_a_mean_that_the_first_pair_lacks(
+    summary, tmp_path, has_failover, pair_count, expected
+):
+    series = build_risky_pairs(summary)[0][0].series
+    pair = build_pair(summary, "drain_ms", [SLOWER_MS] * 2, series=series)
+    recoveries = (replace(summary.recoveries[0], has_fault_ended=False),) * has_failover
+    first = tuple(replace(arm, recoveries=recoveries) for arm in pair)
+    verdict = build_verdict(assess_pairs([first] + [pair] * 8, max_replicate_count=pair_count))
+    assert verdict.recovery == expected
+    spec = summary.manifest.spec
+    assert choose_subject(tmp_path, spec, verdict, [], "drain_ms").pair_index == 1
+    decision, _ = decide_experiments([Experiment(replace(spec, seed=x), verdict) for x in range(3)])
+    assert decision.statuses["recovery"] != "unharmed"

@@ -40,7 +40,7 @@ def choose_subject(
         for item in statistics
         if item.metric == metric_name and not (item.phase_s or item.recovery_indexes)
     ]
-    if not compared:
+    if not (screened or compared):
         names = sorted(
             {item.metric for item in ranked_harms} | {item.metric for item in statistics}
         )

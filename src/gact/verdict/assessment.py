@@ -126,7 +126,8 @@ class Assessment:
     def _has_evidence(self, dimension: Dimension) -> bool:
         if dimension == "safety":
             return any(self.promises[name].status != "not_checked" for name in SAFETY_PROMISES)
-        return any(item.dimension == dimension for item in self.statistics.values())
+        compared = *self.statistics.values(), *self.differences
+        return any(item.dimension == dimension for item in compared)
 
     def _find_arm(self, is_match: Callable[[ArmSummary], object]) -> str | None:
         return next((name for name, arm in self.arms.items() if is_match(arm)), None)

@@ -39,7 +39,8 @@ def iterate_differences(
     screening_indexes: dict[StatisticKey, int] = {}
     for index, pair in enumerate(measured if is_risky else measured[:1]):
         for key, item in pair.items():
-            is_compared = key._replace(recovery_indexes=None) in statistics
+            # Whether a run has a recovery time depends on when it ends.
+            is_compared = key.table is not None or key in statistics
             if is_compared and metrics[item.metric].is_worse(item.advised, item.threshold):
                 screening_indexes.setdefault(key, index)
     advised_runs = [pair[0] for pair in pairs]
@@ -78,7 +79,8 @@ def iterate_differences(
         values.sort(key=lambda pair: pair.index != screening_index)
         result, screened_count, recovery_count = common_result, aggregate_count, None
         if key.recovery_indexes:
-            screened_count, recovery_count = len(screening_indexes), len(advised.recoveries)
+            screened_count = len(screening_indexes)
+            recovery_count = len(advised_runs[screening_index].recoveries)
             if result == "settled":  # an extreme mean latency does not show which one is slower
                 result = None
         result = result or decide_difference(

@@ -42,7 +42,7 @@ def compute_pair_duration_s(advised: ArmSummary, item: ComparedStatistic) -> flo
     if not (item.phase_s or item.table) or spec.load.rate_file:
         return spec.duration_s
     ends_s = [recovery.end_s for recovery in advised.recoveries if recovery.table == item.table]
-    end_s = item.phase_s[1] if item.phase_s else max(item.window_s[1], *ends_s)
+    end_s = item.phase_s[1] if item.phase_s else max([item.window_s[1], *ends_s])
     phases = [phase for phase in advised.phases if phase.start_s < end_s] or advised.phases
     duration_s = min(phases[-1].end_s + compute_min_phase_length_s(spec), spec.duration_s)
     has_equal_phases = list_phases(replace(spec, duration_s=duration_s))[: len(phases)] == phases
