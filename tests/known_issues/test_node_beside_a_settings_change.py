@@ -32,4 +32,4 @@ def test_foreground_node_uses_the_settings_of_a_running_start(tmp_path):
         with suppress(subprocess.TimeoutExpired):
             node.wait(timeout=15)
         write_settings(path, StandingSettings(spec=spec))
-    assert float(node.communicate(timeout=60)[0]) == 1
+    assert node.communicate(timeout=60)[0].strip() == b"1.0"
