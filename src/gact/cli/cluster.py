@@ -1,6 +1,7 @@
 """`gact cluster` and `gact node`: a standing live cluster."""
 
 from contextlib import ExitStack
+from operator import attrgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -254,7 +255,8 @@ def _build_spec(
     else:
         spec = build_experiment(apply_overrides({}, overrides, "command line"), "command line")
     base = stored_spec.advisor if stored_spec and spec_path is None else AdvisorSpec()
-    if (spec.advisor.target, spec.advisor.argv) != (base.target, base.argv):
+    get_program = attrgetter("target", "argv", "directory")
+    if get_program(spec.advisor) != get_program(base):
         # A disabled advisor may be enabled later, from another working directory.
         spec = resolve_advisor_directory(spec, spec_path.parent if spec_path else Path())
     if not is_inside_result(spec_path) if spec_path else stored_spec is None:

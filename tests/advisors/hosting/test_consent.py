@@ -182,6 +182,13 @@ def test_disabled_advisor_keeps_the_directory_of_its_program(tmp_path, monkeypat
     assert enabled.advisor.directory == str(tmp_path.resolve() / "lab")
 
 
+def test_relative_directory_of_a_disabled_advisor_is_resolved_at_once(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    stored = create_spec(tmp_path, kind="none", target="model.py:Model")
+    spec = _build_spec(tmp_path / "cluster", stored, None, None, None, ["advisor.directory=models"])
+    assert spec.advisor.directory == str(tmp_path.resolve() / "models")
+
+
 @pytest.mark.live
 def test_own_advisor_starts_without_a_writable_state_directory(tmp_path, foreign_cluster):
     shutil.rmtree(tmp_path / "cluster")

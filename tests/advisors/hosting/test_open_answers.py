@@ -42,7 +42,9 @@ CASES = {
     "dropped_observations_before_a_timeout": pytest.param(
         "c1 c2 c3 c3 h3 .",
         "||h3|",
-        marks=pytest.mark.xfail(strict=True, reason="journal/bug-dropped-observations.md"),
+        marks=pytest.mark.xfail(
+            strict=True, raises=AssertionError, reason="journal/bug-dropped-observations.md"
+        ),
     ),
     "slow_and_stale": ("c1 c2 h0 . c3 h1 . h2 .", "h0|h1|h2"),
     "skipped_first_answer": ("c1 c2 x h2 . c3 x .", "|x h2|x"),
