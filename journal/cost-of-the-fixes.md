@@ -5,11 +5,12 @@ The night was shortened to the first case of each scenario: 40 experiments of 30
 
 | Commit | Wall time, median (range) | CPU time | Results | Replicate pairs |
 |---|---|---|---|---|
-| c901cd1 | 114 s (99 to 132) | 2,163 s | 203 MB | 0 |
-| 22f838c | 206 s (203 to 237) | 5,544 s | 471 MB | 34 |
+| c901cd1 | 102 s (99 to 123) | 1,865 s | 203 MB | 0 |
+| a6f8400 | 228 s (219 to 231) | 5,895 s | 496 MB | 40 |
 
 Both found all 40 experiments unharmed. The pairs, which risky advice now always gets (bug-intermittent-harms.md), raise the number
-of runs from 50 to at most 118, which accounts for most of the increase. Nothing was tuned back.
+of runs from 50 to at most 130, which accounts for most of the increase. Nothing was tuned back. By the same method, 22f838c had taken 206 s
+and 34 pairs, against 114 s.
 
 The whole night, run once at 1f6518d on a busy host, took 14.2 core-hours and stored 7.6 GB, with 399 replicate pairs. At 91d765b it
 took at most 5.7 core-hours and stored 3.2 GB. `examples/worst-case.toml` took 8.5 core-hours at c144a41, with 475 pairs. The harmed
