@@ -212,3 +212,18 @@ def test_log_has_its_end_after_a_kill_at_each_step_between_segments(tmp_path, op
     state = read_disk(backup, b"", SignedRounds())
     assert has_log_end(backup) and state.status == "intact"
     assert list(state.records[1 : len(records) + 1]) == records
+
+
+def test_old_data_is_damaged_without_an_earlier_segment(directory):
+    cluster = ClusterDirectory(directory)
+    path, identity = cluster.get_data_directory(0), cluster.get_disk_identity(0)
+    with closing(NodeStore(DiskDirectory(path), identity, segment_bytes=1)) as store:
+        store.recover()
+        store.sync()  # starts a segment without a proposal
+    start_without_signing_record(directory, 0)
+    assert read_disk_status(path) == "old"
+    *earlier_segments, _ = sorted(path.glob("log-*"))
+    for segment in earlier_segments:
+        segment.unlink()
+    with pytest.raises(InputError, match="damaged: 0"):
+        restore_cluster(directory, [path], True)

@@ -108,7 +108,9 @@ def recover_directory(
     if genesis is None or findings:
         # The repairs erase the evidence of the loss, so the status is stored first.
         nonce = genesis.marker_nonce if genesis else secrets.token_bytes(MARKER_NONCE_BYTES)
-        genesis = Genesis(identity, nonce, status, max(segments), status == "old" and has_end)
+        is_old = status == "old"  # no segment is lost, so each one stays required
+        first_required = genesis.first_required_segment if genesis and is_old else max(segments)
+        genesis = Genesis(identity, nonce, status, first_required, is_old and has_end)
         write_genesis(directory, genesis)
     elif genesis.is_log_complete and not has_end:
         genesis = replace(genesis, is_log_complete=False)
