@@ -1,17 +1,24 @@
 """Data of an earlier release starts only if its epoch is known to have one history."""
 
 import shutil
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from gact.consensus.records import SafetyRecord
 from gact.errors import InputError
 from gact.runtime.launcher.jobs import NodeJob
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.standing import history_check
 from gact.runtime.launcher.standing.cluster import fence_cluster, run_foreground_node
 from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
+from gact.storage.disk import DiskDirectory
+from gact.storage.inspection import read_disk
+from gact.storage.signing import SignedRounds, SigningRecord
+from gact.storage.signing_file import SigningFile
+from gact.storage.store import NodeStore
 from gact.transport.membership import ClusterDirectory
 from tests.cli.test_hidden_abandoned_history import (
     create_upgraded_cluster,
@@ -139,6 +146,44 @@ def test_check_is_repeated_for_later_data_without_a_signing_record(cluster):
     backup.rename(path)
     with pytest.raises(InputError, match="gact cluster recover"):
         run_start_checks(cluster, 0)
+
+
+@pytest.mark.parametrize("vote_count", [0, 1, 4])
+def test_check_is_repeated_for_data_with_few_votes_above_its_record(cluster, vote_count):
+    write_partly_restored_disks([cluster] * 4)
+    path, identity = cluster.get_data_directory(0), cluster.get_disk_identity(0)
+    abandoned = read_disk(path, identity, SignedRounds())
+    later = run_scripted_history(cluster, [b"later"], 20)
+    with use_earlier_format():
+        for node in range(4):
+            write_disk(cluster, later, node)
+    run_start_checks(cluster, 1)
+    votes = {x.voted_round: x for x in abandoned.records if isinstance(x, SafetyRecord)}
+    records = [x for x in abandoned.records if not isinstance(x, SafetyRecord)]
+    records += list(votes.values())[-max(vote_count, 1) :]
+    if not vote_count:  # the node has fetched a snapshot, and not yet voted
+        records[-1] = replace(records[-1], voted_round=1, proposed_round=0)
+    shutil.rmtree(path)
+    with use_earlier_format(), closing(NodeStore(DiskDirectory(path), identity)) as store:
+        store.initialize()
+        for record in records:
+            store.append(record)
+        store.sync()
+    with pytest.raises(InputError, match="do not show that a quorum holds its last history"):
+        run_start_checks(cluster, 0)
+
+
+@pytest.mark.parametrize("unrecorded_count", [1, 2])
+def test_data_with_the_unrecorded_votes_of_a_crash_starts(cluster, unrecorded_count):
+    history = run_scripted_history(cluster, [b"value"], 20)
+    with use_earlier_format():
+        for node in range(4):
+            write_disk(cluster, history, node)
+    with closing(SigningFile(cluster.get_signing_path(0), cluster.get_disk_identity(0))) as file:
+        last_round = file.read_record().rounds.voted_round - unrecorded_count
+        file.write_record(SigningRecord(SignedRounds(last_round, 0, last_round)))
+    for node in (1, 0):
+        run_start_checks(cluster, node)
 
 
 def test_check_is_repeated_after_a_rollback_of_the_upgrade(cluster):
