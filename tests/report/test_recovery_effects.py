@@ -87,3 +87,18 @@ def test_figure_counts_the_lower_bounds_of_controls(outcomes):
     text = format_figure_csv(compare_designs(runs, "policy").trade_offs)
     table = pl.read_csv(text.encode()).filter(metric="latency_mean_ms")
     assert table.select("open_count", "control_open_count").rows() == [(0, 2)] * 2
+
+
+@pytest.mark.parametrize(("times_ms", "expected_ratio"), [([50, 900], 1), ([900, 1800], 2)])
+def test_campaigns_with_different_faults_compare_their_longest_recoveries(
+    outcomes, times_ms, expected_ratio
+):
+    first, second = (set_catch_ups(outcomes, times, times) for times in ([900], times_ms))
+    second = [replace_spec(item, faults=item.experiment.spec.faults * 2) for item in second]
+    changes = list_effect_changes(first, second, list(zip(first, second, strict=True)))
+    values = {
+        item.quantity: item.change.value
+        for item in changes
+        if item.change.metric.key == "catch_up_ms"
+    }
+    assert values == pytest.approx({"effect": 1, "advised": expected_ratio})

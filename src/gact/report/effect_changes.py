@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from math import exp, hypot, log
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -27,7 +27,14 @@ from gact.verdict.results import Verdict
 MIN_RELATIVE_CHANGE = 0.05
 _MIN_DIFFERENCE = 1
 _Quantity = Literal["effect", "advised"]  # against the control, or the advised runs' own value
-_Group = dict[int, list[Verdict]]  # by seed
+
+
+class _Run(NamedTuple):
+    verdict: Verdict
+    schedule: tuple[object, ...]  # the tables that the `fault_index` of a recovery refers to
+
+
+_Group = dict[int, list[_Run]]  # by seed
 
 
 class EffectChange(Struct, frozen=True, kw_only=True):
@@ -104,7 +111,9 @@ def _group_verdicts(
                 + experiment.runtime
                 + ("" if policy == FULL_GUARD else f", guard {policy}")
             )
-            groups[name].setdefault(experiment.spec.seed, []).append(outcome.verdict)
+            spec = experiment.spec
+            run = _Run(outcome.verdict, (spec.faults, spec.byzantine, spec.load.bursts))
+            groups[name].setdefault(spec.seed, []).append(run)
     return groups, names
 
 
@@ -149,12 +158,18 @@ def _compare_groups(name: str, first: _Group, second: _Group) -> Iterator[Effect
 def _list_arm_pairs(
     group: _Group, other: _Group, quantity: _Quantity, seed: int
 ) -> list[tuple[int, Arm, Arm]]:
-    """An advised value covers only the recoveries that a run of `other` measured too."""
-    reference: Arm = (other.get(seed) or other[min(other)])[0], "advised"
-    return [
-        (seed, (item, "advised"), (item, "control") if quantity == "effect" else reference)
-        for item in group[seed]
-    ]
+    """An advised value covers only the recoveries that a run of `other` measured too.
+
+    If the schedules differ, an index does not identify a fault, so the value covers all recoveries.
+    """
+    reference = (other.get(seed) or other[min(other)])[0]
+
+    def select_control(run: _Run) -> Arm:
+        if quantity == "effect":
+            return run.verdict, "control"
+        return (reference if reference.schedule == run.schedule else run).verdict, "advised"
+
+    return [(seed, (run.verdict, "advised"), select_control(run)) for run in group[seed]]
 
 
 def _count_open_runs(
