@@ -107,3 +107,32 @@ def test_refused_confirmation_keeps_the_violations_of_later_stages(tmp_path, mon
     with pytest.raises(InputError, match=r"both arms.* A promise failed in 1 of the runs"):
         run_search(search, tmp_path / "out", 1, "drain_ms", worker_count=2)
     assert (tmp_path / "out/violations/digest.toml").exists()
+
+
+@pytest.mark.parametrize(
+    ("objective", "flag"),
+    [("max_node_lag_ms", "is_node_lag_open"), ("max_commit_gap_ms", "is_commit_gap_open")],
+)
+@pytest.mark.parametrize(
+    ("advised_ms", "control_ms", "expected_ratio"),
+    [(-900, -90, 1), (900, -90, 1), (-900, 90, 10), (90, -900, 0.1), (900, 90, 10)],
+)
+def test_lower_bound_of_a_lag_or_gap_counts_only_if_it_decides_the_order(
+    tmp_path, objective, flag, advised_ms, control_ms, expected_ratio
+):
+    """A negative time stands for a lower bound."""
+    results = [
+        ForkResult("", {objective: abs(time_ms), flag: float(time_ms < 0)}, {}, None)
+        for time_ms in (advised_ms, control_ms)
+    ]
+    pair = Evaluator(tmp_path, None, 1, objective)._build_pair(None, *results)
+    assert pair.harm_ratio == expected_ratio
+    assert isnan(pair.control.metrics[objective]) == (expected_ratio == 1)
+
+
+def test_lag_that_outlasts_the_control_confirms_nothing(tmp_path):
+    fault = {"kind": "latency", "nodes": "3", "delay_ms": 60000, "window_s": [9, 1000]}
+    search = load_scenario(tmp_path, faults=[fault])
+    with pytest.raises(InputError, match="never ended in the control"):
+        run_search(search, tmp_path / "out", 2, "max_node_lag_ms", worker_count=2)
+    assert not (tmp_path / "out" / "search.json").exists()

@@ -25,7 +25,7 @@ from gact.experiment.identity import compute_input_digest
 from gact.search.results import MAXIMIZED_METRICS, Objective
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_control_spec
-from gact.verdict.measurements import is_comparable, iterate_recovery_pairs
+from gact.verdict.measurements import Measurement, is_comparable, iterate_recovery_pairs
 
 RUNS_DIRECTORY = "runs"
 _MAX_FORK_COUNT = 16  # per job; an interruption loses the running jobs
@@ -34,6 +34,8 @@ _RETRY_COUNT = 2
 # The timeout only ends a hung job. Harmful advice can make a run many times slower than estimated.
 _TIMEOUT_FACTOR = 100
 _TIMEOUT_MARGIN_S = 900
+# By objective: the metric that marks its value as a lower bound.
+_OPEN_FLAGS = {"max_commit_gap_ms": "is_commit_gap_open", "max_node_lag_ms": "is_node_lag_open"}
 
 
 class Pair(Struct, frozen=True):
@@ -82,13 +84,13 @@ class Evaluator:
         ]
 
     def _build_pair(self, spec: ExperimentSpec, advised: ForkResult, control: ForkResult) -> Pair:
-        """A recovery objective is the longest time among the comparable recoveries of both arms.
+        """A recovery, gap or lag objective is the longest of the comparable times of both arms.
 
-        Without such a recovery, it is NaN in both arms, and the harm ratio is 1.
+        Without such a time, it is NaN in both arms, and the harm ratio is 1.
         """
-        if (name := self._objective) in RECOVERY_METRICS:
-            pairs = iterate_recovery_pairs(advised.recoveries, control.recoveries, [name])
-            times = [(time, other) for _, _, time, other in pairs if is_comparable(time, other)]
+        if (name := self._objective) in RECOVERY_METRICS or name in _OPEN_FLAGS:
+            pairs = _list_time_pairs(advised, control, name)
+            times = [pair for pair in pairs if is_comparable(*pair)]
 
             def add_objective(arm: ForkResult, arm_index: int) -> ForkResult:
                 time_ms = max((pair[arm_index].value for pair in times), default=nan)
@@ -152,6 +154,19 @@ class _Observer(CampaignObserver):
                 f"job {job.id} failed: {failure.message}. Its log, if any, is "
                 f"{job.get_log_path(self._directory)}. The same command resumes the search"
             )
+
+
+def _list_time_pairs(
+    advised: ForkResult, control: ForkResult, objective: Objective
+) -> list[tuple[Measurement, Measurement]]:
+    if flag := _OPEN_FLAGS.get(objective):
+        time, control_time = (
+            Measurement(arm.metrics[objective], window_s=(0, 0), is_open=bool(arm.metrics[flag]))
+            for arm in (advised, control)
+        )
+        return [(time, control_time)]
+    pairs = iterate_recovery_pairs(advised.recoveries, control.recoveries, [objective])
+    return [(time, control_time) for _, _, time, control_time in pairs]
 
 
 def _build_job(specs: Sequence[ExperimentSpec]) -> Job:

@@ -223,12 +223,16 @@ class _Stages:
         if all(isnan(pair.control.metrics[self._objective]) for pair in pairs):
             count = len(self._evaluator.violating_runs)
             note = f". A promise failed in {count} of the runs; see {VIOLATIONS_DIRECTORY}/"
-            raise InputError(
-                f"objective = {self._objective!r}: no recovery was measured in both arms with "
-                f"seed = {pairs[0].spec.seed}; expected a fault, a Byzantine window or a burst "
-                "that ends before duration_s, and from which the control recovers"
-                + (note if count else "")
+            seed = pairs[0].spec.seed
+            reason = (
+                f"no recovery was measured in both arms with seed = {seed}; expected a fault, a "
+                "Byzantine window or a burst that ends before duration_s, and from which the "
+                "control recovers"
+                if self._objective in RECOVERY_METRICS
+                else f"that time never ended in the control with seed = {seed}; expected a "
+                "scenario in which it ends before the run does, or another objective"
             )
+            raise InputError(f"objective = {self._objective!r}: {reason}{note if count else ''}")
 
     def _select_finalists(self, seeds: list[int]) -> list[Trial]:
         """The best of many trials on one seed are partly luck, so they run again on `seeds`."""
@@ -282,7 +286,9 @@ class _Stages:
         for digest, (spec, result) in runs:
             name = f"{VIOLATIONS_DIRECTORY}/{digest[:16]}.toml"
             (directory / VIOLATIONS_DIRECTORY).mkdir(exist_ok=True)
-            write_durably(directory / name, format_experiment(spec).encode())
+            # The search ran no plug-in metric, and one may raise on a shortened trial.
+            experiment = replace(spec, plugins=replace(spec.plugins, metrics=()))
+            write_durably(directory / name, format_experiment(experiment).encode())
             violations.append(Violation(name, spec.advisor.kind == "none", result.violations))
         return violations
 
