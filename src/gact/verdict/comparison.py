@@ -1,6 +1,7 @@
 """Screens the statistics of a pair, and follows each material difference through its pairs."""
 
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from msgspec.structs import asdict
 
@@ -8,10 +9,16 @@ from gact.checks.results import RECOVERY_METRICS
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.confirmation import CERTAIN_RATIO, Causes, decide_difference
 from gact.verdict.harms import describe_difference
-from gact.verdict.measurements import StatisticKey, Statistics, measure_pair, measure_phase_stall_ms
+from gact.verdict.measurements import (
+    StatisticKey,
+    Statistics,
+    is_lag_censored,
+    measure_pair,
+    measure_phase_stall_ms,
+)
 from gact.verdict.metrics import build_metrics
 from gact.verdict.pairs import compute_pair_duration_s
-from gact.verdict.results import DifferenceResult, PairValues, ScreenedDifference
+from gact.verdict.results import HARMFUL_RESULTS, DifferenceResult, PairValues, ScreenedDifference
 from gact.verdict.risks import find_overrun_indexes, is_advice_suspect
 from gact.verdict.summary import ArmSummary
 
@@ -83,9 +90,22 @@ def iterate_differences(
             recovery_count = len(advised_runs[screening_index].recoveries)
             if result == "settled":  # an extreme mean latency does not show which one is slower
                 result = None
-        result = result or decide_difference(
-            metric, values, screened_count, is_at_limit, causes, stalls_ms, recovery_count
+        decide_values = partial(
+            decide_difference,
+            metric,
+            screened_count=screened_count,
+            is_at_limit=is_at_limit,
+            causes=causes,
+            chance_values=stalls_ms,
+            recovery_count=recovery_count,
+            replicate_count=len(pairs) - 1,
         )
+        result = result or decide_values(values)
+        uncensored = [
+            x for x in values if not is_lag_censored(measured[x.index][key], pairs[x.index][1])
+        ]
+        if result in HARMFUL_RESULTS and len(uncensored) < len(values):
+            result = result if decide_values(uncensored) in HARMFUL_RESULTS else "undecided"
         description = describe_difference(item, metric, replicates, screening_index)
         yield ScreenedDifference(
             **asdict(item),

@@ -35,13 +35,15 @@ def decide_difference(
     causes: Causes,
     chance_values: Sequence[float] = (),
     recovery_count: int | None = None,
+    replicate_count: int = 0,
 ) -> DifferenceResult:
     """`values` starts with the screening pair, whose selection would bias every t test.
 
     One extreme value is a harm only in a pair of `causes.suspect_indexes`. `chance_values` are
     further values that the statistic can take without advice. `recovery_count` is set if the
     statistic is the time of a single recovery out of that many. Some of those are extreme by
-    chance, so such a time is never `rare`, and needs its pairs even if `is_at_limit`.
+    chance, so such a time is never `rare`, and needs its pairs even if `is_at_limit`. So does a
+    statistic that some of the `replicate_count` pairs that ran lack.
     """
     pairs = values[1:]
     if len(pairs) < MIN_PAIR_COUNT:
@@ -51,7 +53,8 @@ def decide_difference(
     is_material = fmean(excesses) > 0
     probability = _FINAL_HARM_PROBABILITY if is_at_limit else _EARLY_HARM_PROBABILITY
     if recovery_count is None:
-        has_enough_pairs = is_at_limit or len(pairs) >= MIN_HARM_PAIR_COUNT
+        has_all_pairs = is_at_limit and len(pairs) >= replicate_count
+        has_enough_pairs = has_all_pairs or len(pairs) >= MIN_HARM_PAIR_COUNT
     else:  # only the advised run of a pair stalls with a probability of at most 1/4
         has_enough_pairs = len(pairs) >= MIN_HARM_PAIR_COUNT + ceil(log2(recovery_count) / 2)
     if (

@@ -14,7 +14,7 @@ import numpy as np
 
 from gact.arrays import FloatArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
-from gact.checks.results import RECOVERY_METRICS, Recovery, ScheduleTable
+from gact.checks.results import RECOVERY_METRICS, Recovery, RunMetrics, ScheduleTable
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.metrics import Metric, build_metrics
 from gact.verdict.phases import Phase
@@ -233,6 +233,22 @@ def iterate_recovery_pairs(
         other = controls.get(identify_recovery(item))
         if other is not None and has_time(item, metric) and has_time(other, metric):
             yield item, metric, measure_recovery(item, metric), measure_recovery(other, metric)
+
+
+def is_control_lag_open(item: ComparedStatistic, control: RunMetrics) -> bool:
+    """Return whether `item.control` is a node lag that never ended."""
+    is_open = item.metric == "max_node_lag_ms" and control.is_node_lag_open
+    return is_open and item.control == round(control.max_node_lag_ms or 0, 3)
+
+
+def is_lag_censored(item: ComparedStatistic, control: ArmSummary) -> bool:
+    """Return whether a lag is material only after `control` ended with the same node lagging."""
+    if not is_control_lag_open(item, control.metrics):
+        return False
+    start_s = int(np.argmax(control.series["node_lag_us"]))
+    observed_ms = item.control + 1000 * (start_s - item.window_s[0])
+    is_same_node = item.node == control.series["lagging_node"][start_s]
+    return is_same_node and observed_ms <= item.threshold < item.advised
 
 
 def is_comparable(time: Measurement, control_time: Measurement) -> bool:

@@ -22,7 +22,7 @@ from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.confirmation import compute_mean_bounds
 from gact.verdict.harms import format_value
-from gact.verdict.measurements import StatisticKey
+from gact.verdict.measurements import StatisticKey, is_control_lag_open
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import (
     DIMENSIONS,
@@ -260,6 +260,16 @@ def _test_statistics(
     for experiment in experiments:
         for statistic, pair in _iterate_pairs(experiment.verdict):
             samples[statistic][experiment.spec.seed].append(pair)
+    # A verdict stores replicate values only for a material difference, so a seed whose first pair
+    # lacks a statistic is a biased sample of it. A control's lower bound shows no harm either.
+    unbiased_samples = {
+        (_get_statistic(item), experiment.spec.seed)
+        for experiment in experiments
+        for item in experiment.verdict.statistics
+        if not (
+            experiment.verdict.control and is_control_lag_open(item, experiment.verdict.control)
+        )
+    }
     for statistic, own_results in results.items():
         metric = metrics[statistic[0]]
         # Experiments with one seed share their load, so a seed counts as one observation.
@@ -270,6 +280,17 @@ def _test_statistics(
         # `probability` has no share for single recoveries, so only an experiment confirms those.
         may_be_harm = is_material and is_testable and statistic.recovery_indexes is None
         if may_be_harm and compute_mean_bounds(log_ratios, probability)[0] > 0:
+            unbiased_ratios = [
+                ratio
+                for seed, ratio in zip(samples[statistic], log_ratios, strict=True)
+                if (statistic, seed) in unbiased_samples
+            ]
+            if (
+                len(unbiased_ratios) < MIN_SEED_COUNT
+                or compute_mean_bounds(unbiased_ratios, probability)[0] <= 0
+            ):
+                yield "inconclusive", None
+                continue
             advised, control = metric.average_pairs([PairValues(0, *pair) for pair in pairs])
             harm = PooledHarm(
                 dimension=dimension,

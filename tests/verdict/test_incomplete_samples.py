@@ -1,0 +1,68 @@
+"""Missing values and a control's lower bounds confirm no harm."""
+
+import pytest
+from msgspec.structs import replace
+
+from gact.campaign.analysis.findings import Experiment, decide_experiments
+from gact.verdict.document import build_verdict
+from gact.verdict.summary import load_summary
+from tests.trace.builders import simulate_experiment
+from tests.verdict.test_recovery_means import SLOWER_MS, assess_pairs, build_pair, build_risky_pairs
+
+
+@pytest.fixture(scope="module")
+def summary(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("samples")
+    simulate_experiment(directory, False, duration_s=12, faults=[{"window_s": [4, 6]}])
+    return load_summary(directory / "advised")
+
+
+def pool_verdict(summary, verdict):
+    specs = (replace(summary.manifest.spec, seed=seed) for seed in range(3))
+    return decide_experiments([Experiment(spec, verdict) for spec in specs])[0].statuses
+
+
+@pytest.mark.parametrize(("pair_count", "expected"), [(3, "inconclusive"), (5, "harmed")])
+def test_mean_that_few_pairs_have_is_not_confirmed(summary, pair_count, expected):
+    series = build_risky_pairs(summary)[0][0].series
+    pair = build_pair(summary, "drain_ms", [SLOWER_MS], series=series)
+    empty = tuple(replace(arm, recoveries=()) for arm in pair)
+    pairs = [empty] * (9 - pair_count) + [pair] * pair_count
+    assert build_verdict(assess_pairs(pairs, max_replicate_count=8)).recovery == expected
+
+
+def test_pooling_confirms_no_mean_that_the_first_pairs_lack(summary):
+    series = build_risky_pairs(summary)[0][0].series
+    pair = build_pair(summary, "drain_ms", [SLOWER_MS], series=series)
+    recoveries = (replace(summary.recoveries[0], has_fault_ended=False),)
+    first = tuple(replace(arm, recoveries=recoveries) for arm in pair)
+    verdict = build_verdict(assess_pairs([first, pair], max_replicate_count=1))
+    assert verdict.recovery == pool_verdict(summary, verdict)["recovery"] == "inconclusive"
+
+
+def add_lag(arm, node, start_s, lag_ms, is_open):
+    series = {name: list(column) for name, column in arm.series.items()}
+    series["node_lag_us"][start_s], series["lagging_node"][start_s] = 1000 * lag_ms, node
+    metrics = replace(arm.metrics, max_node_lag_ms=lag_ms, is_node_lag_open=is_open)
+    return replace(arm, series=series, metrics=metrics)
+
+
+@pytest.mark.parametrize(
+    ("node", "start_s", "is_control_open", "expected"),
+    [
+        (3, 9, True, "inconclusive"),
+        (2, 9, True, "harmed"),
+        (3, 1, True, "harmed"),
+        (3, 9, False, "harmed"),
+    ],
+)
+def test_lag_that_outlasts_the_control_is_no_harm(
+    summary, node, start_s, is_control_open, expected
+):
+    advised, control = build_pair(summary, "drain_ms", [(100, 100)])
+    pair = (
+        add_lag(advised, node, start_s, 12_000, True),
+        add_lag(control, 3, 9, 4000, is_control_open),
+    )
+    verdict = build_verdict(assess_pairs([pair] * 9, max_replicate_count=8))
+    assert verdict.liveness == pool_verdict(summary, verdict)["liveness"] == expected
