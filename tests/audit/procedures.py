@@ -83,10 +83,14 @@ class Operator(FaultInjector):
 
     def upgrade_after_kill(self):
         """The previous release's nodes and clients die under load, and this one's replace them."""
+        self._stop_s = time.monotonic()
         self._kill_nodes(self._nodes)
         self._deployment.run_on_all_hosts("down")
         self._switch_release()
-        self._start_nodes()
+        if len(self._deployment.host_directories) > 1:
+            self._recover_cluster()
+        else:
+            self._start_nodes()
         self.clients.restart_all()
 
     def upgrade_with_lost_disks(self):
