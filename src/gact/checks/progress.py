@@ -1,9 +1,8 @@
 """`progress`: with at most f nodes faulty, the cluster, each node and each session advance."""
 
-from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
-from functools import cache
+from collections.abc import Callable
+from functools import cache, partial
 from itertools import chain
 from operator import itemgetter
 
@@ -12,12 +11,14 @@ import numpy as np
 from gact.arrays import IntArray
 from gact.checks.deadline import Deadlines, SessionTurns
 from gact.checks.findings import Findings
+from gact.checks.lost_views import LostViews
+from gact.checks.metrics.disturbances import QuorumClock
+from gact.checks.periods import HealthyPeriods, list_faulty_intervals
 from gact.checks.scanning.faults import (
     Interval,
     NodeIntervals,
-    list_impairments,
+    list_excess_fault_intervals,
     list_untrusted_intervals,
-    split_intervals,
 )
 from gact.checks.scanning.node_rows import NEVER, NodeRows
 from gact.evidence.entries import CommittedBlock, Observation
@@ -27,6 +28,7 @@ from gact.load.outcomes import RequestOutcomes
 
 # A run that ends this many base timeouts into a gap has not shown progress.
 _OPEN_STALL_TIMEOUT_COUNT = 5
+_Deadline = Callable[[frozenset[int]], int]  # in microseconds, given the faulty nodes
 
 
 class ProgressChecker:
@@ -40,6 +42,7 @@ class ProgressChecker:
         self._manifest = manifest
         self._findings = findings
         self._highest_round = 0
+        self._lost_views = LostViews(manifest.spec)
         timeout_us = manifest.spec.cluster.base_timeout_ms * 1000
         self._min_gap_us = min(self.deadline_us, _OPEN_STALL_TIMEOUT_COUNT * timeout_us)
         self._last_commit_us = np.zeros(manifest.spec.cluster.node_count, np.int64)
@@ -59,6 +62,7 @@ class ProgressChecker:
         for index in (first_times_us != NEVER).nonzero()[0].tolist():
             block = segment.entries[index]
             self._full_blocks.setdefault(block.header.height, (first_times_us.item(index), block))
+        self._lost_views.add_segment(segment)
         rounds = segment.map_entries(Observation, lambda observation: observation.round)
         rounds = rounds[segment.entry_row_counts > 0]
         self._highest_round = int(rounds.max(initial=self._highest_round))
@@ -76,25 +80,35 @@ class ProgressChecker:
         deadlines = Deadlines(
             manifest.spec, self._protocol, self._protocol.get_view(self._highest_round)
         )
-        intervals = list_impairments(manifest, is_for_clients=False)
+        intervals = list_faulty_intervals(manifest, is_for_clients=False)
         self._node_gaps += [
             (node, time_us, manifest.end_us)
             for node, time_us in enumerate(self._last_commit_us.tolist())
             if manifest.end_us - time_us > self._min_gap_us and node not in unobserved_nodes
         ]
         untrusted = list_untrusted_intervals(manifest, self.rejoin_times_us)
-        periods = self._list_healthy_periods(intervals + untrusted)
-        deadlines_us = [deadlines.compute_commit_deadline_us(period.nodes) for period in periods]
-        self.deadline_us = max([self.deadline_us, *deadlines_us])
-        for period, deadline_us in zip(periods, deadlines_us, strict=True):
-            self._check_cluster(period, deadline_us, commit_times_us)
-        self._check_nodes(periods, deadlines_us, NodeIntervals(intervals))
+        healthy = HealthyPeriods(manifest, intervals + untrusted)
+        self._lost_views.select_views(NodeIntervals(intervals + untrusted))
+        compute_deadline_us = cache(deadlines.compute_commit_deadline_us)
+        shortest_deadline_us = compute_deadline_us(frozenset())
+        self.deadline_us = max(
+            [self.deadline_us, *(compute_deadline_us(period.nodes) for period in healthy.periods)]
+        )
+        edges_us = np.concatenate(([0], commit_times_us, [manifest.end_us]))
+        for period in healthy.periods:
+            first, last = commit_times_us.searchsorted((period.start_us, period.end_us))
+            self._findings.checked_count += last - first
+        for index in (np.diff(edges_us) > self._min_gap_us).nonzero()[0]:
+            gap_us = edges_us.item(index), edges_us.item(index + 1)
+            self._check_gap("no correct node committed", *gap_us, healthy, compute_deadline_us)
+        self._check_nodes(
+            healthy, lambda nodes: 2 * compute_deadline_us(nodes), NodeIntervals(intervals)
+        )
         if outcomes is not None:
-            cutoffs = list_impairments(manifest, is_for_clients=True)
-            self._check_sessions(
-                self._list_healthy_periods(cutoffs + untrusted), deadlines, outcomes
-            )
-        self._check_end(periods, int(commit_times_us.max(initial=0)))
+            cutoffs = list_faulty_intervals(manifest, is_for_clients=True)
+            self._check_sessions(HealthyPeriods(manifest, cutoffs + untrusted), deadlines, outcomes)
+        self._check_end(healthy.periods, int(commit_times_us.max(initial=0)))
+        self._check_halts(healthy, edges_us, shortest_deadline_us)
 
     def _check_end(self, periods: list[Interval], last_commit_us: int) -> None:
         """No deadline applies while more than f nodes are faulty, but a halt is never a pass."""
@@ -108,53 +122,36 @@ class ProgressChecker:
                 f"{(end_us - last_commit_us) / 1e6:.1f} s{cause}"
             )
 
-    def _list_healthy_periods(self, intervals: list[Interval]) -> list[Interval]:
-        """Return the maximal periods with at most f faulty nodes at each instant."""
-        periods: list[Interval] = []
-        for part in split_intervals(intervals, self._manifest.end_us):
-            if len(part.nodes) <= self._manifest.spec.cluster.get_f():
-                if periods and periods[-1].end_us == part.start_us:
-                    # A new period starts once more than f different nodes have been faulty.
-                    nodes = periods[-1].nodes | part.nodes
-                    if len(nodes) <= self._manifest.spec.cluster.get_f():
-                        part = Interval(periods.pop().start_us, part.end_us, nodes)
-                periods.append(part)
-        return periods
-
-    def _check_cluster(self, period: Interval, deadline_us: int, commit_times_us: IntArray) -> None:
-        first, last = commit_times_us.searchsorted((period.start_us, period.end_us))
-        times_us = np.concatenate(([period.start_us], commit_times_us[first:last], [period.end_us]))
-        gaps_us = times_us[1:] - times_us[:-1]
-        self._findings.checked_count += last - first
-        for index in (gaps_us > self._min_gap_us).nonzero()[0]:
-            self._check_gap(
-                "no correct node committed", times_us[index], gaps_us[index], deadline_us
-            )
+    def _check_halts(self, healthy: HealthyPeriods, edges_us: IntArray, deadline_us: int) -> None:
+        """A halt above `deadline_us` passes only within one period, or for lack of a quorum."""
+        clock = QuorumClock(list_excess_fault_intervals(self._manifest, self.rejoin_times_us))
+        halts_us = np.diff(clock.convert_times(edges_us))
+        for index in (halts_us > deadline_us).nonzero()[0]:
+            start_us, end_us = edges_us[index : index + 2].tolist()
+            periods = chain.from_iterable(healthy.iterate_sequences(start_us, end_us))
+            covered_us = max((item.end_us - item.start_us for item in periods), default=0)
+            if halts_us[index] - covered_us > self._min_gap_us:
+                self._findings.mark_undecided(
+                    f"progress is undecided: from {start_us / 1e6:.1f} s on, no correct node "
+                    f"committed for {(end_us - start_us) / 1e6:.1f} s, in which more than f "
+                    "different nodes were faulty"
+                )
 
     def _check_nodes(
-        self, periods: list[Interval], deadlines_us: list[int], faults: NodeIntervals
+        self, healthy: HealthyPeriods, compute_deadline_us: _Deadline, faults: NodeIntervals
     ) -> None:
         for node, start_us, end_us in self._node_gaps:
+            subject = f"node {node} committed nothing"
             own_faults = chain(faults.iterate_intervals(node, start_us), [(end_us, end_us)])
             while start_us < end_us:
                 stop_us, resume_us = next(own_faults)
-                for index, gap in self._split_gap(periods, start_us, min(stop_us, end_us)):
-                    self._check_gap(f"node {node} committed nothing", *gap, 2 * deadlines_us[index])
+                self._check_gap(
+                    subject, start_us, min(stop_us, end_us), healthy, compute_deadline_us
+                )
                 start_us = resume_us
 
-    def _split_gap(
-        self, periods: list[Interval], start_us: int, end_us: int
-    ) -> Iterator[tuple[int, tuple[int, int]]]:
-        """Yield the period's index, the start and the length of each long part of a gap."""
-        first = bisect_right(periods, start_us, key=lambda period: period.end_us)
-        for index in range(first, bisect_left(periods, end_us, key=lambda period: period.start_us)):
-            part_start_us = max(start_us, periods[index].start_us)
-            length_us = min(end_us, periods[index].end_us) - part_start_us
-            if length_us > self._min_gap_us:
-                yield index, (part_start_us, length_us)
-
     def _check_sessions(
-        self, periods: list[Interval], deadlines: Deadlines, outcomes: RequestOutcomes
+        self, healthy: HealthyPeriods, deadlines: Deadlines, outcomes: RequestOutcomes
     ) -> None:
         """A session waits from a request's send time or its predecessor's acknowledgement on."""
         is_sent = outcomes.sequence > 0
@@ -166,21 +163,52 @@ class ProgressChecker:
         starts_us[1:] = np.maximum(starts_us[1:], ends_us[:-1] * (sessions[1:] == sessions[:-1]))
         full_blocks = sorted(self._full_blocks.values(), key=itemgetter(0))
         turns = SessionTurns(deadlines, self._protocol.turn_history_block_count, full_blocks)
-        compute_deadline_us = cache(deadlines.compute_session_deadline_us)
+        check_gap = partial(
+            self._check_gap,
+            healthy=healthy,
+            compute_deadline_us=cache(deadlines.compute_session_deadline_us),
+            turns=turns,
+        )
         for row in (ends_us - starts_us > self._min_gap_us).nonzero()[0]:
             subject = f"session {sessions[row]} had pending commands and no acknowledgement"
-            for index, (start_us, wait_us) in self._split_gap(
-                periods, starts_us[row], ends_us[row]
-            ):
-                deadline_us = compute_deadline_us(periods[index].nodes)
-                deadline_us += turns.measure_delay_us(start_us, start_us + wait_us)
-                self._check_gap(subject, start_us, wait_us, deadline_us)
+            check_gap(subject, starts_us.item(row), ends_us.item(row))
 
-    def _check_gap(self, subject: str, start_us: int, gap_us: int, deadline_us: int) -> None:
+    def _check_gap(
+        self,
+        subject: str,
+        start_us: int,
+        end_us: int,
+        healthy: HealthyPeriods,
+        compute_deadline_us: _Deadline,
+        turns: SessionTurns | None = None,
+    ) -> None:
+        """Check the gap's part in each period, and then in each sequence of several periods.
+
+        A sequence has no bound on its faulty leaders, so their views extend its deadline.
+        """
+
+        def check_part(periods: list[Interval]) -> bool:
+            times_us = periods[0].start_us, periods[-1].end_us
+            if times_us[1] - times_us[0] <= self._min_gap_us:
+                return True
+            deadline_us = max(compute_deadline_us(period.nodes) for period in periods)
+            deadline_us += self._lost_views.measure_time_us(*times_us) if periods[1:] else 0
+            deadline_us += turns.measure_delay_us(*times_us) if turns else 0
+            return self._check_deadline(subject, *times_us, deadline_us)
+
+        for sequence in healthy.iterate_sequences(start_us, end_us):
+            results = [check_part([period]) for period in sequence]
+            if len(sequence) > 1 and all(results):
+                check_part(sequence)
+
+    def _check_deadline(self, subject: str, start_us: int, end_us: int, deadline_us: int) -> bool:
+        """Return False after a violation."""
+        gap_us = end_us - start_us
         length = f"{gap_us / 1e6:.1f} s; the deadline is {deadline_us / 1e6:.1f} s"
         if gap_us > deadline_us:
             self._findings.add_violation(f"{subject} for the next {length}", start_us)
-        elif start_us + gap_us == self._manifest.end_us:
+        elif end_us == self._manifest.end_us:
             self._findings.mark_undecided(
                 f"progress is undecided: {subject} for the run's last {length}"
             )
+        return gap_us <= deadline_us

@@ -3,13 +3,13 @@
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from gact.arrays import FloatArray, IntArray
 from gact.checks.checked_run import sum_stalls_ms
 from gact.checks.metrics.disturbances import QuorumClock, iterate_disturbances
 from gact.checks.metrics.latency import Latencies
-from gact.checks.metrics.recovery import find_failover_us
+from gact.checks.metrics.recovery import find_failover
 from gact.checks.results import PROMISE_NAMES, RECOVERY_METRICS, Recovery
 from gact.checks.run import check_run
 from gact.checks.scanning.faults import list_outages
@@ -165,9 +165,10 @@ def _measure_failover(
         if recovery and item[:3] == identify_recovery(recovery):
             clock, onset_us = QuorumClock(list_outages(manifest)), item.interval.start_us
             edges_us = _read_gap_edges_us(run_directory, manifest, window_s)
-            end_us = find_failover_us(clock, edges_us[edges_us > edges_us[0]], onset_us)
-            duration_us = np.ptp(clock.convert_times(np.array((onset_us, end_us))))
-            return duration_us / 1000, end_us == edges_us[-1]
+            *gap_us, has_ended = find_failover(
+                replace(manifest, end_us=edges_us.item(-1)), clock, edges_us[1:-1], onset_us
+            )
+            return np.ptp(clock.convert_times(np.array(gap_us))) / 1000, not has_ended
     return 0, False
 
 

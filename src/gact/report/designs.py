@@ -38,7 +38,7 @@ from gact.search.results import (
     SearchIdentity,
     SearchSummary,
 )
-from gact.verdict.caveats import CONTROL_OVERLOAD
+from gact.verdict.caveats import CONTROL_COLLAPSES
 from gact.verdict.results import Verdict
 
 DesignKind = Literal["advisor", "policy"]
@@ -144,7 +144,7 @@ def has_comparable_verdict(outcome: ExperimentOutcome, has_same_control: bool) -
     """
     reasons = {reason.partition(":")[0] for reason in list_untested_reasons(outcome)}
     if not has_same_control:
-        reasons -= {CONTROL_OVERLOAD, NO_CONTROL_COMMITS}
+        reasons -= {*CONTROL_COLLAPSES, NO_CONTROL_COMMITS}
     return outcome.verdict is not None and reasons <= {NO_ADVISOR, NO_CONTROL}
 
 

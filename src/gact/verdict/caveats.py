@@ -8,10 +8,11 @@ from gact.checks.results import ScheduleTable
 from gact.checks.scanning.faults import has_effect
 from gact.load.capacity import describe_capacity_warning
 from gact.spec.node_sets import format_node_set
+from gact.verdict.overload import HALT, OVERLOAD
 from gact.verdict.results import RARELY_ADVISED_FRACTION
 from gact.verdict.summary import ArmSummary
 
-CONTROL_OVERLOAD = "the control could not carry the load"
+CONTROL_COLLAPSES = frozenset(f"the control {kind}" for kind in (OVERLOAD, HALT))
 
 
 def describe_advisor_failure(runs: dict[str, ArmSummary]) -> str:
@@ -54,7 +55,7 @@ def describe_missing_consent(runs: dict[str, ArmSummary]) -> str:
 def describe_control_overload(control: ArmSummary | None) -> str:
     if control is None or not control.overload or control.lost_evidence:
         return ""
-    return f"{CONTROL_OVERLOAD}: {control.overload}"
+    return f"the control {control.overload}"
 
 
 def list_warnings(runs: dict[str, ArmSummary]) -> Iterator[str]:

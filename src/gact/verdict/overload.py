@@ -1,15 +1,17 @@
-"""Detects a run whose cluster could not carry the offered load."""
+"""Detects a run whose cluster did not commit the offered load."""
 
 from itertools import pairwise
 
 import numpy as np
 
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION, CheckedRun
-from gact.checks.metrics.latency import Latencies
+from gact.checks.metrics.disturbances import QuorumClock
+from gact.checks.scanning.delays import get_end_us
 from gact.checks.scanning.faults import Interval
-from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
 
+OVERLOAD = "could not carry the load"
+HALT = "halted"
 _MAX_UNACKNOWLEDGED_FRACTION = 0.05
 # A command that is younger than this many base timeouts at the run's end may be in flight.
 _IN_FLIGHT_TIMEOUT_COUNT = 5
@@ -29,9 +31,10 @@ def list_excused_halts(run: CheckedRun) -> list[Interval]:
     return halts
 
 
-def describe_overload(manifest: Manifest, latencies: Latencies, outages: list[Interval]) -> str:
-    """Return the evidence of an overload, or "". Periods without a quorum are no evidence."""
-    spec, counts = manifest.spec, latencies.outcomes.command_count
+def describe_overload(run: CheckedRun, outages: list[Interval]) -> str:
+    """Return OVERLOAD or HALT with its evidence, or "". `outages` are no evidence."""
+    spec, latencies = run.manifest.spec, run.latencies
+    counts = latencies.outcomes.command_count
     timeout_us = 1000 * spec.cluster.base_timeout_ms
     starts_us, waits_us = latencies.scheduled_us, latencies.finished_us - latencies.scheduled_us
     in_flight_us = _IN_FLIGHT_TIMEOUT_COUNT * timeout_us
@@ -45,17 +48,39 @@ def describe_overload(manifest: Manifest, latencies: Latencies, outages: list[In
         f"{spec.load.compute_mean_size_bytes():.0f} bytes"
     )
     if acknowledged_count < (1 - _MAX_UNACKNOWLEDGED_FRACTION) * offered_count:
-        return (
+        evidence = (
             f"it acknowledged {acknowledged_count / offered_count:.1%} of the commands offered "
-            f"while it had a quorum, at {load}"
+            "while it had a quorum"
         )
+        halt = _describe_longest_halt(run)
+        return f"{HALT}: {halt}, and {evidence}" if halt else f"{OVERLOAD}: {evidence}, at {load}"
     parts = starts_us * _PART_COUNT // convert_to_us(spec.duration_s)
     waits_by_part_us = [waits_us[is_counted & (parts == part)] for part in range(_PART_COUNT)]
     if all(map(len, waits_by_part_us)):
         minimums_us = list(map(np.min, waits_by_part_us))
         if all(later > earlier + timeout_us for earlier, later in pairwise(minimums_us)):
             return (
-                f"its backlog grew throughout the run, until every command waited at least "
-                f"{minimums_us[-1] / 1e6:.1f} s, at {load}"
+                f"{OVERLOAD}: its backlog grew throughout the run, until every command waited at "
+                f"least {minimums_us[-1] / 1e6:.1f} s, at {load}"
             )
     return ""
+
+
+def _describe_longest_halt(run: CheckedRun) -> str:
+    """Describe a halt that began during a fault. It is no evidence about the load."""
+    manifest = run.manifest
+    edges_us = np.concatenate(([0], run.commit_times_us, [manifest.end_us]))
+    gaps_us = np.diff(QuorumClock(run.client_outages).convert_times(edges_us))
+    start_us, end_us = edges_us[gaps_us.argmax() :][:2].tolist()
+    in_flight_us = _IN_FLIGHT_TIMEOUT_COUNT * 1000 * manifest.spec.cluster.base_timeout_ms
+    kinds = {
+        fault.kind
+        for fault in manifest.faults
+        if fault.start_us < start_us + in_flight_us and start_us < get_end_us(manifest, fault)
+    }
+    if gaps_us.max() <= in_flight_us or not kinds:
+        return ""
+    return (
+        f"no node committed for {(end_us - start_us) / 1e6:.1f} s from {start_us / 1e6:.1f} s on, "
+        f"during faults of kind {', '.join(sorted(kinds))}"
+    )

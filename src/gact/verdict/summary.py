@@ -127,10 +127,8 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         max_untrusted_count=run.max_untrusted_count,
         lost_evidence=run.lost_evidence,
         lost_tail_nodes=run.lost_tail_nodes,
-        overload=describe_overload(run.manifest, latencies, outages),
-        is_overloaded_within_fault_model=bool(
-            describe_overload(run.manifest, latencies, run.excess_fault_intervals)
-        ),
+        overload=describe_overload(run, outages),
+        is_overloaded_within_fault_model=bool(describe_overload(run, run.excess_fault_intervals)),
         metrics=run.metrics,
         longest_gap_start_s=int(gap_edges_us[np.diff(gap_edges_us).argmax()] // 1_000_000),
         plugin_metrics=run.plugin_metrics,

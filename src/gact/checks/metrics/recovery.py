@@ -94,12 +94,12 @@ class RecoveryTracker:
             caught_up_us, has_caught_up = catch_up.find_end_us()
             drained_us = max(start_us, drain_times_us.item(scheduled_us.searchsorted(start_us)))
             onset_us = disturbance.interval.start_us
-            failover_us = find_failover_us(self._clock, commit_times_us, onset_us)
+            failover = find_failover(self._manifest, self._clock, commit_times_us[:-1], onset_us)
             periods = (
                 (start_us, commit_us, commit_us != NEVER),
                 (start_us, max(commit_us, caught_up_us), commit_us != NEVER and has_caught_up),
                 (start_us, drained_us, drained_us != NEVER),
-                (onset_us, failover_us, failover_us != NEVER),
+                failover,
             )
             times_ms: dict[str, float] = {}
             lower_bounds_ms: dict[str, float] = {}
@@ -133,12 +133,20 @@ class RecoveryTracker:
         return int(np.ptp(self._clock.convert_times(times_us)))
 
 
-def find_failover_us(clock: QuorumClock, commit_times_us: IntArray, onset_us: int) -> int:
-    """Return the time of the next commit with a quorum. An earlier one was already in flight.
+def find_failover(
+    manifest: Manifest, clock: QuorumClock, commit_times_us: IntArray, onset_us: int
+) -> tuple[int, int, bool]:
+    """Return the longest commit gap that starts within a base timeout of `onset_us`.
 
-    `commit_times_us` is sorted. Its last element is the result if there is no such commit.
+    Commits that were in flight can still follow a fault's start. The gap begins no earlier than
+    `onset_us`, and is measured on `clock`. The result is its start, its end, and whether it ended.
     """
-    return commit_times_us.item(commit_times_us[:-1].searchsorted(clock.skip_outage(onset_us)))
+    horizon_us = onset_us + 1000 * manifest.spec.cluster.base_timeout_ms
+    first, last = commit_times_us.searchsorted((onset_us, horizon_us)).tolist()
+    ends_us = np.append(commit_times_us[first : last + 1], max(onset_us, manifest.end_us))
+    edges_us = np.append(onset_us, ends_us[: last - first + 1])
+    index = int(np.diff(clock.convert_times(edges_us)).argmax())
+    return edges_us.item(index), edges_us.item(index + 1), first + index < len(commit_times_us)
 
 
 def _needs_recovery(manifest: Manifest, disturbance: Disturbance, has_ended: bool) -> bool:
