@@ -1,5 +1,6 @@
 import ast
 import fcntl
+import os
 import subprocess
 import sys
 import threading
@@ -147,3 +148,15 @@ def test_parallel_load_parses_sources_in_the_calling_thread_only(run_compiler, m
     loader._list_imports.cache_clear()
     loader.load_declared_kernels()
     assert threads == {threading.current_thread()}
+
+
+def test_kernel_that_outlives_the_loader_module_does_not_crash_the_exit():
+    script = (
+        "import numpy; from gact.native import loader; row = numpy.zeros(2, int); "
+        f"kernel = loader.load_kernels({KERNEL_MODULE!r})['fill_slots']; "
+        "vars(loader).clear(); print(kernel(row, 1, 1, row, 1), kernel.__name__)"
+    )
+    tunables = "glibc.malloc.tcache_count=0:glibc.malloc.perturb=170:glibc.malloc.mxfast=0"
+    variables = os.environ | {"PYTHONMALLOC": "malloc", "GLIBC_TUNABLES": tunables}
+    output = subprocess.check_output([sys.executable, "-c", script], env=variables, text=True)
+    assert output == "0 fill_slots\n"

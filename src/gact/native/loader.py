@@ -28,7 +28,6 @@ _COMPILER_MODULE = "gact.native.compiler"
 _TOOLCHAIN = ("numba", "llvmlite", "numpy")
 _METH_FASTCALL = 0x80
 _declared_module_names: set[str] = set()
-_loaded_code: list[object] = []  # a built-in function refers to these without owning them
 
 
 class ObjectCode(Struct, frozen=True):
@@ -96,7 +95,9 @@ def load_kernels(module_name: str) -> dict[str, Any]:
     for name, symbol in compiled.symbols.items():
         address = engine.get_function_address(symbol)
         definition = _MethodDefinition(name.encode(), address, _METH_FASTCALL)
-        _loaded_code.append((engine, definition))
+        # A built-in function points into both without owning them, even while it is deallocated.
+        # The interpreter's exit frees objects in any order, so this reference is never released.
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object((engine, definition)))
         kernels[name] = _create_function(ctypes.addressof(definition), None, None)
     return kernels
 
