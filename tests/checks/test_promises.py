@@ -416,8 +416,6 @@ def test_run_is_judged_by_the_constants_in_its_manifest(evidence, monkeypatch):
     protocol = evidence.manifest.protocol
     evidence.manifest.protocol = replace(protocol, reserved_view_period=3)
     evidence.assert_failures(trace="neither the baseline nor an advised leader", budget="the log")
-    evidence.manifest.protocol = replace(protocol, features=())
-    assert evidence.check_promises()["budget"].status == "not_checked"
 
 
 def test_value_that_is_withheld_without_a_limit_fails_trace(evidence):

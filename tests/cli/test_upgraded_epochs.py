@@ -191,7 +191,7 @@ def test_check_is_repeated_after_a_rollback_of_the_upgrade(cluster):
         write_disks_with_lagging_node([cluster] * 4)
     run_start_checks(cluster, 1)
     path = cluster.path / "standing.json"
-    path.write_text(path.read_text().replace('"format_version": 3', '"format_version": 2', 1))
+    path.write_text(path.read_text().replace('"format_version": 4', '"format_version": 2', 1))
     write_partly_restored_disks([cluster] * 4)
     with pytest.raises(InputError, match="gact cluster recover"):
         run_start_checks(cluster, 0)

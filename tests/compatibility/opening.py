@@ -47,12 +47,11 @@ def export_result(directory, output_path):
 def open_result(case, expected):
     directory = case / "result"
     compare_rows(directory, expected)
-    stored = json.loads((directory / "verdict.json").read_text())
-    run_gact("check", directory, allowed_statuses=[expected["check_status"]])
-    verdict = json.loads((directory / "verdict.json").read_text())
-    for name, promise in stored["promises"].items():
-        assert promise["status"] in ("not_checked", verdict["promises"][name]["status"]), name
-    run_gact("check", directory, "--set=verdict.window_s=5", allowed_statuses=(0, 1))
+    stored = (directory / "verdict.json").read_bytes()
+    result = run_gact("check", directory, allowed_statuses=[expected["check_status"]])
+    assert "this is the stored verdict" in result.stdout
+    assert (directory / "verdict.json").read_bytes() == stored
+    run_gact("check", directory, "--set=verdict.window_s=5", allowed_statuses=[4])
     run_gact("report", directory)
     run_gact("compare", directory, directory)
     export_result(directory, case / "calls.parquet")

@@ -22,14 +22,15 @@ def assert_contained(stored, current, path="spec"):
         assert stored == current, path
 
 
-def open_specification(stored, release):
+def open_specification(stored):
     table = deepcopy(stored)
-    if release == "99cec7e":
-        upgrade_spec_table(table)
+    upgrade_spec_table(table)
     spec = msgspec.convert(table, ExperimentSpec, str_keys=True)
     assert_contained(stored, msgspec.json.decode(msgspec.json.encode(spec)))
     HintRules(spec)
-    standing_spec = msgspec.convert(stored, ExperimentSpec, str_keys=True)
+    table = deepcopy(stored)
+    upgrade_spec_table(table, is_cluster=True)
+    standing_spec = msgspec.convert(table, ExperimentSpec, str_keys=True)
     changed = override_stored_experiment(standing_spec, {"network.jitter_ms": 0.125}, "--set")
     assert changed.guard == standing_spec.guard and changed.network.jitter_ms == 0.125
     build_policy(changed.guard, build_cluster_config(changed))

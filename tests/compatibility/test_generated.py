@@ -43,7 +43,7 @@ def test_stored_specifications_keep_every_value(tmp_path, release):
     lines = (tmp_path / "specifications.jsonl").read_text().splitlines()
     assert len(lines) == 200
     for line in lines:
-        open_specification(json.loads(line), release)
+        open_specification(json.loads(line))
 
 
 def test_decoding_a_specification_runs_no_validation():

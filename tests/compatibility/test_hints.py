@@ -13,20 +13,18 @@ import json
 import shutil
 from pathlib import Path
 
-from gact.evidence.manifest import read_manifest
 from gact.experiment.recheck import recheck_experiment
 from tests.campaign.support import run_gact
 
 ARCHIVE = Path(__file__).with_name("fixtures") / "hints-c901cd1.tar.xz"
 
 
-def test_old_run_is_judged_by_its_own_rules(tmp_path):
+def test_old_run_keeps_its_verdict(tmp_path):
     shutil.unpack_archive(ARCHIVE, tmp_path)
     recheck = recheck_experiment(tmp_path / "sim")
     for name in ("envelope", "fallback", "trace"):
         assert recheck.verdict.promises[name] == recheck.stored.promises[name]
         assert recheck.verdict.promises[name].status == "pass"
-    assert not read_manifest(tmp_path / "sim/advised").runtime_details.get("warnings")
 
 
 def test_old_rows_keep_every_value(tmp_path):

@@ -23,6 +23,7 @@ from gact.evidence.upgrades import upgrade_spec_table
 from gact.experiment.recheck import recheck_experiment
 from gact.report.comparison import compare_directories
 from gact.report.page import write_report
+from gact.verdict.experiment import read_verdict
 from tests.campaign.support import read_files, run_gact
 
 ARCHIVE = Path(__file__).with_name("fixtures") / "results-99cec7e.tar.xz"
@@ -39,26 +40,20 @@ def results(tmp_path):
 @pytest.mark.parametrize(
     "name", ["sim", "live", "campaign/experiments/0001-base-out-of-bounds", EXTERNAL, HARMED]
 )
-def test_check_confirms_each_stored_promise_and_changes_no_file(results, name):
+def test_check_shows_the_stored_verdict_and_changes_no_file(results, name):
     files = read_files(results)
     recheck = recheck_experiment(results / name)
-    for field in ("promises", "control_promises"):
-        stored, current = getattr(recheck.stored, field), getattr(recheck.verdict, field)
-        assert {key: current[key].status for key in stored} == {
-            key: result.status for key, result in stored.items()
-        }
-        assert current["budget"].status == "not_checked"
-    for dimension in ("safety", "liveness", "recovery"):
-        assert getattr(recheck.verdict, dimension) == getattr(recheck.stored, dimension)
+    assert recheck.verdict == read_verdict(results / name)
+    assert "archive 99cec7e" in recheck.command and '/gact" check ' in recheck.command
     assert read_files(results) == files
 
 
-def test_check_ignores_the_constants_of_the_installed_protocol(results, monkeypatch):
-    expected = recheck_experiment(results / "sim").verdict
-    for module in ("gact.core.views", "gact.runtime.protocol"):
-        monkeypatch.setattr(f"{module}.VIEW_ROUND_COUNT", 7)
-        monkeypatch.setattr(f"{module}.RESERVED_VIEW_PERIOD", 3)
-    assert recheck_experiment(results / "sim").verdict == expected
+def test_check_names_the_commit_if_it_would_have_to_judge_the_run(results):
+    arguments = "check", results / "sim"
+    result = run_gact(*arguments, "--set=verdict.window_s=5", exit_status=4)
+    assert "archive 99cec7e" in result.stderr
+    (results / "sim/verdict.json").unlink()
+    assert "archive 99cec7e" in run_gact(*arguments, exit_status=4).stderr
 
 
 @pytest.mark.parametrize("name", ["sim", "live"])
@@ -80,7 +75,7 @@ def test_report_and_comparison_open(results, name):
 
 
 def test_commands_compare_an_old_run_with_a_new_one(results):
-    assert "earlier version" in run_gact("check", results / "sim").stdout
+    assert "this is the stored verdict" in run_gact("check", results / "sim").stdout
     gact.run_experiment(
         gact.load_experiment(results / "sim/experiment.toml"), results / "new", "sim"
     )
@@ -113,9 +108,10 @@ def test_replay_names_the_commit_and_changes_no_file(results, name):
 
 def test_changed_old_evidence_is_reported(results):
     directory = results / HARMED
-    shutil.copy(directory / "control/clients/outcomes.trace", directory / "advised/clients")
+    shutil.copy(results / "live/advised/clients/outcomes.trace", directory / "advised/clients")
     stored = (directory / "verdict.json").read_bytes()
-    run_gact("check", directory, exit_status=1)
+    with pytest.raises(EvidenceError, match="acknowledged_count is"):
+        recheck_experiment(directory)
     (directory / "control").unlink()
     with pytest.raises(EvidenceError, match="control: it is missing"):
         recheck_experiment(directory)

@@ -2,7 +2,6 @@ import pytest
 
 from gact.consensus.schedule import LeaderSchedule
 from gact.core.views import get_view
-from gact.evidence.protocol import build_version_1_constants
 from gact.runtime.protocol import describe_protocol
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
@@ -15,23 +14,3 @@ def test_stored_constants_give_the_views_and_leaders_of_consensus(node_count):
     for number in range(1, 400):
         assert protocol.get_view(number) == get_view(number)
         assert protocol.get_baseline_leader(number) == schedule.get_baseline_leader(number)
-
-
-def test_version_1_constants_have_the_leader_order_of_that_version():
-    protocol = build_version_1_constants(
-        build_experiment({"seed": 5, "cluster": {"node_count": 7}})
-    )
-    assert [protocol.get_baseline_leader(view) for view in range(1, 13)] == [
-        2,
-        0,
-        3,
-        3,
-        1,
-        4,
-        6,
-        2,
-        5,
-        2,
-        0,
-        6,
-    ]

@@ -42,6 +42,6 @@ def test_command_creates_an_environment_for_another_interpreter(tmp_path, monkey
     with monkeypatch.context() as patch:
         patch.setattr(source, "get_versions", lambda: recorded)
         source.store_source(tmp_path)
-    command = source.describe_replay_command(tmp_path, recorded)
+    command = source.describe_recorded_command("replay", tmp_path, recorded)
     assert "python3.99 -m venv" in command
     assert f"-r {next(tmp_path.rglob('requirements.txt'))}" in command

@@ -67,7 +67,7 @@ class PlannedExperiment(Struct, kw_only=True):
 
 
 class CampaignPlan(SealedDocument, kw_only=True):
-    format_version: int = 3
+    format_version: int = 4
     name: str
     code_digest: str
     retry_count: int
@@ -78,7 +78,7 @@ class CampaignPlan(SealedDocument, kw_only=True):
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
-        for experiment in table["experiments"] if version == 1 else ():
+        for experiment in table["experiments"]:
             if experiment["spec"] is not None:
                 upgrade_spec_table(experiment["spec"])
 

@@ -39,8 +39,7 @@ class BudgetChecker:
         self._capacity_us = spec.cluster.base_timeout_ms * 1000
         self._refill_fraction = spec.guard.budget_percent / 100
         self._meter = LossMeter(manifest)
-        constants = manifest.get_protocol().waits
-        self.waits = None if constants is None else WaitMeter(manifest, constants, findings)
+        self.waits = WaitMeter(manifest, manifest.get_protocol().waits, findings)
         self._rollbacks = RollbackTracker(manifest)
         self._buckets = {use: _Buckets(node_count) for use in USES}
         self._has_started = np.zeros(node_count, np.bool_)
@@ -56,9 +55,8 @@ class BudgetChecker:
         is_synced = self._match_syncs(decisions)
         usages = self._meter.measure_losses(decisions)
         self.timeout_overrun_us += int(usages["longer-timeout"].losses_us.sum())
-        if self.waits is not None:
-            losses_us = usages["leader"].losses_us + self.waits.measure_losses(decisions)
-            usages["leader"] = usages["leader"]._replace(losses_us=losses_us)
+        losses_us = usages["leader"].losses_us + self.waits.measure_losses(decisions)
+        usages["leader"] = usages["leader"]._replace(losses_us=losses_us)
         for use, usage in usages.items():
             buckets = self._buckets[use]
             losses_us = decisions.shift_column(usage.losses_us, buckets.losses_us)
@@ -86,10 +84,8 @@ class BudgetChecker:
 
     def _record_start(self, node: int, start: Start, time_us: int) -> bool:
         """Return whether the node has lost its stored debts."""
-        manifest, rollbacks = self._manifest, self._rollbacks.record_start(node, start, time_us)
-        if "durable-debts" in manifest.get_protocol().features:
-            return any(is_undetectable(manifest, rollback) for rollback in rollbacks)
-        return bool(rollbacks) or start.disk_status != "intact"
+        rollbacks = self._rollbacks.record_start(node, start, time_us)
+        return any(is_undetectable(self._manifest, rollback) for rollback in rollbacks)
 
     def _match_syncs(self, decisions: Decisions) -> BoolArray:
         """Return the evaluations at which the losses of all but the previous one are on disk.
@@ -120,8 +116,6 @@ class BudgetChecker:
 
 def describe_missing_budgets(manifest: Manifest) -> str:
     """Return why the run's guard had no cost budgets, or an empty string if it had."""
-    if "cost-budgets" not in manifest.get_protocol().features:
-        return "the version that recorded the run had no cost budgets"
     if not is_rule_enabled(manifest.spec.guard, "cost-budget"):
         return 'the rule "cost-budget" is not enabled'
     return ""

@@ -55,7 +55,7 @@ class SessionTurns:
     def __init__(
         self,
         deadlines: Deadlines,
-        history_count: int | None,
+        history_count: int,
         full_blocks: Sequence[tuple[int, CommittedBlock]],
     ) -> None:
         """`full_blocks` has each one's first commit time, in ascending order."""
@@ -73,8 +73,6 @@ class SessionTurns:
     def measure_delay_us(self, start_us: int, end_us: int) -> int:
         """A full block is a turn only if it serves a session that had none during the wait."""
         first, last = self._times_us.searchsorted((start_us, end_us)).tolist()
-        if self._history_count is None:
-            return self._deadlines.compute_turn_delay_us(last - first)
         bounds = np.maximum(first, np.arange(first, last) - self._history_count)
         times_us = self._times_us[first:last][self._previous_indexes[first:last] < bounds]
         turns_us = np.diff(times_us, prepend=start_us)

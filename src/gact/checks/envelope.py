@@ -53,7 +53,7 @@ class EnvelopeChecker:
             is_held = case.hint_in_force and case.hint_in_force not in accepted
             if is_held and case.outcome.list_advised_fields():
                 self._check_accepted_hint(decisions, case, case.hint_in_force, ignored_rule="rate")
-            if hint := build_limited_hint(self._protocol, case.hint_in_force, case.outcome):
+            if hint := build_limited_hint(case.hint_in_force, case.outcome):
                 for rule, problem in self._rules.match_hint(decisions, case, hint, np.any):
                     if rule != "rate":
                         message = describe_limited_hint(case.node, hint, problem)
@@ -73,8 +73,7 @@ class EnvelopeChecker:
     def _check_rejected_hint(self, decisions: Decisions, case: Case, record: HintRecord) -> None:
         rules, hint = set(record.rules) - self._unchecked_rules, parse_hint(record.raw)
         may_be_prefix = len(record.raw) >= self._protocol.traced_prefix_bytes
-        has_later_key = "call_age_ms" in hint and "entry-dated-hints" not in self._protocol.features
-        if not hint or ((may_be_prefix or has_later_key) and rules & DECODER_RULES):
+        if not hint or (may_be_prefix and rules & DECODER_RULES):
             return
         rules -= dict(self._rules.match_hint(decisions, case, hint, np.all)).keys()
         for rule in sorted(rules):

@@ -19,18 +19,14 @@ from gact.evidence.manifest import Manifest
 class FallbackChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         spec = manifest.spec
-        self._needs_distinct_hints = "distinct-streak" in manifest.get_protocol().features
-        self._has_strict_misses = "strict-misses" in manifest.get_protocol().features
         self._grace_us = manifest.get_protocol().hint_grace_us
         self._guard = spec.guard
         self._interval_us = spec.cluster.min_round_interval_ms * 1000
         self._findings = findings
         node_count = spec.cluster.node_count
-        has_inputs = "guard-inputs" in manifest.get_protocol().features
-        self._alarms = AlarmModel(manifest) if has_inputs and spec.advisor.kind != "none" else None
+        self._alarms = AlarmModel(manifest) if spec.advisor.kind != "none" else None
         # Each node's state after its latest evaluation.
         self._is_advised = np.zeros(node_count, np.bool_)
-        self._hint_ends_us = np.full(node_count, NO_ARRIVAL)
         self._previous = NodeValues(node_count)
         self._miss_counts = np.zeros(node_count, np.int64)
         self._miss_windows = np.zeros(
@@ -44,28 +40,17 @@ class FallbackChecker:
         is_start = decisions.is_start
         has_accepted = decisions.accepted_arrivals_us != NO_ARRIVAL
         ends_us = decisions.accepted_arrivals_us + self._interval_us
-        if self._grace_us is not None:
-            ends_us = np.maximum(ends_us, decisions.times_us) + self._grace_us
+        ends_us = np.maximum(ends_us, decisions.times_us) + self._grace_us
         has_no_rejection = ~decisions.match_outcomes(_has_rejection)
-        if self._has_strict_misses:
-            is_success = has_no_rejection & has_accepted
-            is_retraction, is_reset = self._match_retractions(
-                decisions, is_success, has_no_rejection & ~has_accepted, ends_us
-            )
-        else:
-            ends_us = decisions.fill_forward(
-                np.where(has_accepted, ends_us, NO_ARRIVAL),
-                has_accepted | is_start,
-                self._hint_ends_us,
-            )
-            is_success = has_no_rejection & (has_accepted | (decisions.times_us <= ends_us))
-            is_retraction, is_reset = np.zeros_like(is_success), ~is_success
+        is_success = has_no_rejection & has_accepted
+        is_retraction, is_reset = self._match_retractions(
+            decisions, is_success, has_no_rejection & ~has_accepted, ends_us
+        )
         is_advised = decisions.is_advised
         was_advised = decisions.shift_column(is_advised, self._is_advised) & ~is_start
         # The evaluation at which a node falls back does not count toward its next streak.
         extends_streak = is_success & decisions.is_certified & ~was_advised
-        if self._needs_distinct_hints:
-            extends_streak &= self._match_new_hints(decisions)
+        extends_streak &= self._match_new_hints(decisions)
         miss_counts = decisions.count_since(~is_success, is_success | is_start, self._miss_counts)
         streak_counts = decisions.count_since(
             extends_streak, is_reset | is_start | was_advised, self._streak_counts

@@ -21,6 +21,7 @@ from gact.evidence.frames import DamagedTraceError
 from gact.evidence.manifest import Manifest, read_manifest, read_replay_result
 from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
+from gact.evidence.source import require_current_rules
 from gact.load.outcomes import read_request_outcomes
 from gact.spec.node_sets import format_node_set
 from gact.spec.verdict import VerdictSpec
@@ -34,6 +35,7 @@ def check_run(
     With `is_disturbed`, plug-in checkers get no measured times, and plug-in metrics do not run.
     """
     manifest = read_manifest(run_directory)
+    require_current_rules(run_directory, manifest)
     if thresholds is not None:
         manifest = replace(manifest, spec=replace(manifest.spec, verdict=thresholds))
     spec = manifest.spec
@@ -62,7 +64,7 @@ def check_run(
         byzantine_nodes = set(spec.list_byzantine_nodes())
         unobserved_count = len(byzantine_nodes | scan.lost_tail_nodes)
         scan.check_log(log, outcomes, commit_heights if has_client_evidence else None)
-        if budget and budget.is_enforced and budget.waits and has_client_evidence:
+        if budget and budget.is_enforced and has_client_evidence:
             budget.waits.check_log(log, clients.sessions, outcomes, commit_heights)
         scan.durability.check_acknowledgements(len(log), outcomes, commit_heights, unobserved_count)
         scan.progress.check_deadlines(

@@ -36,6 +36,8 @@ def check_experiment(
     print_verdict(recheck.verdict, spec.plugins.list_metric_names())
     for note in recheck.notes:
         print(escape_line(f"note: {note}"))
+    if recheck.command:
+        print(escape_line(recheck.command))
     # Under other thresholds, such as another progress deadline, only the printed verdict counts.
     if (recheck.verdict if assignments else recheck).has_failed_promise:
         raise typer.Exit(1)

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 
 from gact.crypto.hashing import hash_fields
 from gact.durable_files import sync_tree
-from gact.errors import EvidenceError, InputError
+from gact.errors import EvidenceError, InputError, VersionError
 from gact.evidence.documents import SealedDocument, read_document, write_document
 from gact.evidence.layout import EVIDENCE_PATTERNS, MANIFEST_FILE, REPLAY_RESULT_FILE
-from gact.evidence.protocol import ProtocolConstants, build_version_1_constants
+from gact.evidence.protocol import ProtocolConstants
 from gact.evidence.summary import TraceSummary
-from gact.evidence.upgrades import VERSION_1_WARNING, upgrade_spec_table
+from gact.evidence.upgrades import upgrade_spec_table
 from gact.spec.experiment import ExperimentSpec
 
 PACKAGE_DIRECTORY = Path(__file__).parent.parent
@@ -70,7 +70,7 @@ def get_versions() -> Versions:
 class Manifest(SealedDocument, kw_only=True):
     """Written last: a run directory without a manifest is an unfinished run."""
 
-    format_version: int = 3
+    format_version: int = 4  # raise it in each release that changes a rule of the checkers
     runtime: Literal["live", "sim"]
     spec: ExperimentSpec
     end_us: int  # when the drain ended
@@ -84,7 +84,7 @@ class Manifest(SealedDocument, kw_only=True):
     saturation: tuple[str, ...] = ()  # one message per sign that a host was saturated
     runtime_details: dict[str, Any] = field(default_factory=dict)  # the verdict shows "warnings"
     versions: Versions = field(default_factory=get_versions)
-    protocol: ProtocolConstants | None = None  # None in format 1
+    protocol: ProtocolConstants | None = None  # None if an earlier release recorded the run
     policy_digest: str = ""
     # By relative path; `write_manifest` sets them. None in format 1, which binds only the trace.
     file_digests: dict[str, str] | None = None
@@ -94,14 +94,15 @@ class Manifest(SealedDocument, kw_only=True):
         self.policy_digest = self.policy_digest or hash_fields("policy", self.spec.guard).hex()
 
     def get_protocol(self) -> ProtocolConstants:
-        return self.protocol or build_version_1_constants(self.spec)
+        if self.protocol is None:
+            raise VersionError(f"gact {self.versions.gact} recorded the run, under other rules")
+        return self.protocol
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
-        """Format 2 only has fewer `protocol.features`."""
-        if version == 1:
-            upgrade_spec_table(table["spec"])
-            table["runtime_details"].setdefault("warnings", []).append(VERSION_1_WARNING)
+        """The checkers know only the current rules, so earlier constants are not decoded."""
+        upgrade_spec_table(table["spec"])
+        table["protocol"] = None
 
 
 class ReplayResult(SealedDocument, kw_only=True):

@@ -11,9 +11,10 @@ from importlib import metadata
 from pathlib import Path
 
 from gact.durable_files import write_durably
+from gact.errors import VersionError
 from gact.evidence.documents import hash_table
 from gact.evidence.layout import SOURCE_DIRECTORY
-from gact.evidence.manifest import PACKAGE_DIRECTORY, Versions, get_versions
+from gact.evidence.manifest import PACKAGE_DIRECTORY, Manifest, Versions, get_versions
 
 _ARCHIVE_FILE = "gact.zip"
 _REQUIREMENTS_FILE = "requirements.txt"
@@ -35,24 +36,34 @@ def store_source(output_directory: Path) -> None:
         _logger.warning("warning: cannot store the source in %s: %s", directory, error)
 
 
-def describe_replay_command(experiment_directory: Path, recorded: Versions) -> str:
-    """Return a sentence and, on its own line, the shell command that replays under `recorded`."""
+def require_current_rules(run_directory: Path, manifest: Manifest, command: str = "check") -> None:
+    """Raise VersionError, with the `command` of its version, if an earlier release made the run."""
+    if manifest.protocol is None:
+        raise VersionError(
+            f"{run_directory}: gact {manifest.versions.gact} recorded it, under other rules. "
+            + describe_recorded_command(command, run_directory.parent, manifest.versions)
+        )
+
+
+def describe_recorded_command(name: str, experiment_directory: Path, recorded: Versions) -> str:
+    """Return a sentence and, on its own line, a shell command for `gact NAME` of `recorded`."""
     directory = experiment_directory.resolve()
-    replay = f"replay {_quote_path(directory)}"
+    arguments = f"{name} {_quote_path(directory)}"
     # In a campaign, the output directory is two levels above an experiment.
     for output_directory in (directory, directory.parent.parent):
         source = _get_source_directory(output_directory, recorded)
         if (source / _ARCHIVE_FILE).exists():
             *steps, command = _list_source_steps(source, recorded)
-            return _format_command("the stored source", *steps, f"{command} {replay}")
+            return _format_command(name, "the stored source", *steps, f"{command} {arguments}")
     if commit := _RELEASE_COMMITS.get(recorded.code_digest):
         clone = PACKAGE_DIRECTORY.parent.parent
         is_clone = (clone / ".git").exists()
         return _format_command(
+            name,
             f"commit {commit}" + ("" if is_clone else ", from a clone of gact"),
             f'git -C {_quote_path(clone) if is_clone else "."} archive {commit} | tar -xC "$d"',
             'make -sC "$d" install',
-            f'"$d/.venv/bin/gact" {replay}',
+            f'"$d/.venv/bin/gact" {arguments}',
         )
     return f"The results have no copy of that source in {_get_source_directory(Path(), recorded)}."
 
@@ -77,8 +88,8 @@ def _list_source_steps(source: Path, recorded: Versions) -> list[str]:
     ]
 
 
-def _format_command(subject: str, *steps: str) -> str:
-    return f"This command replays it with {subject}:\nd=$(mktemp -d) && {' && '.join(steps)}"
+def _format_command(name: str, subject: str, *steps: str) -> str:
+    return f"This command {name}s it with {subject}:\nd=$(mktemp -d) && {' && '.join(steps)}"
 
 
 def _quote_path(path: Path) -> str:

@@ -4,6 +4,7 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from gact.checks.results import RunMetrics
 from gact.errors import EvidenceError, GactError
 from gact.evidence.integrity import compute_run_digest, list_run_mismatches
 from gact.evidence.layout import (
@@ -14,7 +15,8 @@ from gact.evidence.layout import (
     REPLICATES_DIRECTORY,
     VERDICT_FILE,
 )
-from gact.evidence.manifest import read_manifest
+from gact.evidence.manifest import Manifest, read_manifest
+from gact.load.outcomes import read_request_outcomes
 from gact.verdict.results import Verdict
 
 _EXCHANGE_MESSAGE = f"{VERDICT_FILE} was computed from another run"
@@ -77,4 +79,24 @@ def _list_arm_mismatches(run_directory: Path, name: str, stored: Verdict | None)
         is_same_run = compute_run_digest(run_directory) == stored.evidence_digests[name]
     else:
         is_same_run = name != ADVISED_DIRECTORY or manifest.trace.digest == stored.trace_digest
+    if is_same_run and manifest.file_digests is None:
+        return _list_count_mismatches(run_directory, manifest, getattr(stored, name, None))
     return [] if is_same_run else [f"{run_directory}: {_EXCHANGE_MESSAGE}"]
+
+
+def _list_count_mismatches(
+    run_directory: Path, manifest: Manifest, stored: RunMetrics | None
+) -> list[str]:
+    """Detect changed client records of a run whose manifest has no digest of them."""
+    if stored is None:
+        return []
+    outcomes = read_request_outcomes(run_directory, manifest.spec)
+    counts = {
+        "offered_count": outcomes.command_count.sum(),
+        "acknowledged_count": outcomes.command_count[outcomes.acknowledged_us >= 0].sum(),
+    }
+    return [
+        f"{run_directory}: {name} is {count}, but {VERDICT_FILE} has {getattr(stored, name)}"
+        for name, count in counts.items()
+        if count != getattr(stored, name)
+    ]

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.checks.findings import Findings
-from gact.errors import EvidenceError, InputError
+from gact.errors import EvidenceError, InputError, VersionError
 from gact.evidence.documents import write_document
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
@@ -19,6 +19,7 @@ from gact.evidence.layout import (
     VERDICT_FILE,
 )
 from gact.evidence.manifest import ReplayResult, get_versions, read_manifest
+from gact.evidence.source import require_current_rules
 from gact.experiment.integrity import (
     list_mismatches,
     list_repeated_controls,
@@ -34,8 +35,6 @@ from gact.verdict.results import DIMENSIONS, Verdict
 from gact.verdict.summary import ArmSummary, compute_summary, load_summary
 
 _PROMISE_FIELDS = {ADVISED_DIRECTORY: "promises", CONTROL_DIRECTORY: "control_promises"}
-# Every version derives the same values of these metrics from the same evidence.
-_STABLE_METRICS = ("offered_count", "acknowledged_count", "committed_count", "block_count")
 
 
 class Recheck(Struct, frozen=True):
@@ -43,6 +42,7 @@ class Recheck(Struct, frozen=True):
     stored: Verdict | None  # the verdict before this check
     notes: list[str]
     is_finished: bool = True
+    command: str = ""  # checks an earlier release's run with that release
 
     @property
     def has_failed_promise(self) -> bool:
@@ -81,12 +81,22 @@ def recheck_experiment(
 ) -> Recheck:
     """Recompute the verdict. Raise EvidenceError if one of its inputs has changed.
 
-    With `thresholds` nothing is stored.
+    With `thresholds` nothing is stored. The checkers know only the current rules, so the result
+    for an earlier release's run is its stored verdict.
     """
     from gact.verdict.timeseries import has_intact_series, write_timeseries  # slow to import
 
     stored, notes = read_stored_verdict(directory)
     require_intact_evidence(directory, stored)
+    try:
+        advised = directory / ADVISED_DIRECTORY
+        require_current_rules(advised, read_manifest(advised))
+    except VersionError as error:
+        if stored is None or thresholds is not None:
+            raise
+        reason, _, command = str(error).partition(":\n")
+        note = f"the evidence matches its digests, and this is the stored verdict. {reason}"
+        return Recheck(stored, stored, [note], command=command)
     run_count, run_indexes = 2 + len(list(directory.glob(f"{REPLICATES_DIRECTORY}/*"))), count()
 
     def summarize_run(run_directory: Path) -> ArmSummary:
@@ -97,7 +107,6 @@ def recheck_experiment(
     assessment = assess_directory(directory, summarize_run)
     verdict = build_verdict(assessment)
     if stored is not None:
-        _reject_mismatches(_list_metric_mismatches(directory, stored, verdict))
         verdict = _keep_replay_results(stored, verdict)
     repeated_controls = list_repeated_controls(directory, stored)
     notes += [
@@ -127,12 +136,8 @@ def recheck_experiment(
             write_timeseries(directory, assessment.advised, assessment.control)
         if is_replaced:
             write_document(directory / VERDICT_FILE, verdict)
-    # The pairs of a repeated control, or of a version that ran none, cannot be compared again.
-    if (
-        stored
-        and (stored.differences is None or repeated_controls)
-        and not verdict.has_failed_promise
-    ):
+    # The pairs of a repeated control cannot be compared again.
+    if stored and repeated_controls and not verdict.has_failed_promise:
         rechecked = ("safety", "warnings", *_PROMISE_FIELDS.values())
         verdict = replace(stored, **{name: getattr(verdict, name) for name in rechecked})
     return Recheck(verdict, stored, notes)
@@ -189,18 +194,6 @@ def _reject_mismatches(mismatches: list[str]) -> None:
         )
 
 
-def _list_metric_mismatches(directory: Path, stored: Verdict, verdict: Verdict) -> list[str]:
-    """Detect changed client records in format 1, which has no digest of them."""
-    return [
-        f"{directory / arm}: {name} is {actual}, but {VERDICT_FILE} has {expected}"
-        for arm in _PROMISE_FIELDS
-        if not stored.evidence_digests and getattr(stored, arm)
-        for name in _STABLE_METRICS
-        if (actual := getattr(getattr(verdict, arm), name))
-        != (expected := getattr(getattr(stored, arm), name))
-    ]
-
-
 def _keep_replay_results(stored: Verdict, verdict: Verdict) -> Verdict:
     """The evidence is unchanged, so an earlier replay still counts if its own file is lost."""
     for field in _PROMISE_FIELDS.values():
@@ -224,8 +217,6 @@ def _list_reasons_to_keep(stored: Verdict, verdict: Verdict, assessment: Assessm
     ]
     if lost := {harm.metric for harm in stored.harms} - {harm.metric for harm in verdict.harms}:
         reasons.append(f"only it has harm in {', '.join(sorted(lost))}")
-    if stored.differences is None:
-        reasons.append("an earlier version of gact wrote it, by other rules")
     return reasons
 
 

@@ -17,6 +17,7 @@ from gact.evidence.layout import (
     get_pair_paths,
 )
 from gact.evidence.manifest import Manifest, read_manifest
+from gact.evidence.source import require_current_rules
 from gact.experiment.recheck import require_intact_evidence
 from gact.explain.activity import Activity
 from gact.explain.masks import FIELDS, NO_HINTS, HintSet, Mask
@@ -73,6 +74,7 @@ def explain_harm(
         return explanation
     require_intact_evidence(directory, verdict)
     manifest = read_manifest(directory / ADVISED_DIRECTORY)
+    require_current_rules(directory / ADVISED_DIRECTORY, manifest, "explain")
     cpu_limit_s = _CPU_MARGIN * max_arm_count * max(verdict.advised.cpu_s, verdict.control.cpu_s, 1)
     budget = Budget(max_arm_count * manifest.end_us / 1e6, cpu_limit_s, report_progress)
     gc.freeze()  # the collection after each trial then skips the imported modules

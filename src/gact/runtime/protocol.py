@@ -67,17 +67,4 @@ def describe_protocol(
             min_timed_round_count=waits.MIN_TIMED_ROUND_COUNT,
             max_round_count=MAX_WAIT_ROUND_COUNT,
         ),
-        features=(
-            "cost-budgets",
-            "distinct-streak",
-            "durable-debts",
-            "entry-dated-hints",
-            "guard-inputs",
-            "late-timer-records",
-            "limited-hint-rules",
-            "signing-record",
-            "strict-misses",
-            "timed-omissions",
-            "timeout-signals",
-        ),
     )

@@ -47,14 +47,8 @@ class BoundChecker:
         self._last_values = NodeValues(manifest.spec.cluster.node_count)
 
     def check_decisions(self, decisions: Decisions) -> None:
-        # An earlier version had other bounds, and its runs are judged by those that it traced.
-        if "cost-budgets" in self._protocol.features:
-            self._check_batch_bounds(decisions)
-            self._check_timeouts(decisions, self._compute_timeout_bounds(decisions))
-        else:
-            self._check_timeouts(
-                decisions, decisions.map_outcomes(lambda item: item.min_timeout_ms)
-            )
+        self._check_batch_bounds(decisions)
+        self._check_timeouts(decisions, self._compute_timeout_bounds(decisions))
 
     def _check_timeouts(self, decisions: Decisions, bounds_ms: IntArray) -> None:
         is_enabled = is_rule_enabled(self._guard, _TIMEOUT_RULE)

@@ -8,18 +8,14 @@ from gact.checks.scanning.compiled import kernels
 from gact.checks.scanning.decisions import Decisions
 from gact.checks.scanning.kernels import UNDELIVERED_EXCESS, UNDELIVERED_HINT, UNRECORDED_HINTS
 from gact.evidence.entries import Delivery, RecordedOutcome
-from gact.evidence.protocol import Feature
 from gact.spec.experiment import ExperimentSpec
 
 
 class DeliveryChecker:
     """`replay_mailboxes` in `kernels.py` has the rules, and describes the arrays."""
 
-    def __init__(
-        self, spec: ExperimentSpec, features: tuple[Feature, ...], findings: Findings
-    ) -> None:
+    def __init__(self, spec: ExperimentSpec, findings: Findings) -> None:
         self._capacity = spec.guard.max_hint_count
-        self._has_timed_omissions = "timed-omissions" in features
         self._findings = findings
         self._mailboxes = np.zeros((spec.cluster.node_count, 3), np.int64)
         self._pending = np.zeros((0, 2), np.int64)
@@ -45,7 +41,6 @@ class DeliveryChecker:
             decisions.map_hints(lambda hint: _hash_hint(hint.raw)),
             decisions.hint_arrivals_us,
             self._capacity,
-            self._has_timed_omissions,
             self._mailboxes,
             self._pending,
             queue,

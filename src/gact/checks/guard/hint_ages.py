@@ -21,10 +21,8 @@ class HintAgeChecker:
         self._deadline_ms = manifest.spec.guard.advice_deadline_ms
         self._interval_ms = manifest.spec.cluster.min_round_interval_ms
         self._timeouts_ms = np.zeros(manifest.spec.cluster.node_count, np.int64)
-        protocol = manifest.get_protocol()
-        self._is_entry_dated = "entry-dated-hints" in protocol.features
-        # A history of round entries also holds the current round.
-        self._history_length = protocol.hint_history_length + self._is_entry_dated
+        # The history of round entries also holds the current round.
+        self._history_length = manifest.get_protocol().hint_history_length + 1
         shape = manifest.spec.cluster.node_count, 1 + 2 * (self._history_length + 1)
         self._history = np.zeros(shape, np.int64)
 
@@ -37,8 +35,7 @@ class HintAgeChecker:
         is_late = observed_us < decisions.hint_arrivals_us - 1000 * deadlines_ms
         call_ages_ms = decisions.map_hints(lambda hint: parse_hint(hint.raw).get("call_age_ms", 0))
         is_late |= call_ages_ms > self._deadline_ms
-        if self._is_entry_dated:
-            is_late |= self._match_expired_hints(decisions)
+        is_late |= self._match_expired_hints(decisions)
         is_timely = is_dated & ~is_late
         is_accepted = decisions.map_hints(lambda hint: hint.verdict != "rejected", np.bool_)
         is_called_late = decisions.map_hints(lambda hint: "late" in hint.rules, np.bool_)
@@ -83,7 +80,6 @@ class HintAgeChecker:
             observed_rounds,
             self._history,
             self._history_length,
-            self._is_entry_dated,
             np.empty(self._history.shape[1] + 2 * len(decisions.rows), np.int64),
             observed_us,
             is_dated.view(np.uint8),

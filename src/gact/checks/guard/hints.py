@@ -7,7 +7,6 @@ from typing import Any
 
 from gact.core.hint_fields import HINT_FIELDS, NODE_LIST_FIELDS, NUMBER_FIELDS
 from gact.evidence.entries import RecordedOutcome
-from gact.evidence.protocol import ProtocolConstants
 
 MAX_ROUND = (1 << 40) - 1
 DECODER_RULES = frozenset(("malformed", "unknown-field", "size"))
@@ -74,11 +73,9 @@ def describe_wrong_rejection(node: int, raw: bytes, rule: str) -> str:
     return f"node {node} rejected the hint {quote_hint(raw)}, but the rule {rule!r} does not match"
 
 
-def build_limited_hint(
-    protocol: ProtocolConstants, raw: bytes, outcome: RecordedOutcome
-) -> dict[str, Any]:
+def build_limited_hint(raw: bytes, outcome: RecordedOutcome) -> dict[str, Any]:
     """Return the hint `raw` with the values in force, or {} unless limits changed it."""
-    if not (raw and "limited-hint-rules" in protocol.features and outcome.list_advised_fields()):
+    if not (raw and outcome.list_advised_fields()):
         return {}
     hint = parse_hint(raw)
     names = [field.name for field in NUMBER_FIELDS if field.name in hint]

@@ -9,7 +9,6 @@ from gact.arrays import ByteArray, IntArray
 EXCLUDED, BASELINE, ADVISED = range(3)  # the leader of a round
 GROUP_COUNT = 16
 WAIT_ROW_COUNT = 16
-_SHORT_ROW_COUNT = 4  # of a run whose `max_round_count` is 3
 # A node's part of the state of `measure_waits`. The sums, totals and excesses are by group.
 _ROUND, _SOURCES, _VIEW_COUNT, _MEAN_LOAD, _VIEW_LOAD, _VIEW_SUMS = 0, 1, 17, 18, 19, 20
 _TOTALS = _VIEW_SUMS + 4 * GROUP_COUNT
@@ -144,7 +143,7 @@ def measure_waits(
                 _clear_cells(state, offset, WAIT_STATE_WIDTH)
             if block_indexes[row] >= 0:
                 previous_round = state[offset + _ROUND]
-                _add_source(state, offset, block_rounds[row], sources[row], constants[11])
+                _add_source(state, offset, block_rounds[row], sources[row])
                 _add_block(state, offset, wait_counts, block_indexes[row], constants[0])
                 if block_rounds[row] // constants[0] > previous_round // constants[0]:
                     excesses[row] = _close_view(state, offset, constants)
@@ -160,11 +159,9 @@ def _clear_cells(state: IntArray, start: int, count: int) -> None:
         state[cell] = 0
 
 
-def _add_source(
-    state: IntArray, offset: int, block_round: int, source: int, max_round_count: int
-) -> None:
+def _add_source(state: IntArray, offset: int, block_round: int, source: int) -> None:
     shift, first = block_round - state[offset + _ROUND], offset + _SOURCES
-    if shift < 1 or (shift > 1 and max_round_count < _SHORT_ROW_COUNT):
+    if shift < 1:
         shift = WAIT_ROW_COUNT
     for age in range(WAIT_ROW_COUNT - 1, 0, -1):
         state[first + age] = state[first + age - shift] if age >= shift else EXCLUDED
@@ -219,11 +216,9 @@ def _close_view(state: IntArray, offset: int, constants: IntArray) -> int:
         command_count, wait_count = state[sums + 2 * GROUP_COUNT], state[sums + 3 * GROUP_COUNT]
         if command_count or wait_count:
             mean_wait = state[totals + GROUP_COUNT] * scale // max(state[totals], 1)
-            carried = max_excess
-            if constants[11] >= _SHORT_ROW_COUNT:
-                mean_wait = min(mean_wait, constants[11] * scale)
-                lag = mean_wait * mean_wait // (2 * constants[0] * scale)
-                carried = max(carried, load * lag // (group_count * scale))
+            mean_wait = min(mean_wait, constants[11] * scale)
+            lag = mean_wait * mean_wait // (2 * constants[0] * scale)
+            carried = max(max_excess, load * lag // (group_count * scale))
             allowed = (mean_wait + min_latency) * speedup // scale - min_latency + margin
             cell = offset + _EXCESSES + group
             excess = max(state[cell] + wait_count * scale - command_count * allowed, 0)

@@ -14,15 +14,13 @@ class LimitChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         guard = manifest.spec.guard
         self._findings = findings
-        self._protocol = protocol = manifest.get_protocol()
+        self._protocol = manifest.get_protocol()
         self._guard = guard
         node_count = manifest.spec.cluster.node_count
         self._peer_slot_count = (min(guard.max_peer_count, node_count - 1) + 1) // 2
         self._is_timeout_held = np.zeros(node_count, np.int64)
         self._has_window = is_rule_enabled(guard, "congestion-window")
-        self._has_signals = "timeout-signals" in protocol.features and is_rule_enabled(
-            guard, "early-timeout-quorum"
-        )
+        self._has_signals = is_rule_enabled(guard, "early-timeout-quorum")
 
     def check_decisions(self, decisions: Decisions) -> None:
         for case in decisions.cases:

@@ -130,7 +130,7 @@ class PluginRuleChecker:
                     problems.append(describe_illegal_hint(node, raw, problem))
                 elif name in names and not is_forbidden:
                     problems.append(describe_wrong_rejection(node, raw, name))
-        if table := build_limited_hint(self._protocol, held_hint, outcome):
+        if table := build_limited_hint(held_hint, outcome):
             hint = msgspec.convert(table, Hint)
             problems += [
                 describe_limited_hint(node, table, f"the forbid rule {name!r} matches")

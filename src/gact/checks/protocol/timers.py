@@ -5,7 +5,6 @@ import numpy as np
 from gact.arrays import BoolArray, IntArray
 from gact.checks.findings import Findings
 from gact.checks.scanning.decisions import Decisions
-from gact.checks.scanning.node_rows import NEVER
 from gact.evidence.entries import RecordedEvent, RecordedOutcome
 from gact.evidence.manifest import Manifest
 
@@ -61,8 +60,6 @@ class TimerChecker:
         self._check_signals(decisions, waits_us, lateness_us)
 
     def _bound_lateness_us(self, decisions: Decisions) -> IntArray:
-        if "late-timer-records" not in self._protocol.features:
-            return np.full(len(decisions.rows), NEVER // 2)
         segment = decisions.segment
         rows = segment.find_event_rows("timer_late")
         delays_ms = segment.map_entries(RecordedEvent, lambda item: item.value)

@@ -80,8 +80,7 @@ class RollbackTracker:
 
 def is_undetectable(manifest: Manifest, rollback: FaultRecord) -> bool:
     """Whether the node keeps no record that is newer than its rolled-back data directory."""
-    has_record = "signing-record" in manifest.get_protocol().features
-    return not has_record or manifest.spec.faults[rollback.index].rollback_signing_record
+    return manifest.spec.faults[rollback.index].rollback_signing_record
 
 
 def get_affected_nodes(spec: ExperimentSpec, fault: FaultRecord) -> frozenset[int]:

@@ -93,18 +93,14 @@ def find_observation_times(
     observed_rounds: IntArray,
     history: IntArray,
     history_length: int,
-    is_entry_dated: int,
     buffer: IntArray,
     observed_us: IntArray,
     is_dated: ByteArray,
 ) -> int:
-    """Find each hint's observation: the node's last one of that round, or else its next one.
+    """Find each hint's observation: the node's first evaluation in the hint's round.
 
-    `observed_us` receives that time, or NEVER. It is only an upper bound unless `is_dated`, since a
-    node cannot date an observation that precedes its start or its history.
-
-    With `is_entry_dated`, only a round's first evaluation counts, and a round without one is
-    infinitely old.
+    `observed_us` receives its time, or -NEVER if that round has none. It is only an upper bound
+    unless `is_dated`, since a node cannot date an observation that precedes its start or history.
 
     `history` holds a count per node, and then the (round, time) of its `history_length + 1` latest
     evaluations. `buffer` has space for those pairs and for all of one node's rows.
@@ -117,7 +113,7 @@ def find_observation_times(
         for row in range(bounds[node], bounds[node + 1]):
             if is_start[row]:
                 count = 0
-            if is_entry_dated and (count == 0 or buffer[2 * count - 2] != rounds[row]):
+            if count == 0 or buffer[2 * count - 2] != rounds[row]:
                 buffer[2 * count], buffer[2 * count + 1] = rounds[row], times_us[row]
                 count += 1
             for _ in range(hint_counts[row]):
@@ -125,15 +121,9 @@ def find_observation_times(
                 while anchor >= 0 and buffer[2 * anchor] > observed_rounds[hint]:
                     anchor -= 1
                 is_exact = anchor >= 0 and buffer[2 * anchor] == observed_rounds[hint]
-                observation = anchor if is_exact else anchor + 1
-                observed_us[hint] = buffer[2 * observation + 1] if observation < count else _NEVER
+                observed_us[hint] = buffer[2 * anchor + 1] if is_exact else -_NEVER
                 is_dated[hint] = anchor >= is_start[row] and count - anchor <= history_length
-                if is_entry_dated and not is_exact:
-                    observed_us[hint] = -_NEVER
                 hint += 1
-            if not is_entry_dated:
-                buffer[2 * count], buffer[2 * count + 1] = rounds[row], times_us[row]
-                count += 1
         retained_count = history[offset - 1] = min(count, history_length + 1)
         _copy_words(buffer, 2 * (count - retained_count), history, offset, 2 * retained_count)
     return 0
@@ -150,7 +140,6 @@ def replay_mailboxes(
     hint_hashes: IntArray,
     hint_arrivals_us: IntArray,
     capacity: int,
-    has_timed_omissions: int,
     mailboxes: IntArray,
     carried: IntArray,
     queue: IntArray,
@@ -163,8 +152,7 @@ def replay_mailboxes(
 
     A mailbox is (pending count, dropped count, has overflowed). The pending hints' (hash, arrival
     time) are read from `carried` and left in `queue`, by node. A dropped hint has no verdict, and
-    no excess count covers it yet. With `has_timed_omissions`, a count of omitted lines is queued
-    too, negated, and no excess count may lag.
+    no excess count covers it yet. A count of omitted lines is queued too, negated.
     """
     hint = carried_start = queue_start = problem_count = 0
     for node in range(node_count):
@@ -176,12 +164,6 @@ def replay_mailboxes(
             index = indexes[row]
             if entry_tags[index] == _START:
                 head, dropped_count, has_overflowed = tail, 0, False
-            elif (
-                entry_tags[index] == _DELIVERY
-                and entry_drop_counts[index]
-                and not has_timed_omissions
-            ):
-                dropped_count, has_overflowed = dropped_count + entry_drop_counts[index], True
             elif entry_tags[index] == _DELIVERY:
                 key = -entry_drop_counts[index] if entry_drop_counts[index] else entry_hints[index]
                 queue[tail], queue[tail + 1] = key, values[row]
@@ -210,14 +192,9 @@ def replay_mailboxes(
                         has_overflowed |= queue[head] < 0
                         head, dropped_count = head + 2, dropped_count + max(1, -queue[head])
                     dropped_count -= entry_drop_counts[index]
-                    # After an overflow the excess count may lag until the mailbox is empty.
-                    if has_timed_omissions or head == tail or not has_overflowed:
-                        is_needless = entry_drop_counts[index] != 0 and not has_overflowed
-                        kind, detail = (
-                            _classify_drops(dropped_count, is_needless),
-                            abs(dropped_count),
-                        )
-                        dropped_count, has_overflowed = 0, False
+                    is_needless = entry_drop_counts[index] != 0 and not has_overflowed
+                    kind, detail = _classify_drops(dropped_count, is_needless), abs(dropped_count)
+                    dropped_count, has_overflowed = 0, False
                 if kind:
                     offset = 3 * problem_count
                     problems[offset], problems[offset + 1], problems[offset + 2] = row, kind, detail

@@ -85,9 +85,7 @@ class TraceScan:
         self._decision_checks = [
             self.advice.add_decisions,
             TraceChecker(manifest, findings["trace"]).check_decisions,
-            DeliveryChecker(
-                spec, manifest.get_protocol().features, findings["trace"]
-            ).check_decisions,
+            DeliveryChecker(spec, findings["trace"]).check_decisions,
             TimerChecker(manifest, findings["trace"]).check_decisions,
             ChoiceChecker(manifest, findings["trace"]).check_decisions,
             self._proposals.check_decisions,
@@ -102,9 +100,8 @@ class TraceScan:
 
     def _add_guard_checks(self, findings: dict[str, Findings]) -> None:
         manifest, checks = self._manifest, self._decision_checks
-        features = manifest.get_protocol().features
         findings["budget"].note = describe_missing_budgets(manifest)
-        if manifest.spec.advisor.kind != "none" and "cost-budgets" in features:
+        if manifest.spec.advisor.kind != "none":
             self.budget = BudgetChecker(manifest, findings["budget"])
             checks.append(self.budget.check_decisions)
         if manifest.spec.guard.level == "off":
@@ -118,9 +115,8 @@ class TraceScan:
         if manifest.spec.advisor.kind == "none":
             return  # `trace` fails if any parameter differs from the baseline without a hint
         checks.append(BoundChecker(manifest, findings["envelope"]).check_decisions)
-        if "guard-inputs" in features:
-            self._nominees = NomineeChecker(manifest, findings["envelope"])
-            checks.append(self._nominees.check_decisions)
+        self._nominees = NomineeChecker(manifest, findings["envelope"])
+        checks.append(self._nominees.check_decisions)
 
     def check_segment(self, segment: Segment) -> None:
         if len(segment.row_counts) != len(self._is_correct):

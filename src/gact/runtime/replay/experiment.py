@@ -14,7 +14,7 @@ from gact.evidence.manifest import (
     read_replay_result,
     write_replay_result,
 )
-from gact.evidence.source import describe_replay_command
+from gact.evidence.source import describe_recorded_command
 from gact.system import suppress_read_only
 
 
@@ -93,7 +93,7 @@ def _require_versions(run_directory: Path, recorded: Versions, difference: str) 
         raise VersionError(
             f"{run_directory}: replay needs {', '.join(changes)}. "
             f"The first difference under the installed versions: {difference}\n"
-            + describe_replay_command(run_directory.parent, recorded)
+            + describe_recorded_command("replay", run_directory.parent, recorded)
         )
 
 

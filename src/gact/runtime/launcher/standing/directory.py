@@ -9,6 +9,7 @@ trace/node-N/      the trace of node N
 
 from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec.structs import asdict, fields, replace
@@ -24,6 +25,7 @@ from gact.durable_files import sync_path
 from gact.errors import GactError, InputError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import Document, read_document, write_document
+from gact.evidence.upgrades import upgrade_spec_table
 from gact.runtime.launcher.limits import raise_descriptor_limit
 from gact.runtime.launcher.ports import register_ports, reserve_ports
 from gact.runtime.launcher.process_locks import OPERATOR_PROCESS, hold_process_lock
@@ -50,10 +52,13 @@ PREVIOUS_MEMBERSHIP_FILE = "previous.json"  # in an epoch's directory
 
 
 class StandingSettings(Document, kw_only=True):
-    # Version 1 has fewer keys in `spec`. Before version 3, intact data may lack a signing record.
-    format_version: int = 3
+    format_version: int = 4  # before version 3, intact data may lack a signing record
     spec: ExperimentSpec
     time_zero_ns: int = 0  # Unix time of the last start with no node of the cluster running
+
+    @classmethod
+    def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
+        upgrade_spec_table(table["spec"], is_cluster=True)
 
 
 def read_settings(cluster: ClusterDirectory) -> StandingSettings:
