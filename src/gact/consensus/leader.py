@@ -15,6 +15,7 @@ from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Persist, Send
 from gact.core.environment import NEVER, Register, Timer
 from gact.core.local import get_maximum
+from gact.core.local_parameters import TIMEOUT_MS
 from gact.core.views import VIEW_ROUND_COUNT
 
 LEADER_TIMER = Timer("leader")
@@ -131,9 +132,10 @@ def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:
 def _get_resend_interval_us(replica: Replica) -> int:
     """It grows with the timeout, and leaves most of the link to the payload."""
     config = replica.config
-    timeout_us = max(config.base_timeout_us, replica.parameters.timeout_ms * 1_000)
+    timeout_us = get_maximum(config.base_timeout_us, replica.environment[TIMEOUT_MS] * 1_000)
     sent_bytes = _RESEND_BANDWIDTH_DIVISOR * config.node_count * _HEADER_BYTES
-    return max(1_000, timeout_us // 6, replica.shared.relay_tree.estimate_transfer_us(sent_bytes))
+    transfer_us = replica.shared.relay_tree.estimate_transfer_us(sent_bytes)
+    return get_maximum(timeout_us // 6, max(1_000, transfer_us))
 
 
 def _may_propose(replica: Replica) -> bool:

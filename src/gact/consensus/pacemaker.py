@@ -12,7 +12,8 @@ from gact.consensus.replica import PacemakerState, Replica
 from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Register, Timer
-from gact.core.local import get_maximum, get_minimum
+from gact.core.local import flag_less, get_maximum, get_minimum, select_value
+from gact.core.local_parameters import BINDING_TIMEOUT_MS, TIMEOUT_MS
 from gact.core.views import get_view
 
 ROUND_START = Register("round_start_us")
@@ -25,11 +26,11 @@ _MAX_LATENESS_DIVISOR = 16  # of the round interval
 
 
 def start_round(replica: Replica, is_new_view: bool) -> None:
-    environment, parameters, state = replica.environment, replica.parameters, replica.pacemaker
+    environment, state = replica.environment, replica.pacemaker
     now_us, interval_us = environment.now_us, replica.config.round_interval_us
     start_us = get_maximum(now_us, get_minimum(environment[_NEXT_START], now_us + interval_us))
-    timeout_us = max(parameters.timeout_ms, 1) * 1_000
-    binding_us = max(timeout_us, parameters.binding_timeout_ms * 1_000)
+    timeout_us = get_maximum(environment[TIMEOUT_MS], 1) * 1_000
+    binding_us = get_maximum(timeout_us, environment[BINDING_TIMEOUT_MS] * 1_000)
     environment[ROUND_START] = start_us
     environment[ROUND_TIMER] = start_us + binding_us
     if state.is_stalled and not is_new_view:
@@ -39,7 +40,8 @@ def start_round(replica: Replica, is_new_view: bool) -> None:
     replica.pacemaker = PacemakerState(state.header)
     environment[_NEXT_START] = start_us + interval_us
     environment[RESEND_TIMER] = start_us + timeout_us // 3 if is_new_view else NEVER
-    environment[SIGNAL_TIMER] = start_us + timeout_us if timeout_us < binding_us else NEVER
+    is_shortened = flag_less(timeout_us, binding_us)
+    environment[SIGNAL_TIMER] = select_value(is_shortened, start_us + timeout_us, NEVER)
 
 
 def skip_interval(replica: Replica) -> None:
@@ -94,11 +96,10 @@ def send_signal(replica: Replica) -> None:
 
 def restart_timer(replica: Replica, timeout: Timeout | None) -> None:
     """Rearm the timer that has fired, and keep sending `timeout` until the view ends."""
-    environment, parameters, state = replica.environment, replica.parameters, replica.pacemaker
-    timeout_us = max(parameters.timeout_ms, parameters.binding_timeout_ms, 1) * 1_000
-    environment[ROUND_TIMER] = environment.now_us + max(
-        timeout_us, replica.config.round_interval_us
-    )
+    environment, state = replica.environment, replica.pacemaker
+    timeout_us = get_maximum(environment[TIMEOUT_MS], environment[BINDING_TIMEOUT_MS]) * 1_000
+    min_timeout_us = max(replica.config.round_interval_us, 1_000)
+    environment[ROUND_TIMER] = environment.now_us + get_maximum(timeout_us, min_timeout_us)
     environment[SIGNAL_TIMER] = NEVER
     if timeout is not None and not state.is_stalled:
         replica.pacemaker = PacemakerState(state.header, timeout)

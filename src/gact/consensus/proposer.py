@@ -9,6 +9,8 @@ from gact.consensus.quorum.certificates import get_continuing_nominee
 from gact.consensus.replica import Replica
 from gact.consensus.result_limit import limit_results
 from gact.core.config import NO_NODE
+from gact.core.local import read_exact
+from gact.core.local_parameters import BATCH_LIMIT
 from gact.core.views import get_last_round
 from gact.state import snapshots
 from gact.state.digests import ExecutionDigests
@@ -27,7 +29,7 @@ def build_unsigned_proposal(
         # An experiment's blocks are limited only by the traced parameters that it studies.
         is_standing = replica.config.max_admitted_bytes is not None
         limit_batch = partial(limit_results, replica.tree, parent) if is_standing else None
-        limits = parameters.batch_limit, max_bytes
+        limits = read_exact(replica.environment[BATCH_LIMIT]), max_bytes
         requests, is_full = load_mempool(replica.environment).select_batch(
             replica.full_blocks, parent.head_rows, *limits, rotation, limit_batch
         )

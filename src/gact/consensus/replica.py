@@ -12,10 +12,11 @@ from gact.consensus.orphans import OrphanPool
 from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.safety_rules import SafetyState
 from gact.consensus.shared import SharedWork
-from gact.core.config import NO_NODE, ClusterConfig
+from gact.core.config import ClusterConfig
 from gact.core.effects import Effect
 from gact.core.environment import Environment
-from gact.core.parameters import NodeObservation, Parameters
+from gact.core.local_parameters import SharedParameters
+from gact.core.parameters import NodeObservation
 
 
 class PacemakerState(Struct, frozen=True, cache_hash=True):
@@ -55,7 +56,7 @@ class ReplicaState(Struct, frozen=True, cache_hash=True):
     """Each field is assigned only by the module that is named beside it."""
 
     entry: RoundEntry  # rounds
-    parameters: Parameters  # rounds, from the guard
+    parameters: SharedParameters  # rounds, from the guard; the others are in registers
     tree: BlockTree  # chain
     pacemaker: PacemakerState  # pacemaker
     safety: SafetyState = SafetyState()  # only the voting rules compute one
@@ -75,10 +76,10 @@ class Replica(Struct):
     environment: Environment
     effects: list[Effect]
     # Called at the start, at each round entry and at each timeout. See `join_observation`.
-    get_parameters: Callable[[NodeObservation, Sequence[int]], Parameters]
+    get_parameters: Callable[[NodeObservation, Sequence[int]], SharedParameters]
 
     entry: RoundEntry
-    parameters: Parameters
+    parameters: SharedParameters
     tree: BlockTree
     pacemaker: PacemakerState
     safety: SafetyState
@@ -93,7 +94,7 @@ class Replica(Struct):
 def create_replica_state(shared: SharedWork) -> ReplicaState:
     return ReplicaState(
         entry=shared.verifier.get_entry(Certificates(shared.genesis_qc, None)),
-        parameters=Parameters(0, 0, NO_NODE, ()),
+        parameters=SharedParameters(),
         tree=create_tree(shared.validator.genesis, shared.genesis_qc),
         pacemaker=PacemakerState(shared.validator.genesis.block.header),
     )

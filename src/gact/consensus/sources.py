@@ -15,12 +15,15 @@ from gact.core.environment import Register, Table
 from gact.core.local import (
     flag_different,
     flag_less,
+    flag_member,
     get_maximum,
     get_minimum,
     look_up,
     read_exact,
+    select_item,
     select_value,
 )
+from gact.core.local_parameters import load_peers
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
 from gact.crypto.bitmaps import has_node
 
@@ -39,7 +42,7 @@ def select_source(
 ) -> int:
     """Return the next peer to ask. `attempt` counts the queries for one item, from 0.
 
-    `flag_overdue` is 1 for a peer whose `record_timeout` will follow. Reading a table after those
+    `flag_overdue` is 1 for a peer whose `record_timeouts` will follow. Reading a table after those
     writes would cost the simulator several instructions for each.
     """
     peer = _select_next_source(replica, attempt, prefers_host, flag_overdue)
@@ -59,8 +62,9 @@ def _select_next_source(
     if is_host_turn and (peer := _find_host_source(replica)) != NO_NODE:
         return peer
     peer = _select_baseline_source(replica, count)
-    if members := list_advised_members(replica):
-        advised = look_up(members, (node_id + attempt // 2) % len(members))
+    if members := _list_advised_members(replica):
+        select_member = select_item if replica.parameters.local_peer_count else look_up
+        advised = select_member(members, (node_id + attempt // 2) % len(members))
         is_unresponsive = environment.load_value(_IS_UNRESPONSIVE, advised)
         is_responsive = 1 - get_maximum(is_unresponsive, flag_overdue(advised))
         is_advised = count % 2 * is_responsive * flag_different(advised, node_id)
@@ -80,8 +84,17 @@ def _select_baseline_source(replica: Replica, count: int) -> int:
     return select_value(get_minimum(count % _UNFILTERED_PERIOD, 1), voter, unfiltered)
 
 
-def list_advised_members(replica: Replica) -> tuple[int, ...]:
-    return replica.shared.select_members(replica.parameters.peers)
+def read_exact_peers(replica: Replica) -> tuple[int, ...]:
+    """Return the advised peers as plain integers. That makes the step specific to the node."""
+    return tuple(map(read_exact, load_peers(replica.parameters, replica.environment)))
+
+
+def _list_advised_members(replica: Replica) -> tuple[int, ...]:
+    parameters, node_count = replica.parameters, replica.config.node_count
+    if not parameters.local_peer_count:
+        return replica.shared.select_members(parameters.shared_peers)
+    peers = load_peers(parameters, replica.environment)
+    return tuple([peer for peer in peers if 0 <= peer < node_count])
 
 
 def select_host_source(replica: Replica) -> int:
@@ -109,13 +122,26 @@ def _rotate_peers(replica: Replica, count: int) -> int:
     return (replica.environment.node_id + offset + 1) % config.node_count
 
 
-def record_timeout(replica: Replica, peer: int, flag: int = 1) -> None:
-    """If `flag` is 1 and `peer` is an advised one, it loses that preference."""
-    environment, members = replica.environment, list_advised_members(replica)
-    if members:
-        flag *= look_up(replica.shared.mark_nodes(members), peer)
-        flag = get_maximum(flag, environment.load_value(_IS_UNRESPONSIVE, peer))
-        environment.store_value(_IS_UNRESPONSIVE, peer, flag)
+def record_timeout(replica: Replica, peer: int) -> None:
+    """If `peer` is an advised one, it loses that preference."""
+    if members := _list_advised_members(replica):
+        if replica.parameters.local_peer_count:
+            is_advised = flag_member(peer, members)
+        else:
+            is_advised = look_up(replica.shared.mark_nodes(members), peer)
+        _mark_unresponsive(replica, peer, is_advised)
+
+
+def record_timeouts(replica: Replica, flag_overdue: Callable[[int], int]) -> None:
+    """Each advised peer for which `flag_overdue` is 1 loses that preference."""
+    for peer in _list_advised_members(replica):
+        _mark_unresponsive(replica, peer, flag_overdue(peer))
+
+
+def _mark_unresponsive(replica: Replica, peer: int, flag: int) -> None:
+    environment = replica.environment
+    flag = get_maximum(flag, environment.load_value(_IS_UNRESPONSIVE, peer))
+    environment.store_value(_IS_UNRESPONSIVE, peer, flag)
 
 
 def record_delay(replica: Replica, peer: int, delay_us: int) -> None:

@@ -23,6 +23,7 @@ class NumberField(Struct, frozen=True, kw_only=True):
     noun: str
     comparatives: tuple[str, str] = ("smaller", "larger")
     min_unguarded_value: int = 0  # consensus cannot represent a lower one
+    is_per_node: bool = False  # its values are local integers; see `gact.core.local_parameters`
 
     def __post_init__(self) -> None:
         if not 1 <= self.envelope[0] <= self.baseline <= self.envelope[1]:
@@ -50,6 +51,7 @@ class NodeListField(Struct, frozen=True, kw_only=True):
     parameter: str  # it has the list, or the node that the guard selects from it
     baseline: int | tuple[()] = ()
     noun: str
+    is_per_node: bool = False
 
 
 AnyHintField = NumberField | NodeListField
@@ -64,6 +66,7 @@ TIMEOUT = NumberField(
     noun="timeout",
     comparatives=("shorter", "longer"),
     min_unguarded_value=1,
+    is_per_node=True,
 )
 BATCH_LIMIT = NumberField(
     name="batch_limit",
@@ -73,6 +76,7 @@ BATCH_LIMIT = NumberField(
     baseline=50_000,
     unit="commands",
     noun="batch limit",
+    is_per_node=True,
 )
 LEADER_ORDER = NodeListField(
     name="leader_order",
@@ -90,6 +94,7 @@ PEERS = NodeListField(
     envelope=64,
     parameter="peers",
     noun="peer",
+    is_per_node=True,
 )
 HINT_FIELDS: tuple[AnyHintField, ...] = (TIMEOUT, BATCH_LIMIT, LEADER_ORDER, PEERS)
 

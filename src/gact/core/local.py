@@ -89,6 +89,22 @@ def select_value(flag: int, if_set: int, if_clear: int) -> int:
     return if_clear + flag * (if_set - if_clear)
 
 
+def flag_member(value: int, values: Sequence[int]) -> int:
+    """Return 1 if `value` is in `values`. All may be local integers."""
+    is_absent = 1
+    for item in values:
+        is_absent *= flag_different(item, value)
+    return 1 - is_absent
+
+
+def select_item(values: Sequence[int], index: int) -> int:
+    """Return `values[index]` for a valid `index`. Unlike in `look_up`, `values` may be local."""
+    result = values[0]
+    for item_index in range(1, len(values)):
+        result = select_value(flag_different(index, item_index), result, values[item_index])
+    return result
+
+
 def look_up(values: tuple[int, ...], index: int | LocalSymbol) -> int:
     """Return `values[index]`. Raise IndexError unless 0 <= `index` < len(`values`)."""
     if type(index) is not int and isinstance(index, LocalSymbol):

@@ -13,6 +13,7 @@ from gact.consensus.replica import Replica, ReplicaState, create_replica_state
 from gact.consensus.shared import SharedWork
 from gact.core.effects import Counters, Effect, TraceEvent
 from gact.core.environment import Environment, Routine, RoutineResult
+from gact.core.local_parameters import SharedParameters, split_parameters, store_local_values
 from gact.core.parameters import NodeObservation, Parameters
 from gact.guard import decision
 from gact.guard.control import ControlState
@@ -75,7 +76,7 @@ class CorrectLogic:
             ClientService(shared, previous, environment, effects).handle_submissions(event)
             return state, effects
 
-        def get_parameters(observation: NodeObservation, values: Sequence[int]) -> Parameters:
+        def get_parameters(observation: NodeObservation, values: Sequence[int]) -> SharedParameters:
             nonlocal mode
             effects.extend(_report_lateness(environment))
             parameters, mode = self.get_parameters(observation, values, environment, effects)
@@ -107,10 +108,11 @@ class CorrectLogic:
         values: Sequence[int],
         environment: Environment,
         effects: list[Effect],
-    ) -> tuple[Parameters, Mode]:
-        value, _, records = environment.call_routine(_GUARD, self._run_guard, shared, values)
+    ) -> tuple[SharedParameters, Mode]:
+        value, results, records = environment.call_routine(_GUARD, self._run_guard, shared, values)
+        store_local_values(results, environment)
         effects += records
-        return cast(tuple[Parameters, Mode], value)
+        return cast(tuple[SharedParameters, Mode], value)
 
     def _start_guard(
         self,
@@ -132,7 +134,8 @@ class CorrectLogic:
         effects: list[Effect] = []
         observation = join_observation(shared, values, environment)
         state, parameters = self.evaluate_guard(state, observation, environment, effects)
-        return state, (parameters, state.mode.mode), (), effects
+        shared_parameters, local_values = split_parameters(parameters)
+        return state, (shared_parameters, state.mode.mode), local_values, effects
 
     def evaluate_guard(
         self,

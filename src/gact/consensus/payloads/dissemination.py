@@ -8,6 +8,7 @@ from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Multicast, Relay, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import flag_different, flag_less, get_maximum, get_minimum, select_value
+from gact.core.local_parameters import TIMEOUT_MS
 
 FETCH_TIMER = Timer("fetch")
 _RETRY_SOURCE_COUNT = 3
@@ -28,7 +29,7 @@ def send_proposal(replica: Replica, proposal: Proposal) -> None:
     if relay_tree.is_direct(header):
         replica.effects.append(Broadcast(proposal))
     else:
-        peers = replica.parameters.peers
+        peers = sources.read_exact_peers(replica)
         relays = relay_tree.select_relays(header, peers)
         replica.effects += [TraceEvent("advised_peer", relay) for relay in relays if relay in peers]
         replica.effects += (Broadcast(header), Multicast(relays, proposal))
@@ -58,7 +59,7 @@ def expect_payload(replica: Replica, header: Header) -> None:
     delay_us = replica.shared.relay_tree.estimate_delay_us(header.payload_bytes)
     # On a slow network or a busy host, early fetches would only add to the load.
     delay_us = get_maximum(delay_us, environment[_RELAY_DELAY] * 2)
-    timeout_us = max(replica.config.base_timeout_us, replica.parameters.timeout_ms * 1_000)
+    timeout_us = get_maximum(replica.config.base_timeout_us, environment[TIMEOUT_MS] * 1_000)
     delay_us = get_minimum(delay_us, timeout_us // 2)
     has_relay = flag_different(environment[_MISSED_VIEW], replica.entry.view)
     environment[FETCH_TIMER] = environment.now_us + has_relay * delay_us
@@ -140,8 +141,7 @@ def _select_peers(replica: Replica, query_count: int) -> list[int]:
         source_count = 1 if has_shared_links and query_count == 1 else _RETRY_SOURCE_COUNT
         attempts = range(query_count, query_count + source_count)
         peers = [sources.select_source(replica, item, flag_overdue=flag_asked) for item in attempts]
-        for peer in sources.list_advised_members(replica):
-            sources.record_timeout(replica, peer, flag_asked(peer))
+        sources.record_timeouts(replica, flag_asked)
         return peers
     if has_shared_links:
         return [*{sources.select_host_source(replica)} - {NO_NODE}]

@@ -6,6 +6,7 @@ from gact.consensus.pacemaker import ROUND_START
 from gact.core.effects import Effect
 from gact.core.environment import NEVER, Register
 from gact.core.local import get_maximum
+from gact.core.local_parameters import TIMEOUT_MS
 from gact.core.views import VIEW_ROUND_COUNT
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input
@@ -34,7 +35,7 @@ class TimeoutStretcher(Behavior):
         if block is not None and block is not previous_block and self.is_active(attack):
             is_first_round = block.round % VIEW_ROUND_COUNT == 1
             start_us = environment[ROUND_START] if is_first_round else environment.now_us
-            timeout_us = 1000 * attack.replica.parameters.timeout_ms
+            timeout_us = 1000 * environment[TIMEOUT_MS]
             environment[self._proposal_time] = start_us + timeout_us - self._margin_us
             if block.ends_view:
                 environment[HEADER_TIMER] = NEVER  # it does not ask again for votes that it ignores

@@ -36,7 +36,8 @@ from gact.core.environment import (
 )
 from gact.core.hint import ExcessHints
 from gact.core.local import look_up
-from gact.core.parameters import NodeObservation, Parameters
+from gact.core.local_parameters import SharedParameters, load_local_values, store_local_values
+from gact.core.parameters import NodeObservation
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_recipients
 from gact.guard.records import Mode
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
@@ -60,9 +61,15 @@ class _TwinEnvironment(Environment):
 
     def __init__(self, attack: Attack, names: _Names) -> None:
         inner = attack.environment
-        self._inner, self._names, self.first_instance = inner, names, attack.node
+        self._inner, self._names, self._first_instance = inner, names, attack.node
         self.node_id, self.now_us, self.sender = inner.node_id, inner.now_us, inner.sender
         self.deadline_us, self.share_signer = NEVER, inner.share_signer
+
+    def copy_parameters(self) -> tuple[SharedParameters, Mode]:
+        """Copy the first instance's local parameters, and return the others and its mode."""
+        parameters = self._first_instance.replica.parameters
+        store_local_values(load_local_values(parameters, self._inner), self)
+        return parameters, self._first_instance.mode
 
     def __getitem__(self, register: Register) -> int:
         return self._inner[self._names[register]]
@@ -118,9 +125,8 @@ class _TwinLogic(CorrectLogic):
         values: Sequence[int],
         environment: Environment,
         effects: list[Effect],
-    ) -> tuple[Parameters, Mode]:
-        state = cast(_TwinEnvironment, environment).first_instance
-        return state.replica.parameters, state.mode
+    ) -> tuple[SharedParameters, Mode]:
+        return cast(_TwinEnvironment, environment).copy_parameters()
 
 
 def _share_blocks(source: ReplicaState, state: NodeState, environment: Environment) -> NodeState:
@@ -201,6 +207,7 @@ class EquivocatingNode(Behavior):
     def _start_instances(self, attack: Attack) -> None:
         attack.behaviors[self] = (attack.node,) * len(self._names)
         for names in self._names:
+            _TwinEnvironment(attack, names).copy_parameters()
             for register in (ROUND_START, ROUND_TIMER, LEADER_TIMER):
                 attack.environment[names[register]] = attack.environment[register]
 
