@@ -4,7 +4,13 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 from functools import cache, partial
 
-from gact.checks.scanning.faults import Interval, list_impairments, split_intervals
+from gact.checks.scanning.delays import get_end_us
+from gact.checks.scanning.faults import (
+    Interval,
+    list_excess_fault_intervals,
+    list_impairments,
+    split_intervals,
+)
 from gact.evidence.manifest import Manifest
 from gact.load.link_capacity import is_bandwidth_sufficient
 
@@ -21,6 +27,22 @@ def list_faulty_intervals(manifest: Manifest, is_for_clients: bool) -> list[Inte
         if fault.kind != "bandwidth"
         or not is_sufficient(spec.faults[fault.index].bandwidth_mbit_per_s)
     ]
+
+
+def list_excused_intervals(
+    manifest: Manifest, rejoin_times_us: dict[int, list[int]]
+) -> list[Interval]:
+    """Return the intervals in which each quorum needs a node that cannot answer in any timeout."""
+    spec = manifest.spec
+    delayed = [
+        interval
+        for fault, interval in zip(manifest.faults, list_impairments(manifest, False), strict=True)
+        if interval.end_us - get_end_us(manifest, fault) >= 1000 * spec.guard.timeout_envelope_ms[1]
+    ]
+    excess = list_excess_fault_intervals(manifest, rejoin_times_us)
+    node_count, f = spec.cluster.node_count, spec.cluster.get_f()
+    parts = split_intervals(excess + delayed, manifest.end_us)
+    return [part for part in parts if 2 * len(part.nodes) >= node_count - f]
 
 
 class HealthyPeriods:

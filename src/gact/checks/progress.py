@@ -13,11 +13,10 @@ from gact.checks.deadline import Deadlines, SessionTurns
 from gact.checks.findings import Findings
 from gact.checks.lost_views import LostViews
 from gact.checks.metrics.disturbances import QuorumClock
-from gact.checks.periods import HealthyPeriods, list_faulty_intervals
+from gact.checks.periods import HealthyPeriods, list_excused_intervals, list_faulty_intervals
 from gact.checks.scanning.faults import (
     Interval,
     NodeIntervals,
-    list_excess_fault_intervals,
     list_untrusted_intervals,
 )
 from gact.checks.scanning.node_rows import NEVER, NodeRows
@@ -124,7 +123,7 @@ class ProgressChecker:
 
     def _check_halts(self, healthy: HealthyPeriods, edges_us: IntArray, deadline_us: int) -> None:
         """A halt above `deadline_us` passes only within one period, or for lack of a quorum."""
-        clock = QuorumClock(list_excess_fault_intervals(self._manifest, self.rejoin_times_us))
+        clock = QuorumClock(list_excused_intervals(self._manifest, self.rejoin_times_us))
         halts_us = np.diff(clock.convert_times(edges_us))
         for index in (halts_us > deadline_us).nonzero()[0]:
             start_us, end_us = edges_us[index : index + 2].tolist()
