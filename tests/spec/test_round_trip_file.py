@@ -80,6 +80,35 @@ def test_fill_uses_the_reverse_direction_and_then_a_detour(load_file):
     assert spec.network.resolve_settings().round_trip_ms[0] == (2, 95.5, 265.625)
 
 
+def test_fill_uses_the_shortest_path_of_a_sparse_topology(load_file):
+    links = [(index, (index + 1) % 250, 10) for index in range(250)] + [(0, 2, 50)]
+    content = "source,destination,rtt_ms\n" + "".join("r{},r{},{}\n".format(*x) for x in links)
+    expected = [2, 10, 50] + [10 * min(index, 250 - index) for index in range(3, 250)]
+    settings = load_file(content, round_trip_fill=True).network.resolve_settings()
+    assert list(settings.round_trip_ms[0]) == expected
+    with pytest.raises(InputError, match="no time from 'r0' to 'x'"):
+        load_file(content + "x,y,5\n", round_trip_fill=True)
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        ",a,b,Remarks\na,1,70,measured twice\nb,80,1,-\n",
+        ",Notes,a,b\na,,1,70\nb,new in 2024,80,1\n",
+        ",a,b,Notes\na,1,70,\nb,80,1,\n",
+        ",a,b\na,1,70,over a VPN\nb,80,1\n",
+    ],
+)
+def test_column_of_remarks_is_skipped(load_file, content):
+    settings = load_file(content).network.resolve_settings()
+    assert (settings.regions, settings.round_trip_ms) == (("a", "b"), ((1, 70), (80, 1)))
+
+
+def test_row_that_has_shifted_into_the_remarks_is_rejected(load_file):
+    with pytest.raises(InputError):
+        load_file(",a,b,Remarks\na,1,70,5,ok\nb,80,1,ok\n")
+
+
 @pytest.mark.parametrize(
     ("content", "keys", "expected"),
     [

@@ -74,10 +74,10 @@ def read_round_trips(table: Table, options: RoundTripOptions) -> tuple[RoundTrip
     if not is_matrix or options.round_trip_fill or len({a < b for a, b in samples if a != b}) < 2:
         matrix = np.where(np.isinf(matrix), matrix.T, matrix)
     np.fill_diagonal(matrix, np.nan_to_num(matrix.diagonal(), posinf=_LOCAL_ROUND_TRIP_MS))
-    if options.round_trip_fill:  # with the shortest time through a third region
-        measured = matrix.copy()
-        for row, is_missing in zip(matrix, np.isinf(measured), strict=True):
-            row[is_missing] = (row[:, None] + measured[:, is_missing]).min(axis=0)
+    if options.round_trip_fill and np.isinf(matrix).any():
+        from scipy.sparse.csgraph import shortest_path  # slow to import
+
+        matrix = np.where(np.isinf(matrix), shortest_path(matrix), matrix)
 
     known = {name: index for index, name in regions.values()}
     names = options.regions or tuple(known)
@@ -142,6 +142,7 @@ def _is_named(table: Table) -> bool:
 
 def _read_matrix(table: Table, options: RoundTripOptions, regions: _Regions) -> _Measurements:
     first, corner, rows = table.first, min(table.names), list(table.rows)
+    remark_columns: set[int] = set()
     if _is_unnamed(table):
         if len(options.regions or ()) != len(rows):
             raise DataError(
@@ -154,12 +155,14 @@ def _read_matrix(table: Table, options: RoundTripOptions, regions: _Regions) -> 
         sources = destinations = _add_regions(regions, header, are_distinct=True)
     else:
         rows, label = [row for row in rows if row.cells != first.cells], first.cells[corner]
+        remark_columns = _find_remark_columns(first, rows, corner)
         columns = [index for index in table.names if index > corner and first.cells[index]]
+        columns = [index for index in columns if index not in remark_columns]
         header = Block([first.cells[index] for index in columns], [first.number], columns)
         margin = Block([row.get_cell(corner) for row in rows], [row[0] for row in rows], [corner])
         destinations, sources = (_add_regions(regions, item, True) for item in (header, margin))
     for row in rows:
-        for index in set(range(len(row.cells))).difference(columns, [corner]):
+        for index in set(range(len(row.cells))).difference(columns, [corner], remark_columns):
             if row.cells[index]:
                 raise DataError("that column belongs to no region", row.number, index)
     if table.delimiter == " ":
@@ -167,6 +170,18 @@ def _read_matrix(table: Table, options: RoundTripOptions, regions: _Regions) -> 
     cells = [row.get_cell(index) for row in rows for index in columns]
     times = Block(cells, [row.number for row in rows], columns)
     return list(product(sources, destinations)), times, label
+
+
+def _find_remark_columns(header: Row, rows: list[Row], corner: int) -> set[int]:
+    """Return the columns that are named like no row, and have text or nothing instead of times."""
+    row_names = {_normalize_name(row.get_cell(corner)).lower() for row in rows}
+    columns = set()
+    for index in range(corner + 1, max(len(row.cells) for row in (header, *rows))):
+        if _normalize_name(header.get_cell(index)).lower() not in row_names - {""}:
+            cells = {row.get_cell(index).lower() for row in rows} - {""}
+            if (not cells or cells - _MISSING_VALUES) and not any(map(is_quantity, cells)):
+                columns.add(index)
+    return columns
 
 
 def _refuse_shifted_rows(rows: list[Row], sources: list[int], columns: list[int]) -> None:
