@@ -42,8 +42,8 @@ def test_overlapping_faults_combine():
             build_fault("slow_disk", (2,), delay_ms=2),
         ]
     )
-    assert conditions.get_link_fault(1, 0) == LinkFault(False, 15_000, 1_000, 0.75)
-    assert conditions.get_link_fault(0, 1) == LinkFault(False, 10_000, 0, 0.75)
+    assert conditions.get_link_fault(1, 0) == LinkFault(False, 15_000, 1_000, 0.75, 1)
+    assert conditions.get_link_fault(0, 1) == LinkFault(False, 10_000, 0, 0.75, 1)
     assert conditions.get_link_fault(0, 0) == conditions.get_link_fault(2, 3) == NO_LINK_FAULT
     assert {node: items[0][0] for node, items in conditions.throttles["egress"].items()} == {
         0: 1,

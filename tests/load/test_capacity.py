@@ -7,16 +7,22 @@ from gact.spec.loading import build_experiment
 LARGE_LOAD = {"rate_per_s": 1, "command_size_bytes": 1 << 20}
 
 
+def build_tables(round_trip_ms, algorithm, loss_fraction=0.0):
+    network = {"round_trip_ms": [[round_trip_ms]], "loss_fraction": loss_fraction}
+    return {"network": network | {"congestion_control": algorithm}}
+
+
 @pytest.mark.parametrize(
     ("tables", "expected"),
     [
         ({"cluster": {"node_count": 1000}, "network": {"preset": "wan"}}, None),
-        ({"network": {"round_trip_ms": [[1990]]}}, None),
-        ({"network": {"round_trip_ms": [[3000]]}}, "can take 6.0 s"),
-        (
-            {"network": {"round_trip_ms": [[3000]]}, "guard": {"timeout_envelope_ms": [500, 9001]}},
-            None,
-        ),
+        (build_tables(1990, "none"), None),
+        (build_tables(3000, "none"), "can take 6.0 s"),
+        (build_tables(3000, "none") | {"guard": {"timeout_envelope_ms": [500, 9001]}}, None),
+        (build_tables(280, "cubic") | {"load": LARGE_LOAD}, None),
+        (build_tables(290, "cubic") | {"load": LARGE_LOAD}, "can take 4.1 s"),
+        (build_tables(100, "bbr", 0.01) | {"load": LARGE_LOAD}, None),
+        (build_tables(100, "cubic", 0.01) | {"load": LARGE_LOAD}, "can take 15.6 s"),
         ({"load": LARGE_LOAD, "network": {"bandwidth_mbit_per_s": 9}}, None),
         ({"load": LARGE_LOAD, "network": {"bandwidth_mbit_per_s": 8}}, "1,048,710 bytes"),
     ],

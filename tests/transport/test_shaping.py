@@ -60,6 +60,17 @@ def test_wan_delay_is_half_the_round_trip_between_the_regions(create_sender):
     assert sender.measure_delays_ms(0, [3, 1, 2]) == pytest.approx([80, 32.5, 40], abs=0.1)
 
 
+@pytest.mark.parametrize(
+    ("algorithm", "expected_ms"), [("none", [40, 40]), ("cubic", [200, 200]), ("bbr", [264, 95])]
+)
+def test_connection_has_a_window(create_sender, algorithm, expected_ms):
+    sender = create_sender(
+        network={"preset": "wan", "jitter_ms": 0, "congestion_control": algorithm}
+    )
+    delays_ms = [sender.measure_delays_ms(time_s, [2], 10**5)[0] for time_s in (0, 4)]
+    assert delays_ms == pytest.approx(expected_ms, abs=2)
+
+
 def test_partition_drops_packets_only_in_its_window(create_sender):
     sender = create_sender(faults=[{"kind": "partition", "nodes": "2", "window_s": [1, 2]}])
     delays = [sender.measure_delays_ms(time_s, [1, 2]) for time_s in (0.9, 1, 2)]

@@ -2,11 +2,13 @@
 
 from math import isqrt, log2
 from random import Random
+from typing import get_args
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.spec.network import PRESETS
+from gact.spec.capacity import RoundModel
+from gact.spec.network import PRESETS, CongestionControl
 from gact.spec.schema import Table
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
 from gact.units import BYTES_PER_MEGABIT
@@ -22,6 +24,7 @@ class Conditions(Struct, frozen=True):
     round_trip_ms: int
     command_size_bytes: int
     max_timeout_ms: int
+    congestion_control: CongestionControl
     has_regions: (
         bool  # those of the "wan" preset, scaled to a longest round trip of `round_trip_ms`
     )
@@ -36,7 +39,13 @@ class Conditions(Struct, frozen=True):
     def max_run_bytes(self) -> int:
         """The largest request whose round fits into two thirds of `max_timeout_ms`."""
         transfer_ms = self.max_timeout_ms * 2 // 3 - 2 * self.round_trip_ms
-        return min(int(self.block_bytes_per_s * transfer_ms / 1000) - 1, _MAX_REQUEST_BYTES)
+        model = RoundModel(
+            node_count=self.node_count,
+            bytes_per_s=self.bandwidth_mbit_per_s * BYTES_PER_MEGABIT,
+            round_trip_ms=self.round_trip_ms,
+            congestion_control=self.congestion_control,
+        )
+        return min(model.find_max_payload_bytes(transfer_ms) - 1, _MAX_REQUEST_BYTES)
 
     def build_network_table(self) -> Table:
         preset = "wan" if self.has_regions else "lan"
@@ -49,6 +58,7 @@ class Conditions(Struct, frozen=True):
             ],
             "jitter_ms": self.round_trip_ms / 50,
             "bandwidth_mbit_per_s": self.bandwidth_mbit_per_s,
+            "congestion_control": self.congestion_control,
         }
 
 
@@ -71,6 +81,7 @@ def draw_conditions(random: Random, node_count: int) -> Conditions:
             command_size_bytes=draw_log_uniform(random, 16, 1 << 20),
             max_timeout_ms=_DEFAULT_MAX_TIMEOUT_MS * (1 if round_trip_ms < 1900 else 2),
             has_regions=random.random() < 0.3,
+            congestion_control=random.choice(get_args(CongestionControl)),
         )
         fitting_bytes = conditions.max_run_bytes - REQUEST_OVERHEAD_BYTES - COMMAND_OVERHEAD_BYTES
         if conditions.max_run_bytes >= _MIN_REQUEST_BYTES:

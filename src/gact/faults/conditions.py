@@ -34,6 +34,7 @@ class LinkFault(Struct, frozen=True, gc=False):
     delay_us: int = 0
     jitter_us: int = 0
     loss_fraction: float = 0.0
+    end_us: int = 0  # of the last of the faults that add a delay or a loss
 
 
 NO_LINK_FAULT = LinkFault()
@@ -145,6 +146,7 @@ def _change_link_rows(
 ) -> dict[int, FloatArray]:
     spec, row, result = fault.spec, np.zeros(links.COLUMN_COUNT), by_node.copy()
     row[links.FAULT_INDEX], row[links.IS_ONE_WAY] = fault.index, spec.one_way
+    row[links.END_US] = fault.end_us
     if spec.kind == "partition":
         row[links.PARTITION] = links.SEPARATES_GROUPS if spec.groups else links.ISOLATES_NODES
     elif spec.kind == "latency":

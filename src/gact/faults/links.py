@@ -6,17 +6,16 @@ So it uses only numbers and indexing, and this module imports nothing of the pac
 from typing import Any
 
 # Each address has a row per active fault that lists it, in ascending order of FAULT_INDEX.
-FAULT_INDEX, GROUP, PARTITION, IS_ONE_WAY, DELAY_MS, JITTER_MS, LOSS_FRACTION, COLUMN_COUNT = range(
-    8
-)
+COLUMN_COUNT = 8
+FAULT_INDEX, GROUP, PARTITION, IS_ONE_WAY, DELAY_MS, JITTER_MS, LOSS_FRACTION, END_US = range(8)
 NO_PARTITION, ISOLATES_NODES, SEPARATES_GROUPS = range(3)
 
 
 def combine_link_faults(
     source_rows: Any, source_count: int, destination_rows: Any, destination_count: int
-) -> tuple[bool, int, int, float]:
+) -> tuple[bool, int, int, float, int]:
     """Return the fields of a `LinkFault`."""
-    delay_ms = jitter_ms = 0.0
+    delay_ms = jitter_ms = end_us = 0.0
     delivered_fraction = 1.0
     source = destination = 0
     while source < source_count or destination < destination_count:
@@ -33,11 +32,13 @@ def combine_link_faults(
             elif row[PARTITION] == SEPARATES_GROUPS:
                 is_affected = False
             if is_affected:
-                return True, 0, 0, 0.0
+                return True, 0, 0, 0.0, 0
         elif is_affected:
             delay_ms += row[DELAY_MS]
             jitter_ms += row[JITTER_MS]
             delivered_fraction *= 1 - row[LOSS_FRACTION]
+            end_us = max(end_us, row[END_US])
         source += has_source
         destination += has_destination
-    return False, int(delay_ms * 1000 + 0.5), int(jitter_ms * 1000 + 0.5), 1 - delivered_fraction
+    delay_us, jitter_us = int(delay_ms * 1000 + 0.5), int(jitter_ms * 1000 + 0.5)
+    return False, delay_us, jitter_us, 1 - delivered_fraction, int(end_us)

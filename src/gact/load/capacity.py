@@ -1,14 +1,11 @@
 """Whether the declared network can certify a block of one request within the largest timeout."""
 
 from gact.load.workload import Workload
-from gact.spec.experiment import ExperimentSpec, build_cluster_config
+from gact.spec.experiment import ExperimentSpec, build_round_model
 
 
 def estimate_request_round_ms(spec: ExperimentSpec, request_bytes: int) -> float:
-    """Return 2 * ceil(sqrt(node_count)) * `request_bytes` / bandwidth + 2 round trips."""
-    config = build_cluster_config(spec)
-    round_trip_ms = spec.network.resolve_settings().get_longest_round_trip_ms()
-    return 2_000 * config.fan_out * request_bytes / config.egress_bytes_per_s + 2 * round_trip_ms
+    return build_round_model(spec).estimate_round_ms(request_bytes)
 
 
 def describe_capacity_warning(spec: ExperimentSpec) -> str | None:

@@ -6,9 +6,10 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from gact.core.config import ClusterConfig
+from gact.core.config import MIN_RELAYED_BYTES, ClusterConfig
 from gact.crypto.hashing import hash_fields
 from gact.spec.advisor import AdvisorSpec
+from gact.spec.capacity import RoundModel
 from gact.spec.cluster import ClusterSpec
 from gact.spec.faults import LEADER, ByzantineSpec, FaultSpec
 from gact.spec.guard import GuardSpec
@@ -161,15 +162,26 @@ def build_control_spec(spec: ExperimentSpec) -> ExperimentSpec:
     return replace(spec, name="control", advisor=AdvisorSpec(kind="none"), guard=guard)
 
 
+def build_round_model(spec: ExperimentSpec) -> RoundModel:
+    network = spec.network.resolve_settings()
+    return RoundModel(
+        node_count=spec.cluster.node_count,
+        bytes_per_s=build_cluster_config(spec).egress_bytes_per_s,
+        round_trip_ms=network.get_longest_round_trip_ms(),
+        congestion_control=network.congestion_control,
+        loss_fraction=network.loss_fraction,
+        retransmit_timeout_ms=network.retransmit_timeout_ms,
+    )
+
+
 def compute_max_admitted_bytes(spec: ExperimentSpec) -> int:
     """Return the largest request that a standing cluster admits.
 
     Its round fits into the largest timeout. Any request within the capacity condition is admitted.
     """
-    config, timeout_ms = build_cluster_config(spec), spec.guard.get_baseline_max_timeout_ms()
-    round_trip_ms = spec.network.resolve_settings().get_longest_round_trip_ms()
-    transfer_ms = min(timeout_ms * 2 / 3, timeout_ms * 5 / 6 - 2 * round_trip_ms)
-    return config.count_relayed_bytes(round(transfer_ms * 1000))
+    model, timeout_ms = build_round_model(spec), spec.guard.get_baseline_max_timeout_ms()
+    transfer_ms = min(timeout_ms * 2 / 3, timeout_ms * 5 / 6 - 2 * model.round_trip_ms)
+    return max(model.find_max_payload_bytes(transfer_ms), MIN_RELAYED_BYTES)
 
 
 def build_cluster_config(

@@ -24,6 +24,7 @@ _RegionNames = Annotated[
     tuple[Annotated[str, Meta(min_length=1)], ...], Meta(min_length=1, max_length=MAX_REGION_COUNT)
 ]
 _Bandwidth = Annotated[float, Meta(ge=0.001, le=1e9)]
+CongestionControl = Literal["cubic", "bbr", "none"]
 
 
 class NodeRegionSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -40,9 +41,9 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     bandwidth_mbit_per_s: float  # egress, per node
     ingress_mbit_per_s: float = inf  # per node
     node_regions: tuple[NodeRegionSpec, ...] = ()  # empty: all regions, with equal weights
-    # Connections are TCP, so a lost transmission delays its message by retransmit_timeout_ms.
-    loss_fraction: float = 0.0
-    retransmit_timeout_ms: float = 200.0
+    congestion_control: CongestionControl = "cubic"
+    loss_fraction: float = 0.0  # of TCP segments; without congestion control, of messages
+    retransmit_timeout_ms: float = 200.0  # with congestion control, beyond the round trip
 
     def list_region_weights(self) -> tuple[float, ...]:
         if not self.node_regions:
@@ -60,6 +61,10 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
     def get_delay_us(self, source_region: int, destination_region: int) -> int:
         """Return the one-way delay without jitter."""
         return round(self.round_trip_ms[source_region][destination_region] * 500)
+
+    def get_round_trip_us(self, first_region: int, second_region: int) -> int:
+        outward_us = self.get_delay_us(first_region, second_region)
+        return outward_us + self.get_delay_us(second_region, first_region)
 
 
 PRESETS = {
@@ -96,6 +101,7 @@ class NetworkSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     jitter_ms: _Milliseconds | None = None
     bandwidth_mbit_per_s: _Bandwidth | None = None
     ingress_mbit_per_s: _Bandwidth | None = None
+    congestion_control: CongestionControl = "cubic"
     loss_fraction: Annotated[float, Meta(ge=0, lt=1)] | None = None
     retransmit_timeout_ms: _Milliseconds | None = None
 

@@ -4,15 +4,17 @@ import asyncio
 import heapq
 import itertools
 import random
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from math import inf
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from gact.core import tcp_model
 from gact.crypto.hashing import hash_fields
-from gact.faults.conditions import LinkFault
+from gact.faults.conditions import FaultConditions, LinkFault
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.network import MAX_EGRESS_DELAY_US, PRESETS
 from gact.transport import link_time
@@ -26,6 +28,15 @@ from gact.units import BYTES_PER_MEGABIT
 
 _Transmit = Callable[[int, Packet], None]
 _TIMER_RESOLUTION_US = 1000
+
+
+class _Copy(NamedTuple):
+    destination: int
+    packet: Packet
+    transmit: _Transmit
+    send_us: int
+    link_us: float
+    delay_us: float
 
 
 class LinkShaper:
@@ -44,12 +55,17 @@ class LinkShaper:
         self._clock = clock
         self._faults = FaultTracker(spec, cluster_directory)
         self._settings = settings = spec.network.resolve_settings()
-        self._is_lan = settings == PRESETS["lan"]  # the real network is the model
+        # The real network is the model.
+        self._is_lan = replace(settings, congestion_control="cubic") == PRESETS["lan"]
+        self._algorithm = tcp_model.ALGORITHMS[settings.congestion_control]
+        self._retransmit_us = max(round(1000 * settings.retransmit_timeout_ms), 1000)
+        self._connections: dict[int, tcp_model.ConnectionState]
+        self._connections = defaultdict(tcp_model.ConnectionState)
         self._has_real_links = is_standing and spec.live.has_real_links
         self._regions = spec.list_address_regions()
         self._random = random.Random(hash_fields("shaping", spec.compute_timing_seed(), address))
         self._max_body_bytes = build_cluster_config(spec).max_message_bytes
-        self._egress: EgressLink[tuple[float, int, Packet, _Transmit]] = EgressLink()
+        self._egress: EgressLink[_Copy] = EgressLink()
         self._last_release_us: dict[int, float] = {}
         self._held_bytes: Counter[int] = Counter()
         self._held: list[tuple[float, int, int, Packet, _Transmit]] = []
@@ -92,31 +108,59 @@ class LinkShaper:
         bytes_per_us = self._settings.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
         throttles = conditions.list_throttles("egress", self._address)
         duration_us = link_time.compute_link_us(throttles, bytes_per_us, start_us, size_bytes)
-        copy = (delay_us, destination, packet, transmit)
+        copy = _Copy(destination, packet, transmit, now_us, duration_us, delay_us)
+        self._held_bytes[destination] += size_bytes
         if is_bulk:
             egress.queue_bulk_item(start_us, duration_us, copy)
         else:
             link_time.send_priority_message(egress, start_us, duration_us)
             # A real link takes this time after the write, so the packet waits only for its turn.
             real_link_us = size_bytes / bytes_per_us if self._has_real_links else 0
-            self._hold_packet(egress.busy_until_us - real_link_us, *copy)
-        self._held_bytes[destination] += size_bytes
+            self._hold_packet(egress.busy_until_us, copy, conditions, real_link_us)
         if self._get_next_event_us() < self._timer_us:
             self._release_packets()
 
     def _hold_packet(
-        self,
-        departure_us: float,
-        delay_us: float,
-        destination: int,
-        packet: Packet,
-        transmit: _Transmit,
+        self, departure_us: float, copy: _Copy, conditions: FaultConditions, real_link_us: float = 0
     ) -> None:
+        destination, size_bytes = copy.destination, get_frame_bytes(copy.packet)
+        if self._algorithm and size_bytes > tcp_model.SEGMENT_BYTES:
+            departure_us = tcp_model.send_message(
+                self._connections[destination],
+                self._algorithm,
+                self._build_path(destination, conditions),
+                size_bytes,
+                copy.send_us,
+                int(copy.link_us),
+                int(departure_us),
+                seed=self._random.randint(1, tcp_model.MAX_SEED),
+            )
+            if departure_us == tcp_model.DROPPED:
+                self._held_bytes[destination] -= size_bytes
+                return
         release_us = self._last_release_us[destination] = max(
-            departure_us + delay_us, self._last_release_us.get(destination, 0)
+            departure_us - real_link_us + copy.delay_us, self._last_release_us.get(destination, 0)
         )
-        entry = (release_us, next(self._sequence), destination, packet, transmit)
+        entry = (release_us, next(self._sequence), destination, copy.packet, copy.transmit)
         heapq.heappush(self._held, entry)
+
+    def _build_path(self, destination: int, conditions: FaultConditions) -> tcp_model.Path:
+        fault = conditions.get_link_fault(self._address, destination)
+        return_fault = conditions.get_link_fault(destination, self._address)
+        round_trip_us = self._get_round_trip_us(destination)
+        return (
+            round_trip_us,
+            self._settings.loss_fraction,
+            round_trip_us + fault.delay_us + return_fault.delay_us,
+            1 - (1 - self._settings.loss_fraction) * (1 - fault.loss_fraction),
+            max(fault.end_us, return_fault.end_us),
+            self._retransmit_us,
+            MAX_EGRESS_DELAY_US,
+        )
+
+    def _get_round_trip_us(self, destination: int) -> int:
+        regions = self._regions[self._address], self._regions[destination]
+        return max(self._settings.get_round_trip_us(*regions), 1)
 
     def _get_next_event_us(self) -> float:
         release_us = self._held[0][0] if self._held else inf
@@ -129,7 +173,7 @@ class LinkShaper:
         now_us, held = self._clock.get_time_us(), self._held
         due_us = now_us + _TIMER_RESOLUTION_US // 2
         for departure_us, copy in self._egress.pop_departed_items(due_us):
-            self._hold_packet(departure_us, *copy)
+            self._hold_packet(departure_us, copy, self._faults.get_conditions(now_us))
         while held and held[0][0] < due_us:
             _, _, destination, packet, transmit = heapq.heappop(held)
             self._held_bytes[destination] -= get_frame_bytes(packet)
@@ -146,7 +190,8 @@ class LinkShaper:
         delay_us += self._random.uniform(0, settings.jitter_ms * 1000)
         loss_fraction = 1 - (1 - settings.loss_fraction) * (1 - fault.loss_fraction)
         while self._random.random() < loss_fraction:
-            delay_us += max(settings.retransmit_timeout_ms * 1000, _TIMER_RESOLUTION_US)
+            delay_us += self._retransmit_us
+            delay_us += self._get_round_trip_us(destination) if self._algorithm else 0
             if delay_us > fault.delay_us + MAX_EGRESS_DELAY_US:
                 return None
         return delay_us

@@ -11,6 +11,7 @@ from gact.node.inputs import Start, TimerExpiry
 from tests.runtime.sim.stubs import NODE_COUNT, TIMER, StubLogic
 
 REQUEST = PayloadQuery(1, b"")
+WAN, NO_WINDOW = {"preset": "wan", "jitter_ms": 0}, {"congestion_control": "none"}
 
 
 class RecordedNetwork(StubLogic):
@@ -38,10 +39,34 @@ class RecordedNetwork(StubLogic):
 
 
 def test_arrival_is_transmission_time_plus_region_delay():
-    network = RecordedNetwork(network={"preset": "wan", "jitter_ms": 0, "bandwidth_mbit_per_s": 80})
+    network = RecordedNetwork(network=WAN | {"bandwidth_mbit_per_s": 80} | NO_WINDOW)
     network.send_message(0, [2, 5], ChunkResponse(1, 0, bytes(1_000_000)))
     times_us = {destination: time_us for time_us, _, destination, _ in network.collect_arrivals()}
     assert times_us == pytest.approx({2: 100_000 + 40_000, 5: 200_000 + 1_000}, abs=100)
+
+
+@pytest.mark.parametrize("message", [ChunkResponse(1, 0, bytes(10**5)), Refusal(0, 0, "x" * 10**5)])
+@pytest.mark.parametrize(
+    ("algorithm", "expected_ms"),
+    [("none", [40, 40, 40]), ("cubic", [200, 200, 200]), ("bbr", [264, 95, 264])],
+)
+def test_connection_has_a_window_until_its_peer_crashes(message, algorithm, expected_ms):
+    network = RecordedNetwork(
+        network=WAN | {"congestion_control": algorithm},
+        faults=[{"kind": "crash", "nodes": "2", "window_s": [5, 6]}],
+    )
+    for time_s in (0, 4, 8):
+        network.send_message(0, [2], message, time_us=time_s * 10**6)
+    delays_ms = [time_us % 10**6 / 1000 for time_us, *_ in network.collect_arrivals()]
+    assert delays_ms == pytest.approx(expected_ms, abs=2)
+
+
+def test_crash_cancels_a_message_that_waits_for_the_window():
+    network = RecordedNetwork(
+        network=WAN, faults=[{"kind": "crash", "nodes": "0", "window_s": [0.21, 1]}]
+    )
+    network.send_message(0, [2, 5], ChunkResponse(1, 0, bytes(1_000_000)))
+    assert [destination for _, _, destination, _ in network.collect_arrivals()] == [5]
 
 
 def test_link_keeps_order_under_jitter_and_loss():
@@ -114,7 +139,7 @@ def test_shared_link_tables_equal_the_fault_of_each_pair():
 
 def test_crash_cancels_only_the_messages_that_have_not_left():
     network = RecordedNetwork(
-        network={"preset": "wan", "bandwidth_mbit_per_s": 80},
+        network={"preset": "wan", "bandwidth_mbit_per_s": 80} | NO_WINDOW,
         faults=[{"kind": "crash", "nodes": "0", "window_s": [0.21, 1]}],
     )
     for source in (0, 1):

@@ -17,7 +17,12 @@ def measure_restart_bytes(run_directory, node_count, restart_disk, bandwidth_mbi
     spec = build_spec(
         duration_s=60,
         cluster={"node_count": 31, "snapshot_interval_block_count": 4},
-        network={"preset": "wan", "jitter_ms": 10, "bandwidth_mbit_per_s": bandwidth_mbit_per_s},
+        network={
+            "preset": "wan",
+            "jitter_ms": 10,
+            "bandwidth_mbit_per_s": bandwidth_mbit_per_s,
+            "congestion_control": "none",
+        },
         load=LIGHT_LOAD
         | {"rate_per_s": 20, "command_size_bytes": 1000, "key_count": 10_000, "preload_keys": True},
         advisor={"kind": "none"},

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from gact.core.tcp_model import ALGORITHMS
 from gact.faults.conditions import FaultConditions
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.machine import Kernel
@@ -27,6 +28,10 @@ class Network:
         run["retransmit_us"] = max(1000, round(1000 * settings.retransmit_timeout_ms))
         run["loss_fraction"] = settings.loss_fraction
         run["max_queue_us"] = MAX_EGRESS_DELAY_US
+        run["congestion_control"] = ALGORITHMS[settings.congestion_control]
+        if run["congestion_control"]:
+            shape = len(processes) + spec.load.session_count, kernel.node_count
+            kernel.replace_array("connections", layout.allocate_array(shape, layout.CONNECTION))
         if run["host_count"]:
             run["first_stage"] = layout.LEAVING
         elif spec.has_ingress_limit():

@@ -10,6 +10,7 @@ import numba.extending
 import numba.np.arrayobj
 from llvmlite import ir
 
+from gact.core import tcp_model
 from gact.faults import links as fault_links
 from gact.native.memory import INLINED_OPTIONS, prefetch_memory
 from gact.runtime.sim.kernel import (
@@ -30,6 +31,7 @@ from gact.runtime.sim.kernel import (
     reports,
     resources,
     tables,
+    windows,
 )
 from gact.transport import link_time
 
@@ -56,6 +58,8 @@ _MODULES = (
     reports,
     resources,
     tables,
+    tcp_model,
+    windows,
 )
 # The last axis of any other array with several has a constant length.
 _VARIABLE_WIDTHS = (
@@ -63,6 +67,7 @@ _VARIABLE_WIDTHS = (
     "region_delays_us",
     "last_arrivals_us",
     "link_cursors",
+    "connections",
     "closed_connections",
 )
 _TEMPLATE = layout.create_arrays(1, 1, 1)

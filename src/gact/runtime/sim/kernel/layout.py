@@ -171,7 +171,7 @@ RUN = _create_dtype(
     "cleared_count needs_advisor due_round missing_timeout_count timeout_expiry_us "
     "node_count memoize send_us retransmit_us max_queue_us spare_arrival_row first_stage "
     # `host_count` is 0 if each node has its own host.
-    "host_count connect_us",
+    "host_count connect_us congestion_control",
     "link_bytes_per_us ingress_bytes_per_us jitter_us "
     "loss_fraction cpu_time_factor host_bytes_per_us host_disk_bytes_per_us",
 )
@@ -191,7 +191,10 @@ PROCESS = _create_dtype(
 EVENT = _create_dtype(
     "time_us departure_us", "", "next kind stage destination sender signer message tag"
 )
-TRANSIT = _create_dtype("delay_us duration_us")
+TRANSIT = _create_dtype("delay_us duration_us send_us")
+CONNECTION = _create_dtype(  # see `tcp_model.ConnectionState`
+    "flight_us", "", "window_bytes flight_bytes has_loss threshold_bytes peak_bytes growth_us"
+)
 SERVER = _create_dtype("free_us node")
 # A hint's `size_bytes` is its omitted count. A `Call` has its routine's column as its `offset`, and
 # its `CallOutcome` has the length of its log row. A routine's state has a `holder_count`. A `Call`
@@ -244,6 +247,7 @@ class Arrays(Struct):
     # These two have each address's egress link, then its ingress link, then both of each host.
     throttles: NDArray[np.float64]  # rows of (bytes per µs, end time), slowest first
     link_cursors: NDArray[np.int64]  # see `pass_link`
+    connections: NDArray[Any]  # a CONNECTION each, if there is congestion control: see `windows`
     servers: NDArray[Any]  # a SERVER each
     pool_bounds: NDArray[np.int64]  # the first server by host and resource, and the end
     closed_connections: NDArray[np.uint8]  # by node and peer, with shared hosts
@@ -299,6 +303,7 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         arrival_owners=create_integers(session_count),
         throttles=np.zeros((address_count, 1, 2)),
         link_cursors=create_integers(0, 0),
+        connections=np.zeros((0, 0), CONNECTION),
         servers=np.zeros(0, SERVER),
         pool_bounds=create_integers(0),
         closed_connections=np.zeros((0, 0), np.uint8),

@@ -8,6 +8,7 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.events import create_event, free_event, push_event
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.propagation import draw_arrival_us, draw_delay_us
+from gact.runtime.sim.kernel.windows import pass_window
 from gact.transport import link_time
 from gact.transport.link_time import DROPPED, compute_link_us, pass_link
 
@@ -39,16 +40,26 @@ def send_copy(
     if is_bulk or run.first_stage != layout.DELIVERED:
         arrays.transits[index].delay_us, arrays.transits[index].duration_us = delay_us, duration_us
     if is_bulk:
-        event.departure_us = start_us
+        event.departure_us, arrays.transits[index].send_us = start_us, time_us
         _queue_bulk_copy(arrays, source, index)
     else:
         link_time.send_priority_message(process, start_us, duration_us)
         event.departure_us = process.busy_until_us
-        _schedule_departure(arrays, index, delay_us)
+        _schedule_departure(arrays, index, time_us, duration_us, delay_us)
 
 
-def _schedule_departure(arrays: Arrays, index: int, delay_us: int) -> None:
+def _schedule_departure(
+    arrays: Arrays, index: int, send_us: int, link_us: int, delay_us: int
+) -> None:
+    """The event has the time at which its sender's link alone would let it leave."""
     event = arrays.events[index]
+    size_bytes = arrays.objects[event.message].size_bytes
+    event.departure_us = pass_window(
+        arrays, event.sender, event.destination, size_bytes, send_us, link_us, event.departure_us
+    )
+    if event.departure_us == NONE:
+        free_event(arrays, index)
+        return
     event.stage, time_us = arrays.run[0].first_stage, event.departure_us
     if event.stage != layout.LEAVING:
         time_us = draw_arrival_us(arrays, event.sender, event.destination, time_us + delay_us)
@@ -86,7 +97,8 @@ def finish_bulk_copies(arrays: Arrays, source: int, now_us: int) -> None:
                 arrays.events[event.next].departure_us,
                 arrays.transits[event.next].duration_us,
             )
-        _schedule_departure(arrays, index, arrays.transits[index].delay_us)
+        transit = arrays.transits[index]
+        _schedule_departure(arrays, index, transit.send_us, transit.duration_us, transit.delay_us)
     if process.bulk_first != NONE:
         push_event(arrays, process.bulk_end_us, create_event(arrays, layout.BULK_END, source))
 
@@ -142,10 +154,12 @@ def transmit_submissions(arrays: Arrays, time_us: int, count: int) -> None:
         start_us = max(time_us, process.busy_until_us)
         delay_us = draw_delay_us(arrays, source, destination)
         arrays.effects[row, 3] = NONE
-        if delay_us != NONE and start_us - time_us <= arrays.run[0].max_queue_us:
-            process.busy_until_us = end_us = start_us + _compute_egress_us(
-                arrays, source, start_us, size_bytes
-            )
+        if delay_us == NONE or start_us - time_us > arrays.run[0].max_queue_us:
+            continue
+        link_us = _compute_egress_us(arrays, source, start_us, size_bytes)
+        process.busy_until_us = end_us = start_us + link_us
+        end_us = pass_window(arrays, source, destination, size_bytes, time_us, link_us, end_us)
+        if end_us != NONE:
             arrays.effects[row, 3] = draw_arrival_us(arrays, source, destination, end_us + delay_us)
 
 

@@ -11,6 +11,7 @@ from gact.runtime.sim.kernel.events import create_event, free_event, push_event,
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.propagation import forget_arrivals
 from gact.runtime.sim.kernel.tables import clear_table, store_table
+from gact.runtime.sim.kernel.windows import close_connections
 
 MAX_HELD_INPUT_BYTES = 32 << 20
 _MILLION = 1_000_000
@@ -133,6 +134,7 @@ def crash_nodes(arrays: Arrays, now_us: int, count: int) -> None:
             process.bulk_first = arrays.events[index].next
             free_event(arrays, index)
         forget_arrivals(arrays, node)
+        close_connections(arrays, node)
         for peer in range(len(arrays.closed_connections)):
             arrays.closed_connections[node, peer] = arrays.closed_connections[peer, node] = (
                 peer != node

@@ -11,16 +11,31 @@ from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.randomness import draw_fraction
 
 
+def get_link_fault(
+    arrays: Arrays, source: int, destination: int
+) -> tuple[bool, int, int, float, int]:
+    """Return the fields of a `LinkFault`."""
+    return combine_link_faults(
+        arrays.link_faults[source],
+        arrays.processes[source].link_fault_count,
+        arrays.link_faults[destination],
+        arrays.processes[destination].link_fault_count,
+    )
+
+
+def get_round_trip_us(arrays: Arrays, source: int, destination: int) -> int:
+    first, second = arrays.processes[source].region, arrays.processes[destination].region
+    delays_us = arrays.region_delays_us
+    return int(max(delays_us[first, second] + delays_us[second, first], 1))
+
+
 def draw_delay_us(arrays: Arrays, source: int, destination: int) -> int:
     """Return one message's delay without the network's jitter, or NONE if it is dropped."""
     if source == destination:
         return 0
     run, sender, receiver = arrays.run[0], arrays.processes[source], arrays.processes[destination]
-    is_blocked, extra_delay_us, jitter_us, loss_fraction = combine_link_faults(
-        arrays.link_faults[source],
-        sender.link_fault_count,
-        arrays.link_faults[destination],
-        receiver.link_fault_count,
+    is_blocked, extra_delay_us, jitter_us, loss_fraction, _ = get_link_fault(
+        arrays, source, destination
     )
     if is_blocked:
         return NONE
@@ -30,6 +45,8 @@ def draw_delay_us(arrays: Arrays, source: int, destination: int) -> int:
     loss_fraction = 1 - (1 - loss_fraction) * (1 - run.loss_fraction)
     while loss_fraction and draw_fraction(arrays, layout.LINK_FAULT_STREAM) < loss_fraction:
         delay_us += run.retransmit_us
+        if run.congestion_control:
+            delay_us += get_round_trip_us(arrays, source, destination)
         if delay_us > extra_delay_us + run.max_queue_us:
             return NONE  # TCP gives up
     return delay_us
