@@ -63,6 +63,7 @@ _MODULES = (
 )
 # The last axis of any other array with several has a constant length.
 _VARIABLE_WIDTHS = (
+    "mailboxes",
     "registers",
     "region_delays_us",
     "last_arrivals_us",

@@ -63,14 +63,14 @@ QUERY, IMMEDIATE = 32, 64
     CHECK_INDEX,  # left: the length that `right` must be below
     LOAD_TABLE,  # left: the table's column
     LOOK_UP,  # left: the offset in `constants`
-    LOAD_MAILBOX,  # left: one of the three codes below; right: the hint's index
+    LOAD_MAILBOX,  # left: a code below, plus the slot for a word; right: the hint's index
     PASS_ARGUMENT,  # target: its index
     CALL,  # target: the first of the values that get its log row; left: a `Call` in `objects`
     SPECIFIC,  # Python executes this step for each node
     RETURN,  # target: the next state; then `left` effects, and `right` rows of (position, value)
     SHIFT_RIGHT,  # only `instructions` writes this
 ) = range(19)
-HINT_COUNT, HINT_OBJECT, HINT_ARRIVAL = range(3)
+HINT_COUNT, HINT_OBJECT, HINT_ARRIVAL, HINT_FIRST_WORD = range(4)
 # A query's code is QUERY with the accepted results of comparing `left` to `right`. After any other
 # result, the program continues at the instruction `target`.
 LESS, EQUAL, GREATER = 1, 2, 4
@@ -226,7 +226,7 @@ class Arrays(Struct):
     register_lines: NDArray[np.int64]  # see `prefetch`
     arena: NDArray[np.int64]  # the tables: see `tables`
     constants: NDArray[np.int64]
-    mailboxes: NDArray[np.int64]  # by node, rows of (hint, arrival time)
+    mailboxes: NDArray[np.int64]  # by node, rows of (hint, arrival time, per-node words)
     memo: NDArray[np.int64]  # a hash table with rows of (state and input, first instruction)
     holder_counts: NDArray[np.int64]  # the number of nodes in each state
     code: NDArray[np.int64]

@@ -63,7 +63,7 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
     elif command == RESUME_NODES:
         processes.resume_nodes(arrays, time_us)
     elif command == DELIVER_HINTS:
-        processes.deliver_hints(arrays, count=first)
+        processes.deliver_hints(arrays, count=first, slot_count=second)
     elif command == TRANSMIT_SUBMISSIONS:
         links.transmit_submissions(arrays, time_us, count=first)
     elif command == PUSH_SUBMISSIONS:

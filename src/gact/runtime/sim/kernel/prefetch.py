@@ -36,4 +36,5 @@ def prefetch_event(arrays: Arrays, index: int) -> None:
             column = count_trailing_zeros(lines) * _LINE_COLUMN_COUNT
             prefetch_item(arrays.registers, node * arrays.registers.shape[1] + column)
             lines &= lines - 1
-        prefetch_item(arrays.mailboxes, node * 2 * arrays.mailboxes.shape[1])
+        mailbox_size = arrays.mailboxes.shape[1] * arrays.mailboxes.shape[2]
+        prefetch_item(arrays.mailboxes, node * mailbox_size)

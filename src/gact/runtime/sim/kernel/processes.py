@@ -62,8 +62,11 @@ def perform_write(
     return True
 
 
-def deliver_hints(arrays: Arrays, count: int) -> None:
-    """Deliver rows of (node, arrival time, hint, trace entry). The mailboxes must have space."""
+def deliver_hints(arrays: Arrays, count: int, slot_count: int) -> None:
+    """Deliver rows of (node, arrival time, hint, trace entry). The mailboxes must have space.
+
+    `slot_count` rows for each hint follow, with a trace entry or NO_OBJECT, and a per-node word.
+    """
     for row in range(count):
         node, hint = arrays.effects[row, 0], arrays.effects[row, 2]
         process = arrays.processes[node]
@@ -77,13 +80,19 @@ def deliver_hints(arrays: Arrays, count: int) -> None:
             arrival_us = max(arrival_us, arrays.mailboxes[node, index - 1, 1])
         arrays.mailboxes[node, index, 0], arrays.mailboxes[node, index, 1] = hint, arrival_us
         process.hint_count += 1
+        for slot in range(slot_count):
+            word_row = count + row * slot_count + slot
+            entry, word = arrays.effects[word_row, 0], arrays.effects[word_row, 1]
+            if entry != layout.NO_OBJECT:
+                arrays.mailboxes[node, index, 2 + slot] = word
+                add_trace_row(arrays, node, entry, word)
 
 
 def remove_hints(arrays: Arrays, node: int, count: int) -> None:
     process = arrays.processes[node]
     process.hint_count -= count
     for index in range(process.hint_count):
-        for column in range(2):
+        for column in range(arrays.mailboxes.shape[2]):
             arrays.mailboxes[node, index, column] = arrays.mailboxes[node, count + index, column]
 
 

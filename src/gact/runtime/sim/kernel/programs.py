@@ -199,8 +199,8 @@ def _request_branch(arrays: Arrays, position: int) -> int:
 
 
 def read_mailbox(arrays: Arrays, node: int, field: int, index: int, now_us: int) -> int:
-    if field in (layout.HINT_OBJECT, layout.HINT_ARRIVAL):
-        return int(arrays.mailboxes[node, index, int(field == layout.HINT_ARRIVAL)])
+    if field != layout.HINT_COUNT:
+        return int(arrays.mailboxes[node, index, field - layout.HINT_OBJECT])
     process, count = arrays.processes[node], 0
     while count < process.hint_count and arrays.mailboxes[node, count, 1] <= now_us:
         count += 1
