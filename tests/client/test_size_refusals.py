@@ -93,7 +93,9 @@ def test_call_reports_whichever_of_the_request_and_its_rival_commits(is_rival_lo
 @pytest.mark.parametrize("key", ["bandwidth_mbit_per_s", "ingress_mbit_per_s"])
 def test_limit_admits_the_capacity_condition_and_fits_the_largest_timeout(round_trip_ms, key):
     spec = build_experiment({"network": {key: 2, "round_trip_ms": [[round_trip_ms]]}})
-    assert 4000 <= estimate_request_round_ms(spec, compute_max_admitted_bytes(spec)) < 6000
+    limit_bytes = compute_max_admitted_bytes(spec)
+    assert estimate_request_round_ms(spec, limit_bytes) < 6000
+    assert estimate_request_round_ms(spec, limit_bytes + 1) > 4000
 
 
 @pytest.mark.live

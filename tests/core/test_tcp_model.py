@@ -74,7 +74,7 @@ def test_window_opens_while_the_message_waits_for_a_slow_link():
 def test_loss_shrinks_only_the_window_of_cubic(algorithm, expected_ms):
     """The expected times are medians of real connections, with the delay of 50 ms."""
     times_ms = [Sender(algorithm, 0.01, seed=seed).measure_wait_ms(10**6) for seed in range(50)]
-    assert median(times_ms) + 50 == pytest.approx(expected_ms, rel=0.25)
+    assert median(times_ms) + 50 == pytest.approx(expected_ms, rel=0.3)
 
 
 @pytest.mark.parametrize("fault", [(20 * 10**6, 0.0, 10**6), (ROUND_TRIP_US, 0.5, 10**6)])

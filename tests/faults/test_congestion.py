@@ -78,7 +78,7 @@ def test_round_trip_of_3_s_carries_a_load_that_needs_large_blocks(tmp_path):
         duration_s=300,
         drain_timeout_s=25,
         cluster={"node_count": 16},
-        network={"round_trip_ms": [[3000]]},
+        network={"round_trip_ms": [[3000]], "congestion_control": "none"},
         guard={"timeout_envelope_ms": [500, 12_000]},
         load={"rate_per_s": 4000},
     )

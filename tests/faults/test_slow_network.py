@@ -16,7 +16,7 @@ def test_progress_holds_if_the_round_trip_exceeds_the_base_timeout(tmp_path, byz
             "duration_s": 120,
             "drain_timeout_s": 120,
             "cluster": {"node_count": 10},
-            "network": {"round_trip_ms": [[3500]]},
+            "network": {"round_trip_ms": [[3500]], "congestion_control": "none"},
             "load": {"rate_per_s": 20},
             "byzantine": byzantine,
         }

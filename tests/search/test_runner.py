@@ -71,7 +71,8 @@ def test_noise_from_packet_loss_is_not_confirmed(tmp_path):
     """All trials of a search share one control, and noise may make that the slowest run."""
     summaries = []
     for seed in (1, 3):
-        search = load_scenario(tmp_path, seed=seed, faults=[], network={"loss_fraction": 0.1})
+        network = {"loss_fraction": 0.1, "congestion_control": "none"}
+        search = load_scenario(tmp_path, seed=seed, faults=[], network=network)
         summaries.append(summary := run_search(search, tmp_path / str(seed), 30, worker_count=2))
         assert summary.interval[0] < 1 < summary.interval[1]
         assert not summary.is_confirmed

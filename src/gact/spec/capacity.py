@@ -26,35 +26,36 @@ class RoundModel(Struct, frozen=True, kw_only=True):
         """Return the time through both levels of the relay tree, over cold connections."""
         fan_out = isqrt(self.node_count - 1) + 1
         link_ms = 1000 * fan_out * payload_bytes / self.bytes_per_s
-        if self.congestion_control == "none" or payload_bytes <= SEGMENT_BYTES:
+        if self.congestion_control == "none":
             return 2 * link_ms
-        return 2 * self._estimate_level_ms(payload_bytes, link_ms)
+        header_bytes = SEGMENT_BYTES + self.node_count // 4  # at most, with its certificate
+        return 2 * self._estimate_level_ms(header_bytes + payload_bytes, link_ms)
 
     def find_max_payload_bytes(self, transfer_ms: float) -> int:
         """Return the largest payload whose transfer takes at most `transfer_ms`, or 0."""
         sizes_bytes = range(1, _MAX_PAYLOAD_BYTES)
         return bisect_right(sizes_bytes, transfer_ms, key=self.estimate_transfer_ms)
 
-    def _estimate_level_ms(self, payload_bytes: int, link_ms: float) -> float:
+    def _estimate_level_ms(self, size_bytes: int, link_ms: float) -> float:
         """The copies open their windows together, until the link or the largest window binds."""
         loss_fraction, max_window_bytes = self.loss_fraction, float(MAX_WINDOW_BYTES)
         flight_ms, recovery_ms = self.round_trip_ms, 0.0
         if loss_fraction:
             # Of n segments, about log(n) / log(1 / loss_fraction) are the most losses of any.
-            loss_count = log(payload_bytes / SEGMENT_BYTES) / -log(loss_fraction)
+            loss_count = log(size_bytes / SEGMENT_BYTES) / -log(loss_fraction)
             recovery_ms = loss_count * (self.round_trip_ms + self.retransmit_timeout_ms)
         if loss_fraction and self.congestion_control == "cubic":
             segment_count = max(1 / sqrt(loss_fraction), 1)  # below the mean, after Mathis
             max_window_bytes = min(segment_count * SEGMENT_BYTES, max_window_bytes)
             flight_ms += self.retransmit_timeout_ms * loss_fraction**segment_count
             flight_ms /= 1 - loss_fraction
-        window_bytes, remaining_bytes = float(INITIAL_WINDOW_BYTES), float(payload_bytes)
+        window_bytes, remaining_bytes = float(INITIAL_WINDOW_BYTES), float(size_bytes)
         start_ms, end_ms = 0.0, link_ms
         while window_bytes < min(remaining_bytes, max_window_bytes):
             remaining_bytes, window_bytes = remaining_bytes - window_bytes, 2 * window_bytes
             start_ms += flight_ms
-            end_ms = max(end_ms, start_ms + link_ms * remaining_bytes / payload_bytes)
+            end_ms = max(end_ms, start_ms + link_ms * remaining_bytes / size_bytes)
         flight_count = remaining_bytes / min(window_bytes, max_window_bytes)
-        is_paced = self.congestion_control == "bbr" and payload_bytes > INITIAL_WINDOW_BYTES
+        is_paced = self.congestion_control == "bbr" and size_bytes > INITIAL_WINDOW_BYTES
         start_ms += flight_ms * (flight_count if is_paced else ceil(flight_count) - 1)
         return max(end_ms, start_ms) + recovery_ms
