@@ -5,7 +5,7 @@ and the simulator compiles them. So they use only numbers, indexing and attribut
 imports nothing of the package. journal/tcp-model.md compares the model with real connections.
 """
 
-from typing import Any
+from typing import Any, Final
 
 NO_CONGESTION_CONTROL, CUBIC, BBR = range(3)
 ALGORITHMS = {"none": NO_CONGESTION_CONTROL, "cubic": CUBIC, "bbr": BBR}
@@ -20,15 +20,13 @@ DROPPED = -1
 MAX_SEED = 2**31 - 2
 
 # The items of a `path` tuple. The faulty values replace the others until FAULT_END_US.
-(
-    ROUND_TRIP_US,
-    LOSS_FRACTION,
-    FAULTY_ROUND_TRIP_US,
-    FAULTY_LOSS_FRACTION,
-    FAULT_END_US,
-    RETRANSMIT_TIMEOUT_US,
-    MAX_WAIT_US,
-) = range(7)
+ROUND_TRIP_US: Final = 0
+LOSS_FRACTION: Final = 1
+FAULTY_ROUND_TRIP_US: Final = 2
+FAULTY_LOSS_FRACTION: Final = 3
+FAULT_END_US: Final = 4
+RETRANSMIT_TIMEOUT_US: Final = 5
+MAX_WAIT_US: Final = 6
 Path = tuple[int, float, int, float, int, int, int]
 
 _MIN_WINDOW_BYTES = 2 * SEGMENT_BYTES
