@@ -55,3 +55,23 @@ def test_views_do_not_depend_on_the_start_of_the_window(tmp_path):
     for start_s in range(1, 20):
         expected = [view for view in all_views if view.start_s + view.duration_ms / 1000 > start_s]
         assert list_views(start_s) == expected
+
+
+def test_mechanism_covers_the_harm_that_follows_the_hints(tmp_path):
+    """The nominee crashes after the set's window, and the set omits all nodes but one."""
+    table = {
+        "duration_s": 30,
+        "cluster": {"node_count": 7},
+        "load": {"rate_per_s": 100},
+        "faults": [{"kind": "crash", "nodes": "leader", "window_s": [15, 30]}],
+        "advisor": {"kind": "good"},
+        "verdict": {"max_replicate_count": 0},
+    }
+    gact.run_experiment(spec := build_experiment(table), tmp_path, "sim")
+    hint_set = HintSet(fields=("leader_order",), nodes=frozenset([0]), window_s=(10, 13))
+    advised, control = (Activity(tmp_path / x, hint_set, 30, 28) for x in ("advised", "control"))
+    mechanism = build_mechanism(spec, advised, control)
+    assert any(view.has_failed and view.was_advised for view in mechanism.views)
+    assert mechanism.rules["advised-leader-failed"] == "made 6 of the nodes fall back"
+    assert "From 10 s to 28 s in the advised run" in " ".join(mechanism.description)
+    assert "6 of the nodes timed out" in " ".join(mechanism.description)

@@ -185,3 +185,10 @@ def test_commit_gap_of_the_whole_run_includes_the_time_without_a_quorum(tmp_path
     assert gap_ms > 13_000
     assert result["effect"]["all_hints"] == pytest.approx(gap_ms, abs=1)
     assert 1000 * (end_s - start_s) == pytest.approx(gap_ms, abs=1)
+
+
+def test_later_hints_that_start_another_stall_are_not_the_cause(tmp_path):
+    phases = [HARMLESS, {"timeout_ms": 1, "window_s": [15, 999]}]
+    table = STALL | {"duration_s": 100, "advisor": {"kind": "scripted", "phases": phases}}
+    result = run_and_explain(tmp_path, table | {"verdict": {"max_replicate_count": 0}}, "progress")
+    assert result.window_s[0] <= result.harm.window_s[0]

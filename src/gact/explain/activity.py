@@ -14,15 +14,22 @@ from gact.explain.results import View
 
 
 class Activity:
-    """The counters cover the evaluations of the set's nodes; the views and blocks, all nodes."""
+    """`value_counts` and `rule_counts` cover the set's nodes and window.
 
-    def __init__(self, run_directory: Path, hint_set: HintSet, end_s: int) -> None:
-        """Views that overlap the set's window are followed from their start until `end_s`."""
+    The views, blocks and alarms cover all nodes in `window_s`, because a harm can follow its hints.
+    """
+
+    def __init__(
+        self, run_directory: Path, hint_set: HintSet, end_s: int, effect_end_s: int = 0
+    ) -> None:
+        """`window_s` lasts until `effect_end_s` at least. Its views are followed until `end_s`."""
+        self.window_s = hint_set.window_s[0], max(hint_set.window_s[1], effect_end_s)
         self.value_counts: dict[str, Counter[tuple[int, int]]] = {
             name: Counter() for name in hint_set.fields
         }  # by the value in force and the baseline's; for an ordering, by its first node and 0
         self.rule_counts: Counter[str] = Counter()  # rejections and limits
         self.alarm_nodes: dict[str, set[int]] = {}  # those that fell back, by reason
+        self.timeout_nodes: set[int] = set()  # their timers expired, even if no view failed
         self.block_counts: dict[int, tuple[int, bool]] = {}  # commands and fullness, by height
         # By height: the commands that had waited at least 0, 1, 2 and 3 rounds for the block.
         self.wait_counts: dict[int, list[int]] = {}
@@ -31,15 +38,20 @@ class Activity:
         self._byzantine_nodes = set(manifest.spec.list_byzantine_nodes())
         self._is_selected = np.isin(range(manifest.spec.cluster.node_count), list(hint_set.nodes))
         self._was_advised = np.zeros_like(self._is_selected)
-        start_us, end_us = (1_000_000 * time_s for time_s in hint_set.window_s)
+        start_us = 1_000_000 * self.window_s[0]
         # A hint takes effect at the evaluation after its call.
-        end_us += 1000 * manifest.spec.cluster.min_round_interval_ms
+        set_end_us, end_us = (
+            1_000_000 * window_s[1] + 1000 * manifest.spec.cluster.min_round_interval_ms
+            for window_s in (hint_set.window_s, self.window_s)
+        )
         last_us = min(1_000_000 * end_s, manifest.end_us)
         for group in iterate_evaluation_groups(run_directory, manifest, (0, last_us)):
             self._add_view(group)
-        for group in iterate_evaluation_groups(run_directory, manifest, (start_us, last_us)):
-            if group.arrival_us <= end_us:
-                self._add_decisions(group)
+            if start_us <= group.time_us and group.arrival_us <= end_us:
+                self._add_consequences(group)
+                if group.arrival_us <= set_end_us:
+                    self._add_decisions(group)
+            self._was_advised[group.nodes] = group.outcome.mode == "advised"
         views = sorted(self._views.values(), key=lambda view: view.view)
         for view, following in zip(views, [*views[1:], None], strict=False):
             next_start_s = following.start_s if following else last_us / 1e6
@@ -71,14 +83,21 @@ class Activity:
                 start_s=round(group.time_us / 1e6, 3),
             )
 
-    def _add_decisions(self, group: EvaluationGroup) -> None:
+    def _add_consequences(self, group: EvaluationGroup) -> None:
         observation, outcome = group.observation, group.outcome
+        if observation.trigger == "timeout":
+            self.timeout_nodes.update(group.nodes.tolist())
         block = observation.block_command_count, observation.is_block_full
         self.block_counts[observation.committed_height] = block
         self.wait_counts[observation.committed_height] = list(
             map(sum, observation.block_wait_counts)
         )
-        nodes = group.nodes[self._is_selected[group.nodes]]
+        switched = group.nodes[self._was_advised[group.nodes]].tolist()
+        if outcome.mode == "baseline" and switched:
+            self.alarm_nodes.setdefault(outcome.mode_reason, set()).update(switched)
+
+    def _add_decisions(self, group: EvaluationGroup) -> None:
+        outcome, nodes = group.outcome, group.nodes[self._is_selected[group.nodes]]
         if not len(nodes):
             return
         for field in outcome.list_advised_fields():
@@ -91,6 +110,3 @@ class Activity:
             counts[pair] += len(nodes)
         for rule in {*outcome.limits, *(rule for hint in outcome.hints for rule in hint.rules)}:
             self.rule_counts[rule] += len(nodes)
-        if outcome.mode == "baseline" and (switched := nodes[self._was_advised[nodes]].tolist()):
-            self.alarm_nodes.setdefault(outcome.mode_reason, set()).update(switched)
-        self._was_advised[nodes] = outcome.mode == "advised"

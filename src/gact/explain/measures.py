@@ -52,9 +52,13 @@ def measure_window(
     """`recovery` identifies the one to measure, if `metric` is among RECOVERY_METRICS.
 
     With `is_phase`, a commit gap omits the time without a quorum, as in a verdict's phases.
+    For a gap, a lag or a promise, the result's window starts when that value began to arise.
     """
+    onset_s: float = window_s[0]
     if needs_checkers(manifest.spec, metric):
-        value, is_open = _measure_checked_run(run_directory, manifest, metric, window_s, recovery)
+        value, is_open, onset_s = _measure_checked_run(
+            run_directory, manifest, metric, window_s, recovery
+        )
     elif metric == "failover_ms":
         value, is_open = _measure_failover(run_directory, manifest, window_s, recovery)
     elif metric == "max_commit_gap_ms":
@@ -62,6 +66,7 @@ def measure_window(
         clock = QuorumClock(list_outages(manifest) if is_phase else [])
         gaps_ms = np.diff(clock.convert_times(edges_us)) / 1000
         value, is_open = gaps_ms.max(), gaps_ms.argmax() == len(gaps_ms) - 1
+        onset_s = edges_us.item(gaps_ms.argmax()) / 1e6
     elif metric == "stall_time_ms":
         gaps_ms = np.diff(_read_gap_edges_us(run_directory, manifest, window_s)) / 1000
         timeout_ms = manifest.spec.cluster.base_timeout_ms
@@ -71,7 +76,7 @@ def measure_window(
         latencies = _read_latencies(run_directory, manifest, window_s)
         value = _measure_clients(latencies, manifest.spec, metric, window_s)
         is_open = metric.endswith("_ms") and not latencies.is_acknowledged.all()
-    return Measurement(round(float(value), 3), window_s, bool(is_open))
+    return Measurement(round(float(value), 3), (onset_s, window_s[1]), bool(is_open))
 
 
 def compute_waits_ms(run_directory: Path, manifest: Manifest, second_count: int) -> FloatArray:
@@ -178,20 +183,24 @@ def _measure_checked_run(
     metric: str,
     window_s: tuple[int, int],
     recovery: Recovery | None,
-) -> tuple[float, bool]:
+) -> tuple[float, bool, float]:
+    """Return the value, whether it is a lower bound, and its onset in seconds."""
     # A plug-in metric may need the whole run, and the trials of any other metric may end early.
     is_plugin_metric = metric in manifest.spec.plugins.list_metric_names()
     run = check_run(run_directory, is_disturbed=not is_plugin_metric)
     if metric in run.plugin_metrics:
-        return run.plugin_metrics[metric], False
+        return run.plugin_metrics[metric], False, window_s[0]
     if metric in PROMISE_NAMES:
-        return run.promises[metric].violation_count, False
+        result = run.promises[metric]
+        return result.violation_count, False, (result.first_violation_us or 0) / 1e6
     if metric == "max_node_lag_ms":
         lags_us = run.node_lags.lags_us
-        lag_us = lags_us[slice(*window_s)].max(initial=0)
-        return lag_us / 1000, run.metrics.is_node_lag_open and lag_us == lags_us.max(initial=0)
+        window_lags_us = np.append(lags_us[slice(*window_s)], 0)
+        lag_us, onset_s = window_lags_us.max(), window_s[0] + int(window_lags_us.argmax())
+        is_open = run.metrics.is_node_lag_open and lag_us == lags_us.max(initial=0)
+        return lag_us / 1000, is_open, onset_s
     for item in run.recoveries:
         if recovery and identify_recovery(item) == identify_recovery(recovery):
             time = measure_recovery(item, metric)
-            return time.value, time.is_open
-    return 0, False
+            return time.value, time.is_open, window_s[0]
+    return 0, False, window_s[0]

@@ -55,11 +55,14 @@ def build_mechanism(spec: ExperimentSpec, advised: Activity, control: Activity) 
         for view in (*advised.views, *control.views):
             view.is_slow = not view.has_failed and view.duration_ms > limit_ms
     uses = [(field, *use) for field in HINT_FIELDS for use in _describe_uses(advised, field)]
+    use_rules = [
+        name for field, use, _ in uses for name in (field.rule, *_RULES_BY_USE.get(use, ()))
+    ]
     rules = {
         name: _describe_rule(spec, advised, name)
-        for field, use, _ in uses
-        for name in (field.rule, *_RULES_BY_USE.get(use, ()))
+        for name in (*use_rules, *filter(advised.alarm_nodes.__contains__, _ALARMS))
     }
+    period = "From {} s to {} s".format(*advised.window_s)
     affected = [view for view in advised.views if view.has_failed or view.is_slow]
     longest = sorted(affected, key=lambda view: view.duration_ms)[-_MAX_VIEW_COUNT:]
     return Mechanism(
@@ -67,7 +70,7 @@ def build_mechanism(spec: ExperimentSpec, advised: Activity, control: Activity) 
         rules=rules,
         description=(
             *(sentence for _, _, sentence in uses),
-            f"In the advised run, {_describe_progress(advised)}.",
+            f"{period} in the advised run, {_describe_progress(advised)}.",
             f"In the control, {_describe_progress(control)}.",
             *_describe_advised_leaders(spec, advised),
             *_describe_waits(advised, control),
@@ -119,6 +122,7 @@ def _describe_progress(activity: Activity) -> str:
         f"{len(slow)} were slow{_describe_views(slow)}, and {len(full_counts)} of "
         f"{len(activity.block_counts)} blocks were full"
         + (f" (at a median of {median(full_counts):,.0f} commands)" if full_counts else "")
+        + (f"; {count} of the nodes timed out" if (count := len(activity.timeout_nodes)) else "")
     )
 
 

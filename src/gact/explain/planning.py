@@ -58,7 +58,7 @@ def plan_trials(directory: Path, manifest: Manifest, harm: Harm, budget_s: float
     elif harm.metric in PROMISE_NAMES:
         last_s = onset_s
     fork_s = max(0, floor(onset_s - _LOOKBACK_TIMEOUT_COUNT * timeout_s))
-    margin_s, settling_s = _MARGIN_TIMEOUT_COUNT * timeout_s, _SETTLING_TIMEOUT_COUNT * timeout_s
+    margin_s, settling_s = compute_margin_s(manifest.spec), _SETTLING_TIMEOUT_COUNT * timeout_s
     affordable_s = max(
         fork_s + (budget_s - fork_s) / _MIN_TRIAL_COUNT - margin_s - settling_s,
         onset_s + _MIN_EXCERPT_TIMEOUT_COUNT * timeout_s,
@@ -73,6 +73,11 @@ def plan_trials(directory: Path, manifest: Manifest, harm: Harm, budget_s: float
     check_cost_s = _CHECK_COST_FRACTION * end_s * needs_checkers(manifest.spec, harm.metric)
     likely_window_s = max(fork_s, floor(onset_s - 2 * timeout_s)), ceil(last_s + timeout_s)
     return TrialPlan(fork_s, window_s, likely_window_s, end_s, check_cost_s, is_excerpt, recovery)
+
+
+def compute_margin_s(spec: ExperimentSpec) -> float:
+    """Return how far the removal of hints may move a harm that is still the same one."""
+    return _MARGIN_TIMEOUT_COUNT * spec.cluster.base_timeout_ms / 1000
 
 
 def widen_plan(plan: TrialPlan, manifest: Manifest, harm: Harm) -> TrialPlan:

@@ -1,7 +1,7 @@
 """Shrinks a set of hints for as long as it still causes most of the effect."""
 
 from collections.abc import Callable, Sequence
-from math import ceil
+from math import ceil, inf
 
 from msgspec.structs import replace
 
@@ -33,13 +33,19 @@ class BudgetExhaustedError(Exception):
 class Reducer:
     """`run_trial` simulates only a set, and returns a trial whose value is its effect's share.
 
-    Its `latency_mean_ms` is the excess over that with no hints.
+    Its `latency_mean_ms` is the excess over that with no hints. A harm that begins more than
+    `margin_s` after the one in `start` is another harm.
     """
 
     def __init__(
-        self, start: Trial, run_trial: Callable[[HintSet], Trial], requires_fields: bool = True
+        self,
+        start: Trial,
+        run_trial: Callable[[HintSet], Trial],
+        requires_fields: bool = True,
+        margin_s: float = inf,
     ) -> None:
         self.best = start
+        self._onset_s, self._margin_s = start.onset_s, margin_s
         self._requires_fields = requires_fields
         self.recipients = frozenset[int]()  # the nodes before arbitrary parts were removed
         self._run_trial = run_trial
@@ -81,9 +87,14 @@ class Reducer:
             return False
         trial = self._run_trial(candidate)
         lacks_cause = candidate.fields != current.fields and self._is_weaker(trial)
-        if trial.value >= self._required_share and not lacks_cause:
+        if trial.value >= self._required_share and not lacks_cause and self._has_same_harm(trial):
             self.best = trial
         return self.best is trial
+
+    def _has_same_harm(self, trial: Trial) -> bool:
+        """Hints that follow the harm's onset can prolong it, but what they start is a new harm."""
+        starts_new_harm = self._onset_s < trial.hint_set.window_s[0] < trial.onset_s
+        return trial.onset_s <= self._onset_s + self._margin_s and not starts_new_harm
 
     def _is_weaker(self, trial: Trial) -> bool:
         excess_ms = self.best.latency_mean_ms

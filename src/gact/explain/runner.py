@@ -23,7 +23,7 @@ from gact.explain.activity import Activity
 from gact.explain.masks import FIELDS, NO_HINTS, HintSet, Mask
 from gact.explain.measures import measure_harm
 from gact.explain.mechanism import build_mechanism
-from gact.explain.planning import TrialPlan, plan_trials, widen_plan
+from gact.explain.planning import TrialPlan, compute_margin_s, plan_trials, widen_plan
 from gact.explain.reduction import MIN_SHARE, BudgetExhaustedError, Reducer
 from gact.explain.results import CounterfactualValues, Explanation
 from gact.explain.text import list_notes, summarize_result
@@ -116,7 +116,9 @@ class _Investigation:
         recipients = frozenset[int]()
         if self._is_material(effect):
             run_trial = _bind_trial(runner, effect)
-            reducer = Reducer(run_trial(hint_set), run_trial, not runner.omits_hints)
+            reducer = Reducer(
+                run_trial(hint_set), run_trial, not runner.omits_hints, compute_margin_s(self._spec)
+            )
             activity = Activity(self._directory / ADVISED_DIRECTORY, hint_set, plan.end_s)
             effective_fields = [name for name in FIELDS if activity.value_counts[name]]
             explanation.is_complete = reducer.reduce_set(effective_fields, plan.likely_window_s)
@@ -141,7 +143,7 @@ class _Investigation:
             list_notes(self._manifest, runner, explanation, effect, recipients)
         )
         advised, control = (
-            Activity(self._directory / arm, hint_set, plan.end_s)
+            Activity(self._directory / arm, hint_set, plan.end_s, plan.window_s[1])
             for arm in (ADVISED_DIRECTORY, CONTROL_DIRECTORY)
         )
         explanation.mechanism = build_mechanism(self._spec, advised, control)

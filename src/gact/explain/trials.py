@@ -37,6 +37,7 @@ class Trial(NamedTuple):
     node_groups: list[frozenset[int]]
     is_open: bool = False  # the metric's value is a lower bound
     latency_mean_ms: float = 0
+    onset_s: float = 0  # of the stall, lag or violation that set `value`; else the window's start
 
 
 class Budget:
@@ -133,7 +134,8 @@ class TrialRunner:
         self._budget.charge_time(_FORK_COST_S + plan.check_cost_s)
         self._budget.trial_count += 1
         used_set, node_groups = hint_filter.get_used_set(), hint_filter.list_node_groups()
-        return Trial(measurement.value, used_set, node_groups, measurement.is_open, latency.value)
+        value, onset_s = measurement.value, measurement.window_s[0]
+        return Trial(value, used_set, node_groups, measurement.is_open, latency.value, onset_s)
 
     def _find_start_s(self, mask: Mask) -> int:
         first_s = max(self.plan.fork_s, mask.hint_set.window_s[0] if mask.keeps_set else 0)
