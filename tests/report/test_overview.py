@@ -4,6 +4,7 @@ from msgspec.structs import replace
 from gact.report.overview import build_overview
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.load import BurstSpec, LoadSpec
+from gact.verdict.results import PairValues, ScreenedDifference
 from tests.report.support import (
     fail_promise,
     label_outcomes,
@@ -108,4 +109,32 @@ def test_only_unharmed_dimensions_exclude_a_cost(outcomes):
         outcomes[1], sensitivity={"throughput_per_s": 1, "catch_up_ms": 9}, recovery="inconclusive"
     )
     exclusions = summarize_outcomes(first, second).exclusions
-    assert exclusions == {"throughput_per_s": (0.75, 0.5, 2), "catch_up_ms": (2, 2, 1)}
+    assert exclusions == {"throughput_per_s": (0.75, 0.5, 2, 0.5), "catch_up_ms": (2, 2, 1, 2)}
+
+
+@pytest.mark.parametrize(
+    ("metric", "threshold", "values", "expected"),
+    [
+        ("latency_p99_ms", 161, [190, 100, 171, 90], 1.71),
+        ("latency_p99_ms", 161, [190, 100, 20, 20], 1.61),
+        ("throughput_per_s", 80, [50, 100, 70, 300, 300], 0.7),
+    ],
+)
+def test_cleared_change_that_repeated_is_not_excluded(
+    outcomes, metric, threshold, values, expected
+):
+    difference = ScreenedDifference(
+        dimension="liveness",
+        metric=metric,
+        advised=values[0],
+        control=100,
+        threshold=threshold,
+        window_s=(0, 1),
+        table=None,
+        result="cleared",
+        pairs=tuple(PairValues(index, value, 100) for index, value in enumerate(values)),
+        description="",
+    )
+    sensitivity = {metric: threshold / 100}
+    outcome = replace_verdict(outcomes[0], sensitivity=sensitivity, differences=(difference,))
+    assert summarize_outcomes(outcome).exclusions[metric].unrepeated_ratio == expected

@@ -83,6 +83,15 @@ def test_first_screen_has_the_pooled_findings_and_the_harm_of_an_ablation(page, 
     assert page.evaluate("document.documentElement.scrollWidth") <= 1366
 
 
+def test_counts_and_extremes_name_what_they_cover(page, study):
+    page.goto((study / "report.html").as_uri())
+    expect(page.locator("#card-liveness")).to_contain_text(re.compile(r"in \d of 3 (exp|find)"))
+    for title in page.locator("#summary dt", has_text=re.compile("Large|Not found")).all():
+        expect(title).to_contain_text("with the full guard")
+    for selector in ("#findings", "#effects"):
+        expect(page.locator(selector)).to_contain_text("geometric mean")
+
+
 def test_times_that_never_ended_are_lower_bounds_and_the_harm_starts_at_its_onset(page, study):
     events, *traces = open_experiment(page, study, STALLED)
     starts_s = [

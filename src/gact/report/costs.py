@@ -24,11 +24,13 @@ class ExperimentCost(NamedTuple):
 
 
 class Exclusion(NamedTuple):
-    """The ratios to the control beyond which the experiments would have reported harm."""
+    """The ratios to the control beyond which a change can count as harm."""
 
     median_ratio: float
     weakest_ratio: float
     experiment_count: int
+    # No experiment exceeded it in two pairs. A cleared difference can put it beyond the weakest.
+    unrepeated_ratio: float
 
 
 def rank_pooled_costs(groups: Iterable[EffectGroup]) -> list[PooledCost]:
@@ -54,14 +56,32 @@ def find_largest_experiment_cost(outcomes: Iterable[ExperimentOutcome]) -> Exper
 def compute_exclusions(verdicts: Sequence[Verdict]) -> dict[str, Exclusion]:
     """Only a dimension that is `unharmed` excludes a cost."""
     ratios: dict[str, list[float]] = defaultdict(list)
+    repeated_ratios: dict[str, list[float]] = defaultdict(list)
     for verdict in verdicts:
+        for item in verdict.differences or ():
+            if getattr(verdict, item.dimension) == "unharmed":
+                # The threshold is on the worse side of the control.
+                sign = 1 if item.threshold >= item.control else -1
+                values = (pair.advised / pair.control for pair in item.pairs if pair.control)
+                repeated_ratios[item.metric] += [
+                    value for value in sorted(values)[::-sign][1:2] if sign * (value - 1) > 0
+                ]
         for metric, ratio in verdict.sensitivity.items():
             if (verdict.recovery if metric in RECOVERY_METRICS else verdict.liveness) == "unharmed":
                 ratios[metric].append(ratio)
     return {
-        metric: Exclusion(median(values), max(values, key=lambda item: abs(item - 1)), len(values))
+        metric: Exclusion(
+            median_ratio=median(values),
+            weakest_ratio=_find_furthest_ratio(values),
+            experiment_count=len(values),
+            unrepeated_ratio=_find_furthest_ratio([*values, *repeated_ratios[metric]]),
+        )
         for metric, values in ratios.items()
     }
+
+
+def _find_furthest_ratio(ratios: Iterable[float]) -> float:
+    return max(ratios, key=lambda ratio: abs(ratio - 1))
 
 
 def _compute_cost_factor(effect: PooledEffect) -> float:
