@@ -28,7 +28,7 @@ from gact.verdict.risks import describe_risky_advice, describe_untriggered_advis
 from gact.verdict.summary import ArmSummary
 from gact.verdict.symptoms import build_symptom_harm, describe_symptom, do_symptoms_follow_advice
 
-_MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
+MAX_PAIR_COUNTS = {"sim": 8, "live": 4}
 _PROMISE_NAMES = {"safety": SAFETY_PROMISES, "liveness": ("progress", "budget"), "recovery": ()}
 
 
@@ -50,7 +50,7 @@ class Assessment:
     ) -> None:
         self.advised, self.control, self.thresholds = advised, control, thresholds
         self.pair_count, limit = len(pairs), thresholds.max_replicate_count
-        limit = _MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
+        limit = MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
         self.arms = {ADVISED_DIRECTORY: advised} | ({CONTROL_DIRECTORY: control} if control else {})
         for index, pair in enumerate(pairs, 1):
             self.arms.update(zip(get_pair_paths(index), pair, strict=True))

@@ -7,6 +7,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from gact.campaign.estimates.replicates import list_expected_replicates
 from gact.campaign.jobs import Job
 from gact.campaign.scheduling.hosts import Attempt, HostState, sum_capacities
 from gact.campaign.scheduling.scheduler import Scheduler
@@ -40,6 +41,7 @@ class Forecast:
     def __init__(self, scheduler: Scheduler) -> None:
         self._scheduler = scheduler
         self._measured_s = self._estimated_s = 0.0  # of the finished sim jobs
+        self._expected_runs: dict[tuple[str, object], list[Job]] = {}  # by verdict job and request
 
     def record_duration(self, job: Job, wall_s: float) -> None:
         if job.runtime == "sim":
@@ -68,10 +70,10 @@ class Forecast:
         core_count = max(1, sum_capacities(states).core_count)
         slot_count = min(scheduler.worker_count or inf, core_count)
         work_s = chain_s = 0.0
-        for job in graph.unfinished.values():
+        for job in (self._find_expected_runs() | graph.unfinished).values():
             slowdown = sim_slowdown if job.runtime == "sim" else 1
             own_s = job.estimate.wall_s * slowdown
-            following_s = graph.path_lengths_s[job.id] * slowdown - own_s
+            following_s = graph.path_lengths_s.get(job.id, job.estimate.wall_s) * slowdown - own_s
             if (attempt := leading.get(job.id)) is not None:
                 if attempt.fraction >= _MIN_EXTRAPOLATED_FRACTION:
                     own_s = attempt.elapsed_s / attempt.fraction
@@ -80,6 +82,16 @@ class Forecast:
             work_s += own_s * (1 if job.is_live_run and hosts.is_distributed else share)
             chain_s = max(chain_s, own_s + following_s)
         return max(work_s, chain_s)
+
+    def _find_expected_runs(self) -> dict[str, Job]:
+        """Return the unfinished runs that verdicts will probably request, by id."""
+        graph, runs = self._scheduler.graph, dict[str, Job]()
+        for job in graph.unfinished.values():
+            if job.kind == "verdict":
+                if (key := (job.id, job.pair_request)) not in self._expected_runs:
+                    self._expected_runs[key] = list_expected_replicates(job)
+                runs |= {run.id: run for run in self._expected_runs[key]}
+        return {run_id: run for run_id, run in runs.items() if run_id not in graph.finished_ids}
 
     def _is_reliable(self, attempt: Attempt) -> bool:
         """Otherwise a second attempt probably replaces it."""

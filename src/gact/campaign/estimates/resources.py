@@ -13,6 +13,7 @@ from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores
 
 _MEGABYTE = 1_000_000
+_COPY_BYTES_PER_S = 200 * _MEGABYTE  # hashed, written and synced
 _MEMORY_HEADROOM = 1.15
 _DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
 _DATA_MEMORY_FACTOR = 20  # decoded
@@ -106,13 +107,16 @@ def estimate_verdict(spec: ExperimentSpec) -> Estimate:
     )
 
 
-def estimate_campaign_overhead(experiment_count: int, data_bytes: int) -> Estimate:
+def estimate_campaign_overhead(
+    experiment_count: int, data_bytes: int, copied_bytes: int = 0
+) -> Estimate:
     """Return the cost of the start, the copy of the source, the tables and the report.
 
     `data_bytes` is the size of the distinct embedded files, which each copy of the plan holds.
+    `copied_bytes` is that of the advisors' files.
     """
     return Estimate(
-        wall_s=3 + 0.01 * experiment_count,
+        wall_s=3 + 0.01 * experiment_count + copied_bytes / _COPY_BYTES_PER_S,
         memory_bytes=400 * _MEGABYTE,
-        retained_bytes=3 * _MEGABYTE + 20_000 * experiment_count + 2 * data_bytes,
+        retained_bytes=3 * _MEGABYTE + 20_000 * experiment_count + 2 * data_bytes + copied_bytes,
     )
