@@ -22,6 +22,16 @@ def count_available_cores() -> int:
     return min([len(os.sched_getaffinity(0)), *list_core_limits()])
 
 
+@contextmanager
+def open_utf8_alias(directory: str | Path) -> Iterator[Path]:
+    """Yield a path of `directory` for a library that takes only UTF-8 paths, such as Polars."""
+    descriptor = os.open(directory, os.O_PATH)
+    try:
+        yield Path(f"/proc/self/fd/{descriptor}")
+    finally:
+        os.close(descriptor)
+
+
 def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "gact")
 

@@ -184,7 +184,17 @@ def test_reset_options_override_the_experiment_until_other_options():
         with pytest.raises(InputError, match="rate_per_second"):
             environment.reset(options={"load.rate_per_second": 1})
         assert count_offered(environment) == count
-        assert count_offered(environment, options={}) == base_count
+        options = {"duration_s": np.float32(TABLE["duration_s"])}
+        assert count_offered(environment, options=options) == base_count
+
+
+def test_partial_reset_of_a_vector_keeps_the_overrides():
+    options = {"autoreset_mode": gymnasium.vector.AutoresetMode.DISABLED}
+    vector = gymnasium.make_vec("gact/Consensus-v0", 2, "sync", options, experiment=TABLE)
+    vector.reset(seed=1, options={"load.rate_per_s": 77})
+    vector.reset(options={"reset_mask": np.array([True, False])})
+    assert [item.unwrapped._scenario.load.rate_per_s for item in vector.envs] == [77, 77]
+    vector.close()
 
 
 @pytest.mark.parametrize(

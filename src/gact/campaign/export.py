@@ -1,6 +1,5 @@
 """Writes the advisor calls of a run or a campaign as one Parquet file."""
 
-import os
 from collections.abc import Callable, Generator
 from contextlib import closing
 from pathlib import Path
@@ -18,7 +17,7 @@ from gact.evidence.layout import ADVISED_DIRECTORY, MODES_FILE, TIMESERIES_FILE
 from gact.evidence.manifest import read_manifest
 from gact.experiment.calls import tabulate_calls
 from gact.runtime.workers.pool import open_workers
-from gact.system import count_available_cores
+from gact.system import count_available_cores, open_utf8_alias
 
 _RESULT_FILES = (EFFECTS_FILE, FINDINGS_FILE, HARMS_FILE, PARQUET_FILE, MODES_FILE, TIMESERIES_FILE)
 _RUNS_PER_PROCESS = 4
@@ -68,16 +67,12 @@ def export_calls(
 
 
 def _merge_parts(paths: list[Path], merged_path: Path) -> int:
-    """Return the row count. Polars takes only UTF-8 paths, so it gets one through a descriptor."""
-    descriptor = os.open(merged_path.parent, os.O_PATH)
-    try:
-        directory = Path(f"/proc/self/fd/{descriptor}")
+    """Return the row count."""
+    with open_utf8_alias(merged_path.parent) as directory:
         table = pl.scan_parquet([directory / path.name for path in paths], glob=False)
         with merged_path.open("wb") as file:
             table.sink_parquet(file, row_group_size=10_000)
         return int(table.select(pl.len()).collect().item())
-    finally:
-        os.close(descriptor)
 
 
 def _check_output_path(directory: Path, path: Path) -> None:

@@ -71,9 +71,10 @@ class ConsensusEnv(gymnasium.Env[Any, Any]):
     ) -> tuple[Any, dict[str, Any]]:
         """`seed` becomes the experiment's seed, and determines those of later episodes.
 
-        `options` overrides keys of the experiment, until a later reset gives other options.
+        `options` overrides keys of the experiment, until a later reset overrides any key. A vector
+        environment removes `reset_mask` from the options, so empty ones change nothing.
         """
-        scenario = self._scenario if options is None else self._override_experiment(options)
+        scenario = self._override_experiment(options) if options else self._scenario
         super().reset(seed=seed)
         seed = int(self.np_random.integers(_SEED_LIMIT)) if seed is None else seed % _SEED_LIMIT
         spec = replace(scenario, seed=seed)

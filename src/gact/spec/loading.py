@@ -23,6 +23,7 @@ from gact.spec.output_directories import is_inside_result
 from gact.spec.overrides import (
     MAX_NESTING_DEPTH,
     apply_overrides,
+    convert_numpy_values,
     flatten_overrides,
     flatten_table,
     parse_toml,
@@ -90,6 +91,7 @@ def build_experiment(
             f"{source}: [[experiments]] makes it a campaign file, for `gact campaign`; "
             "expected an experiment file"
         )
+    table = convert_numpy_values(table)
     embedded = embed_data_files(table, source, base_directory)
     spec = convert_table(embedded, ExperimentSpec, source, stored)
     if spec.network.regions not in (None, spec.network.resolve_settings().regions):

@@ -4,6 +4,7 @@ import re
 import tomllib
 from collections.abc import Iterable, Iterator, Mapping
 from copy import deepcopy
+from functools import partial
 from typing import Any
 
 from msgspec import inspect
@@ -72,6 +73,18 @@ def flatten_overrides(*layers: Mapping[str, Any]) -> Table:
     return dict(leaves.values())
 
 
+def convert_numpy_values(value: Any, remaining_depth: int = MAX_NESTING_DEPTH) -> Any:
+    """Return `value` with Python's numbers and lists instead of NumPy's scalars and arrays."""
+    if remaining_depth == 0:
+        return value
+    convert_item = partial(convert_numpy_values, remaining_depth=remaining_depth - 1)
+    if isinstance(value, dict):
+        return {key: convert_item(item) for key, item in value.items()}
+    if isinstance(value, list | tuple):
+        return (list if isinstance(value, list) else tuple)(map(convert_item, value))
+    return value.tolist() if hasattr(value, "tolist") else value
+
+
 def get_value(table: Table, key: str) -> object:
     """Return None if `table` lacks the dotted `key`."""
     value: Any = table
@@ -114,7 +127,7 @@ def _iterate_leaves(table: Mapping[str, Any], prefix: str) -> Iterator[tuple[str
         if isinstance(value, Mapping) and not is_deep and (value or not _is_option(key)):
             yield from _iterate_leaves(value, f"{key}.")
         else:
-            yield key, value
+            yield key, convert_numpy_values(value)
 
 
 def _is_option(key: str) -> bool:

@@ -9,6 +9,7 @@ from typing import Any, BinaryIO
 import msgspec
 import polars as pl
 
+from gact.system import open_utf8_alias
 from gact.trace.queries import DecisionRow
 
 _BATCH_ROW_COUNT = 100_000
@@ -29,7 +30,7 @@ def write_decision_rows(rows: Iterator[DecisionRow], output: BinaryIO) -> None:
     schema = {
         field.name: _COLUMN_TYPES[field.type] for field in msgspec.structs.fields(DecisionRow)
     }
-    with TemporaryDirectory() as directory:
+    with TemporaryDirectory() as name, open_utf8_alias(name) as directory:
         paths = [Path(directory, "0.parquet")]
         pl.DataFrame(schema=schema).write_parquet(paths[0])
         while batch := list(islice(rows, _BATCH_ROW_COUNT)):
