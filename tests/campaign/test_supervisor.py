@@ -84,6 +84,9 @@ class MockCluster:
         self._is_silent = {str(index): False for index in range(1 + seed % 12)}
         self._step_count = 0
 
+    def request_cores(self, core_count):
+        pass
+
     def compute_digest(self, execution):
         return execution.job.id
 

@@ -4,6 +4,7 @@ import logging
 import os
 import signal
 from importlib.util import find_spec
+from typing import Any
 
 from gact.errors import InputError, RunError
 from gact.runtime.ray_head import HeadMonitor, is_head_lost
@@ -34,7 +35,12 @@ def connect_to_ray(address: str) -> None:
     has_attempt_count = _ATTEMPT_COUNT_VARIABLE in os.environ
     os.environ.setdefault(_ATTEMPT_COUNT_VARIABLE, "1")
     try:
-        ray.init(address, log_to_driver=False, logging_level=logging.ERROR)
+        ray.init(
+            address,
+            log_to_driver=False,
+            logging_level=logging.ERROR,
+            job_config=_create_job_config(),
+        )
     except (ray.exceptions.RayError, OSError, ValueError, RuntimeError) as error:
         raise RunError(
             f"--ray {address}: {error}\nExpected a running cluster, started with "
@@ -46,3 +52,19 @@ def connect_to_ray(address: str) -> None:
     if signal.getsignal(signal.SIGTERM) is not handler:  # Ray's handler skips our clean-up
         signal.signal(signal.SIGTERM, handler)
     HeadMonitor(ray.get_runtime_context().gcs_address)
+
+
+def _create_job_config() -> Any:
+    """Keep the runner's working directory and script directory off the agents' `sys.path`.
+
+    Ray puts both first, where a user's `statistics.py` shadows the library's. It has no option
+    against that, and adds them just before it serializes the configuration.
+    """
+    from ray.job_config import JobConfig
+
+    class IsolatedJobConfig(JobConfig):
+        def _serialize(self) -> Any:
+            self._py_driver_sys_path.clear()
+            return super()._serialize()
+
+    return IsolatedJobConfig()

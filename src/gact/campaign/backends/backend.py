@@ -43,6 +43,9 @@ class Backend(Protocol):
     def list_hosts(self) -> dict[str, HostState]:
         """Return the hosts by id, among them LOCAL_HOST_ID. Call it about once a second."""
 
+    def request_cores(self, core_count: int) -> None:
+        """State how many cores the unfinished jobs can use, for a cluster that can grow."""
+
     def start_job(self, job: Job, host_id: str) -> Execution: ...
 
     def close(self) -> None:
@@ -62,6 +65,9 @@ class LocalBackend:
 
     def list_hosts(self) -> dict[str, HostState]:
         return {LOCAL_HOST_ID: self._state}
+
+    def request_cores(self, core_count: int) -> None:
+        pass
 
     def start_job(self, job: Job, host_id: str) -> Execution:
         return _LocalExecution(self._pool, job, self._context)

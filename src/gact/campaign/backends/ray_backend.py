@@ -15,8 +15,9 @@ from gact.campaign.advisors import select_sent_variables
 from gact.campaign.backends.archives import Entry, pack_entries
 from gact.campaign.backends.backend import Execution, LocalBackend
 from gact.campaign.backends.execution import describe_failure
-from gact.campaign.backends.ray_hosts import AgentMonitor, RemoteHost
+from gact.campaign.backends.ray_hosts import AgentMonitor, RemoteHost, describe_agent_loss
 from gact.campaign.backends.ray_task import pack_inputs
+from gact.campaign.backends.sealed_variables import seal_variables
 from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
@@ -52,6 +53,9 @@ class RayBackend:
     def list_hosts(self) -> dict[str, HostState]:
         return self._local.list_hosts() | self._monitor.list_states()
 
+    def request_cores(self, core_count: int) -> None:
+        self._monitor.requested_core_count = core_count
+
     def start_job(self, job: Job, host_id: str) -> Execution:
         if host_id == LOCAL_HOST_ID:
             return self._local.start_job(job, host_id)
@@ -69,14 +73,13 @@ class RayBackend:
         if job.kind == "run" and (copy_root := get_copy_root(job.spec.advisor)):
             with self._copy_lock:
                 copies.append(self._store_copy(copy_root))
-        agent, inputs = host.get_agent(), pack_inputs(job, self._directory)
-        variables = select_sent_variables(job.spec.advisor) if job.kind == "run" else {}
-        variables |= build_consent_variables(job.spec.plugins)
-        context = replace(self._context, variables=variables)
-        return _Submission(
-            agent,
-            *agent.execute_job.options(num_returns=2).remote(key, job, context, inputs, copies),
-        )
+        (agent, public_key), inputs = host.get_agent(), pack_inputs(job, self._directory)
+        sealed_variables = b""
+        if job.kind == "run" and (variables := select_sent_variables(job.spec.advisor)):
+            sealed_variables = seal_variables(variables, host.wait_for_key(agent, public_key))
+        context = replace(self._context, variables=build_consent_variables(job.spec.plugins))
+        arguments = key, job, context, inputs, copies, sealed_variables
+        return _Submission(agent, *agent.execute_job.options(num_returns=2).remote(*arguments))
 
 
 class _RayExecution:
@@ -106,8 +109,7 @@ class _RayExecution:
     def get_result(self) -> JobResult:
         if isinstance(error := self.end.exception(), ray.exceptions.RayActorError):
             self._host.report_death(self._submission.result().agent)
-            cause = str(error).strip().rpartition("\n")[2].strip()
-            return JobResult(failure=JobFailure(f"its host was lost, or its agent: {cause}"))
+            return JobResult(failure=JobFailure(describe_agent_loss(error)))
         if isinstance(error, ray.exceptions.RayError):
             return JobResult(failure=JobFailure(f"{type(error).__name__}: {error}"))
         return JobResult(failure=describe_failure(error)) if error else self.end.result()

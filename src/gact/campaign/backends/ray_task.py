@@ -9,10 +9,12 @@ from tempfile import TemporaryDirectory, gettempdir, mkdtemp
 from typing import Any
 
 from msgspec.structs import replace
+from nacl.public import PrivateKey
 
 from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
 from gact.campaign.backends.execution import get_job_result, submit_job
+from gact.campaign.backends.sealed_variables import unseal_variables
 from gact.campaign.jobs import Job, JobContext, JobResult
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
@@ -42,6 +44,10 @@ class JobAgent:
         lock_data_directory(Path(self._directory.name), self._directory_lock)
         self._tasks: dict[int, Task[JobResult]] = {}
         self._advisor_copies: dict[Any, asyncio.Task[Path]] = {}
+        self._private_key = PrivateKey.generate()
+
+    async def get_public_key(self) -> bytes:
+        return bytes(self._private_key.public_key)
 
     async def report_progress(self) -> dict[int, tuple[float, float]]:
         return {key: (task.fraction, task.elapsed_s) for key, task in self._tasks.items()}
@@ -53,11 +59,15 @@ class JobAgent:
         context: JobContext,
         inputs: list[Entry],
         advisor_copies: list[Any],
+        sealed_variables: bytes = b"",
     ) -> tuple[JobResult, list[Entry]]:
         """`advisor_copies` is empty, or has the reference of the entries that jobs share."""
         root, task = Path(mkdtemp(dir=self._directory.name)), None
         try:
             context = replace(context, root_directory=root, has_evidence=False)
+            if sealed_variables:
+                variables = unseal_variables(sealed_variables, self._private_key)
+                context = replace(context, variables=variables | context.variables)
             for reference in advisor_copies:
                 if reference not in self._advisor_copies:
                     self._advisor_copies[reference] = asyncio.create_task(

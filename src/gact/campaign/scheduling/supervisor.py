@@ -241,6 +241,7 @@ class Supervisor:
     def _update_hosts(self) -> None:
         previous_s, self._last_update_s = self._last_update_s, time.monotonic()
         states = self._backend.list_hosts()
+        self._backend.request_cores(self._count_usable_cores())
         for attempt, execution in self._executions.items():
             fraction, elapsed_s = execution.get_progress()
             if fraction >= attempt.fraction:
@@ -250,6 +251,15 @@ class Supervisor:
                 message = f"its host was lost (Ray node {attempt.host.id[:12]})"
                 self._record_failure(attempt, JobFailure(message))
         self._require_usable_worker(min(self._last_update_s - previous_s, _MAX_UPDATE_INTERVAL_S))
+
+    def _count_usable_cores(self) -> int:
+        """Return 0 while a live experiment is unfinished, whose runs must reserve every CPU."""
+        jobs = self._scheduler.graph.unfinished.values()
+        if any(job.runtime == "live" for job in jobs):
+            return 0
+        # The jobs with dependencies follow the others, and at least one core must remain for them.
+        count = max(1, sum(not job.dependency_ids for job in jobs))
+        return min(count, self._scheduler.worker_count or count)
 
     def _require_usable_worker(self, duration_s: float) -> None:
         """Raise RunError if no responsive host has had a job for `_WORKER_TIMEOUT_S`."""
