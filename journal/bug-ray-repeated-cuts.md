@@ -11,4 +11,4 @@ Found by a model's independent test of Ray.
 **Test.** `test_repeated_silences_add_up`
 
 **Cost.** A host so overloaded that its calls wait that long makes the run void instead of saturated. That is also why the limit was not
-lowered, so a single cut below 3 s remains unnoticed.
+lowered. A shorter silence, from 0.5 s on, counts as a saturation, which makes liveness and recovery inconclusive.

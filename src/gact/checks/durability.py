@@ -140,11 +140,20 @@ class DurabilityChecker:
             min_count = self._required_count - unobserved_count
             certified = (item for item, count in self._copy_counts.items() if count >= min_count)
             top_height = max((header.height for header in certified), default=0)
+            # The unobserved nodes alone are a quorum, whose blocks need not be in any trace.
+            if is_quorum_unobserved := min_count <= 0:
+                top_height = sys.maxsize
             is_unchecked = (
                 is_missing & (log_height < claimed_heights) & (claimed_heights < top_height)
             )
             is_missing &= ~is_unchecked
-            if count := outcomes.command_count[rows[is_unchecked]].sum():
+            count = outcomes.command_count[rows[is_unchecked]].sum()
+            if count and is_quorum_unobserved:
+                self._findings.mark_undecided(
+                    f"durability is undecided: {count:,} acknowledged commands are above the "
+                    f"recorded log, and {unobserved_count} nodes are Byzantine or lost records"
+                )
+            elif count:
                 self._findings.note = (
                     f"{count:,} acknowledged commands are not checked: a quorum synced their "
                     "block, but the run ended before a correct node committed it"

@@ -45,7 +45,8 @@ def describe_overload(run: CheckedRun, outages: list[Interval]) -> str:
     acknowledged_count = counts[is_counted & latencies.is_acknowledged].sum()
     load = (
         f"load.rate_per_s = {spec.load.rate_per_s:g} with commands of "
-        f"{spec.load.compute_mean_size_bytes():.0f} bytes"
+        f"{spec.load.compute_mean_size_bytes():.0f} bytes "
+        f"and load.session_count = {spec.load.session_count}"
     )
     if acknowledged_count < (1 - _MAX_UNACKNOWLEDGED_FRACTION) * offered_count:
         evidence = (
@@ -56,12 +57,15 @@ def describe_overload(run: CheckedRun, outages: list[Interval]) -> str:
         return f"{HALT}: {halt}, and {evidence}" if halt else f"{OVERLOAD}: {evidence}, at {load}"
     parts = starts_us * _PART_COUNT // convert_to_us(spec.duration_s)
     waits_by_part_us = [waits_us[is_counted & (parts == part)] for part in range(_PART_COUNT)]
-    if all(map(len, waits_by_part_us)):
-        minimums_us = list(map(np.min, waits_by_part_us))
-        if all(later > earlier + timeout_us for earlier, later in pairwise(minimums_us)):
+    if not all(map(len, waits_by_part_us)):
+        return ""
+    # With many sessions, a few are served at once while the others' backlog grows.
+    for quantile, subject in ((0, "every command"), (0.5, "half of the requests")):
+        bounds_us = [np.quantile(item, quantile, method="lower") for item in waits_by_part_us]
+        if all(later > earlier + timeout_us for earlier, later in pairwise(bounds_us)):
             return (
-                f"{OVERLOAD}: its backlog grew throughout the run, until every command waited at "
-                f"least {minimums_us[-1] / 1e6:.1f} s, at {load}"
+                f"{OVERLOAD}: its backlog grew throughout the run, until {subject} waited at "
+                f"least {bounds_us[-1] / 1e6:.1f} s, at {load}"
             )
     return ""
 

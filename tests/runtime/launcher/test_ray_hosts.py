@@ -1,11 +1,15 @@
+import os
 import signal
 import subprocess
 import sys
 from importlib.util import find_spec
 from pathlib import Path
+from unittest.mock import patch
 
+import psutil
 import pytest
 
+from gact.checks.run import check_run
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
 from gact.runtime.launcher.experiment import HOSTS_FILE, HostReports, run_live
@@ -64,6 +68,54 @@ def test_run_survives_the_loss_of_a_host_that_every_quorum_needs(tmp_path, retur
     wait_until(lambda: not list_processes(tmp_path))
 
 
+def run_with_agent_loss(directory):
+    import ray
+    from ray.cluster_utils import Cluster
+
+    from gact.runtime.launcher.ray_host import RayHost
+
+    def kill_agent(fraction):
+        if fraction > 0.1 and not nice_values:
+            processes = psutil.Process(head.all_processes["raylet"][0].process.pid).children()
+            (agent,) = (item for item in processes if "RayAgent" in " ".join(item.cmdline()))
+            nice_values.extend(item.nice() for item in agent.children(recursive=True))
+            agent.kill()
+
+    def start_failing_replacement(host, start_replacement=RayHost._start_replacement):
+        """Its constructor cannot create a data directory below a file."""
+        spec, _, *arguments = host._agent_arguments
+        host._agent_arguments = spec, str(directory / "ray_bootstrap_config.yaml/data"), *arguments
+        return start_replacement(host)
+
+    cluster, nice_values = Cluster(), []
+    try:
+        options = {"num_cpus": 1, "object_store_memory": 80 << 20, "include_dashboard": False}
+        head = cluster.add_node(node_ip_address="127.0.0.1", **options)
+        live = {"data_directory": str(directory / "hosts"), "host_return_timeout_s": 1}
+        spec = build_fast_spec(10, live=live, drain_timeout_s=1)
+        with patch.object(RayHost, "_start_replacement", start_failing_replacement):
+            run_live(spec, directory / "run", kill_agent, cluster.address)
+        assert len(nice_values) >= 4 and set(nice_values) == {os.nice(0)}
+    finally:
+        ray.shutdown()
+        cluster.shutdown()
+
+
+@pytest.mark.live
+def test_host_whose_agent_cannot_restart_fails_no_promise_and_keeps_no_data(tmp_path):
+    if find_spec("ray") is None:
+        pytest.skip("Ray is not installed")
+    command = [sys.executable, "-m", "tests.runtime.launcher.test_ray_hosts", tmp_path]
+    environment = build_ray_environment(tmp_path)
+    subprocess.run(command, env=environment, cwd=Path(__file__).parents[3], check=True)
+    (report,) = read_document(tmp_path / "run" / HOSTS_FILE, HostReports).hosts
+    assert "did not return" in report.warnings[0]
+    promises = check_run(tmp_path / "run").promises
+    assert promises["durability"].status == "not_checked"
+    assert "fail" not in {result.status for result in promises.values()}
+    assert list((tmp_path / "hosts").iterdir()) == []
+
+
 SURVIVING_NODE = """
 import pathlib, sys
 from gact.runtime.launcher.process_locks import hold_process_lock
@@ -85,4 +137,7 @@ def test_agent_ends_the_nodes_of_the_agent_that_it_replaces(tmp_path):
 
 
 if __name__ == "__main__":
-    run_with_host_loss(Path(sys.argv[1]), int(sys.argv[2]))
+    if len(sys.argv) == 2:
+        run_with_agent_loss(Path(sys.argv[1]))
+    else:
+        run_with_host_loss(Path(sys.argv[1]), int(sys.argv[2]))

@@ -1,9 +1,17 @@
+import subprocess
+import sys
+import time
+
 import pytest
 
 from gact.evidence.manifest import FaultRecord
 from gact.runtime.launcher.hosts import HostReport
-from gact.runtime.launcher.monitor import HostSample
-from gact.runtime.launcher.saturation import find_saturation, list_transition_times_us
+from gact.runtime.launcher.monitor import HostSample, LoadMonitor, LoadSample
+from gact.runtime.launcher.saturation import (
+    find_load_saturation,
+    find_saturation,
+    list_transition_times_us,
+)
 from gact.spec.loading import build_experiment
 
 # Busy fraction, wait fraction, sync fraction, and the cores of eight that the nodes use.
@@ -82,3 +90,30 @@ def test_transitions_exclude_the_start_and_the_end_of_the_run():
     ]
     expected_us = [time_s * 1_000_000 for time_s in (5, 9, 20, 40, 45)]
     assert list_transition_times_us(spec, faults) == expected_us
+
+
+@pytest.mark.parametrize(
+    ("fractions", "is_saturated"),
+    [
+        ([0.3] * 2 + [0.99] * 6 + [0.3] * 20, True),
+        ([0.3] * 12 + [0.99] * 6 + [0.3] * 10, False),  # it drains the backlog of a fault
+        ([0.3] * 12 + [0.99] * 16, True),
+        ([0.8] * 28, False),
+    ],
+)
+def test_load_process_that_is_never_idle_is_saturated(fractions, is_saturated):
+    samples = [LoadSample(index * 1_000_000, value) for index, value in enumerate(fractions)]
+    assert len(list(find_load_saturation(samples, [10_000_000]))) == is_saturated
+
+
+@pytest.mark.parametrize(("statement", "is_busy"), [("while True: pass", True), ("input()", False)])
+def test_load_monitor_tells_a_busy_process_from_an_idle_one(statement, is_busy):
+    command = [sys.executable, "-c", f"print(flush=True)\n{statement}"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        monitor = LoadMonitor(process.pid)
+        while not monitor.samples:
+            monitor.take_sample_if_due(time.monotonic_ns() // 1000)
+            time.sleep(0.1)
+        process.kill()
+    assert (monitor.samples[0].runnable_fraction > 0.5) == is_busy

@@ -7,14 +7,13 @@ from pathlib import Path
 from signal import SIGTERM
 
 import psutil
-from msgspec import msgpack
 
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.advisors.status import STDERR_FILE, AdvisorStartError, describe_exit
 from gact.errors import InputError, RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, HOST_NAME, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document, write_document
-from gact.runtime.launcher.jobs import AdvisorJob
+from gact.runtime.launcher.jobs import AdvisorJob, encode_job
 from gact.runtime.launcher.process_group import start_process_group
 from gact.runtime.launcher.process_locks import ADVISOR_PROCESS
 from gact.runtime.launcher.provisioning import LOG_DIRECTORY
@@ -39,7 +38,7 @@ class AdvisorHost:
             Path(launch.cluster_directory), Path(launch.run_directory, LOG_DIRECTORY)
         )
         try:
-            self.pid = group.spawn_process(ADVISOR_PROCESS, msgpack.encode(AdvisorJob(launch)))
+            self.pid = group.spawn_process(ADVISOR_PROCESS, encode_job(AdvisorJob(launch)))
             group.wait_until(lambda: group.is_ready, inf)  # the host limits the advisor's setup
             for event in group.exits:
                 if event.status:

@@ -7,8 +7,6 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
-from msgspec import msgpack
-
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.evidence.documents import Document, write_document
 from gact.evidence.manifest import Manifest, write_manifest
@@ -16,8 +14,9 @@ from gact.runtime.drain import get_stop_time_us
 from gact.runtime.launcher.advisor_host import AdvisorHost
 from gact.runtime.launcher.host_agent import HostAgent
 from gact.runtime.launcher.hosts import HostReport, Hosts
-from gact.runtime.launcher.jobs import LoadJob
+from gact.runtime.launcher.jobs import LoadJob, encode_job
 from gact.runtime.launcher.limits import raise_descriptor_limit
+from gact.runtime.launcher.monitor import LoadMonitor
 from gact.runtime.launcher.process_group import start_process_group
 from gact.runtime.launcher.provisioning import (
     CLUSTER_DIRECTORY,
@@ -26,7 +25,11 @@ from gact.runtime.launcher.provisioning import (
     list_host_indexes,
     provision_cluster,
 )
-from gact.runtime.launcher.saturation import find_saturation, list_transition_times_us
+from gact.runtime.launcher.saturation import (
+    find_load_saturation,
+    find_saturation,
+    list_transition_times_us,
+)
 from gact.runtime.launcher.timeline import LOAD_PROCESS, Timeline
 from gact.runtime.protocol import describe_protocol
 from gact.runtime.ray_connection import connect_to_ray
@@ -41,6 +44,7 @@ _logger = logging.getLogger(__name__)
 
 
 class HostReports(Document, kw_only=True):
+    format_version: int = 2
     hosts: list[HostReport]
 
 
@@ -77,7 +81,7 @@ def run_live(
             )
             stack.callback(advisor.stop)
         load_job = LoadJob(spec, str(cluster.path), str(run_directory), get_stop_time_us(spec))
-        load.spawn_process(LOAD_PROCESS, msgpack.encode(load_job))
+        load_monitor = LoadMonitor(load.spawn_process(LOAD_PROCESS, encode_job(load_job)))
         hosts.start_nodes()
         load.wait_until_ready(spec.live.start_timeout_s)
         resources = {"start_s": time.monotonic() - start_s}
@@ -95,7 +99,7 @@ def run_live(
         timeline.sleep_until(0)
         if advisor is not None:
             advisor.start_clock()
-        end_us = timeline.run_until_drained(load, run_directory, report_progress)
+        end_us = timeline.run_until_drained(load, load_monitor, run_directory, report_progress)
         failures = suspensions.stop_sampling()
         resources["load_cpu_s"] = load.exits[0].cpu_s + load.get_server_cpu_s()
         resources["advisor_cpu_s"] = advisor.get_cpu_s() if advisor is not None else 0.0
@@ -113,6 +117,7 @@ def run_live(
     faults = (*timeline.fault_log.list_records(), *unscheduled_faults)
     transitions_us = list_transition_times_us(spec, faults)
     saturation = [sign for host in reports for sign in find_saturation(host, transitions_us)]
+    saturation += find_load_saturation(load_monitor.samples, transitions_us)
     manifest = Manifest(
         runtime="live",
         spec=spec,

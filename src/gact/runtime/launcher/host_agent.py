@@ -10,8 +10,6 @@ from functools import cached_property
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM, Signals
 
-from msgspec import msgpack
-
 from gact.errors import RunError
 from gact.evidence.manifest import FaultRecord
 from gact.faults.conditions import FaultConditions
@@ -21,7 +19,7 @@ from gact.runtime.launcher.data_locks import iterate_abandoned_directories, lock
 from gact.runtime.launcher.fork_protocol import Exit
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.inspection import inspect_nodes
-from gact.runtime.launcher.jobs import NodeJob
+from gact.runtime.launcher.jobs import NodeJob, encode_job
 from gact.runtime.launcher.limits import check_host_limits
 from gact.runtime.launcher.monitor import (
     MAX_SAMPLED_NODE_COUNT,
@@ -215,7 +213,7 @@ class HostAgent:
             )
             self._stopped_nodes.remove(node)
             self._disk_error_nodes.discard(node)
-            self._group.spawn_process(get_node_name(node), msgpack.encode(NodeJob(launch)))
+            self._group.spawn_process(get_node_name(node), encode_job(NodeJob(launch)))
 
     def _collect_exits(self) -> None:
         report = self._report

@@ -22,6 +22,7 @@ class HostReport(Struct, kw_only=True):
     unscheduled_faults: list[FaultRecord] = []
     warnings: list[str] = []  # one per unscheduled fault
     failures: list[str] = []  # of the host itself; each makes the run void
+    longest_silence_s: float = 0.0  # toward the runner; since format version 2
     samples: list[HostSample] = []
 
 

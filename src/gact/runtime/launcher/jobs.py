@@ -4,7 +4,7 @@ import signal
 from functools import partial
 from pathlib import Path
 
-from msgspec import Struct, msgpack
+from msgspec import Struct, json
 
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.runtime.launcher.fork_server import JobRunner, WaitForStart
@@ -80,7 +80,13 @@ class MetricsJob(Struct, frozen=True, tag=True):
             signal.pause()
 
 
-_DECODER = msgpack.Decoder(NodeJob | LoadJob | AdvisorJob | MetricsJob)
+ProcessJob = NodeJob | LoadJob | AdvisorJob | MetricsJob
+_DECODER = json.Decoder(ProcessJob)
+
+
+def encode_job(job: ProcessJob) -> bytes:
+    """A specification may have integers of more than 64 bits, which MessagePack cannot hold."""
+    return json.encode(job)
 
 
 def prepare_job(encoded_job: bytes) -> JobRunner:

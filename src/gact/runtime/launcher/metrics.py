@@ -32,13 +32,12 @@ class NodeCollector:
         self._cluster = cluster
         self._nodes = nodes
 
+    def describe(self) -> Iterable[Metric]:
+        """The registry needs the names to answer a request with `name[]`."""
+        return _create_families().values()
+
     def collect(self) -> Iterable[Metric]:
-        families = {
-            name: (CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily)(
-                f"gact_node_{name}", description, labels=["node"]
-            )
-            for name, description in _DESCRIPTIONS.items()
-        }
+        families = _create_families()
         for report in inspect_nodes(self._cluster, self._nodes):
             for name, value in _measure_node(report).items():
                 families[name].add_metric([str(report.node)], value)
@@ -54,6 +53,15 @@ def start_metrics_server(
         start_http_server(endpoint.port, resolve_listen_address(endpoint.host)[1], registry)
     except OSError as error:
         raise RunError(f"live.metrics_port = {endpoint.port}: {error.strerror}") from error
+
+
+def _create_families() -> dict[str, CounterMetricFamily | GaugeMetricFamily]:
+    return {
+        name: (CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily)(
+            f"gact_node_{name}", description, labels=["node"]
+        )
+        for name, description in _DESCRIPTIONS.items()
+    }
 
 
 def _measure_node(report: NodeReport) -> dict[str, float]:

@@ -27,6 +27,30 @@ class HostSample(Struct, frozen=True):
     used_core_count: float = 0.0  # by all of the host's nodes
 
 
+class LoadSample(Struct, frozen=True):
+    time_us: int
+    runnable_fraction: float  # of the last interval, in which the load process ran or waited to
+
+
+class LoadMonitor:
+    """The load process has one event loop, so one core limits it on a host of any size."""
+
+    def __init__(self, pid: int) -> None:
+        self.samples: list[LoadSample] = []
+        self._pid = pid
+        self._previous: tuple[int, int] | None = None  # the time in us, and the runnable one in ns
+
+    def take_sample_if_due(self, time_us: int) -> None:
+        if self._previous and time_us < self._previous[0] + SAMPLE_INTERVAL_US:
+            return
+        with suppress(OSError):  # the process has exited
+            runnable_ns = sum(_read_scheduler_times_ns(self._pid))
+            if self._previous:
+                fraction = (runnable_ns - self._previous[1]) / 1000 / (time_us - self._previous[0])
+                self.samples.append(LoadSample(time_us, fraction))
+            self._previous = time_us, runnable_ns
+
+
 class SampledNode(Struct, frozen=True):
     pid: int
     data_directory: Path
@@ -49,7 +73,7 @@ class HostMonitor:
         waits_ns, sync_waits_ns, memory_sizes, disk_sizes = [], [], [], []
         for node in nodes:
             with suppress(OSError, psutil.Error):  # the process exited, or its disk was removed
-                wait_ns = int(Path(f"/proc/{node.pid}/schedstat").read_text().split()[1])
+                wait_ns = _read_scheduler_times_ns(node.pid)[1]
                 current = waits_ns_by_pid[node.pid] = (wait_ns, node.sync_wait_ns)
                 previous_wait_ns, previous_sync_ns = self._waits_ns_by_pid.get(node.pid, current)
                 waits_ns.append(wait_ns - previous_wait_ns)
@@ -79,6 +103,12 @@ def measure_disk_usage(directory: Path) -> int:
         with suppress(FileNotFoundError):  # the node has just deleted or renamed it
             block_count += path.stat().st_blocks
     return 512 * block_count
+
+
+def _read_scheduler_times_ns(pid: int) -> tuple[int, int]:
+    """Return how long the process's main thread has run, and how long it has waited for a core."""
+    run_ns, wait_ns, _ = map(int, Path(f"/proc/{pid}/schedstat").read_text().split())
+    return run_ns, wait_ns
 
 
 def _read_mean_idle_time() -> float:

@@ -29,13 +29,18 @@ def arrange_cleanup(ray_address: str, directories: dict[str, str]) -> Iterator[N
             process.kill()
 
 
-def _delete_directories(ray_address: str, directories: dict[str, str]) -> None:
+def _connect_and_delete(ray_address: str, directories: dict[str, str]) -> None:
     import signal
 
     from gact.runtime.ray_connection import connect_to_ray
 
     signal.alarm(_TIMEOUT_S)  # the head or a host may be lost too
     connect_to_ray(ray_address)
+    delete_directories(directories, _TIMEOUT_S)
+
+
+def delete_directories(directories: dict[str, str], timeout_s: float) -> None:
+    """Delete each of `directories`, by host address, once its agent has ended."""
     import ray
 
     from gact.runtime.launcher.ray_agent import delete_when_abandoned
@@ -45,9 +50,9 @@ def _delete_directories(ray_address: str, directories: dict[str, str]) -> None:
         task.options(num_cpus=0, resources={f"node:{address}": 0.001}).remote(path)
         for address, path in directories.items()
     ]
-    ray.wait(calls, num_returns=len(calls))
+    ray.wait(calls, num_returns=len(calls), timeout=timeout_s)
 
 
 if __name__ == "__main__":
     sys.stdin.read()  # returns when the runner has died
-    _delete_directories(sys.argv[1], json.loads(sys.argv[2]))
+    _connect_and_delete(sys.argv[1], json.loads(sys.argv[2]))

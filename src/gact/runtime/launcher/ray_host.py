@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import ray
-from ray.exceptions import RayActorError, RayTaskError
+from ray.exceptions import RayActorError, RayError, RayTaskError
 from ray.util.scheduling_strategies import PlacementGroupSchedulingStrategy
 
 from gact.errors import GactError, RunError
@@ -34,11 +34,14 @@ from gact.transport.clock import Clock
 
 _POLL_INTERVAL_S = 0.2
 _LIVENESS_INTERVAL_S = 1.0
+_REPLACEMENT_INTERVAL_S = 2.0
 _REPORT_INTERVAL_US = 5_000_000
 _CLOCK_SAMPLE_COUNT = 8
 _MIN_SILENCE_S = 0.5  # a shorter delay may be a wait for a core
 _MAX_SILENCE_S = 3  # a host cannot notice that it was cut off, or paused together with its clock
 _SLOW_METHODS = ("release_nodes", "resume_nodes", "apply_transition")  # they act on every node
+# Ray starts a worker at nice 15. The nodes would inherit that, unlike the load and the advisor.
+_AGENT_ENVIRONMENT = {"env_vars": {"RAY_worker_niceness": "0"}}
 _logger = logging.getLogger(__name__)
 
 
@@ -65,7 +68,12 @@ class RayHost:
         self._spec = spec
         self._run_directory = run_directory
         # A call is retried while the actor is unreachable, until Ray declares the actor dead.
-        configure_agent = partial(ray.remote(RayAgent).options, num_cpus=0, max_task_retries=-1)
+        configure_agent = partial(
+            ray.remote(RayAgent).options,
+            num_cpus=0,
+            max_task_retries=-1,
+            runtime_env=_AGENT_ENVIRONMENT,
+        )
         # The host may return with too few CPUs for its bundle in `placement`.
         self._replacement_class: Any = configure_agent(resources={f"node:{address}": 0.001})
         directory_name = generate_directory_name(ray.get_runtime_context().gcs_address, address)
@@ -83,6 +91,7 @@ class RayHost:
         self._contact_us = 0
         self._is_driving = False  # only a silence while the nodes run makes the run void
         self._answer_s = self._total_silence_s = self._longest_silence_s = 0.0
+        self._longest_block_s = 0.0  # of a call that does little, whatever delayed it
         self._reports = [self._create_report()]  # one per agent
 
     def submit_call(self, method: str, *arguments: object) -> "ray.ObjectRef[Any]":
@@ -129,11 +138,12 @@ class RayHost:
                 self._is_driving = False
                 self.call_agent("stop_nodes")
                 self._reports[-1] = self.call_agent("get_report")
-                if (silence_s := self._longest_silence_s) > _MAX_SILENCE_S:
-                    self._reports[-1].failures += [f"its host did not answer for {silence_s:.1f} s"]
+                self._report_silence(self._reports[-1])
                 self._download_evidence()
                 return self._reports
-            except (RayActorError, ray.exceptions.ObjectLostError):
+            except RayError as error:  # not every loss of an agent is a RayActorError
+                if isinstance(error, RayTaskError):  # the agent is alive, and has a defect
+                    raise
                 if not self._replace_agent(clock):
                     return self._reports
 
@@ -171,17 +181,31 @@ class RayHost:
         duration_s = self._answer_s - start_s
         silence_s = duration_s - busy_s if duration_s - busy_s >= _MIN_SILENCE_S else 0
         self._total_silence_s = add_suspension(self._total_silence_s, silence_s, duration_s)
-        blocked_s = 0 if method in _SLOW_METHODS else duration_s
-        self._longest_silence_s = max(self._longest_silence_s, self._total_silence_s, blocked_s)
+        self._longest_silence_s = max(self._longest_silence_s, self._total_silence_s)
+        if method not in _SLOW_METHODS:
+            self._longest_block_s = max(self._longest_block_s, duration_s)
+
+    def _report_silence(self, report: HostReport) -> None:
+        """A long silence makes the run void, and a shorter one makes its timing unreliable."""
+        if (silence_s := max(self._longest_silence_s, self._longest_block_s)) > _MAX_SILENCE_S:
+            report.failures += [f"its host did not answer for {silence_s:.1f} s"]
+        else:
+            report.longest_silence_s = self._longest_silence_s
 
     def _replace_agent(self, clock: Clock) -> bool:
         """Wait for the host to rejoin Ray, record the outage, and return whether it rejoined."""
         if time.monotonic() < self._return_deadline_s:
             _logger.warning("warning: host %s is lost; start Ray on it again", self.address)
-            self._agent = self._replacement_class.remote(*self._agent_arguments)
-        probe, has_returned = self.submit_call("get_time_ns"), False
+        has_returned, failure = False, ""
         while not has_returned and time.monotonic() < self._return_deadline_s:
-            has_returned = bool(wait_for_calls([probe], _POLL_INTERVAL_S))
+            try:
+                has_returned = self._start_replacement()
+            except RayError as error:
+                cause = str(error).strip().rpartition("\n")[2].strip()
+                previous_failure, failure = failure, f": its agent cannot start: {cause}"
+                if failure != previous_failure:
+                    _logger.warning("warning: host %s%s", self.address, failure)
+                time.sleep(_REPLACEMENT_INTERVAL_S)
         report, now_us = self._reports[-1], clock.get_time_us()
         report.unscheduled_faults.append(
             FaultRecord(
@@ -192,7 +216,9 @@ class RayHost:
                 end_us=None if self._is_stopping() else now_us,
             )
         )
-        outcome = f"returned at {now_us / 1e6:.1f} s" if has_returned else "did not return"
+        outcome = (
+            f"returned at {now_us / 1e6:.1f} s" if has_returned else f"did not return{failure}"
+        )
         report.warnings.append(
             f"host {self.address} was lost at {self._contact_us / 1e6:.1f} s and {outcome}"
         )
@@ -201,6 +227,16 @@ class RayHost:
             self._contact_us = now_us
             self._ray_ids = self._list_ray_ids()
         return has_returned
+
+    def _start_replacement(self) -> bool:
+        """Return whether a new agent answered before the deadline. Raise RayError if it died."""
+        self._agent = self._replacement_class.remote(*self._agent_arguments)
+        probe = self.submit_call("get_time_ns")
+        while time.monotonic() < self._return_deadline_s:
+            if wait_for_calls([probe], _POLL_INTERVAL_S):
+                call_head(lambda: ray.get(probe))
+                return True
+        return False
 
     def _list_ray_ids(self) -> set[str]:
         """Each start of Ray on the host has a new id."""

@@ -18,7 +18,7 @@ from gact.faults.schedule import FaultTransition
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
-from gact.runtime.launcher.ray_cleanup import arrange_cleanup
+from gact.runtime.launcher.ray_cleanup import arrange_cleanup, delete_directories
 from gact.runtime.launcher.ray_host import RayHost, wait_for_calls
 from gact.runtime.ray_head import call_head, is_head_lost, require_head
 from gact.spec.experiment import ExperimentSpec
@@ -27,6 +27,7 @@ from gact.transport.fault_targets import publish_transition
 from gact.transport.membership import Endpoint, get_key_path
 
 _LEADER_QUERY_TIMEOUT_S = 0.5
+_DELETION_TIMEOUT_S = 15
 _Result = TypeVar("_Result")
 
 
@@ -117,11 +118,17 @@ class RayHosts:
         if is_head_lost():  # each call to Ray would block
             self._threads.shutdown(wait=False)
             return
-        calls = [host.submit_call("close") for host in self._hosts if host.is_alive()]
-        if calls:
-            wait_for_calls(calls, STOP_TIMEOUT_S)
+        calls = {host.submit_call("close"): host for host in self._hosts if host.is_alive()}
+        directories = {}  # of the hosts that have outlived their agents
+        for call in wait_for_calls(list(calls), STOP_TIMEOUT_S) if calls else ():
+            try:
+                ray.get(call)
+            except RayError:
+                directories[calls[call].address] = str(calls[call].directory)
         for host in self._hosts:
             host.kill_agent()
+        if directories:
+            call_head(partial(delete_directories, directories, _DELETION_TIMEOUT_S))
         call_head(partial(remove_placement_group, self._group))
         self._threads.shutdown()
 

@@ -12,6 +12,7 @@ from gact.faults.log import FaultLog
 from gact.faults.schedule import FaultSchedule
 from gact.runtime.drain import get_stop_time_us
 from gact.runtime.launcher.hosts import Hosts
+from gact.runtime.launcher.monitor import LoadMonitor
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S, ProcessGroup
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.clock import Clock
@@ -34,10 +35,14 @@ class Timeline:
     def run_until_drained(
         self,
         load: ProcessGroup,
+        load_monitor: LoadMonitor,
         run_directory: Path,
         report_progress: Callable[[float], None] | None,
     ) -> int:
-        """Return the time at which the load had ended and every restarted node had caught up."""
+        """Return the time at which the load had ended and every restarted node had caught up.
+
+        It is at most the time limit, although the load then still has to store its evidence.
+        """
         duration_us = self._spec.duration_s * 1e6
         acknowledged_height = None
         while (now_us := self._clock.get_time_us()) < get_stop_time_us(self._spec):
@@ -50,6 +55,7 @@ class Timeline:
             self._hosts.poll_nodes()
             load.poll_events()
             load.raise_on_failure()
+            load_monitor.take_sample_if_due(self._clock.get_time_us())
             if report_progress is not None:
                 report_progress(min(1.0, now_us / duration_us))
             if now_us >= duration_us and not load.running:
@@ -61,7 +67,7 @@ class Timeline:
         if not load.wait_until(lambda: not load.running, STOP_TIMEOUT_S):
             raise RunError(f"the load process did not stop within {STOP_TIMEOUT_S:g} s")
         load.raise_on_failure()
-        return self._clock.get_time_us()
+        return min(self._clock.get_time_us(), get_stop_time_us(self._spec))
 
     def sleep_until(self, time_us: int) -> None:
         time.sleep(max(0, time_us - self._clock.get_time_us()) / 1e6)

@@ -8,12 +8,10 @@ from contextlib import closing, suppress
 from math import inf
 from signal import SIGCONT, SIGKILL, SIGTERM
 
-from msgspec import Struct, msgpack
-
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.errors import InputError, RunError
 from gact.runtime.launcher.inspection import inspect_nodes
-from gact.runtime.launcher.jobs import AdvisorJob, MetricsJob, NodeJob
+from gact.runtime.launcher.jobs import AdvisorJob, MetricsJob, NodeJob, ProcessJob, encode_job
 from gact.runtime.launcher.limits import check_host_limits
 from gact.runtime.launcher.process_group import STOP_TIMEOUT_S, ProcessGroup, start_process_group
 from gact.runtime.launcher.process_locks import (
@@ -109,7 +107,7 @@ def start_cluster(
         if is_new or is_first_start:
             initialize_nodes(cluster, nodes, should_ask_peers=not is_new)
         service_jobs = _build_service_jobs(cluster, spec, nodes)
-        jobs = {name: msgpack.encode(service_jobs[name]) for name in service_jobs.keys() - running}
+        jobs = {name: encode_job(service_jobs[name]) for name in service_jobs.keys() - running}
         if METRICS_PROCESS in jobs:
             group.spawn_process(METRICS_PROCESS, jobs[METRICS_PROCESS], dies_with_server=False)
         failures = _spawn_nodes(cluster, spec, stopped_nodes, is_new, group)
@@ -217,8 +215,8 @@ def _build_node_job(
 
 def _build_service_jobs(
     cluster: ClusterDirectory, spec: ExperimentSpec, nodes: Sequence[int]
-) -> dict[str, Struct]:
-    jobs: dict[str, Struct] = {}
+) -> dict[str, ProcessJob]:
+    jobs: dict[str, ProcessJob] = {}
     if spec.advisor.kind != "none":
         launch = AdvisorLaunch(
             spec=spec,
@@ -259,7 +257,7 @@ def _spawn_nodes(
             failures.append(f"node {node} cannot start: {error}")
         else:
             job = _build_node_job(cluster, spec, node, is_new)
-            group.spawn_process(get_node_name(node), msgpack.encode(job), dies_with_server=False)
+            group.spawn_process(get_node_name(node), encode_job(job), dies_with_server=False)
     return failures
 
 
