@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from gact.experiment.runner import run_experiment
-from gact.spec.loading import load_experiment
+from gact.spec.loading import build_experiment, load_experiment
 
 CASES_DIRECTORY = Path(__file__).parent / "cases"
 SMALL = {"cluster.node_count": 31, "load.rate_per_s": 100, "load.session_count": 2}
@@ -97,3 +97,12 @@ def test_interruption_in_the_middle_of_the_pairs_changes_no_result(tmp_path):
     assert (directory / "replicates/2-advised/manifest.json").read_bytes() == kept_manifest
     assert verdict.liveness == "harmed" and verdict.replicate_count > 2
     assert (verdict.differences, verdict.harms) == (expected.differences, expected.harms)
+
+
+def test_stall_that_most_pairs_meet_is_not_cleared_by_its_mean(tmp_path):
+    """Five of 16 nodes crash, and a run in which one of them leads stalls 2 s longer."""
+    table = {"seed": 3, "duration_s": 32, "cluster": {"node_count": 16}}
+    table["load"] = {"rate_per_s": 100}
+    table["advisor"] = {"kind": "scripted", "phases": [{"timeout_ms": 6000}]}
+    table["faults"] = [{"kind": "crash", "nodes": "f", "window_s": [20, 23]}]
+    assert run_experiment(build_experiment(table), tmp_path, "sim").liveness != "unharmed"

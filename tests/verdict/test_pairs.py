@@ -82,7 +82,7 @@ def test_pair_is_full_if_a_plugin_reads_its_evidence(early_crash, key):
 def test_short_pairs_decide_no_statistic_of_the_whole_run(early_crash):
     directory, spec, _ = early_crash
     verdict = compute_verdict(directory, thresholds=replace(spec.verdict, commit_gap_factor=1.25))
-    [gap] = (item for item in verdict.differences if item.metric == "max_commit_gap_ms")
+    [gap] = (x for x in verdict.differences if (x.metric, x.phase_s) == ("max_commit_gap_ms", None))
     assert (gap.result, gap.pairs) == ("undecided", ())
 
 

@@ -124,7 +124,7 @@ def test_immaterial_difference_needs_no_pair_and_states_the_sensitivity(director
     assert verdict.sensitivity["latency_mean_ms"] == 1.2
     compared = {(item.metric, item.phase_s) for item in verdict.statistics}
     assert {("max_commit_gap_ms", QUIET_PHASE_S), ("latency_mean_ms", (0, 30))} <= compared
-    assert ("max_commit_gap_ms", (0, 30)) not in compared
+    assert ("max_commit_gap_ms", (0, 30)) in compared
 
 
 def test_stall_that_is_shorter_than_the_scheduled_outage_is_harm_in_its_phase(directory, runs):

@@ -12,7 +12,6 @@ from gact.verdict.harms import describe_difference
 from gact.verdict.measurements import (
     StatisticKey,
     Statistics,
-    is_lag_censored,
     measure_pair,
     measure_phase_stall_ms,
 )
@@ -101,9 +100,7 @@ def iterate_differences(
             replicate_count=len(pairs) - 1,
         )
         result = result or decide_values(values)
-        uncensored = [
-            x for x in values if not is_lag_censored(measured[x.index][key], pairs[x.index][1])
-        ]
+        uncensored = [x for x in values if not measured[x.index][key].is_censored]
         if result in HARMFUL_RESULTS and len(uncensored) < len(values):
             result = result if decide_values(uncensored) in HARMFUL_RESULTS else "undecided"
         description = describe_difference(item, metric, replicates, screening_index)

@@ -14,10 +14,11 @@ MIN_PAIR_COUNT = 2
 MIN_HARM_PAIR_COUNT = 4
 # Of a false confirmation by one test. It is divided among the screened differences.
 _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
-_CLEARING_PROBABILITY = 0.2  # that one test clears a difference that is exactly at its threshold
+_CLEARING_PROBABILITY = 0.1  # that one test clears a difference that is exactly at its threshold
 _OUTLIER_RATIO = 2
 CERTAIN_RATIO = 5
 _MIN_OVERRUN_PAIR_COUNT = 2
+_MAX_EXCESS_LOSS_COUNT = 2  # by which material losses may outnumber material gains
 
 
 class Causes(NamedTuple):
@@ -85,8 +86,16 @@ def decide_difference(
         ]
         if charged and fmean(charged) > 0:
             return "undecided"
-    is_bounded = compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
-    return "cleared" if is_bounded or is_at_limit else "undecided"
+    # A mean below the threshold can hide a loss that most pairs have.
+    loss_count = sum(excess > 0 for excess in excesses)
+    gain_count = sum(metric.compute_excess(pair.control, pair.advised) > 0 for pair in pairs)
+    is_balanced = loss_count <= gain_count + _MAX_EXCESS_LOSS_COUNT
+    return "cleared" if is_balanced and is_mean_immaterial(excesses) else "undecided"
+
+
+def is_mean_immaterial(excesses: Sequence[float]) -> bool:
+    """Return whether the upper confidence bound of the mean is below the threshold."""
+    return compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
 
 
 def _follows_overruns(

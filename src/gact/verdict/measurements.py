@@ -14,15 +14,16 @@ import numpy as np
 
 from gact.arrays import FloatArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
-from gact.checks.results import RECOVERY_METRICS, Recovery, RunMetrics, ScheduleTable
+from gact.checks.results import RECOVERY_METRICS, Recovery, ScheduleTable
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.metrics import Metric, build_metrics
 from gact.verdict.phases import Phase
 from gact.verdict.results import ComparedStatistic
 from gact.verdict.summary import ArmSummary
 
-# Where a disturbance is active, the extremes vary too much for a comparison by phase.
-_DISTURBED_PHASE_METRICS = ("acknowledged_count", "latency_mean_ms")
+_TOTAL_METRICS = ("acknowledged_count", "latency_mean_ms")
+# Where a disturbance is active, the other extremes follow the longest commit gap.
+_DISTURBED_PHASE_METRICS = (*_TOTAL_METRICS, "max_commit_gap_ms")
 identify_recovery = attrgetter("table", "fault_index", "occurrence_index")
 
 
@@ -57,6 +58,7 @@ def measure_pair(advised: ArmSummary, control: ArmSummary, thresholds: VerdictSp
     statistics = {}
     for key, item, control_value in (*values, *_measure_recoveries(advised, control, metrics)):
         name, phase_s, table, recovery_indexes = key
+        threshold = metrics[name].compute_threshold(control_value)
         statistics[key] = ComparedStatistic(
             dimension=metrics[name].dimension,
             metric=name,
@@ -65,8 +67,9 @@ def measure_pair(advised: ArmSummary, control: ArmSummary, thresholds: VerdictSp
             recovery_indexes=recovery_indexes,
             advised=round(item.value, 3),
             control=round(control_value, 3),
-            threshold=round(metrics[name].compute_threshold(control_value), 3),
+            threshold=round(threshold, 3),
             is_open=item.is_open,
+            is_censored=_is_lag_censored(item, threshold, control),
             window_s=(round(item.window_s[0], 3), round(item.window_s[1], 3)),
             peak_s=item.peak_s,
             session=item.session,
@@ -147,7 +150,7 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
     # Unlike a phase's gap, that of the whole run includes the time without a quorum.
     gap_start_s = arm.longest_gap_start_s
     gap_window_s = gap_start_s, gap_start_s + metrics.max_commit_gap_ms / 1000
-    totals = (*_DISTURBED_PHASE_METRICS, "throughput_per_s", "latency_p50_ms", "latency_p99_ms")
+    totals = (*_TOTAL_METRICS, "throughput_per_s", "latency_p50_ms", "latency_p99_ms")
     session_mean = build_total("max_session_mean_latency_ms", tail)
     return {
         **{metric: build_total(metric, tail) for metric in totals},
@@ -235,20 +238,14 @@ def iterate_recovery_pairs(
             yield item, metric, measure_recovery(item, metric), measure_recovery(other, metric)
 
 
-def is_control_lag_open(item: ComparedStatistic, control: RunMetrics) -> bool:
-    """Return whether `item.control` is a node lag that never ended."""
-    is_open = item.metric == "max_node_lag_ms" and control.is_node_lag_open
-    return is_open and item.control == round(control.max_node_lag_ms or 0, 3)
-
-
-def is_lag_censored(item: ComparedStatistic, control: ArmSummary) -> bool:
+def _is_lag_censored(item: Measurement, threshold_ms: float, control: ArmSummary) -> bool:
     """Return whether a lag is material only after `control` ended with the same node lagging."""
-    if not is_control_lag_open(item, control.metrics):
+    if item.node is None or item.node not in control.open_lags:
         return False
-    start_s = int(np.argmax(control.series["node_lag_us"]))
-    observed_ms = item.control + 1000 * (start_s - item.window_s[0])
-    is_same_node = item.node == control.series["lagging_node"][start_s]
-    return is_same_node and observed_ms <= item.threshold < item.advised
+    start_s, lag_ms = control.open_lags[item.node]
+    observed_ms = lag_ms + 1000 * (start_s - item.window_s[0])
+    is_in_flight = 2 * lag_ms < control.manifest.spec.cluster.base_timeout_ms
+    return not is_in_flight and 0 <= observed_ms <= threshold_ms < item.value
 
 
 def is_comparable(time: Measurement, control_time: Measurement) -> bool:

@@ -63,6 +63,7 @@ class ComparedStatistic(_Comparison, frozen=True, kw_only=True):
     # The `fault_index` and `occurrence_index` of a single recovery. None: the mean of `table`.
     recovery_indexes: tuple[int, int] | None = None
     peak_s: float | None = None  # for a total: when its largest part arose
+    is_censored: bool = False  # it is material only because `control` is a lower bound
 
 
 class ScreenedDifference(ComparedStatistic, frozen=True, kw_only=True):
@@ -93,7 +94,7 @@ class PairedEffect(Struct, frozen=True):
 
 
 class Verdict(SealedDocument, kw_only=True):
-    format_version: int = 4
+    format_version: int = 5
     safety: DimensionStatus
     liveness: DimensionStatus
     recovery: DimensionStatus
@@ -131,7 +132,14 @@ class Verdict(SealedDocument, kw_only=True):
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:
-        """Version 1 stored the lower bound of a recovery time that never ended as its value."""
+        """Version 1 stored the lower bound of a recovery time that never ended as its value.
+
+        Up to version 4, only the control's longest node lag is known to be a lower bound.
+        """
+        control = table["control"] or {}
+        for item in table.get("statistics", ()) if control.get("is_node_lag_open") else ():
+            is_longest = item["control"] == round(control["max_node_lag_ms"], 3)
+            item["is_censored"] = item["metric"] == "max_node_lag_ms" and is_longest
         if version > 1:
             return
         flags = {"first_commit_ms": "has_committed", "catch_up_ms": "has_caught_up"}

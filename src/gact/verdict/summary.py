@@ -9,6 +9,7 @@ import zstandard
 from msgspec import Struct
 
 from gact.checks.metrics.advice import AdviceStatistics
+from gact.checks.metrics.node_lag import OpenLag
 from gact.checks.results import AdviceInForce, AdviceSummary, PromiseResult, Recovery, RunMetrics
 from gact.checks.run import check_replay, check_run
 from gact.durable_files import write_durably
@@ -46,6 +47,7 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     is_overloaded_within_fault_model: bool
     metrics: RunMetrics
     longest_gap_start_s: int  # the second in which `metrics.max_commit_gap_ms` starts
+    open_lags: dict[int, OpenLag]  # by node
     plugin_metrics: dict[str, float] = {}
     missing_consent: str = ""  # why the plug-ins did not run; such a summary is never stored
     recoveries: tuple[Recovery, ...]
@@ -131,6 +133,7 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         is_overloaded_within_fault_model=bool(describe_overload(run, run.excess_fault_intervals)),
         metrics=run.metrics,
         longest_gap_start_s=int(gap_edges_us[np.diff(gap_edges_us).argmax()] // 1_000_000),
+        open_lags=run.node_lags.open_lags,
         plugin_metrics=run.plugin_metrics,
         missing_consent=describe_missing_consent(spec.plugins) if has_plugins else "",
         recoveries=run.recoveries,

@@ -20,9 +20,9 @@ from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
-from gact.verdict.confirmation import compute_mean_bounds
+from gact.verdict.confirmation import compute_mean_bounds, is_mean_immaterial
 from gact.verdict.harms import format_value
-from gact.verdict.measurements import StatisticKey, is_control_lag_open
+from gact.verdict.measurements import StatisticKey
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import (
     DIMENSIONS,
@@ -266,15 +266,14 @@ def _test_statistics(
         (_get_statistic(item), experiment.spec.seed)
         for experiment in experiments
         for item in experiment.verdict.statistics
-        if not (
-            experiment.verdict.control and is_control_lag_open(item, experiment.verdict.control)
-        )
+        if not item.is_censored
     }
     for statistic, own_results in results.items():
         metric = metrics[statistic[0]]
         # Experiments with one seed share their load, so a seed counts as one observation.
         pairs = [metric.average_pairs(items) for items in samples[statistic].values()]
-        is_material = fmean(metric.compute_excess(*pair) for pair in pairs) > 0
+        excesses = [metric.compute_excess(*pair) for pair in pairs]
+        is_material = fmean(excesses) > 0
         log_ratios = [metric.compute_log_ratio(*pair) for pair in pairs]
         is_testable = len(pairs) >= MIN_SEED_COUNT
         # `probability` has no share for single recoveries, so only an experiment confirms those.
@@ -303,7 +302,7 @@ def _test_statistics(
             )
             yield "harmed", harm
         elif "outlier" in own_results or (
-            "undecided" in own_results and (is_material or not is_testable)
+            "undecided" in own_results and not (is_testable and is_mean_immaterial(excesses))
         ):
             yield "inconclusive", None
 

@@ -11,10 +11,22 @@ from gact.checks.scanning.node_rows import NEVER
 from gact.evidence.manifest import Manifest
 
 
+class OpenLag(NamedTuple):
+    """A lag that lasted to the end of the run."""
+
+    start_s: int
+    lag_ms: float
+
+
 class NodeLags(NamedTuple):
     lags_us: IntArray  # by second: the longest lag that starts in it
     nodes: IntArray  # by second: the node with that lag
-    is_longest_open: bool  # it lasted to the end of the run
+    open_lags: dict[int, OpenLag]  # by node
+
+    @property
+    def is_longest_open(self) -> bool:
+        longest_ms = self.lags_us.max() / 1000
+        return any(lag.lag_ms == longest_ms for lag in self.open_lags.values())
 
 
 class HeightChanges(NamedTuple):
@@ -65,9 +77,14 @@ class NodeLagTracker:
         starts_us = np.maximum(self._find_block_times_us(self._heights + 1), self._restarts_us)[
             nodes
         ]
-        open_us = self._add_lags(nodes, starts_us, np.full(len(nodes), end_us))
+        starts_us = self._add_lags(nodes, starts_us, np.full(len(nodes), end_us))
+        open_lags = {
+            node: OpenLag(start_us // 1_000_000, (end_us - start_us) / 1000)
+            for node, start_us in zip(nodes.tolist(), starts_us.tolist(), strict=True)
+            if start_us < end_us
+        }
         lags_us, nodes = np.divmod(self._keys, spec.cluster.node_count)
-        return NodeLags(lags_us, nodes, bool(0 < open_us == lags_us.max()))
+        return NodeLags(lags_us, nodes, open_lags)
 
     def _find_block_times_us(self, heights: IntArray) -> IntArray:
         last = heights.max(initial=0)
@@ -76,8 +93,8 @@ class NodeLagTracker:
         column: IntArray = np.array(times_us, np.int64).take(heights - first)
         return column
 
-    def _add_lags(self, nodes: IntArray, starts_us: IntArray, ends_us: IntArray) -> int:
-        """Split each lag where its node is stopped or cut off. Return the longest last part."""
+    def _add_lags(self, nodes: IntArray, starts_us: IntArray, ends_us: IntArray) -> IntArray:
+        """Split each lag where its node is stopped or cut off. Return the last parts' starts."""
         first_us, last_us = starts_us.min(initial=NEVER), ends_us.max(initial=0)
         starts_us = starts_us.copy()
         for stop in self._excluded_intervals:
@@ -88,10 +105,10 @@ class NodeLagTracker:
                 rows = rows[np.isin(nodes[rows], list(stop.nodes))]
                 self._record_parts(nodes[rows], starts_us[rows], stop.start_us)
                 starts_us[rows] = stop.end_us
-        return self._record_parts(nodes, starts_us, ends_us)
+        self._record_parts(nodes, starts_us, ends_us)
+        return starts_us
 
-    def _record_parts(self, nodes: IntArray, starts_us: IntArray, ends_us: IntArray | int) -> int:
+    def _record_parts(self, nodes: IntArray, starts_us: IntArray, ends_us: IntArray | int) -> None:
         lags_us = ends_us - np.minimum(starts_us, ends_us)
         seconds = (starts_us // 1_000_000).clip(0, len(self._keys) - 1)
         np.maximum.at(self._keys, seconds, lags_us * len(self._heights) + nodes)
-        return int(lags_us.max(initial=0))
