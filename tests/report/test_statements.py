@@ -26,6 +26,7 @@ faults = [{ kind = "crash", nodes = "leader", window_s = [20, 26] }]
 
 [[experiments]]
 name = "crash"
+set.cluster.node_count = 16
 sweep = { seed = "1-3", advisor.kind = ["good", "neutral"] }
 
 [[experiments]]
