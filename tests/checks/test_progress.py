@@ -88,5 +88,5 @@ def test_halt_during_faults_is_not_blamed_on_the_load(tmp_path):
     tables = HALTING_TABLES | {"duration_s": 60, "drain_timeout_s": 1, "faults": ROLLING_PAUSES}
     run_sim(build_spec(**tables), tmp_path)
     overload = compute_summary(tmp_path).overload
-    assert overload.startswith("halted: no node committed for")
+    assert overload.startswith("halted: during a fault, no node committed for")
     assert "rate_per_s" not in overload

@@ -37,7 +37,7 @@ def is_affected(fault, source, destination):
 def test_incremental_conditions_equal_an_evaluation_of_each_active_fault(items):
     faults = [fault | {"window_s": [start, start + length]} for fault, start, length in items]
     spec = build_spec(faults=faults)
-    schedule = FaultSchedule(spec.faults, spec.resolve_nodes)
+    schedule = FaultSchedule(spec)
     while schedule.next_time_us is not None:
         conditions = schedule.pop_transition(find_leader=None).conditions
         for pair in permutations(range(4), 2):

@@ -1,13 +1,11 @@
 from gact.faults.schedule import FaultSchedule
+from gact.spec.cluster import ClusterSpec
+from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import FaultSpec
 
 
-def resolve_nodes(text):
-    return range(5) if text == "all" else map(int, text.split(","))
-
-
 def list_transitions(*faults):
-    schedule = FaultSchedule(faults, resolve_nodes)
+    schedule = FaultSchedule(ExperimentSpec(cluster=ClusterSpec(node_count=5), faults=faults))
     leaders = iter([3, 4])
     transitions = []
     while schedule.next_time_us is not None:

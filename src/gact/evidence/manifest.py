@@ -40,10 +40,18 @@ class FaultRecord(Struct, frozen=True, kw_only=True):
     start_us: int
     end_us: int | None  # None: it lasted to the end of the run
     restart_disk: str = "intact"
+    is_continuation: bool = False  # the fault of the entry's latest record moved to a new leader
 
     @property
     def is_unscheduled(self) -> bool:
         return self.index < 0
+
+
+class ByzantineRecord(Struct, frozen=True):
+    """What the seed drew for one entry of `spec.byzantine`."""
+
+    nodes: tuple[int, ...]
+    windows_s: tuple[tuple[float, float], ...]
 
 
 class Versions(Struct, frozen=True):
@@ -76,6 +84,7 @@ class Manifest(SealedDocument, kw_only=True):
     end_us: int  # when the drain ended
     trace: TraceSummary
     faults: tuple[FaultRecord, ...] = ()
+    byzantine: tuple[ByzantineRecord, ...] = ()
     advisor_digest: str = ""  # of an external advisor's files; a built-in one is in `versions`
     wall_s: float = 0.0
     cpu_s: float = 0.0  # of every process of the run
@@ -90,6 +99,9 @@ class Manifest(SealedDocument, kw_only=True):
     file_digests: dict[str, str] | None = None
 
     def __post_init__(self) -> None:
+        if self.spec.byzantine and not self.byzantine:
+            entries = self.spec.draw_schedule().byzantine
+            self.byzantine = tuple(ByzantineRecord(item.nodes, item.windows_s) for item in entries)
         self.advisor_digest = self.advisor_digest or self.spec.advisor.digest or ""
         self.policy_digest = self.policy_digest or hash_fields("policy", self.spec.guard).hex()
 

@@ -128,8 +128,8 @@ def _describe_progress(activity: Activity) -> str:
 
 def _describe_advised_leaders(spec: ExperimentSpec, activity: Activity) -> Iterator[str]:
     leaders = [view.leader for view in activity.views if view.was_advised]
-    for entry in spec.byzantine:
-        nodes = set(spec.resolve_nodes(entry.nodes))
+    for drawn in spec.draw_schedule().byzantine:
+        entry, nodes = drawn.spec, set(drawn.nodes)
         if count := sum(leader in nodes for leader in leaders):
             yield (
                 f"The nominee was Byzantine, with behavior = {entry.behavior!r}, in {count} of the "

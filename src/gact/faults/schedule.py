@@ -1,14 +1,14 @@
-"""Expands `[[faults]]` into the ordered transitions that both runtimes perform."""
+"""Turns the drawn faults into the ordered transitions that both runtimes perform."""
 
-from collections import deque
-from collections.abc import Callable, Iterable, Sequence
+import heapq
+from collections.abc import Callable
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.faults.conditions import ActiveFault, FaultConditions
-from gact.spec.faults import LEADER, FaultSpec
+from gact.spec.experiment import ExperimentSpec
 from gact.units import convert_to_us
 
 Phase = Literal["backup", "end", "start"]
@@ -16,6 +16,7 @@ Phase = Literal["backup", "end", "start"]
 
 Transitions of one instant run in this order.
 """
+LEADER_POLL_INTERVAL_US = 200_000  # of a fault with `follow_leader`
 
 
 class FaultTransition(Struct, frozen=True):
@@ -26,60 +27,56 @@ class FaultTransition(Struct, frozen=True):
 
 
 class FaultSchedule:
-    """A cursor over the transitions. `resolve_nodes` maps a node set to its ids."""
+    """A cursor over the transitions. A fault that follows the leader ends and starts at a move."""
 
-    def __init__(
-        self,
-        faults: Sequence[FaultSpec],
-        resolve_nodes: Callable[[str], Iterable[int]],
-    ) -> None:
-        self._resolve_nodes = resolve_nodes
+    def __init__(self, spec: ExperimentSpec) -> None:
+        self._all_nodes = tuple(range(spec.cluster.node_count))
         self._active: dict[int, ActiveFault] = {}
         self._conditions = FaultConditions()
         self._faults: list[ActiveFault] = []
-        for spec_index, spec in enumerate(faults):
-            self._add_occurrences(spec_index, spec)
-        events: list[tuple[int, Phase, int]] = []
-        for fault in self._faults:
-            events += [(fault.start_us, "start", fault.index), (fault.end_us, "end", fault.index)]
-            if fault.spec.restart_disk == "old":
-                backup_us = max(0, fault.start_us - convert_to_us(fault.spec.rollback_s))
-                events.append((backup_us, "backup", fault.index))
-        self._events = deque(sorted(events))
+        self._events: list[tuple[int, Phase | Literal["poll"], int]] = []  # a heap
+        for index, item in enumerate(spec.draw_schedule().faults):
+            start_us, end_us = map(convert_to_us, item.window_s)
+            end_us = max(end_us, start_us + 1)
+            self._faults.append(
+                ActiveFault(
+                    index, item.spec, item.nodes, item.groups, start_us, end_us, item.entry_index
+                )
+            )
+            self._events += [(start_us, "start", index), (end_us, "end", index)]
+            if item.spec.restart_disk == "old":
+                backup_us = max(0, start_us - convert_to_us(item.spec.rollback_s))
+                self._events.append((backup_us, "backup", index))
+        heapq.heapify(self._events)
 
     @property
     def next_time_us(self) -> int | None:
         return self._events[0][0] if self._events else None
 
-    def pop_transition(self, find_leader: Callable[[], int]) -> FaultTransition:
-        """Return the next transition. `find_leader` is called if it starts a "leader" fault."""
-        time_us, phase, index = self._events.popleft()
+    def pop_transition(self, find_leader: Callable[[], int]) -> FaultTransition | None:
+        """Return the next transition, or None for a poll that finds the same leader.
+
+        `find_leader` is called at each start and each poll of a fault that targets the leader.
+        """
+        time_us, phase, index = heapq.heappop(self._events)
         fault = self._faults[index]
+        if phase == "poll":
+            if self._active[index].nodes == (find_leader(),):
+                self._schedule_poll(fault, time_us)
+                return None
+            heapq.heappush(self._events, (time_us, "start", index))
+            phase = "end"
         if phase == "end":
             fault = self._active.pop(index)
-        elif fault.spec.nodes == LEADER:
-            nodes = [find_leader()] if phase == "start" else self._resolve_nodes("all")
-            fault = replace(fault, nodes=tuple(nodes))
+        elif fault.spec.targets_leader:
+            fault = replace(fault, nodes=(find_leader(),) if phase == "start" else self._all_nodes)
         if phase == "start":
             self._active[index] = fault
+            self._schedule_poll(fault, time_us)
         if phase != "backup":
             self._conditions = self._conditions.apply_change(fault, is_start=phase == "start")
         return FaultTransition(time_us, phase, fault, self._conditions)
 
-    def _add_occurrences(self, spec_index: int, spec: FaultSpec) -> None:
-        groups = tuple(tuple(self._resolve_nodes(group)) for group in spec.groups)
-        if groups:
-            nodes = tuple(sorted({node for group in groups for node in group}))
-        else:
-            nodes = () if spec.nodes == LEADER else tuple(self._resolve_nodes(spec.nodes))
-        batches = [nodes]
-        if spec.rolling_interval_s is not None:
-            size = spec.rolling_node_count
-            batches = [nodes[start : start + size] for start in range(0, len(nodes), size)]
-        for batch_index, batch in enumerate(batches):
-            shift_s = batch_index * (spec.rolling_interval_s or 0)
-            start_us, end_us = (convert_to_us(time_s + shift_s) for time_s in spec.window_s)
-            end_us = max(end_us, start_us + 1)
-            self._faults.append(
-                ActiveFault(len(self._faults), spec, batch, groups, start_us, end_us, spec_index)
-            )
+    def _schedule_poll(self, fault: ActiveFault, now_us: int) -> None:
+        if fault.spec.follow_leader and now_us + LEADER_POLL_INTERVAL_US < fault.end_us:
+            heapq.heappush(self._events, (now_us + LEADER_POLL_INTERVAL_US, "poll", fault.index))

@@ -142,8 +142,9 @@ def _list_faults(
         for fault in faults
     ]
     windows += [
-        (item.behavior, len(spec.resolve_nodes(item.nodes)), *item.window_s)
-        for item in spec.byzantine
+        (item.spec.behavior, len(item.nodes), *window_s)
+        for item in spec.draw_schedule().byzantine
+        for window_s in item.windows_s
     ]
     return [
         {"kind": kind, "node_count": node_count, "start_s": start_s, "end_s": min(stop_s, end_s)}

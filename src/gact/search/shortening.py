@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from gact.faults.windows import iterate_single_faults
+from gact.faults.windows import iterate_single_behaviors, iterate_single_faults
 from gact.search.evaluation import Pair
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import FaultSpec
@@ -41,7 +41,8 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
         for window_s, multiplier in zip(pairwise(times_s), multipliers, strict=True)
         for factor in _split_multiplier(multiplier)
     ]
-    windows_s = [item.window_s for item in faults] + [item.window_s for item in spec.byzantine]
+    behaviors = list(iterate_single_behaviors(spec))
+    windows_s = [item.window_s for item in faults] + [item.window_s for item in behaviors]
     times_s = sorted({*times_s, *(min(time_s, spec.duration_s) for time_s in chain(*windows_s))})
     lengths_s = [min(item, max(item * scale, min_length_s)) for item in np.diff(times_s)]
     new_times_s = list(accumulate(lengths_s, initial=0.0))
@@ -66,7 +67,7 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
         duration_s=duration_s,
         load=load,
         faults=tuple(replace(item, window_s=map_window(item.window_s)) for item in faults),
-        byzantine=tuple(replace(x, window_s=map_window(x.window_s)) for x in spec.byzantine),
+        byzantine=tuple(replace(x, window_s=map_window(x.window_s)) for x in behaviors),
     )
     try:  # it may exceed a limit, such as the number of bursts or of faults
         validate_table(msgspec.json.decode(msgspec.json.encode(shortened), type=ExperimentSpec))

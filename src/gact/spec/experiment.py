@@ -18,10 +18,11 @@ from gact.spec.leader_delays import compute_leader_delays_us
 from gact.spec.live import LiveSpec
 from gact.spec.load import LoadSpec
 from gact.spec.network import NetworkSpec
-from gact.spec.node_sets import resolve_node_set
+from gact.spec.node_sets import NodeSets
 from gact.spec.placement import split_nodes
 from gact.spec.plugins.table import PluginsSpec
 from gact.spec.round_trips import assign_relay_zones
+from gact.spec.schedule import Schedule, draw_schedule
 from gact.spec.simulator import SimulatorSpec
 from gact.spec.verdict import VerdictSpec
 from gact.units import BYTES_PER_MEGABIT
@@ -70,6 +71,7 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             except ValueError as error:
                 raise ValueError(f"{key} = {text!r}: {error}") from None
         self.list_node_hardware()
+        self.draw_schedule()
         for index, byzantine in enumerate(self.byzantine):
             if max(byzantine.sessions, default=0) >= self.load.session_count:
                 raise ValueError(
@@ -85,16 +87,21 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     def resolve_nodes(self, text: str) -> tuple[int, ...]:
         """Return the sorted ids of a node set, or raise ValueError."""
+        return self.build_node_sets().resolve(text)
+
+    def build_node_sets(self) -> NodeSets:
         cluster, settings = self.cluster, self.network.resolve_settings()
-        weights = settings.list_region_weights() if "region:" in text else ()
-        return resolve_node_set(
-            text, cluster.node_count, cluster.get_f(), settings.regions, weights
-        )
+        weights = settings.list_region_weights()
+        return NodeSets(self.seed, cluster.node_count, cluster.get_f(), settings.regions, weights)
+
+    def draw_schedule(self) -> Schedule:
+        """Return the faults and Byzantine windows of this seed, which all arms share."""
+        return draw_schedule(self.faults, self.byzantine, self.build_node_sets(), self.duration_s)
 
     def list_byzantine_nodes(self) -> tuple[int, ...]:
         """Return the sorted ids of the nodes that are Byzantine at any time."""
-        node_sets = (self.resolve_nodes(byzantine.nodes) for byzantine in self.byzantine)
-        return tuple(sorted({node for nodes in node_sets for node in nodes}))
+        entries = self.draw_schedule().byzantine if self.byzantine else ()
+        return tuple(sorted({node for entry in entries for node in entry.nodes}))
 
     def list_address_regions(self) -> list[int]:
         """Return the region index of each node, then of each session."""
@@ -109,8 +116,9 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     def list_node_hardware(self) -> list[NodeHardware]:
         hardware = self.hardware
         result = [NodeHardware(hardware.disk, hardware.clock_drift_ppm)] * self.cluster.node_count
-        for index, override in enumerate(hardware.overrides):
-            nodes = self.resolve_nodes(override.nodes)
+        texts = [override.nodes for override in hardware.overrides]
+        node_sets = self.build_node_sets().resolve_disjoint(texts, "hardware")
+        for index, (override, nodes) in enumerate(zip(hardware.overrides, node_sets, strict=True)):
             try:
                 changes = {
                     old: old.apply_override(override) for old in {result[node] for node in nodes}

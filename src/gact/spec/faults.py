@@ -38,6 +38,8 @@ Behavior = Literal[
 
 _Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 _Milliseconds = Annotated[float, Meta(ge=0, le=1e9)]
+_Period = Annotated[float, Meta(ge=0.001, le=1e9)]
+_Probability = Annotated[float, Meta(ge=0, le=1)]
 
 _KINDS_BY_PARAMETER: dict[str, tuple[FaultKind, ...]] = {
     "restart_disk": ("crash", "power_loss"),
@@ -56,7 +58,12 @@ _KINDS_BY_PARAMETER: dict[str, tuple[FaultKind, ...]] = {
 class FaultSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     kind: FaultKind = "crash"
     nodes: str = "0"  # a node set, or "leader"
+    follow_leader: bool = False  # it moves to each new leader during its window
     window_s: tuple[_Seconds, _Seconds] = (0.0, 1e9)  # the default is the whole run
+    start_jitter_s: _Seconds = 0.0  # upper bound of a uniform shift of each window
+    period_s: _Period | None = None  # the window recurs until the load ends
+    probability: _Probability = 1.0  # that a window takes place
+    may_exceed_f: bool = False  # its draws may make more than f nodes faulty
     # If set, `nodes` are hit `rolling_node_count` at a time, each batch this much later.
     rolling_interval_s: _Seconds | None = None
     rolling_node_count: Annotated[int, Meta(ge=1)] = 1
@@ -88,8 +95,16 @@ class FaultSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             raise ValueError(f"groups = {list(self.groups)}: expected at least two node sets")
         if self.groups and self.nodes != _FAULT_DEFAULTS["nodes"]:
             raise ValueError(f"nodes = {self.nodes!r}: expected either nodes or groups, not both")
-        if self.rolling_interval_s is not None and (self.groups or self.nodes == LEADER):
+        if self.follow_leader and (self.groups or self.nodes not in (LEADER, "0")):
+            raise ValueError('follow_leader selects the nodes: expected no groups, and "leader"')
+        if self.rolling_interval_s is not None and (self.groups or self.targets_leader):
             raise ValueError('rolling_interval_s needs a node set, not groups or "leader"')
+        if self.follow_leader and self.restart_disk == "old":
+            raise ValueError('follow_leader cannot be combined with restart_disk = "old"')
+
+    @property
+    def targets_leader(self) -> bool:
+        return self.follow_leader or self.nodes == LEADER
 
 
 _FAULT_DEFAULTS = {field.name: field.default for field in fields(FaultSpec)}
@@ -99,6 +114,10 @@ class ByzantineSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     behavior: Behavior = "silent"
     nodes: str = "0"
     window_s: tuple[_Seconds, _Seconds] = (0.0, 1e9)  # the default is the whole run
+    start_jitter_s: _Seconds = 0.0  # these four are as in `FaultSpec`
+    period_s: _Period | None = None
+    probability: _Probability = 1.0
+    may_exceed_f: bool = False
     groups: tuple[str, ...] = ()  # node sets; empty selects the behavior's default
     targets: str | None = None  # a node set; None selects the behavior's default
     sessions: tuple[Annotated[int, Meta(ge=0)], ...] = (0,)  # that "censor" leaves out

@@ -1,9 +1,12 @@
 """Node sets: comma-separated terms that select node ids."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
+from msgspec import Struct
+
+from gact.spec.draws import create_generator, draw_nodes
 from gact.spec.placement import assign_node_regions
 from gact.spec.round_trips import suggest_region
 
@@ -14,8 +17,70 @@ _PERCENTAGE_RANGE = re.compile(rf"{_PERCENTAGE}\s*-\s*{_PERCENTAGE}")
 _COUNT = re.compile(rf"(last:\s*)?(?:f([+-][0-9]{{1,9}})?|{_PERCENTAGE})")
 _SYNTAX = (
     'expected "all", ids and ranges such as "0-9,20,30-90/3", "f", "f+1", "20%", "20%-40%", '
-    '"last:f", "last:20%" or "region:NAME"'
+    '"last:f", "last:20%", "random:20%", "random:f", "random:7" or "region:NAME"'
 )
+_RANDOM_COUNT = re.compile(rf"random:\s*(?:f([+-][0-9]{{1,9}})?|{_PERCENTAGE}|([0-9]{{1,9}}))")
+
+
+class NodeSets(Struct, frozen=True):
+    """All on which the meaning of a node set depends. Each method raises ValueError."""
+
+    seed: int
+    node_count: int
+    f: int
+    regions: tuple[str, ...] = ()
+    region_weights: tuple[float, ...] = ()
+
+    def parse(self, text: str) -> tuple[frozenset[int], int]:
+        """Return the nodes that `text` names, and how many others the seed has to draw."""
+        nodes, drawn_count = self._split_terms(text)
+        return frozenset(nodes), drawn_count
+
+    def resolve(self, text: str) -> tuple[int, ...]:
+        """Return the sorted ids. Equal texts get equal draws."""
+        nodes, drawn_count = self._split_terms(text)
+        if not drawn_count:
+            return nodes
+        generator = create_generator(self.seed, "nodes", text)
+        return draw_nodes(generator, self.node_count, nodes, drawn_count)
+
+    def resolve_disjoint(
+        self, texts: Sequence[str], *labels: str | int
+    ) -> tuple[tuple[int, ...], ...]:
+        """Resolve the sets of one list, which `labels` name.
+
+        A draw avoids the earlier draws, and the nodes that later sets would take from it.
+        """
+        parts = [self._split_terms(text) for text in texts]
+        drawn_nodes, results = set[int](), []
+        for index, (nodes, drawn_count) in enumerate(parts):
+            if drawn_count:
+                used = drawn_nodes.union(*(later for later, _ in parts[index + 1 :]))
+                generator = create_generator(self.seed, *labels, index)
+                nodes = draw_nodes(generator, self.node_count, nodes, drawn_count, used)
+                drawn_nodes.update(nodes)
+            results.append(nodes)
+        return tuple(results)
+
+    def _split_terms(self, text: str) -> tuple[tuple[int, ...], int]:
+        settings = self.node_count, self.f, self.regions, self.region_weights
+        if "random:" not in text or text.removeprefix("region:") in self.regions:
+            return resolve_node_set(text, *settings), 0
+        matches = [(x, _RANDOM_COUNT.fullmatch(x.strip())) for x in text.split(",")]
+        terms = [term for term, match in matches if not match]
+        nodes = resolve_node_set(",".join(terms), *settings) if terms else ()
+        counts = [self._count_drawn_nodes(match) for _, match in matches if match]
+        if min(counts) < 0 or sum(counts) > self.node_count - len(nodes):
+            raise ValueError(
+                f"it draws {min(counts) if min(counts) < 0 else sum(counts)} nodes; expected 0 to "
+                f"{self.node_count - len(nodes)}"
+            )
+        return nodes, sum(counts)
+
+    def _count_drawn_nodes(self, match: re.Match[str]) -> int:
+        if match[2]:
+            return _count_nodes(match[2], self.node_count)
+        return int(match[3]) if match[3] else self.f + int(match[1] or 0)
 
 
 @lru_cache(maxsize=256)

@@ -4,13 +4,13 @@ from pathlib import Path
 
 from gact.durable_files import write_durably
 from gact.faults.schedule import FaultTransition
-from gact.spec.faults import LEADER, SIGNAL_KINDS
+from gact.spec.faults import SIGNAL_KINDS
 
 
 def publish_transition(cluster_directory: Path, transition: FaultTransition) -> None:
     """Call this on each host with a `FaultTracker`, including the host of the load process."""
     fault = transition.fault
-    is_tracked = fault.spec.nodes == LEADER and fault.spec.kind not in SIGNAL_KINDS
+    is_tracked = fault.spec.targets_leader and fault.spec.kind not in SIGNAL_KINDS
     if is_tracked and transition.phase == "start":
         publish_fault_target(cluster_directory, fault.index, fault.nodes[0])
 

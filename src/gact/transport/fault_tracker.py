@@ -16,7 +16,8 @@ _TARGET_POLL_INTERVAL_US = 10_000
 
 class FaultTracker:
     def __init__(self, spec: ExperimentSpec, cluster_directory: Path) -> None:
-        self._schedule = FaultSchedule(spec.faults, spec.resolve_nodes)
+        self._schedule = FaultSchedule(spec)
+        self._scheduled_faults: tuple[ActiveFault, ...] = ()  # without the leader's id
         self._cluster_directory = cluster_directory
         self._conditions = FaultConditions()
         self._next_update_us = self._schedule.next_time_us
@@ -27,16 +28,21 @@ class FaultTracker:
         return self._conditions
 
     def _update_conditions(self, now_us: int) -> None:
-        schedule, active = self._schedule, self._conditions.faults
+        schedule = self._schedule
         while schedule.next_time_us is not None and schedule.next_time_us <= now_us:
-            active = schedule.pop_transition(lambda: NO_NODE).conditions.faults
-        faults = [
-            self._resolve_leader(fault) for fault in active if fault.spec.kind not in SIGNAL_KINDS
-        ]
-        self._conditions = FaultConditions(faults)
+            if transition := schedule.pop_transition(lambda: NO_NODE):
+                self._scheduled_faults = transition.conditions.faults
+        faults = tuple(
+            self._resolve_leader(fault)
+            for fault in self._scheduled_faults
+            if fault.spec.kind not in SIGNAL_KINDS
+        )
+        if faults != self._conditions.faults:
+            self._conditions = FaultConditions(faults)
         self._next_update_us = schedule.next_time_us
-        if any(fault.nodes == (NO_NODE,) for fault in faults):
-            self._next_update_us = now_us + _TARGET_POLL_INTERVAL_US
+        if any(fault.nodes == (NO_NODE,) or fault.spec.follow_leader for fault in faults):
+            poll_us = now_us + _TARGET_POLL_INTERVAL_US
+            self._next_update_us = min(poll_us, schedule.next_time_us or poll_us)
 
     def _resolve_leader(self, fault: ActiveFault) -> ActiveFault:
         if fault.nodes != (NO_NODE,):

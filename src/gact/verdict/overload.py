@@ -32,7 +32,29 @@ def list_excused_halts(run: CheckedRun) -> list[Interval]:
 
 
 def describe_overload(run: CheckedRun, outages: list[Interval]) -> str:
-    """Return OVERLOAD or HALT with its evidence, or "". `outages` are no evidence."""
+    """Return OVERLOAD or HALT with its evidence, or "". `outages` are no evidence.
+
+    A halt during a fault says nothing about the load, so an overload has to show outside them.
+    """
+    if not (evidence := _describe_shortfall(run, outages, [])):
+        return ""
+    halts = _list_halts(run)
+    if halts and not _describe_shortfall(run, outages, halts):
+        start_us, end_us = max(halts, key=lambda halt: halt[1] - halt[0])
+        return (
+            f"{HALT}: during a fault, no node committed for {(end_us - start_us) / 1e6:.1f} s "
+            f"from {start_us / 1e6:.1f} s on, and {evidence}"
+        )
+    load = run.manifest.spec.load
+    return (
+        f"{OVERLOAD}: {evidence}, at load.rate_per_s = {load.rate_per_s:g} with commands of "
+        f"{load.compute_mean_size_bytes():.0f} bytes and load.session_count = {load.session_count}"
+    )
+
+
+def _describe_shortfall(
+    run: CheckedRun, outages: list[Interval], halts_us: list[tuple[int, int]]
+) -> str:
     spec, latencies = run.manifest.spec, run.latencies
     counts = latencies.outcomes.command_count
     timeout_us = 1000 * spec.cluster.base_timeout_ms
@@ -41,20 +63,15 @@ def describe_overload(run: CheckedRun, outages: list[Interval]) -> str:
     is_counted = latencies.is_acknowledged | latencies.is_expired | (waits_us > in_flight_us)
     for outage in outages:
         is_counted &= (starts_us < outage.start_us - in_flight_us) | (starts_us > outage.end_us)
+    for start_us, end_us in halts_us:
+        is_counted &= (starts_us < start_us - timeout_us) | (starts_us > end_us)
     offered_count = counts[is_counted].sum()
     acknowledged_count = counts[is_counted & latencies.is_acknowledged].sum()
-    load = (
-        f"load.rate_per_s = {spec.load.rate_per_s:g} with commands of "
-        f"{spec.load.compute_mean_size_bytes():.0f} bytes "
-        f"and load.session_count = {spec.load.session_count}"
-    )
     if acknowledged_count < (1 - _MAX_UNACKNOWLEDGED_FRACTION) * offered_count:
-        evidence = (
+        return (
             f"it acknowledged {acknowledged_count / offered_count:.1%} of the commands offered "
             "while it had a quorum"
         )
-        halt = _describe_longest_halt(run)
-        return f"{HALT}: {halt}, and {evidence}" if halt else f"{OVERLOAD}: {evidence}, at {load}"
     parts = starts_us * _PART_COUNT // convert_to_us(spec.duration_s)
     waits_by_part_us = [waits_us[is_counted & (parts == part)] for part in range(_PART_COUNT)]
     if not all(map(len, waits_by_part_us)):
@@ -64,27 +81,23 @@ def describe_overload(run: CheckedRun, outages: list[Interval]) -> str:
         bounds_us = [np.quantile(item, quantile, method="lower") for item in waits_by_part_us]
         if all(later > earlier + timeout_us for earlier, later in pairwise(bounds_us)):
             return (
-                f"{OVERLOAD}: its backlog grew throughout the run, until {subject} waited at "
-                f"least {bounds_us[-1] / 1e6:.1f} s, at {load}"
+                f"its backlog grew throughout the run, until {subject} waited at least "
+                f"{bounds_us[-1] / 1e6:.1f} s"
             )
     return ""
 
 
-def _describe_longest_halt(run: CheckedRun) -> str:
-    """Describe a halt that began during a fault. It is no evidence about the load."""
+def _list_halts(run: CheckedRun) -> list[tuple[int, int]]:
+    """Return the long commit gaps with a quorum that began around the time of a fault."""
     manifest = run.manifest
-    edges_us = np.concatenate(([0], run.commit_times_us, [manifest.end_us]))
-    gaps_us = np.diff(QuorumClock(run.client_outages).convert_times(edges_us))
-    start_us, end_us = edges_us[gaps_us.argmax() :][:2].tolist()
     in_flight_us = _IN_FLIGHT_TIMEOUT_COUNT * 1000 * manifest.spec.cluster.base_timeout_ms
-    kinds = {
-        fault.kind
-        for fault in manifest.faults
-        if fault.start_us < start_us + in_flight_us and start_us < get_end_us(manifest, fault)
-    }
-    if gaps_us.max() <= in_flight_us or not kinds:
-        return ""
-    return (
-        f"no node committed for {(end_us - start_us) / 1e6:.1f} s from {start_us / 1e6:.1f} s on, "
-        f"during faults of kind {', '.join(sorted(kinds))}"
-    )
+    edges_us = np.concatenate(([0], run.commit_times_us, [manifest.end_us]))
+    is_long = np.diff(QuorumClock(run.client_outages).convert_times(edges_us)) > in_flight_us
+    return [
+        (start_us, end_us)
+        for start_us, end_us in np.column_stack((edges_us[:-1], edges_us[1:]))[is_long].tolist()
+        if any(
+            fault.start_us - in_flight_us < start_us < get_end_us(manifest, fault)
+            for fault in manifest.faults
+        )
+    ]

@@ -16,6 +16,6 @@ def test_load_process_learns_the_selected_leader(tmp_path, fault):
     (tmp_path / "cluster").mkdir()
     hosts = RayHosts.__new__(RayHosts)  # its constructor needs a Ray cluster
     hosts._run_directory, hosts._hosts = tmp_path, []
-    hosts.apply_transition(FaultSchedule(spec.faults, spec.resolve_nodes).pop_transition(lambda: 2))
+    hosts.apply_transition(FaultSchedule(spec).pop_transition(lambda: 2))
     (active,) = FaultTracker(spec, tmp_path / "cluster").get_conditions(2_000_000).faults
     assert active.nodes == (2,)

@@ -128,7 +128,7 @@ def test_shared_link_tables_equal_the_fault_of_each_pair():
     nodes = range(NODE_COUNT)
     for source in nodes:
         network.send_message(source, nodes)
-    schedule = FaultSchedule(network.spec.faults, network.spec.resolve_nodes)
+    schedule = FaultSchedule(network.spec)
     while schedule.next_time_us == 0:
         conditions = schedule.pop_transition(find_leader=None).conditions
     faults = {(a, b): conditions.get_link_fault(a, b) for a in nodes for b in nodes}

@@ -11,7 +11,6 @@ from gact.arrays import BoolArray
 from gact.faults.windows import iterate_single_faults
 from gact.spec.advisor import NodePool, SelectionSpec
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.faults import LEADER
 
 
 class NodeSelector:
@@ -23,7 +22,7 @@ class NodeSelector:
         self._fault_targets = [
             (*fault.window_s, spec.resolve_nodes((*fault.groups, fault.nodes)[0]))
             for fault in iterate_single_faults(spec)
-            if fault.nodes != LEADER
+            if not fault.targets_leader
         ]
 
     def list_pool(

@@ -8,8 +8,8 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from gact.faults.windows import iterate_single_behaviors, iterate_single_faults
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.faults import LEADER
 from gact.spec.load import LoadSpec
 from gact.trace.archive import compute_segment_decision_count
 
@@ -124,7 +124,7 @@ def count_quantities(spec: ExperimentSpec) -> CostTerms:
     multi_region_rounds = rounds * (len(spec.network.resolve_settings().regions) > 1)
     faulty_rounds, byzantine_rounds = (
         rounds_per_s * _measure_union_s((item.window_s for item in table), duration_s)
-        for table in (spec.faults, spec.byzantine)
+        for table in (iterate_single_faults(spec), iterate_single_behaviors(spec))
     )
     times_s, multipliers = load.list_rate_segments(duration_s)
     lengths_s = (end_s - start_s for start_s, end_s in pairwise(times_s))
@@ -147,9 +147,9 @@ def count_quantities(spec: ExperimentSpec) -> CostTerms:
         unmemoized_node_rounds=node_count * rounds * (not spec.simulator.memoize),
         buffered_node_rounds=min(node_count * rounds, compute_segment_decision_count(node_count)),
         restarts=sum(
-            1 if fault.nodes == LEADER else len(spec.resolve_nodes(fault.nodes))
-            for fault in spec.faults
-            if fault.kind in ("crash", "power_loss") and fault.window_s[1] < duration_s
+            len(fault.nodes) or 1
+            for fault in spec.draw_schedule().faults
+            if fault.spec.kind in ("crash", "power_loss") and fault.window_s[1] < duration_s
         ),
         requests=min(
             commands, load.session_count * duration_s * 1e6 / load.get_request_interval_us()

@@ -1,6 +1,6 @@
 """The scheduled events that disturb a run: faults, Byzantine windows and bursts of load."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
 from math import ceil
 from typing import NamedTuple
@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.checks.results import ScheduleTable
-from gact.checks.scanning.faults import Interval, build_interval, has_effect
+from gact.checks.scanning.faults import Interval, build_interval, has_effect, list_windows
 from gact.evidence.manifest import Manifest
 from gact.units import convert_to_us
 
@@ -26,16 +26,23 @@ class Disturbance(NamedTuple):
 def iterate_disturbances(manifest: Manifest) -> Iterator[Disturbance]:
     spec = manifest.spec
     all_nodes = frozenset(range(spec.cluster.node_count))
-    counts: Counter[int] = Counter()
+    faults: list[Disturbance] = []
+    positions: dict[int, list[int]] = defaultdict(list)  # in `faults`, by entry
     for fault in manifest.faults:
         if not fault.is_unscheduled and has_effect(spec, fault):
-            interval = build_interval(manifest, fault)
-            yield Disturbance("faults", fault.index, counts[fault.index], fault.kind, interval)
-            counts[fault.index] += 1
-    for index, entry in enumerate(spec.byzantine):
-        start_us, end_us = map(convert_to_us, entry.window_s)
-        interval = Interval(start_us, end_us, all_nodes)
-        yield Disturbance("byzantine", index, 0, entry.behavior, interval)
+            interval, own = build_interval(manifest, fault), positions[fault.index]
+            if fault.is_continuation:
+                start_us, _, nodes = faults[own[-1]].interval
+                interval = Interval(start_us, interval.end_us, nodes | interval.nodes)
+                faults[own[-1]] = faults[own[-1]]._replace(interval=interval)
+            else:
+                faults.append(Disturbance("faults", fault.index, len(own), fault.kind, interval))
+                own.append(len(faults) - 1)
+    yield from faults
+    for index, (entry, record) in enumerate(zip(spec.byzantine, manifest.byzantine, strict=True)):
+        for repeat, window in enumerate(list_windows(record)):
+            interval = window._replace(nodes=all_nodes)
+            yield Disturbance("byzantine", index, repeat, entry.behavior, interval)
     for index, burst in enumerate(spec.load.bursts):
         period_s = burst.period_s or spec.duration_s
         for repeat in range(ceil((spec.duration_s - burst.window_s[0]) / period_s)):

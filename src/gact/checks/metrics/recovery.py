@@ -157,8 +157,8 @@ def _needs_recovery(manifest: Manifest, disturbance: Disturbance, has_ended: boo
     spec, interval = manifest.spec, disturbance.interval
     duration_us = convert_to_us(spec.duration_s)
     if disturbance.table == "faults":
-        start_s = spec.faults[disturbance.entry_index].window_s[0]
-        is_initial = start_s == disturbance.occurrence_index == 0
+        entry = spec.faults[disturbance.entry_index]
+        is_initial = entry.window_s[0] == entry.start_jitter_s == disturbance.occurrence_index == 0
         return has_ended or (not is_initial and interval.start_us < duration_us)
     return (
         has_ended

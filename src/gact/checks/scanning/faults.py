@@ -10,9 +10,8 @@ import numpy as np
 
 from gact.checks.scanning.delays import get_end_us, list_completion_times_us
 from gact.evidence.entries import Start
-from gact.evidence.manifest import FaultRecord, Manifest
+from gact.evidence.manifest import ByzantineRecord, FaultRecord, Manifest
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.faults import ByzantineSpec
 from gact.units import convert_to_us
 
 STOPPING_KINDS = ("crash", "power_loss", "pause", "full_disk", "partition")
@@ -93,7 +92,7 @@ def get_affected_nodes(spec: ExperimentSpec, fault: FaultRecord) -> frozenset[in
 def _list_sides(spec: ExperimentSpec, fault: FaultRecord) -> list[frozenset[int]]:
     """A node on no side of the partition keeps all its links."""
     nodes = frozenset(fault.nodes)
-    groups = [frozenset(spec.resolve_nodes(group)) for group in spec.faults[fault.index].groups]
+    groups = list(map(frozenset, spec.draw_schedule().fault_groups[fault.index]))
     # A node that several groups list belongs to the last of them.
     sides = [group.difference(*groups[index:]) for index, group in enumerate(groups, 1)]
     return sides or [nodes, frozenset(range(spec.cluster.node_count)) - nodes]
@@ -153,10 +152,11 @@ def list_untrusted_intervals(
 
     `rollbacks` defaults to all of the run's.
     """
-    spec, end_us = manifest.spec, manifest.end_us
+    end_us = manifest.end_us
     intervals = [
-        Interval(convert_to_us(item.window_s[0]), end_us, frozenset(spec.resolve_nodes(item.nodes)))
-        for item in spec.byzantine
+        Interval(convert_to_us(item.windows_s[0][0]), end_us, frozenset(item.nodes))
+        for item in manifest.byzantine
+        if item.windows_s
     ]
     rollbacks = list_rollbacks(manifest.faults) if rollbacks is None else rollbacks
     return intervals + _list_rollback_intervals(rollbacks, rejoin_times_us, end_us)
@@ -182,7 +182,8 @@ def list_outages(manifest: Manifest, other_stops: Iterable[Interval] = ()) -> li
     faults = [(x, build_interval(manifest, x)) for x in manifest.faults if x.kind in STOPPING_KINDS]
     partitions = [(x, interval) for x, interval in faults if x.kind == "partition"]
     stops = [*other_stops, *(interval for x, interval in faults if x.kind != "partition")]
-    stops += [_build_window(spec, x) for x in spec.byzantine if x.behavior in _NON_VOTING_BEHAVIORS]
+    for entry, record in zip(spec.byzantine, manifest.byzantine, strict=True):
+        stops += list_windows(record) if entry.behavior in _NON_VOTING_BEHAVIORS else ()
     outages = _select_outages(manifest, stops + [interval for _, interval in partitions])
 
     def has_quorum(time_us: int) -> bool:
@@ -207,9 +208,11 @@ def _can_reach_quorum(
     return bool(2 * is_linked.sum(axis=1).max() > node_count + spec.cluster.get_f())
 
 
-def _build_window(spec: ExperimentSpec, entry: ByzantineSpec) -> Interval:
-    start_us, end_us = map(convert_to_us, entry.window_s)
-    return Interval(start_us, end_us, frozenset(spec.resolve_nodes(entry.nodes)))
+def list_windows(record: ByzantineRecord) -> list[Interval]:
+    nodes = frozenset(record.nodes)
+    return [
+        Interval(convert_to_us(start), convert_to_us(end), nodes) for start, end in record.windows_s
+    ]
 
 
 def list_client_outages(
@@ -223,9 +226,8 @@ def list_excess_fault_intervals(
     manifest: Manifest, rejoin_times_us: dict[int, list[int]]
 ) -> list[Interval]:
     """Return the intervals in which each quorum needs a faulty node, so nothing is promised."""
-    spec = manifest.spec
     intervals = [build_interval(manifest, x) for x in manifest.faults if x.kind in STOPPING_KINDS]
-    intervals += [_build_window(spec, entry) for entry in spec.byzantine]
+    intervals += [item for record in manifest.byzantine for item in list_windows(record)]
     return _select_outages(manifest, intervals + _list_client_stops(manifest, rejoin_times_us))
 
 

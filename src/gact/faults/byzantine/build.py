@@ -32,8 +32,8 @@ class LogicFactory:
         policy = add_plugins(build_policy(spec.guard, shared.config), spec.plugins)
         correct = CorrectLogic(shared, policy)
         behaviors = [
-            _BEHAVIORS[entry.behavior](correct, index, entry, spec.resolve_nodes)
-            for index, entry in enumerate(spec.byzantine)
+            _BEHAVIORS[entry.spec.behavior](correct, index, entry)
+            for index, entry in enumerate(spec.draw_schedule().byzantine)
         ]
         self._logic: Logic = ByzantineLogic(correct, behaviors) if behaviors else correct
 

@@ -34,12 +34,12 @@ class _Flooder(Behavior):
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
         if isinstance(event, Start) and self.is_member(attack):
-            attack.environment[self.timer] = self.start_us
+            attack.environment[self.timer] = self.find_window_us(attack.environment.now_us)[0]
         return super().wrap_step(attack, step_inner, event)
 
     def perform_action(self, attack: Attack) -> Sequence[Effect]:
         if not self.is_active(attack):
-            attack.environment[self.timer] = NEVER
+            attack.environment[self.timer] = self.find_window_us(attack.environment.now_us)[0]
             return ()
         attack.environment[self.timer] = attack.environment.now_us + self._interval_us
         return self.build_flood(attack)
@@ -55,7 +55,7 @@ class TimeoutFlooder(_Flooder):
 
     def build_flood(self, attack: Attack) -> Sequence[Effect]:
         environment, entry, targets = attack.environment, attack.replica.entry, self.targets
-        count = int((environment.now_us - self.start_us) // self._interval_us) + 1
+        count = int((environment.now_us - self.bounds_us[0]) // self._interval_us) + 1
         last_round = get_last_round(entry.view + count % 2 * count)
         statement = build_timeout_statement(self.config.cluster_id, last_round, entry.high_qc.round)
         signatures = sign_statement(environment.share_signer, statement)

@@ -29,8 +29,9 @@ class SilentNode(Behavior):
             parent = attack.replica.tree.find_block(event.header.parent_qc.block_digest)
             event = event.header if parent is None else event
         effects = super().wrap_step(attack, step_inner, event)
+        _, end_us = self.find_window_us(attack.environment.now_us)
         for timer in (FETCH_TIMER, DOWNLOAD_TIMER):
-            attack.environment[timer] = get_maximum(attack.environment[timer], self.end_us)
+            attack.environment[timer] = get_maximum(attack.environment[timer], end_us)
         return effects
 
     def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:

@@ -159,7 +159,7 @@ class EquivocatingNode(Behavior):
         colluders = self.nodes
         others = tuple(sorted(set(range(self.config.node_count)) - colluders))
         middle = len(others) // 2
-        groups = list(map(self.resolve_nodes, self.spec.groups)) or [
+        groups = list(self.groups) or [
             others[middle:],
             others[:middle],
         ]

@@ -7,6 +7,7 @@ that changes the step, so in the simulator Byzantine and correct nodes share all
 from bisect import bisect
 from collections.abc import Callable, Hashable, Sequence
 from functools import partial
+from itertools import chain
 from operator import countOf
 from typing import Any, ClassVar, TypeVar
 
@@ -17,12 +18,12 @@ from gact.consensus.effects import Resend
 from gact.consensus.replica import ReplicaState
 from gact.consensus.shared import SharedWork
 from gact.core.effects import Effect, Relay, TraceEvent, Transmission
-from gact.core.environment import Environment, Timer
+from gact.core.environment import NEVER, Environment, Timer
 from gact.core.local import look_up
 from gact.node.inputs import Input, Start, TimerExpiry
 from gact.node.interface import NodeStatus
 from gact.node.step import CorrectLogic, NodeState
-from gact.spec.faults import ByzantineSpec
+from gact.spec.schedule import ByzantineEntry
 from gact.units import convert_to_us
 
 
@@ -54,25 +55,18 @@ _EffectT = TypeVar("_EffectT", bound=Transmission | Resend)
 
 
 class Behavior:
-    """One `[[byzantine]]` entry. A subclass overrides the hooks; they run only in its window."""
+    """One `[[byzantine]]` entry. A subclass overrides the hooks; they run only in its windows."""
 
     incoming_types: ClassVar[tuple[type, ...]] = ()  # what `rewrite_incoming` may change
     outgoing_types: ClassVar[tuple[type, ...]] = (object,)  # of messages, for `rewrite_outgoing`
 
-    def __init__(
-        self,
-        logic: CorrectLogic,
-        index: int,
-        spec: ByzantineSpec,
-        resolve_nodes: Callable[[str], tuple[int, ...]],
-    ) -> None:
-        self.logic, self.spec, self.resolve_nodes = logic, spec, resolve_nodes
+    def __init__(self, logic: CorrectLogic, index: int, entry: ByzantineEntry) -> None:
+        self.logic, self.spec, self.groups = logic, entry.spec, entry.groups
         self.config = logic.shared.config
         self.addresses = frozenset(range(self.config.node_count + self.config.session_count))
-        self.targets = None if spec.targets is None else resolve_nodes(spec.targets)
-        self.nodes = frozenset(resolve_nodes(spec.nodes))
+        self.targets, self.nodes = entry.targets, frozenset(entry.nodes)
         self._is_member = tuple(int(node in self.nodes) for node in range(self.config.node_count))
-        self.start_us, self.end_us = map(convert_to_us, spec.window_s)
+        self.bounds_us = [convert_to_us(time_s) for time_s in chain(*entry.windows_s)]
         self.action = TraceEvent("byzantine_action", index)  # traced once per changed event
         self.timer: Timer | None = None  # when `perform_action` is due, even after the window
         self.prepare_behavior()
@@ -98,8 +92,16 @@ class Behavior:
         return bool(look_up(self._is_member, attack.environment.node_id) * multiplier)
 
     def is_active(self, attack: Attack, multiplier: int = 1) -> bool:
-        is_open = self.start_us <= attack.environment.now_us < self.end_us
-        return is_open and self.is_member(attack, multiplier)
+        return self.is_open(attack.environment.now_us) and self.is_member(attack, multiplier)
+
+    def is_open(self, time_us: int) -> bool:
+        return bisect(self.bounds_us, time_us) % 2 == 1
+
+    def find_window_us(self, time_us: int) -> tuple[int, int]:
+        """Return the first window that ends after `time_us`."""
+        index = bisect(self.bounds_us, time_us) & ~1
+        start_us, end_us = self.bounds_us[index : index + 2] or (NEVER, NEVER)
+        return start_us, end_us
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
         received = event
@@ -138,10 +140,10 @@ class ByzantineLogic:
         self.policy = logic.policy
         self._logic = logic
         self._behaviors = behaviors
-        self._bounds_us = sorted({time_us for x in behaviors for time_us in (x.start_us, x.end_us)})
+        self._bounds_us = sorted({time_us for x in behaviors for time_us in x.bounds_us})
         # The behaviors whose windows are open before the first bound, and from each bound on.
         self._open_behaviors = [
-            [item for item in behaviors if item.start_us <= time_us < item.end_us]
+            [item for item in behaviors if item.is_open(time_us)]
             for time_us in (-1, *self._bounds_us)
         ]
         # A timer may also expire after its behavior's window.

@@ -6,6 +6,7 @@ from statistics import fmean
 from typing import TypeVar
 
 from gact.evidence.manifest import FaultRecord
+from gact.faults.windows import iterate_single_behaviors
 from gact.runtime.launcher.hosts import HostReport
 from gact.runtime.launcher.monitor import SAMPLE_INTERVAL_US, HostSample, LoadSample
 from gact.spec.experiment import ExperimentSpec
@@ -26,7 +27,7 @@ _SampleT = TypeVar("_SampleT", HostSample, LoadSample)
 def list_transition_times_us(spec: ExperimentSpec, faults: Sequence[FaultRecord]) -> list[int]:
     """Return the times after zero at which a fault, a Byzantine window or a rate begins or ends."""
     times_s = [*spec.load.list_rate_segments(spec.duration_s)[0]]
-    times_s += [time_s for entry in spec.byzantine for time_s in entry.window_s]
+    times_s += [time_s for entry in iterate_single_behaviors(spec) for time_s in entry.window_s]
     times_us = [convert_to_us(time_s) for time_s in times_s if time_s < spec.duration_s]
     times_us += [time_us or 0 for fault in faults for time_us in (fault.start_us, fault.end_us)]
     return sorted(time_us for time_us in times_us if time_us >= SAMPLE_INTERVAL_US)

@@ -30,7 +30,7 @@ class Timeline:
         self._hosts = hosts
         self._clock = clock
         self._first_leader = LeaderSchedule(config).get_baseline_leader(1)
-        self._schedule = FaultSchedule(spec.faults, spec.resolve_nodes)
+        self._schedule = FaultSchedule(spec)
 
     def run_until_drained(
         self,
@@ -73,7 +73,8 @@ class Timeline:
         time.sleep(max(0, time_us - self._clock.get_time_us()) / 1e6)
 
     def _apply_next_transition(self) -> None:
-        transition = self._schedule.pop_transition(self._find_leader)
+        if (transition := self._schedule.pop_transition(self._find_leader)) is None:
+            return
         time_us = self._clock.get_time_us()
         self._hosts.apply_transition(transition)
         if transition.phase == "end":

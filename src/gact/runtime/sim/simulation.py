@@ -72,7 +72,7 @@ class Simulation:
         self._recorder = recorder
         self._advisor = advisor
         self._is_closed = self._has_drained = False
-        self._schedule = FaultSchedule(spec.faults, spec.resolve_nodes)
+        self._schedule = FaultSchedule(spec)
         self._conditions = FaultConditions()
         self._byzantine_nodes = frozenset(spec.list_byzantine_nodes())
         self._transition_us, self._collection_us = 0, _COLLECTION_INTERVAL_US
@@ -289,7 +289,8 @@ class Simulation:
         self._advice.process_reports()
         paused_nodes = self._conditions.paused_nodes
         while schedule.next_time_us == now_us:
-            transition = schedule.pop_transition(self._find_leader)
+            if (transition := schedule.pop_transition(self._find_leader)) is None:
+                continue
             fault, self._conditions = transition.fault, transition.conditions
             self.fault_log.record_transition(transition, now_us)
             if transition.phase == "backup":

@@ -1,0 +1,265 @@
+"""Resolves `[[faults]]` and `[[byzantine]]` into the times and nodes that the seed draws.
+
+A draw does not make more than f nodes faulty by chance. See journal/seeded-faults.md.
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import lru_cache
+from itertools import count, islice, takewhile
+
+import numpy as np
+from msgspec import Struct
+
+from gact.spec.draws import create_generator, draw_nodes
+from gact.spec.faults import ByzantineSpec, FaultSpec
+from gact.spec.node_sets import NodeSets
+
+MAX_OCCURRENCE_COUNT = 100_000
+_JITTER_ATTEMPT_COUNT = 32
+_Nodes = tuple[int, ...]
+_Window = tuple[float, float]
+
+
+class FaultOccurrence(Struct, frozen=True):
+    """One window of a fault: a period's, or a batch's of a rolling fault."""
+
+    entry_index: int
+    spec: FaultSpec
+    window_s: _Window
+    nodes: _Nodes  # with `groups`, their union; empty for "leader"
+    groups: tuple[_Nodes, ...]
+
+
+class ByzantineEntry(Struct, frozen=True):
+    spec: ByzantineSpec
+    windows_s: tuple[_Window, ...]  # disjoint and in order
+    nodes: _Nodes
+    groups: tuple[_Nodes, ...]
+    targets: _Nodes | None
+
+
+class Schedule(Struct, frozen=True):
+    faults: tuple[FaultOccurrence, ...]
+    fault_groups: tuple[tuple[_Nodes, ...], ...]  # by entry
+    byzantine: tuple[ByzantineEntry, ...]
+
+
+@dataclass
+class _Demand:
+    """The nodes that one occurrence makes faulty, while its times and nodes are being drawn."""
+
+    entry: FaultSpec | ByzantineSpec
+    labels: tuple[str | int, ...]  # of its random generators
+    nodes: frozenset[int]
+    drawn_count: int  # of further nodes, until they are drawn
+    is_leader: bool = False
+
+
+class _Timeline:
+    """The demands and their windows. One that exceeds f by itself restricts no other."""
+
+    def __init__(self, demands: list[_Demand], windows_s: list[_Window], f: int) -> None:
+        self.demands, self._f = demands, f
+        self.starts_s, self.ends_s = np.array(windows_s, float).reshape(-1, 2).T.copy()
+        self.is_counted = np.array([_count_faulty([item]) <= f for item in demands], bool)
+
+    def is_restricted(self, index: int) -> bool:
+        return bool(self.is_counted[index]) and not self.demands[index].entry.may_exceed_f
+
+    def list_overlapping(self, index: int, shift_s: float = 0) -> list[_Demand]:
+        """Return the other demands that overlap demand `index` once it is shifted."""
+        is_overlapping = self.is_counted & (self.starts_s < self.ends_s[index] + shift_s)
+        is_overlapping &= self.ends_s > self.starts_s[index] + shift_s
+        is_overlapping[index] = False
+        return [self.demands[other] for other in is_overlapping.nonzero()[0].tolist()]
+
+    def count_excess(self, index: int, shift_s: float = 0) -> int:
+        """Return how many nodes above f the shifted demand adds to those that it overlaps."""
+        if not self.is_restricted(index):
+            return 0
+        others = self.list_overlapping(index, shift_s)
+        limit = max(self._f, _count_faulty(others))
+        return max(0, _count_faulty([self.demands[index], *others]) - limit)
+
+
+def _count_faulty(demands: Sequence[_Demand]) -> int:
+    """Return the fewest nodes that meet `demands`. Drawn nodes can be those of other demands."""
+    fixed_count = len(frozenset[int]().union(*(item.nodes for item in demands)))
+    sizes = (len(item.nodes) + item.drawn_count for item in demands)
+    return max([fixed_count, *sizes]) + any(item.is_leader for item in demands)
+
+
+@lru_cache(maxsize=16)
+def draw_schedule(
+    faults: tuple[FaultSpec, ...],
+    byzantine: tuple[ByzantineSpec, ...],
+    node_sets: NodeSets,
+    duration_s: float,
+) -> Schedule:
+    """Raise ValueError if there are more than MAX_OCCURRENCE_COUNT windows."""
+    groups = tuple(
+        node_sets.resolve_disjoint(fault.groups, "faults", index)
+        for index, fault in enumerate(faults)
+    )
+    entries = [_draw_windows(index, x, node_sets, duration_s) for index, x in enumerate(byzantine)]
+    # A node counts as Byzantine from its first window on, so all of them are drawn together.
+    planned = [
+        (_Demand(x, ("byzantine", index), *node_sets.parse(x.nodes)), (windows_s[0][0], np.inf))
+        if windows_s
+        else (_Demand(x, ("byzantine", index), frozenset(), 0), (np.inf, np.inf))
+        for index, (x, windows_s) in enumerate(zip(byzantine, entries, strict=True))
+    ]
+    for index, fault in enumerate(faults):
+        items = _iterate_demands(index, fault, groups[index], node_sets, duration_s)
+        planned += islice(items, MAX_OCCURRENCE_COUNT + 1)
+        _check_count(len(planned) - len(byzantine), f"faults[{index}]")
+    timeline = _Timeline([x for x, _ in planned], [x for _, x in planned], node_sets.f)
+    indexes = _draw_times(timeline, range(len(byzantine), len(planned)), node_sets.seed)
+    _draw_targets(timeline, [*range(len(byzantine)), *indexes], node_sets)
+    occurrences = []
+    for index in indexes:
+        demand = timeline.demands[index]
+        entry_index = int(demand.labels[1])
+        nodes = demand.nodes.union(*groups[entry_index])
+        window_s = timeline.starts_s.item(index), timeline.ends_s.item(index)
+        occurrences.append(
+            FaultOccurrence(
+                entry_index, faults[entry_index], window_s, (*sorted(nodes),), groups[entry_index]
+            )
+        )
+    return Schedule(
+        tuple(occurrences),
+        groups,
+        tuple(
+            ByzantineEntry(
+                entry,
+                entries[index],
+                tuple(sorted(timeline.demands[index].nodes)),
+                node_sets.resolve_disjoint(entry.groups, "byzantine", index),
+                None if entry.targets is None else node_sets.resolve(entry.targets),
+            )
+            for index, entry in enumerate(byzantine)
+        ),
+    )
+
+
+def _check_count(occurrence_count: int, key: str) -> None:
+    if occurrence_count > MAX_OCCURRENCE_COUNT:
+        raise ValueError(
+            f"{key} brings the schedule to more than {MAX_OCCURRENCE_COUNT:,} windows; expected a "
+            "longer period_s or a larger rolling_node_count"
+        )
+
+
+def _iterate_shifts_s(entry: FaultSpec | ByzantineSpec, duration_s: float) -> Iterator[float]:
+    """Yield the offset of the first period, and of each later one that starts under load."""
+    yield 0
+    if (period_s := entry.period_s) is not None:
+        shifts_s = (round(index * period_s, 6) for index in count(1))
+        yield from takewhile(lambda shift_s: entry.window_s[0] + shift_s < duration_s, shifts_s)
+
+
+def _draw_windows(
+    index: int, entry: ByzantineSpec, node_sets: NodeSets, duration_s: float
+) -> tuple[_Window, ...]:
+    generator = create_generator(node_sets.seed, "byzantine", index, "time")
+    shifts_s = list(islice(_iterate_shifts_s(entry, duration_s), MAX_OCCURRENCE_COUNT + 1))
+    _check_count(len(shifts_s), f"byzantine[{index}]")
+    draws = [(shift_s, generator.random(), generator.random()) for shift_s in shifts_s]
+    windows_s: list[_Window] = []
+    for shift_s in sorted(
+        round(shift_s + fraction * entry.start_jitter_s, 6)
+        for shift_s, fraction, chance in draws
+        if chance < entry.probability
+    ):
+        start_s, end_s = (time_s + shift_s for time_s in entry.window_s)
+        if windows_s and start_s <= windows_s[-1][1] + 1e-6:
+            start_s = windows_s.pop()[0]
+        windows_s.append((start_s, end_s))
+    return tuple(windows_s)
+
+
+def _iterate_demands(
+    index: int, fault: FaultSpec, groups: tuple[_Nodes, ...], node_sets: NodeSets, duration_s: float
+) -> Iterator[tuple[_Demand, _Window]]:
+    """Yield every occurrence that can be drawn, with its window before any jitter."""
+    is_leader = fault.targets_leader
+    nodes, drawn_count = (frozenset[int](), 0) if is_leader else node_sets.parse(fault.nodes)
+    if groups:
+        nodes = frozenset[int]().union(*sorted(groups, key=len)[:-1])
+    for period_index, shift_s in enumerate(_iterate_shifts_s(fault, duration_s)):
+        labels = "faults", index, period_index
+        batches = [_Demand(fault, labels, nodes, drawn_count, is_leader)]
+        if fault.rolling_interval_s is not None:
+            generator = create_generator(node_sets.seed, *labels, "nodes")
+            ids = draw_nodes(generator, node_sets.node_count, nodes, drawn_count)
+            size = fault.rolling_node_count
+            batches = [
+                _Demand(fault, labels, frozenset(ids[start : start + size]), 0)
+                for start in range(0, len(ids), size)
+            ]
+        for batch_index, demand in enumerate(batches):
+            offset_s = shift_s + batch_index * (fault.rolling_interval_s or 0)
+            yield demand, (fault.window_s[0] + offset_s, fault.window_s[1] + offset_s)
+
+
+def _draw_times(timeline: _Timeline, indexes: range, seed: int) -> list[int]:
+    """Decide which occurrences take place, shift them, and return their indexes.
+
+    The batches of one period of a rolling fault share both draws.
+    """
+    periods: dict[tuple[str | int, ...], list[int]] = {}
+    for index in indexes:
+        periods.setdefault(timeline.demands[index].labels, []).append(index)
+    is_countable = timeline.is_counted.copy()
+    optional = [x for x in indexes if timeline.demands[x].entry.probability < 1]
+    timeline.is_counted[optional] = False
+    selected = []
+    for labels, members in periods.items():
+        entry = timeline.demands[members[0]].entry
+        if entry.probability < 1 or entry.start_jitter_s:
+            generator = create_generator(seed, *labels, "time")
+            if generator.random() >= entry.probability:
+                continue
+            timeline.is_counted[members] = is_countable[members]
+            # The excess without any jitter is the user's, unless the occurrence is optional.
+            limit = max(map(timeline.count_excess, members)) if entry.probability == 1 else 0
+            attempt_count = _JITTER_ATTEMPT_COUNT if entry.start_jitter_s else 0
+            shifts_s = [generator.random() * entry.start_jitter_s for _ in range(attempt_count)]
+            shift_s = next(
+                (
+                    item
+                    for item in (*(round(value, 6) for value in shifts_s), 0)
+                    if all(timeline.count_excess(index, item) <= limit for index in members)
+                ),
+                None,
+            )
+            if shift_s is None:
+                timeline.is_counted[members] = False
+                continue
+            timeline.starts_s[members] += shift_s
+            timeline.ends_s[members] += shift_s
+        selected += members
+    return selected
+
+
+def _draw_targets(timeline: _Timeline, indexes: list[int], node_sets: NodeSets) -> None:
+    """Draw each demand's nodes. Once f are faulty, further ones come from among those."""
+    for index in sorted(indexes, key=timeline.starts_s.item):
+        demand = timeline.demands[index]
+        if demand.drawn_count:
+            others = timeline.list_overlapping(index) if timeline.is_restricted(index) else []
+            faulty = demand.nodes.union(*(item.nodes for item in others))
+            limit = node_sets.f if timeline.is_restricted(index) else node_sets.node_count
+            max_new_count = limit - len(faulty) - any(item.is_leader for item in others)
+            generator = create_generator(node_sets.seed, *demand.labels, "nodes")
+            nodes = draw_nodes(
+                generator,
+                node_sets.node_count,
+                demand.nodes,
+                demand.drawn_count,
+                faulty,
+                max_new_count,
+            )
+            demand.nodes, demand.drawn_count = frozenset(nodes), 0
