@@ -18,6 +18,11 @@ class AgreementChecker:
         self._heights = np.zeros(node_count, np.int64)
 
     def check_changes(self, changes: HeightRows) -> None:
+        self.check_blocks(changes)
+        self._check_heights(changes)
+
+    def check_blocks(self, changes: HeightRows) -> None:
+        """This part needs none of the earlier records, which the trace of a fork lacks."""
         segment = changes.segment
         commit_count = len(segment.find_rows(CommittedBlock))
         self.commit_count += commit_count
@@ -36,7 +41,6 @@ class AgreementChecker:
                 "with its log",
                 time_us,
             )
-        self._check_heights(changes)
 
     def build_log(self) -> list[CommittedBlock]:
         """Return the committed blocks from height 1 for as long as they form a chain."""

@@ -1,5 +1,7 @@
 """The leader and the timeout collectors of each view."""
 
+from collections.abc import Iterable
+
 from gact.consensus.messages import Certificates
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.views import (
@@ -28,8 +30,15 @@ class LeaderSchedule:
         self._f = config.f
         self._open_order = _draw_permutation(config, "open")
         self._reserved_order = _draw_permutation(config, "reserved")
+        self._replaced_leaders: dict[int, int] = {}  # by view
+
+    def replace_leaders(self, first_view: int, leaders: Iterable[int]) -> None:
+        """Give a simulation's fork another order. No node may have entered `first_view` yet."""
+        self._replaced_leaders = dict(enumerate(leaders, first_view))
 
     def get_baseline_leader(self, view: int) -> int:
+        if view in self._replaced_leaders:
+            return self._replaced_leaders[view]
         reserved_count = view // RESERVED_VIEW_PERIOD
         if is_reserved_view(view):
             return self._reserved_order[reserved_count % self._node_count]

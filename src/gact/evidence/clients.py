@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.crypto.scheme import ContentHash
@@ -82,7 +83,8 @@ class EvidenceWriter:
 
     def __init__(self, run_directory: Path, content_hash: ContentHash) -> None:
         self.acknowledged_height = 0
-        self._file = CompressedFrameWriter(get_evidence_path(run_directory))
+        self._path = get_evidence_path(run_directory)
+        self._file = CompressedFrameWriter(self._path)
         self._content_hash = content_hash
         self._content = create_content_scheme(content_hash)
         self._acknowledgements, self._results = _Rows(2), _Rows(3)
@@ -116,6 +118,14 @@ class EvidenceWriter:
         if self._expiries.count:
             self._write_frame()
 
+    def redirect_file(self, run_directory: Path) -> None:
+        """Continue in a new file. It repeats the expiries, which map sequences to requests."""
+        frames, self._path = _read_frames(self._path), get_evidence_path(run_directory)
+        self._file = CompressedFrameWriter(self._path)
+        for frame in frames:
+            if frame.expiries:
+                self._append_frame(replace(frame, acknowledgements=b"", results=b"", stamps=b""))
+
     def close(self, signed_counts: list[int]) -> None:
         self._write_frame(signed_counts)
 
@@ -134,6 +144,9 @@ class EvidenceWriter:
             has_session_phases=True,
         )
         self._result_digests = []
+        self._append_frame(frame)
+
+    def _append_frame(self, frame: _Frame) -> None:
         self._file.append_frame(bytes([FORMAT_VERSION]) + msgpack.encode(frame))
 
 

@@ -22,6 +22,7 @@ ARM_SUMMARY_FILE = "summary.json.zst"
 UNVERIFIED_FILE = "unverified"  # an empty file, until the run is known not to be void
 REPETITION_FILE = "repeated"  # an empty file: a campaign ran this for a damaged or deleted run
 TRACE_DIRECTORY = "trace"
+FORKS_DIRECTORY = "forks"  # it has a run directory for each fork
 EVIDENCE_PATTERNS = (
     "trace/nodes.trace",
     "trace/*.inputs",
@@ -31,6 +32,10 @@ EVIDENCE_PATTERNS = (
     "advisor/observations.trace",
     "advisor/status.json",
     "cluster/cluster.json",
+    "forks/*/manifest.json",
+    "forks/*/*/*.trace",
+    "forks/*/advisor/answers.jsonl.zst",
+    "forks/*/advisor/status.json",
 )
 """The files that a verdict or a replay reads, other than the manifest and the private keys."""
 

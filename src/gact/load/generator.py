@@ -75,6 +75,14 @@ class LoadGenerator:
             now_us, self._offers.list_waits(now_us, self._sessions)
         )
 
+    def has_answered_until(self, time_us: int, now_us: int) -> bool:
+        """Return whether each command that was scheduled before `time_us` has ended."""
+        waits = self._offers.list_waits(now_us, self._sessions)
+        return all(item.longest_us <= now_us - time_us for item in waits)
+
+    def redirect_evidence(self, run_directory: Path) -> None:
+        self._evidence.redirect_file(run_directory)
+
     def close(self) -> None:
         self._evidence.close(self._sessions.tails[:, head_row.SEQUENCE].tolist())
 

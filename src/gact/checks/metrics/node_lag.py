@@ -1,5 +1,6 @@
 """Measures how long each running, connected, correct node lacks a block that another committed."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -57,6 +58,10 @@ class NodeLagTracker:
         self._first_commit_us: dict[int, int] = {}
         # By second: the maximum of lag_us * node_count + node.
         self._keys = np.zeros(manifest.end_us // 1_000_000 + 1, np.int64)
+
+    def set_heights(self, heights: Sequence[int]) -> None:
+        """Start from each node's committed height, for a trace that begins in a run's middle."""
+        self._heights[:] = heights
 
     def add_changes(self, changes: HeightRows, first_commit_us: dict[int, int]) -> HeightChanges:
         """`first_commit_us`, by height, covers this segment and all earlier ones."""

@@ -72,6 +72,7 @@ class Simulation:
         self._recorder = recorder
         self._advisor = advisor
         self._is_closed = self._has_drained = False
+        self._highest_round = 0  # at the latest crash
         self._schedule = FaultSchedule(spec)
         self._conditions = FaultConditions()
         self._byzantine_nodes = frozenset(spec.list_byzantine_nodes())
@@ -161,6 +162,31 @@ class Simulation:
         elif compute_answer is not None:
             raise InputError('compute_answer needs an advisor, but advisor.kind is "none"')
 
+    def redirect_evidence(self, recorder: Recorder, run_directory: Path) -> None:
+        """Record only what follows, as a fork's child process does. No earlier file changes."""
+        self._recorder, self._kernel.run["row_count"] = recorder, 0
+        self.generator.redirect_evidence(run_directory)
+
+    def replace_leaders(self, first_view: int, leaders: tuple[int, ...]) -> None:
+        """This also affects the copies of this simulation, which share its schedule."""
+        for shared in {logic.shared for logic in self._logics} | {self._shared}:
+            shared.schedule.replace_leaders(first_view, leaders)
+
+    def reseed_delays(self, seed: int) -> None:
+        streams = self._kernel.arrays.streams
+        streams[:] = np.random.SeedSequence(seed).generate_state(len(streams), np.uint64)
+
+    def find_highest_round(self) -> int:
+        """Return the highest round that a node has entered, even if it has crashed since."""
+        rounds = (state.node.get_status().round for state in self.get_states().values())
+        return max([self._highest_round, *rounds])
+
+    def are_nodes_caught_up(self) -> bool:
+        """Consider the correct nodes that no fault affects now."""
+        faulty_nodes = {node for fault in self._conditions.faults for node in fault.nodes}
+        statuses = [item for node, item in self.get_statuses().items() if node not in faulty_nodes]
+        return are_caught_up(statuses, self.generator.acknowledged_height)
+
     def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
@@ -206,7 +232,9 @@ class Simulation:
                 if report_progress is not None:
                     report_progress(min(1.0, self.now_us / duration_us))
                 if end_us >= duration_us:
-                    self._has_drained = end_us == stop_us or self._is_drained()
+                    self._has_drained = end_us == stop_us or (
+                        self.generator.is_drained and self.are_nodes_caught_up()
+                    )
         finally:
             if was_collector_enabled:
                 gc.enable()
@@ -271,13 +299,6 @@ class Simulation:
         self._objects.collect_garbage([*held_ids, *self.steps.code.retained_ids])
         self._spiller.spill_old_data(self._objects.items)
 
-    def _is_drained(self) -> bool:
-        if not self.generator.is_drained:
-            return False
-        faulty_nodes = {node for fault in self._conditions.faults for node in fault.nodes}
-        statuses = [item for node, item in self.get_statuses().items() if node not in faulty_nodes]
-        return are_caught_up(statuses, self.generator.acknowledged_height)
-
     def _find_leader(self) -> int:
         first = (0, self._shared.schedule.get_baseline_leader(1))
         statuses = self.get_statuses().values()
@@ -296,6 +317,7 @@ class Simulation:
             if transition.phase == "backup":
                 self.disks.capture_backups(fault)
             elif transition.phase == "start" and fault.spec.kind in ("crash", "power_loss"):
+                self._highest_round = self.find_highest_round()
                 self.disks.add_crash(fault)
                 count = kernel.write_effects(np.repeat(fault.nodes, 4))
                 kernel.call(loop.CRASH_NODES, now_us, count)

@@ -37,9 +37,11 @@ class _SpillFile:
         return self
 
     def store_bytes(self, data: bytes) -> bytes:
+        """Ignore the file's position, which the child process of a fork would share."""
         offset = self.size_bytes
-        self.size_bytes += self._file.write(data)
-        self._file.flush()
+        while (written_bytes := self.size_bytes - offset) < len(data):
+            rest = memoryview(data)[written_bytes:]
+            self.size_bytes += os.pwrite(self._file.fileno(), rest, self.size_bytes)
         return defer_bytes(partial(self._read_bytes, len(data), offset), len(data))
 
     def _read_bytes(self, size_bytes: int, offset: int) -> bytes:
