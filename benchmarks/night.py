@@ -1,9 +1,9 @@
-"""Run a campaign, and measure its wall time, core-hours, peak memory and retained bytes.
+"""Run a campaign, and measure its wall time, core-hours, peak memory, retained bytes and phases.
 
     python benchmarks/night.py --output results/night
 
 Further arguments go to `gact campaign`, such as `--workers 16` or `--set cluster.node_count=31`.
-Only this machine's processes are measured.
+Only this machine is measured, and its shares of CPU time include any other process.
 """
 
 import argparse
@@ -16,6 +16,7 @@ from pathlib import Path
 
 import polars as pl
 import psutil
+from night_phases import describe_phases, take_sample
 
 import gact
 
@@ -48,10 +49,11 @@ def main() -> None:
     command = [sys.executable, "-m", "gact", "campaign", arguments.campaign, "--output", directory]
     start_s = time.monotonic()
     process = psutil.Popen([*command, *campaign_options])
-    peak_bytes = 0
+    peak_bytes, samples = 0, [take_sample()]
     while process.poll() is None:
         peak_bytes = max(peak_bytes, measure_resident_bytes(process))
         time.sleep(SAMPLE_INTERVAL_S)
+        samples.append(take_sample())
     wall_s = time.monotonic() - start_s
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
 
@@ -72,6 +74,7 @@ def main() -> None:
             f"advised_cpu_us_per_node_round_by_{key}": compute_node_round_costs_us(results, key)
             for key in ("node_count", "name", "advisor_kind")
         },
+        **describe_phases(directory, samples),
     }
     text = json.dumps(measurements, indent=2)
     (directory / "benchmark.json").write_text(text + "\n")
