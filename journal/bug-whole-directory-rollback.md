@@ -31,10 +31,18 @@ The cost falls only on such a node: beside f silent nodes it waits, as a lost di
 
 **Fixed: conflicts.** Directories of different times gave two histories, and no message. A node now compares each fetched chain and each
 offered snapshot with its committed log. With a proof of a conflict it traces `commit_conflict`, and in a standing cluster it
-exits with a message. A snapshot above its log in both round and height carries no such proof, and replaces that log.
+exits with a message. At first, a snapshot above the log in both round and height replaced it. After four whole hosts returned to copies
+of different times, a put that three of them had acknowledged vanished, and every command exited with 0. Two rules now stop such nodes:
+
+- No session's head recedes along one log, so the snapshot's heads are compared with the committed ones.
+- That proves nothing if the abandoned history is ahead in each session that was used since, which is likely with one busy client. So a node of
+  a standing cluster also stops if a fetched snapshot's QC has its own vote, in a round above those that it has voted in since its start. The
+  quorum that committed after the restore shares f + 1 nodes with that QC, so the rest cannot commit. This proves a rollback and no conflict,
+  so it is no `commit_conflict`, which would fail `agreement` within f faults. A rolled-back node that has not voted yet still catches up.
 
 **Tests.** `test_rollback_that_a_lagging_node_can_prove_keeps_agreement`, `test_node_that_is_shown_a_forgotten_vote_waits_for_the_last_peer`,
-`test_nodes_with_two_histories_report_the_conflict`. `test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement` is
+`test_nodes_with_two_histories_report_the_conflict`, `test_higher_snapshot_of_another_history_does_not_replace_the_log`,
+`test_node_that_voted_below_a_forgotten_vote_stops_before_it_stores_a_snapshot`. `test_rollback_of_both_beside_f_byzantine_nodes_keeps_agreement` is
 expected to fail.
 
 **Wrong guess.** That test and `test_rollback_of_both_beyond_f_forks_the_log` isolate B 0.5 s after S. The fix above moved this before S,

@@ -12,6 +12,7 @@ from gact.consensus.messages import RestartQuery, Vote
 from gact.consensus.records import RecoveredState
 from gact.core.effects import Broadcast, Multicast, Persist, SaveCounters, Send, TraceEvent
 from gact.core.environment import NEVER
+from gact.crypto.bitmaps import build_bitmap
 from gact.faults.conditions import FaultConditions
 from gact.node.interface import NodeStatus
 from gact.runtime.live.disk import NodeDisk
@@ -29,7 +30,7 @@ SYNCED_VOTE = [Persist("record", sync=True), Send(1, VOTE)]
 
 
 class ScriptedProcess:
-    def __init__(self, run_directory):
+    def __init__(self, run_directory, stops_on_conflict=False):
         self.io, self.conditions = Mock(), FaultConditions()
         self.io.journal.record_sent = lambda node, message: (
             message == VOTE and self.io.journal.record_vote()
@@ -53,6 +54,7 @@ class ScriptedProcess:
             journal=self.io.journal,
             inputs=InputRecorder(run_directory, 0, None, self.io.journal.record_input),
             publish_status=Mock(),
+            stops_on_conflict=stops_on_conflict,
         )
         self.transport = Mock(send_packet=self.io.send_packet)
         self.transport.scheduler.has_priority_jobs.return_value = False
@@ -246,3 +248,28 @@ async def test_timer_waits_for_the_priority_jobs_of_sessions(tmp_path):
     process.deliver_event([])
     await wait_until(lambda: node.deadline_us == NEVER)
     assert has_priority_jobs.call_count == 20
+
+
+@pytest.mark.parametrize(
+    ("votes", "qc_round", "voters", "should_stop"),
+    [
+        ([VOTE], 2, [0, 1], True),
+        ([VOTE], 1, [0, 1], False),
+        ([VOTE], 2, [1], False),
+        ([], 2, [0], False),
+    ],
+)
+@run_in_event_loop
+async def test_node_that_voted_below_a_forgotten_vote_stops_before_it_stores_a_snapshot(
+    tmp_path, votes, qc_round, voters, should_stop
+):
+    process, checkpoint = ScriptedProcess(tmp_path, stops_on_conflict=True), Mock()
+    process.disk.perform_effect = Mock(return_value=False)
+    checkpoint.offer.qc = Mock(round=qc_round, voters=build_bitmap(voters, NODE_COUNT))
+    process.deliver_event([Send(1, vote) for vote in votes])
+    await wait_until(lambda: process.list_sent_messages() == votes)
+    process.deliver_event([SaveCheckpoint(checkpoint, None, sync=True)])
+    assert process.driver.stopped.done() == should_stop != process.disk.perform_effect.called
+    assert not should_stop or "forgot its vote of round 2" in str(
+        process.driver.stopped.exception()
+    )

@@ -5,7 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gact.consensus import chain, messages, rounds
+from gact.consensus import block_tree, chain, messages, rounds
 from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.messages import Certificates
 from gact.consensus.records import Checkpoint
@@ -82,16 +82,17 @@ def _add_blocks(replica: Replica, response: messages.SyncResponse) -> bool:
 
 
 def _handle_snapshot_offer(replica: Replica, offer: messages.SnapshotOffer) -> None:
-    if sync.has_download(replica):
-        anchor, committed = offer.anchor, replica.tree.committed
-        # Two committed blocks of one log are in the same order by round and by height.
-        is_unordered = (anchor.round > committed.round) != (anchor.height > committed.height)
-        if is_unordered and is_valid_offer(offer, replica.shared):
-            replica.effects.append(TraceEvent("commit_conflict", anchor.height))
-            return
+    if sync.has_download(replica) and not _report_conflicting_offer(replica, offer):
         download = sync.open_download(replica)
         download.record_offer(read_exact(replica.environment.sender), offer)
         sync.continue_download(replica, download)
+
+
+def _report_conflicting_offer(replica: Replica, offer: messages.SnapshotOffer) -> bool:
+    if block_tree.contradicts_log(replica.tree, offer) and is_valid_offer(offer, replica.shared):
+        replica.effects.append(TraceEvent("commit_conflict", offer.anchor.height))
+        return True
+    return False
 
 
 def _handle_chunk_response(replica: Replica, response: messages.ChunkResponse) -> None:
