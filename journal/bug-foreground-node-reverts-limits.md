@@ -7,8 +7,5 @@ stayed that of 1,000 Mbit/s, and a put of 1 MiB was accepted.
 
 **Cause.** The node derived the constants from the old settings, after `up` had written its constants and before it stored its settings.
 
-**Fix.** While a command holds the operator's lock, `gact node` leaves stored constants as they are.
-
-**Test.** `test_foreground_node_keeps_the_constants_of_a_running_start`.
-
-**Cost** (reasoned). A node that starts during such a command does not correct the constants of an earlier, unfinished `up --set`.
+**Fix.** At first, `gact node` left the constants as they were while a command held the operator's lock. The settings lock of
+bug-node-beside-a-settings-change.md has replaced that rule and its test.

@@ -1,4 +1,4 @@
-# A `gact node` that starts during `up --set` uses the old settings (open)
+# A `gact node` that starts during `up --set` used the old settings
 
 **Found by** a model's independent test of the fix in bug-foreground-node-keeps-refused-limits.md. The bug is older than that fix.
 
@@ -7,7 +7,10 @@ name the difference. No data is lost.
 
 **Cause.** `gact node` reads `standing.json` without the operator's lock, and `up` stores the new settings only after it has spawned the nodes.
 
-**Fix.** None was attempted. The node could wait for that lock before it takes its own, but each start would then make a concurrent `up` or
-`recover` fail.
+**Fix.** A command that changes the directory also takes a settings lock, which `up` releases once it has stored the settings. A node takes
+its own lock while it holds that one. So an earlier `up` has stored its settings, and a later one finds the node and refuses to change them.
 
-**Test.** `tests/known_issues/test_node_beside_a_settings_change.py` is expected to fail.
+**Rejected** (reasoned). Waiting for the operator's lock. Each start would make a concurrent `up` or `recover` fail, and `up` keeps that lock while
+it waits for a commit, which may need this node.
+
+**Test.** `test_foreground_node_uses_the_settings_and_constants_of_a_running_start`.

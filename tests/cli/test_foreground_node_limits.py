@@ -12,16 +12,20 @@ from msgspec.structs import replace
 
 from gact.errors import InputError
 from gact.runtime.launcher.jobs import NodeJob
+from gact.runtime.launcher.process_locks import SETTINGS_LOCK, release_process_lock
 from gact.runtime.launcher.standing.cluster import run_foreground_node, start_cluster
 from gact.runtime.launcher.standing.directory import (
+    StandingSettings,
     create_standing_cluster,
     lock_cluster,
     read_settings,
     update_network_constants,
+    write_settings,
 )
 from gact.spec.experiment import compute_max_admitted_bytes
 from gact.spec.loading import build_experiment
 from gact.transport.membership import ClusterDirectory
+from tests.runtime.launcher.processes import wait_until
 from tests.support.standing import assign_free_ports
 
 FIXTURES = Path(__file__).parents[1] / "compatibility/fixtures"
@@ -66,15 +70,25 @@ NODE_PROGRAM = """
 import sys
 from unittest.mock import patch
 from gact.runtime.launcher.standing.cluster import ClusterDirectory, NodeJob, run_foreground_node
-with patch.object(NodeJob, "prepare_runner"):
+with patch.object(NodeJob, "prepare_runner", autospec=True) as prepare_runner:
     run_foreground_node(ClusterDirectory(sys.argv[1]), 0)
+print(prepare_runner.call_args.args[0].launch.spec.network.bandwidth_mbit_per_s)
 """
 
 
-def test_foreground_node_keeps_the_constants_of_a_running_start(tmp_path):
+def is_waiting_for_lock(process):
+    lines = map(str.split, Path("/proc/locks").read_text().splitlines())
+    return any("->" in fields and str(process.pid) in fields for fields in lines)
+
+
+def test_foreground_node_uses_the_settings_and_constants_of_a_running_start(tmp_path):
     path = create_standing_cluster(tmp_path / "cluster", build_experiment({})).path
     spec = build_experiment({"network": {"bandwidth_mbit_per_s": 1}})
     with ExitStack() as locks:
         expected = update_network_constants(lock_cluster(path, locks), spec).config
-        subprocess.run([sys.executable, "-c", NODE_PROGRAM, path], check=True, timeout=60)
+        node = subprocess.Popen([sys.executable, "-c", NODE_PROGRAM, path], stdout=subprocess.PIPE)
+        wait_until(lambda: node.poll() is not None or is_waiting_for_lock(node))
+        write_settings(path, StandingSettings(spec=spec))
+        release_process_lock(path, SETTINGS_LOCK)  # `up` goes on to wait for a commit
+        assert node.communicate(timeout=60)[0].strip() == b"1.0"
     assert ClusterDirectory(path).config == expected

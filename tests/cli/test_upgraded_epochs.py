@@ -1,7 +1,7 @@
 """Data of an earlier release starts only if its epoch is known to have one history."""
 
 import shutil
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -148,8 +148,11 @@ def test_check_is_repeated_for_later_data_without_a_signing_record(cluster):
         run_start_checks(cluster, 0)
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
 @pytest.mark.parametrize("vote_count", [0, 1, 4])
-def test_check_is_repeated_for_data_with_few_votes_above_its_record(cluster, vote_count):
+def test_check_is_repeated_for_data_with_few_votes_above_its_record(
+    cluster, vote_count, is_upgraded
+):
     write_partly_restored_disks([cluster] * 4)
     path, identity = cluster.get_data_directory(0), cluster.get_disk_identity(0)
     abandoned = read_disk(path, identity, SignedRounds())
@@ -164,7 +167,8 @@ def test_check_is_repeated_for_data_with_few_votes_above_its_record(cluster, vot
     if not vote_count:  # the node has fetched a snapshot, and not yet voted
         records[-1] = replace(records[-1], voted_round=1, proposed_round=0)
     shutil.rmtree(path)
-    with use_earlier_format(), closing(NodeStore(DiskDirectory(path), identity)) as store:
+    data_format = nullcontext() if is_upgraded else use_earlier_format()
+    with data_format, closing(NodeStore(DiskDirectory(path), identity)) as store:
         store.initialize()
         for record in records:
             store.append(record)
@@ -184,6 +188,21 @@ def test_data_with_the_unrecorded_votes_of_a_crash_starts(cluster, unrecorded_co
         file.write_record(SigningRecord(SignedRounds(last_round, 0, last_round)))
     for node in (1, 0):
         run_start_checks(cluster, node)
+
+
+def test_crashed_node_starts_beside_peers_whose_disks_advance_during_the_check(cluster):
+    network = run_scripted_history(cluster, [b"value"], 20)
+    for node in range(4):
+        write_disk(cluster, network, node)
+        network.run_to_round(30 + 10 * node, timeout_s=600)
+        with closing(
+            SigningFile(cluster.get_signing_path(node), cluster.get_disk_identity(node))
+        ) as file:
+            file.read_record()
+            file.write_record(SigningRecord(SignedRounds(18, 0, 18)))
+    with patch.object(history_check, "find_listening_nodes", return_value={1, 2, 3}):
+        run_start_checks(cluster, 0)
+    assert (cluster.path / "history-checked").exists()
 
 
 def test_check_is_repeated_after_a_rollback_of_the_upgrade(cluster):

@@ -12,6 +12,7 @@ from gact.errors import RunError
 ADVISOR_PROCESS = "advisor"
 METRICS_PROCESS = "metrics"
 OPERATOR_PROCESS = "cluster up"  # the lock of each command that changes the directory
+SETTINGS_LOCK = "settings"  # such a command holds it until it has stored the settings
 _LINUX_FLOCK = struct.Struct("hhqqi0q")  # type, whence, start, length, pid
 
 
@@ -31,6 +32,11 @@ def hold_process_lock(cluster_path: Path, name: str, should_wait: bool = False) 
             holder = "a `gact cluster` command" if name == OPERATOR_PROCESS else name
             raise RunError(f"{holder} of {cluster_path} is already running as pid {pid}") from None
         yield
+
+
+def release_process_lock(cluster_path: Path, name: str) -> None:
+    """Unlock before `hold_process_lock` ends. Closing any descriptor of the file does that."""
+    _get_lock_path(cluster_path, name).open("ab").close()
 
 
 def find_process(cluster_path: Path, name: str) -> int | None:

@@ -4,7 +4,7 @@ import logging
 import os
 import time
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from math import inf
 from signal import SIGCONT, SIGKILL, SIGTERM
 
@@ -18,9 +18,11 @@ from gact.runtime.launcher.process_locks import (
     ADVISOR_PROCESS,
     METRICS_PROCESS,
     OPERATOR_PROCESS,
+    SETTINGS_LOCK,
     find_process,
     get_node_name,
     hold_process_lock,
+    release_process_lock,
 )
 from gact.runtime.launcher.provisioning import LOG_DIRECTORY
 from gact.runtime.launcher.standing.directory import (
@@ -118,6 +120,7 @@ def start_cluster(
                 _logger.warning("warning: the nodes run without advice until the advisor is ready")
         settings.time_zero_ns = settings.time_zero_ns or time.time_ns()
         write_settings(cluster.path, settings)
+        release_process_lock(cluster.path, SETTINGS_LOCK)
         group.release_processes(settings.time_zero_ns)
         reports = inspect_nodes(cluster, stopped_nodes)
         warn_of_lost_disks(cluster, [report.node for report in reports if report.pid])
@@ -184,7 +187,10 @@ def run_foreground_node(cluster: ClusterDirectory, node: int, is_first_start: bo
             f"{cluster.path}: unknown node id {node}; "
             f"expected --id from 0 to {cluster.config.node_count - 1}"
         )
-    with hold_process_lock(cluster.path, get_node_name(node)):
+    with ExitStack() as locks:
+        # A running `up` first stores its settings. A later one finds this node, and keeps them.
+        with hold_process_lock(cluster.path, SETTINGS_LOCK, should_wait=True):
+            locks.enter_context(hold_process_lock(cluster.path, get_node_name(node)))
         cluster = ClusterDirectory(cluster.path)  # a recovery may have ended before the lock
         settings = read_settings(cluster)
         check_public_keys(cluster)

@@ -28,7 +28,7 @@ from gact.evidence.documents import Document, read_document, write_document
 from gact.evidence.upgrades import upgrade_spec_table
 from gact.runtime.launcher.limits import raise_descriptor_limit
 from gact.runtime.launcher.ports import register_ports, reserve_ports
-from gact.runtime.launcher.process_locks import OPERATOR_PROCESS, hold_process_lock
+from gact.runtime.launcher.process_locks import OPERATOR_PROCESS, SETTINGS_LOCK, hold_process_lock
 from gact.runtime.launcher.provisioning import (
     LOOPBACK_ADDRESS,
     get_configured_port,
@@ -36,7 +36,7 @@ from gact.runtime.launcher.provisioning import (
     provision_cluster,
 )
 from gact.spec.experiment import ExperimentSpec, build_cluster_config, compute_max_admitted_bytes
-from gact.spec.faults import LEADER, SIGNAL_KINDS
+from gact.spec.faults import SIGNAL_KINDS
 from gact.spec.placement import split_nodes
 from gact.trace.standing.files import preserve_earlier_level
 from gact.transport.membership import (
@@ -83,9 +83,10 @@ def is_one_host(cluster: ClusterDirectory) -> bool:
 
 
 def lock_cluster(path: Path, locks: ExitStack) -> ClusterDirectory:
-    """Exclude other commands until `locks` closes, and return the directory as it is then."""
+    """Exclude other commands and new foreground nodes, and return the directory as it is then."""
     ClusterDirectory(path)  # no lock file is created in any other directory
     locks.enter_context(hold_process_lock(path, OPERATOR_PROCESS))
+    locks.enter_context(hold_process_lock(path, SETTINGS_LOCK, should_wait=True))
     return ClusterDirectory(path)
 
 
@@ -248,7 +249,7 @@ def _copy_advisor(spec: ExperimentSpec, path: Path) -> ExperimentSpec:
 
 def _check_faults(spec: ExperimentSpec) -> None:
     for index, fault in enumerate(spec.faults):
-        if fault.kind in SIGNAL_KINDS or fault.nodes == LEADER:
+        if fault.kind in SIGNAL_KINDS or fault.targets_leader:
             raise InputError(
                 f"faults[{index}]: kind = {fault.kind!r} with nodes = {fault.nodes!r} needs "
                 "`gact run`; a standing cluster allows network and disk faults on fixed nodes, "

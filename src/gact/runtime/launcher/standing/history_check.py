@@ -12,10 +12,12 @@ from contextlib import suppress
 from gact.durable_files import write_durably
 from gact.errors import GactError, InputError
 from gact.runtime.launcher.process_locks import hold_process_lock
+from gact.runtime.launcher.standing.directory import is_one_host
 from gact.runtime.launcher.standing.first_start import compute_rounds
+from gact.runtime.launcher.standing.health import find_listening_nodes
 from gact.runtime.launcher.standing.recovery import describe_recovery_risk
-from gact.runtime.launcher.standing.start_checks import HISTORY_MARKER, list_earlier_nodes
-from gact.storage.inspection import read_disk
+from gact.runtime.launcher.standing.start_checks import HISTORY_MARKER, is_initial
+from gact.storage.inspection import has_store, read_disk
 from gact.storage.signing import SignedRounds
 from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import ClusterDirectory
@@ -25,20 +27,32 @@ _LOCK_NAME = "history check"
 
 def check_one_history(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
     """Raise InputError unless `nodes` may start. `prepare_start` has refused several hosts."""
-    marker_path = cluster.path / HISTORY_MARKER
-    if not (earlier_nodes := list_earlier_nodes(cluster, nodes)):
+    if cluster.membership.has_single_history or not is_one_host(cluster):
         return
+    # The data's version shows nothing: a start upgrades an abandoned history like any other.
+    used_nodes = [node for node in nodes if _has_used_data(cluster, node)]
+    if not used_nodes:
+        return
+    marker_path = cluster.path / HISTORY_MARKER
     with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
+        running_nodes = find_listening_nodes(cluster, range(cluster.config.node_count))
+        stopped_nodes = set(used_nodes) - running_nodes
         # A read of a running node's disk can fail, so the check is repeated only if it must be.
-        if marker_path.exists() and all(_is_data_recorded(cluster, x) for x in earlier_nodes):
+        if not stopped_nodes or (
+            marker_path.exists() and all(_is_data_recorded(cluster, x) for x in stopped_nodes)
+        ):
             return
-        if risk := describe_recovery_risk(cluster):
+        if risk := describe_recovery_risk(cluster, running_nodes):
             raise InputError(
-                f"{cluster.path}: version 0.2.0 or earlier wrote this data, and the disks do not "
+                f"{cluster.path}: version 0.2.0 or earlier began this epoch, and the disks do not "
                 f"show that a quorum holds its last history.\n{risk}\nNo data was changed. Mount "
                 "any missing data directory, or run `gact cluster down` and `gact cluster recover`."
             )
         write_durably(marker_path, b"")
+
+
+def _has_used_data(cluster: ClusterDirectory, node: int) -> bool:
+    return has_store(cluster.get_data_directory(node)) and not is_initial(cluster, node)
 
 
 def _is_data_recorded(cluster: ClusterDirectory, node: int) -> bool:

@@ -7,7 +7,7 @@ The files of the new epoch are written beside the old ones, which never change. 
 import os
 import shutil
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -164,10 +164,10 @@ def recover_cluster(
         return _create_epoch(cluster, epoch, kept, summary, None if accepts_loss else vote_limits)
 
 
-def describe_recovery_risk(cluster: ClusterDirectory) -> str | None:
+def describe_recovery_risk(cluster: ClusterDirectory, running_nodes: Container[int]) -> str | None:
     """Return why `recover_cluster` would need a confirmation or a choice on the only host."""
     blocks = _create_epoch_blocks(cluster)
-    disks = _read_disks(cluster, (), blocks)
+    disks = _read_disks(cluster, (), blocks, running_nodes)
     try:
         kept = _execute_last_history(cluster, blocks, disks.histories, disks.stale_nodes)
     except InputError:
@@ -231,9 +231,12 @@ def _execute_last_history(
 
 
 def _read_disks(
-    cluster: ClusterDirectory, copy_paths: Sequence[Path], blocks: SurvivingBlocks
+    cluster: ClusterDirectory,
+    copy_paths: Sequence[Path],
+    blocks: SurvivingBlocks,
+    running_nodes: Container[int] = (),
 ) -> _DiskSummary:
-    """Add every readable disk to `blocks`."""
+    """Add every readable disk to `blocks`. Those of `running_nodes` are current, but change."""
     files = list_cluster_files(cluster)
     for root in copy_paths:
         found = find_node_files(root, cluster)
@@ -272,7 +275,8 @@ def _read_disks(
             is_fenced = any(path.stem == str(disk.node) for path in current_paths)
             status = _UNRECORDED_STATUS if is_fenced and not signed else _UNFENCED_STATUS
         elif state and status == "intact" and (current := current_rounds.get(disk.node)):
-            status = _UNRECORDED_STATUS if has_unrecorded_votes(state.records, current) else status
+            is_ahead = has_unrecorded_votes(state.records, current)
+            status = _UNRECORDED_STATUS if is_ahead and disk.node not in running_nodes else status
         if statuses[disk.node] != "intact":
             statuses[disk.node] = status
         if state:
@@ -288,7 +292,7 @@ def _read_disks(
     stale_nodes = [
         node
         for node, round_number in blocks.find_last_vote_rounds().items()
-        if voted_rounds.get(node, round_number) < round_number
+        if voted_rounds.get(node, round_number) < round_number and node not in running_nodes
     ]
     # A stale disk that its node would start from is one of the f faults that a quorum tolerates.
     # A stale copy is not: its node may be correct, and have run since.

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from gact.consensus.records import SafetyRecord
 from gact.durable_files import sync_path
-from gact.errors import GactError, InputError, RunError
+from gact.errors import GactError, InputError
 from gact.runtime.launcher.ports import is_local_address, register_ports
 from gact.runtime.launcher.process_locks import (
-    OPERATOR_PROCESS,
+    SETTINGS_LOCK,
     find_process,
     get_node_name,
     hold_process_lock,
@@ -77,7 +77,7 @@ def prepare_start(
             f"in epoch {cluster.membership.epoch}; finish the recovery, or, if this is the only "
             "host or a quorum of the others still runs, use `gact cluster up --unfence`"
         )
-    if not is_one_host(cluster) and (earlier_nodes := list_earlier_nodes(cluster, nodes)):
+    if not is_one_host(cluster) and (earlier_nodes := _list_earlier_nodes(cluster, nodes)):
         raise InputError(
             f"{cluster.path}: version 0.2.0 or earlier wrote the data of "
             f"{name_nodes(earlier_nodes)}. A restore by that version can leave two histories, "
@@ -99,14 +99,14 @@ def prepare_start(
     register_ports(range(min(ports), max(ports) + 1), cluster.path)  # it may have been moved
 
 
-def list_earlier_nodes(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[int]:
+def _list_earlier_nodes(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[int]:
     """Return those of `nodes` whose data may be of a history that a restore has abandoned."""
     return [
         node
         for node in nodes
         if not cluster.membership.has_single_history
         and 0 < read_data_version(cluster.get_data_directory(node)) <= _LAST_RESTORABLE_VERSION
-        and not _is_initial(cluster, node)
+        and not is_initial(cluster, node)
     ]
 
 
@@ -150,7 +150,7 @@ def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
     return (
         version < _FIRST_RECORDED_VERSION
         and bool(list_unrecorded_nodes(cluster, [node]))
-        and _is_initial(cluster, node)
+        and is_initial(cluster, node)
     )
 
 
@@ -191,21 +191,8 @@ def upgrade_network_constants(cluster: ClusterDirectory) -> ClusterDirectory:
 
     An earlier version lacks some, and an `up --set` that did not finish has changed them.
     """
-    with hold_process_lock(cluster.path, _LOCK_NAME, should_wait=True):
-        # A running `up --set` has yet to store its settings. A later one waits for this lock,
-        # and then refuses to change them, because the caller's node is running.
-        is_operator_running = _is_operator_running(cluster.path)
-        cluster = ClusterDirectory(cluster.path)
-        if is_operator_running and cluster.config.max_admitted_bytes is not None:
-            return cluster
-        return update_network_constants(cluster, read_settings(cluster).spec)
-
-
-def _is_operator_running(path: Path) -> bool:
-    try:
-        return find_process(path, OPERATOR_PROCESS) is not None
-    except RunError:  # it runs in another pid namespace
-        return True
+    with hold_process_lock(cluster.path, SETTINGS_LOCK, should_wait=True):
+        return update_network_constants(ClusterDirectory(cluster.path), read_settings(cluster).spec)
 
 
 def _read_data_rounds(cluster: ClusterDirectory, node: int) -> SignedRounds:
@@ -247,7 +234,7 @@ def _check_signing_records(cluster: ClusterDirectory, nodes: Sequence[int]) -> N
         signing_path = cluster.get_signing_path(node)
         if record_path.exists() or not has_store(cluster.get_data_directory(node)):
             continue
-        if not signing_path.exists() or _is_initial(cluster, node):
+        if not signing_path.exists() or is_initial(cluster, node):
             continue
         prefix = (
             f"{record_path} was deleted, but the cluster is in epoch {cluster.membership.epoch}"
@@ -284,7 +271,7 @@ def _is_behind_status(cluster: ClusterDirectory, node: int) -> bool:
     return False
 
 
-def _is_initial(cluster: ClusterDirectory, node: int) -> bool:
+def is_initial(cluster: ClusterDirectory, node: int) -> bool:
     with suppress(GactError):
         path, signed = cluster.get_data_directory(node), SignedRounds()
         state = read_disk(path, cluster.get_disk_identity(node), signed)
