@@ -43,7 +43,7 @@ def test_fails_if_and_only_if_the_guard_loses_a_hint(
     recorder.close()
 
     findings = Findings()
-    checker = DeliveryChecker(SPEC, ("timed-omissions",), findings)
+    checker = DeliveryChecker(SPEC, findings)
     for segment in iterate_segments(tmp_path):
         checker.check_decisions(Decisions(segment, DecisionState(4)))
     is_lost = lost_index is not None and lost_index < hint_count

@@ -56,7 +56,8 @@ def open_result(case, expected):
     run_gact("compare", directory, directory)
     export_result(directory, case / "calls.parquet")
     # These execute the stored run again, so they may name the version that they need.
-    run_gact("replay", directory, allowed_statuses=[4])
+    result = run_gact("replay", directory, allowed_statuses=(0, 4))
+    assert ("replay needs gact" in result.stderr) == bool(result.returncode)
     run_gact("explain", directory, allowed_statuses=(0, 4))
 
 
@@ -64,6 +65,9 @@ def open_campaign(case, expected):
     for command in ("status", "report"):
         run_gact(command, case / "campaign")
     run_gact("compare", case / "campaign", case / "campaign")
+    for verdict_path in case.glob("campaign/experiments/*/verdict.json"):
+        result = run_gact("check", verdict_path.parent, allowed_statuses=(0, 1))
+        assert f"liveness: {json.loads(verdict_path.read_text())['liveness']}" in result.stdout
 
 
 def open_cluster(case, expected):

@@ -32,7 +32,7 @@ from tests.support.standing import (
 pytestmark = pytest.mark.live
 
 
-@pytest.fixture(params=["99cec7e", "66a7e1c", "c901cd1"])
+@pytest.fixture(params=["99cec7e", "66a7e1c", "c901cd1", "3562ee88"])
 def directory(request, tmp_path):
     archive_path = Path(__file__).with_name("fixtures") / f"cluster-{request.param}.tar.xz"
     shutil.unpack_archive(archive_path, tmp_path)
@@ -74,6 +74,7 @@ def test_cluster_restarts_with_every_value_and_every_row(directory):
             assert rows[: len(expected_rows)] == expected_rows != rows
 
 
+@pytest.mark.parametrize("directory", ["99cec7e", "66a7e1c", "c901cd1"], indirect=True)
 def test_all_nodes_take_one_small_snapshot_within_a_memory_limit(directory):
     def load_snapshots():
         paths = [directory / f"nodes/{node}" for node in range(4)]

@@ -2,7 +2,8 @@
 
 Each archive has four cases, and 200 specifications from `random_specifications.py --extreme`.
 Those of 99cec7e have a WAN preset, rules that compare different units, and rules with the names
-of later built-in ones.
+of later built-in ones. Those of 3562ee88 have a crash, a harm with its explanation, and neither
+`gact.zip` nor `report.html`.
 """
 
 import json
@@ -20,6 +21,7 @@ from tests.runtime.sim.runs import build_spec
 RESULTS = {
     "99cec7e": ["003-sim", "020-live", "020-campaign"],
     "66a7e1c": ["011-sim", "005-live", "032-campaign"],
+    "3562ee88": ["002-sim", "crash-live", "harmed-campaign"],
 }
 
 

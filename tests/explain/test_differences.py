@@ -39,10 +39,10 @@ def test_cost_or_gain_that_is_no_harm_is_explained(tmp_path, timeout_ms, metric)
     assert "is equal in both runs" in explain_metric(tmp_path, "acknowledged_count")["summary"]
 
 
-def test_verdict_without_stored_statistics_is_measured_again(tmp_path):
+def test_run_of_an_earlier_release_is_explained_by_that_release(tmp_path):
     shutil.unpack_archive(ARCHIVE, tmp_path)
-    harm = explain_metric(tmp_path / "sim", "latency_mean_ms")["harm"]
-    assert (harm["metric"], harm["is_confirmed"]) == ("latency_mean_ms", False)
+    result = run_gact("explain", tmp_path / "sim", "--metric=latency_mean_ms", exit_status=4)
+    assert "archive 99cec7e" in result.stderr and '/gact" explain ' in result.stderr
 
 
 def test_negligible_effect_has_no_share(tmp_path):

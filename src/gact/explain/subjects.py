@@ -7,13 +7,13 @@ from msgspec import convert
 from msgspec.structs import asdict
 
 from gact.errors import InputError
-from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
+from gact.evidence.layout import ADVISED_DIRECTORY
+from gact.evidence.manifest import read_manifest
+from gact.evidence.source import require_current_rules
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.harms import describe_difference
-from gact.verdict.measurements import measure_pair
 from gact.verdict.metrics import build_metrics
-from gact.verdict.results import ComparedStatistic, Harm, Verdict
-from gact.verdict.summary import load_summary
+from gact.verdict.results import Harm, Verdict
 
 
 def choose_subject(
@@ -27,13 +27,10 @@ def choose_subject(
     harm = next((item for item in ranked_harms if metric_name in (None, item.metric)), None)
     if harm or metric_name is None or verdict.control is None:
         return harm
+    advised = directory / ADVISED_DIRECTORY
+    require_current_rules(advised, read_manifest(advised), "explain")
     thresholds = verdict.thresholds or spec.verdict
-    statistics: Sequence[ComparedStatistic] = verdict.statistics
-    if verdict.differences is None:  # format versions 1 and 2 store no statistics
-        advised, control = (
-            load_summary(directory / arm) for arm in (ADVISED_DIRECTORY, CONTROL_DIRECTORY)
-        )
-        statistics = list(measure_pair(advised, control, thresholds).values())
+    statistics = verdict.statistics
     screened = [item for item in verdict.differences or () if item.metric == metric_name]
     compared = [
         item
