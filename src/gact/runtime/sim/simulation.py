@@ -114,6 +114,10 @@ class Simulation:
             costs.round_entry_us,
         )
 
+    @property
+    def advisor(self) -> SimAdvisor | None:
+        return self._advisor
+
     def run_until(self, end_us: int) -> None:
         """Handle all events before `end_us`, and pass their trace records to the recorder."""
         self._check_open()
