@@ -52,7 +52,7 @@ def test_pieces_of_a_message_share_the_window(algorithm):
 
 @pytest.mark.parametrize(
     ("algorithm", "send_s", "expected_ms"),
-    [("cubic", 1.2, 0), ("cubic", 1.7, 100), ("cubic", 5, 500), ("bbr", 5, 22), ("bbr", 40, 512)],
+    [("cubic", 1.2, 0), ("cubic", 1.7, 100), ("cubic", 5, 500), ("bbr", 5, 25), ("bbr", 40, 514)],
 )
 def test_idle_connection_loses_its_window(algorithm, send_s, expected_ms):
     sender = Sender(algorithm)

@@ -18,13 +18,22 @@ def build_tables(round_trip_ms, algorithm, loss_fraction=0.0):
         ({"cluster": {"node_count": 1000}, "network": {"preset": "wan"}}, None),
         (build_tables(1990, "none"), None),
         (build_tables(3000, "none"), "can take 6.0 s"),
-        (build_tables(3000, "none") | {"guard": {"timeout_envelope_ms": [500, 9001]}}, None),
+        (build_tables(3000, "none") | {"guard": {"timeout_envelope_ms": [500, 9010]}}, None),
         (build_tables(280, "cubic") | {"load": LARGE_LOAD}, None),
         (build_tables(290, "cubic") | {"load": LARGE_LOAD}, "can take 4.1 s"),
         (build_tables(100, "bbr", 0.01) | {"load": LARGE_LOAD}, None),
         (build_tables(100, "cubic", 0.01) | {"load": LARGE_LOAD}, "can take 15.6 s"),
         ({"load": LARGE_LOAD, "network": {"bandwidth_mbit_per_s": 9}}, None),
         ({"load": LARGE_LOAD, "network": {"bandwidth_mbit_per_s": 8}}, "1,048,710 bytes"),
+        (
+            {
+                "load": LARGE_LOAD,
+                "network": {"overrides": [{"nodes": "2", "ingress_mbit_per_s": 8}]},
+            },
+            "1,048,710 bytes",
+        ),
+        ({"hardware": {"overrides": [{"nodes": "2", "cpu_time_factor": 600}]}}, None),
+        ({"hardware": {"overrides": [{"nodes": "2", "cpu_time_factor": 700}]}}, "can take 4.3 s"),
     ],
 )
 def test_warning_is_given_exactly_beyond_the_bound(tables, expected):

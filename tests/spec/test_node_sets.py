@@ -1,10 +1,8 @@
-from unittest.mock import patch
-
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from gact.spec.node_sets import format_node_set, resolve_node_set
+from gact.spec.node_sets import _build_region_masks, format_node_set, resolve_node_set
 from gact.spec.placement import assign_node_regions
 
 REGIONS = ("east", "west", "são-paulo")
@@ -56,7 +54,8 @@ def test_formatted_node_set_resolves_to_the_same_ids(nodes):
 
 
 def test_region_is_enumerated_once_for_all_its_spellings():
-    with patch("gact.spec.node_sets.assign_node_regions", wraps=assign_node_regions) as function:
-        text = ",".join(f"region:{' ' * count}b" for count in range(50))
-        assert resolve_node_set(text, 997, 0, ("a", "b")) == tuple(range(1, 997, 2))
-    assert function.call_count == 1
+    _build_region_masks.cache_clear()
+    text = ",".join(f"region:{' ' * count}b" for count in range(50))
+    for node_regions in ((), assign_node_regions(997, (1, 1))):
+        assert resolve_node_set(text, 997, 0, ("a", "b"), node_regions) == tuple(range(1, 997, 2))
+    assert _build_region_masks.cache_info().misses == 1

@@ -16,6 +16,8 @@ REAL_LINKS = {"live": {"hosts": ["host0", "host1"]}}
     ("tables", "expected_delays_s"),
     [
         ({"network": {"ingress_mbit_per_s": 8}}, [0.1, 0.2]),
+        ({"network": {"overrides": [{"nodes": "0", "ingress_mbit_per_s": 8}]}}, [0.1, 0.2]),
+        ({"network": {"overrides": [{"nodes": "1", "ingress_mbit_per_s": 8}]}}, []),
         ({"faults": [FAULT | {"direction": "ingress"}]}, [0.1, 0.2]),
         ({"faults": [FAULT | {"direction": "both", "window_s": [0, 1.15]}]}, [0.1, 0.15]),
         ({"faults": [FAULT | {"direction": "ingress", "nodes": "1"}]}, [0, 0]),

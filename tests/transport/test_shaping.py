@@ -61,7 +61,7 @@ def test_wan_delay_is_half_the_round_trip_between_the_regions(create_sender):
 
 
 @pytest.mark.parametrize(
-    ("algorithm", "expected_ms"), [("none", [40, 40]), ("cubic", [200, 200]), ("bbr", [264, 95])]
+    ("algorithm", "expected_ms"), [("none", [40, 40]), ("cubic", [200, 200]), ("bbr", [271, 104])]
 )
 def test_connection_has_a_window(create_sender, algorithm, expected_ms):
     sender = create_sender(
@@ -69,6 +69,18 @@ def test_connection_has_a_window(create_sender, algorithm, expected_ms):
     )
     delays_ms = [sender.measure_delays_ms(time_s, [2], 10**5)[0] for time_s in (0, 4)]
     assert delays_ms == pytest.approx(expected_ms, abs=2)
+
+
+@pytest.mark.parametrize(("nodes", "expected_ms"), [("0", [100, 200]), ("1-3", [0, 0])])
+def test_node_sends_at_its_own_bandwidth(create_sender, nodes, expected_ms):
+    sender = create_sender(network={"overrides": [{"nodes": nodes, "bandwidth_mbit_per_s": 8}]})
+    assert sender.measure_delays_ms(0, [1, 2], 100_000) == pytest.approx(expected_ms, abs=1)
+
+
+def test_jitter_is_a_fraction_of_the_round_trip(create_sender):
+    sender = create_sender(network={"preset": "wan", "jitter_fraction": 0.5})
+    delays_ms = [sender.measure_delays_ms(time_s, [2])[0] for time_s in range(200)]
+    assert (min(delays_ms), max(delays_ms)) == pytest.approx((40, 80), abs=1.5)
 
 
 def test_partition_drops_packets_only_in_its_window(create_sender):

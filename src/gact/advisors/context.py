@@ -1,5 +1,6 @@
 """What an advisor knows before time zero."""
 
+from math import inf
 from typing import Any
 
 from msgspec import Struct
@@ -24,6 +25,10 @@ class AdvisorContext(Struct, frozen=True, kw_only=True):
     baseline_batch_limit: int
     regions: tuple[str, ...]
     node_regions: tuple[int, ...]  # each node's index in `regions`
+    # By node, as configured. They do not show faults.
+    node_bandwidths_mbit_per_s: tuple[float, ...] = ()
+    node_ingresses_mbit_per_s: tuple[float | None, ...] = ()  # None: no limit
+    node_cpu_time_factors: tuple[float, ...] = ()
     byzantine_nodes: tuple[int, ...]  # empty unless advisor.knows_byzantine
     policy: GuardSpec
     options: dict[str, Any]
@@ -35,6 +40,7 @@ class AdvisorContext(Struct, frozen=True, kw_only=True):
 
 
 def build_context(spec: ExperimentSpec, config: ClusterConfig) -> AdvisorContext:
+    links = spec.list_address_links()[: config.node_count]
     return AdvisorContext(
         seed=_select_seed(spec),
         node_count=config.node_count,
@@ -45,6 +51,11 @@ def build_context(spec: ExperimentSpec, config: ClusterConfig) -> AdvisorContext
         baseline_batch_limit=spec.guard.get_baseline_batch_limit(),
         regions=spec.network.resolve_settings().regions,
         node_regions=tuple(spec.list_address_regions()[: config.node_count]),
+        node_bandwidths_mbit_per_s=tuple(float(link.bandwidth_mbit_per_s) for link in links),
+        node_ingresses_mbit_per_s=tuple(
+            link.ingress_mbit_per_s if link.ingress_mbit_per_s < inf else None for link in links
+        ),
+        node_cpu_time_factors=tuple(node.cpu_time_factor for node in spec.list_node_hardware()),
         byzantine_nodes=spec.list_byzantine_nodes() if _knows_byzantine(spec.advisor) else (),
         policy=spec.guard,
         options=spec.advisor.options,

@@ -114,6 +114,8 @@ def _replace_data(plan: CampaignPlan, convert: Callable[[str], str]) -> Campaign
             spec = replace(spec, load=replace(spec.load, rate_file=convert(url)))
         if url := spec.network.round_trip_file:
             spec = replace(spec, network=replace(spec.network, round_trip_file=convert(url)))
+        if url := spec.network.node_file:
+            spec = replace(spec, network=replace(spec.network, node_file=convert(url)))
         return spec
 
     experiments = [

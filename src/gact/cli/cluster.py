@@ -78,6 +78,7 @@ def start_standing_cluster(
         standing.start_cluster(cluster, spec, nodes, is_new, wait, is_first_start, should_unfence)
     typer.echo(f"{len(nodes)} of {cluster.config.node_count} nodes are up on this host.", err=True)
     _print_warnings(standing_directory.list_advisor_warnings(cluster, should_verify_copy=True))
+    _print_warnings(list(filter(None, [spec.describe_simulated_hardware()])))
 
 
 @cluster_app.command("create")

@@ -33,7 +33,7 @@ _MIN_WINDOW_BYTES = 2 * SEGMENT_BYTES
 _CUBIC_BETA, _CUBIC_BYTES_PER_S3 = 0.7, 0.4 * SEGMENT_BYTES  # RFC 9438
 _RENO_GROWTH_BYTES = int(3 * (1 - _CUBIC_BETA) / (1 + _CUBIC_BETA) * SEGMENT_BYTES)
 _MAX_GROWTH_US = 1 << 30
-_BBR_PACING_GAIN = 1.25
+_BBR_PACING_GAIN = 1.1  # in windows per round trip; fitted to real connections
 
 
 class ConnectionState:
@@ -83,9 +83,16 @@ def send_message(
             lost_bytes += SEGMENT_BYTES * (seed <= loss_fraction * MAX_SEED)
         connection.flight_bytes += sent_bytes
         remaining_bytes -= sent_bytes - lost_bytes
+        paced_us = start_us
+        if algorithm == BBR and connection.window_bytes > INITIAL_WINDOW_BYTES:
+            bytes_per_us = _BBR_PACING_GAIN * connection.window_bytes / path[ROUND_TRIP_US]
+            paced_us = max(
+                start_us + int(sent_bytes / bytes_per_us),
+                connection.flight_us + int(connection.flight_bytes / bytes_per_us),
+            )
         if remaining_bytes == 0:
             break
-        next_us = (start_us if lost_bytes else connection.flight_us) + round_trip_us
+        next_us = (paced_us if lost_bytes else connection.flight_us) + round_trip_us
         if is_faulty:
             next_us = min(next_us, max(path[FAULT_END_US], start_us) + path[ROUND_TRIP_US])
         if lost_bytes == 0 or sent_bytes - lost_bytes >= SEGMENT_BYTES:
@@ -98,13 +105,7 @@ def send_message(
         connection.has_loss |= lost_bytes > 0
         start_us = max(next_us, start_us)
         _start_flight(connection, algorithm, round_trip_us, start_us)
-    if algorithm == BBR and connection.window_bytes > INITIAL_WINDOW_BYTES:
-        bytes_per_us = _BBR_PACING_GAIN * connection.window_bytes / path[ROUND_TRIP_US]
-        end_us = max(
-            end_us,
-            start_us + int(sent_bytes / bytes_per_us),
-            connection.flight_us + int(connection.flight_bytes / bytes_per_us),
-        )
+    end_us = max(end_us, paced_us)
     connection.flight_us = max(connection.flight_us, end_us - round_trip_us)
     return end_us
 

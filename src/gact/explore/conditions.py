@@ -38,13 +38,13 @@ class Conditions(Struct, frozen=True):
     @property
     def max_run_bytes(self) -> int:
         """The largest request whose round fits into two thirds of `max_timeout_ms`."""
-        transfer_ms = self.max_timeout_ms * 2 // 3 - 2 * self.round_trip_ms
         model = RoundModel(
             node_count=self.node_count,
             bytes_per_s=self.bandwidth_mbit_per_s * BYTES_PER_MEGABIT,
             round_trip_ms=self.round_trip_ms,
             congestion_control=self.congestion_control,
         )
+        transfer_ms = self.max_timeout_ms * 2 // 3 - model.estimate_empty_round_ms()
         return min(model.find_max_payload_bytes(transfer_ms) - 1, _MAX_REQUEST_BYTES)
 
     def build_network_table(self) -> Table:

@@ -6,6 +6,7 @@ from math import ceil, isqrt, log, sqrt
 from msgspec import Struct
 
 from gact.core.tcp_model import INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES, SEGMENT_BYTES
+from gact.spec.hardware import CpuSpec
 from gact.spec.network import CongestionControl
 
 _MAX_PAYLOAD_BYTES = 1 << 50
@@ -13,23 +14,33 @@ _MAX_PAYLOAD_BYTES = 1 << 50
 
 class RoundModel(Struct, frozen=True, kw_only=True):
     node_count: int
-    bytes_per_s: float
+    bytes_per_s: float  # of the slowest link
     round_trip_ms: float  # the longest
     congestion_control: CongestionControl
     loss_fraction: float = 0.0
     retransmit_timeout_ms: float = 0.0
+    cpu: CpuSpec = CpuSpec()
+    cpu_time_factor: float = 1.0  # of the slowest node
 
     def estimate_round_ms(self, payload_bytes: int) -> float:
-        return self.estimate_transfer_ms(payload_bytes) + 2 * self.round_trip_ms
+        return self.estimate_transfer_ms(payload_bytes) + self.estimate_empty_round_ms()
+
+    def estimate_empty_round_ms(self) -> float:
+        """The leader sends each node a header and adds its vote. Each step verifies and signs."""
+        cpu = self.cpu
+        work_us = self.node_count * (cpu.send_us + cpu.receive_us + cpu.aggregate_share_us)
+        work_us += 2 * (cpu.verify_aggregate_us + cpu.sign_share_us + cpu.sign_us)
+        return 2 * self.round_trip_ms + self.cpu_time_factor * work_us / 1000
 
     def estimate_transfer_ms(self, payload_bytes: int) -> float:
         """Return the time through both levels of the relay tree, over cold connections."""
         fan_out = isqrt(self.node_count - 1) + 1
         link_ms = 1000 * fan_out * payload_bytes / self.bytes_per_s
+        hashing_ms = self.cpu_time_factor * payload_bytes / self.cpu.payload_mb_per_s / 1000
         if self.congestion_control == "none":
-            return 2 * link_ms
+            return 2 * (link_ms + hashing_ms)
         header_bytes = SEGMENT_BYTES + self.node_count // 4  # at most, with its certificate
-        return 2 * self._estimate_level_ms(header_bytes + payload_bytes, link_ms)
+        return 2 * (self._estimate_level_ms(header_bytes + payload_bytes, link_ms) + hashing_ms)
 
     def find_max_payload_bytes(self, transfer_ms: float) -> int:
         """Return the largest payload whose transfer takes at most `transfer_ms`, or 0."""
@@ -44,6 +55,8 @@ class RoundModel(Struct, frozen=True, kw_only=True):
             # Of n segments, about log(n) / log(1 / loss_fraction) are the most losses of any.
             loss_count = log(size_bytes / SEGMENT_BYTES) / -log(loss_fraction)
             recovery_ms = loss_count * (self.round_trip_ms + self.retransmit_timeout_ms)
+        if loss_fraction and self.congestion_control == "bbr":
+            flight_ms *= 2  # a loss late in a paced flight holds back the next flight
         if loss_fraction and self.congestion_control == "cubic":
             segment_count = max(1 / sqrt(loss_fraction), 1)  # below the mean, after Mathis
             max_window_bytes = min(segment_count * SEGMENT_BYTES, max_window_bytes)

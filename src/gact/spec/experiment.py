@@ -1,6 +1,7 @@
 """The specification of one experiment, and the rules that span several of its tables."""
 
 from collections.abc import Iterator
+from math import inf
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
@@ -17,7 +18,7 @@ from gact.spec.hardware import HardwareSpec, NodeHardware
 from gact.spec.leader_delays import compute_leader_delays_us
 from gact.spec.live import LiveSpec
 from gact.spec.load import LoadSpec
-from gact.spec.network import NetworkSpec
+from gact.spec.network import Link, NetworkSpec, list_links
 from gact.spec.node_sets import NodeSets
 from gact.spec.placement import split_nodes
 from gact.spec.plugins.table import PluginsSpec
@@ -63,7 +64,13 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     def check_values(self) -> None:
         self.guard.check_base_timeout(self.cluster.base_timeout_ms)
-        self.load.check_regions(self.network.resolve_settings().regions)
+        settings = self.network.resolve_settings()
+        if (row_count := settings.node_table.node_count) not in (0, self.cluster.node_count):
+            raise ValueError(
+                f"network.node_file has {row_count} nodes; expected cluster.node_count = "
+                f"{row_count}, not {self.cluster.node_count}"
+            )
+        self.load.check_regions(settings.regions)
         self.load.check_limits(self.duration_s, self.cluster.max_run_bytes)
         for key, text in self._list_node_sets():
             try:
@@ -91,8 +98,9 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 
     def build_node_sets(self) -> NodeSets:
         cluster, settings = self.cluster, self.network.resolve_settings()
-        weights = settings.list_region_weights()
-        return NodeSets(self.seed, cluster.node_count, cluster.get_f(), settings.regions, weights)
+        is_round_robin = not (settings.node_regions or settings.node_table.region)
+        indexes = () if is_round_robin else settings.list_node_regions(cluster.node_count)
+        return NodeSets(self.seed, cluster.node_count, cluster.get_f(), settings.regions, indexes)
 
     def draw_schedule(self) -> Schedule:
         """Return the faults and Byzantine windows of this seed, which all arms share."""
@@ -109,13 +117,30 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         node_regions = settings.list_node_regions(self.cluster.node_count)
         return [*node_regions, *self.load.assign_session_regions(settings.regions)]
 
+    def list_address_links(self) -> tuple[Link, ...]:
+        """Return the link of each node, then of each session."""
+        texts = [override.nodes for override in self.network.overrides]
+        node_sets = self.build_node_sets().resolve_disjoint(texts, "network")
+        address_count = self.cluster.node_count + self.load.session_count
+        return list_links(self.network, address_count, node_sets)
+
+    def has_ingress_fault(self) -> bool:
+        return any(fault.direction != "egress" for fault in self.faults)
+
     def has_ingress_limit(self) -> bool:
-        is_faulty = any(fault.direction != "egress" for fault in self.faults)
-        return is_faulty or self.network.ingress_mbit_per_s is not None
+        rates = (link.ingress_mbit_per_s for link in self.list_address_links())
+        return self.has_ingress_fault() or min(rates) < inf
+
+    def list_data_urls(self) -> list[str]:
+        urls = self.load.rate_file, self.network.round_trip_file, self.network.node_file
+        return list(filter(None, urls))
 
     def list_node_hardware(self) -> list[NodeHardware]:
         hardware = self.hardware
-        result = [NodeHardware(hardware.disk, hardware.clock_drift_ppm)] * self.cluster.node_count
+        default = NodeHardware(hardware.disk, hardware.clock_drift_ppm)
+        factors = self.network.resolve_settings().node_table.cpu_time_factor
+        result = [replace(default, cpu_time_factor=factor or 1.0) for factor in factors]
+        result = result or [default] * self.cluster.node_count
         texts = [override.nodes for override in hardware.overrides]
         node_sets = self.build_node_sets().resolve_disjoint(texts, "hardware")
         for index, (override, nodes) in enumerate(zip(hardware.overrides, node_sets, strict=True)):
@@ -128,6 +153,17 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             for node in nodes:
                 result[node] = changes[result[node]]
         return result
+
+    def describe_simulated_hardware(self) -> str | None:
+        """Return a warning for a live run if the nodes' configured hardware differs."""
+        default = NodeHardware(self.hardware.disk, self.hardware.clock_drift_ppm)
+        count = sum(node != default for node in self.list_node_hardware())
+        if not count:
+            return None
+        return (
+            f"live nodes have real hardware: the cpu_time_factor, disk or clock of {count} nodes "
+            "in hardware.overrides or network.node_file was not applied"
+        )
 
     def compute_max_drift_ppm(self) -> int:
         """Return the bound on any simulated clock's deviation from the true rate."""
@@ -142,8 +178,9 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         return tuple(index for index, nodes in enumerate(filter(None, ranges)) for _ in nodes)
 
     def _list_node_sets(self) -> Iterator[tuple[str, str]]:
-        for index, override in enumerate(self.hardware.overrides):
-            yield f"hardware.overrides[{index}].nodes", override.nodes
+        for name in ("network", "hardware"):
+            for index, override in enumerate(getattr(self, name).overrides):
+                yield f"{name}.overrides[{index}].nodes", override.nodes
         yield from self.advisor.iterate_node_sets()
         for index, fault in enumerate(self.faults):
             if fault.nodes != LEADER:
@@ -179,6 +216,8 @@ def build_round_model(spec: ExperimentSpec) -> RoundModel:
         congestion_control=network.congestion_control,
         loss_fraction=network.loss_fraction,
         retransmit_timeout_ms=network.retransmit_timeout_ms,
+        cpu=spec.hardware.cpu,
+        cpu_time_factor=max(node.cpu_time_factor for node in spec.list_node_hardware()),
     )
 
 
@@ -188,7 +227,7 @@ def compute_max_admitted_bytes(spec: ExperimentSpec) -> int:
     Its round fits into the largest timeout. Any request within the capacity condition is admitted.
     """
     model, timeout_ms = build_round_model(spec), spec.guard.get_baseline_max_timeout_ms()
-    transfer_ms = min(timeout_ms * 2 / 3, timeout_ms * 5 / 6 - 2 * model.round_trip_ms)
+    transfer_ms = min(timeout_ms * 2 / 3, timeout_ms * 5 / 6 - model.estimate_empty_round_ms())
     return max(model.find_max_payload_bytes(transfer_ms), MIN_RELAYED_BYTES)
 
 
@@ -204,7 +243,9 @@ def build_cluster_config(
         (zones[node], host_indexes[node] if host_indexes else 0)
         for node in range(cluster.node_count)
     )
-    link_mbit_per_s = min(network.bandwidth_mbit_per_s, network.ingress_mbit_per_s)
+    links = spec.list_address_links()[: cluster.node_count + 1]
+    rates = [link.min_bytes_per_s for link in links]  # the last is that of the sessions
+    broadcast_rate = round(min(link.bandwidth_mbit_per_s for link in links) * BYTES_PER_MEGABIT)
     config = ClusterConfig(
         cluster_id=cluster_id or hash_fields("cluster", spec.seed),
         seed=spec.compute_timing_seed(),
@@ -224,10 +265,8 @@ def build_cluster_config(
         fetch_delay_us=cluster.fetch_delay_ms * 1000,
         relay_bytes_per_s=cluster.relay_bytes_per_s,
         direct_broadcast_bytes=cluster.direct_broadcast_bytes,
-        egress_bytes_per_s=max(1, round(link_mbit_per_s * BYTES_PER_MEGABIT)),
-        broadcast_bytes_per_s=round(network.bandwidth_mbit_per_s * BYTES_PER_MEGABIT)
-        if link_mbit_per_s < network.bandwidth_mbit_per_s
-        else None,
+        egress_bytes_per_s=min(rates),
+        broadcast_bytes_per_s=broadcast_rate if min(rates) < broadcast_rate else None,
         preload=spec.load.build_preload(),
     )
     weights = spec.load.get_region_weights(network.regions)

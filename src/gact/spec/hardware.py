@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import asdict
 
 from gact.spec.cluster import MAX_NODE_COUNT
+from gact.spec.node_table import CpuTimeFactor
 
 MAX_DRIFT_PPM = 500_000
 _Drift = Annotated[int, Meta(ge=0, le=MAX_DRIFT_PPM)]
@@ -70,12 +71,14 @@ class OverrideSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     fsync_p99_ms: _Duration | None = None
     fsync_p999_ms: _Duration | None = None
     disk_bandwidth_mb_per_s: _Rate | None = None
+    cpu_time_factor: CpuTimeFactor | None = None  # multiplies all times of `CpuSpec`
 
 
 class NodeHardware(Struct, frozen=True):
     disk: DiskSpec
     clock_drift_ppm: int
     clock_bias_ppm: int = 0
+    cpu_time_factor: float = 1.0
 
     def apply_override(self, override: OverrideSpec) -> "NodeHardware":
         """An absent fsync percentile keeps its ratio to the next lower one."""
@@ -95,7 +98,8 @@ class NodeHardware(Struct, frozen=True):
             )
         disk = DiskSpec(bandwidth_mb_per_s=rate, **percentiles_ms)
         disk.check_values()
-        return NodeHardware(disk, drift_ppm, bias_ppm)
+        cpu_time_factor = override.cpu_time_factor or self.cpu_time_factor
+        return NodeHardware(disk, drift_ppm, bias_ppm, cpu_time_factor)
 
 
 class HardwareSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

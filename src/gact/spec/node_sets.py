@@ -7,7 +7,6 @@ from functools import lru_cache
 from msgspec import Struct
 
 from gact.spec.draws import create_generator, draw_nodes
-from gact.spec.placement import assign_node_regions
 from gact.spec.round_trips import suggest_region
 
 _ID_RANGE = re.compile(r"([0-9]{1,9})(?:\s*-\s*([0-9]{1,9})(?:\s*/\s*([0-9]{1,9}))?)?")
@@ -29,7 +28,7 @@ class NodeSets(Struct, frozen=True):
     node_count: int
     f: int
     regions: tuple[str, ...] = ()
-    region_weights: tuple[float, ...] = ()
+    node_regions: tuple[int, ...] = ()
 
     def parse(self, text: str) -> tuple[frozenset[int], int]:
         """Return the nodes that `text` names, and how many others the seed has to draw."""
@@ -63,7 +62,7 @@ class NodeSets(Struct, frozen=True):
         return tuple(results)
 
     def _split_terms(self, text: str) -> tuple[tuple[int, ...], int]:
-        settings = self.node_count, self.f, self.regions, self.region_weights
+        settings = self.node_count, self.f, self.regions, self.node_regions
         if "random:" not in text or text.removeprefix("region:") in self.regions:
             return resolve_node_set(text, *settings), 0
         matches = [(x, _RANDOM_COUNT.fullmatch(x.strip())) for x in text.split(",")]
@@ -89,13 +88,13 @@ def resolve_node_set(
     node_count: int,
     f: int,
     regions: tuple[str, ...] = (),
-    region_weights: tuple[float, ...] = (),
+    node_regions: tuple[int, ...] = (),
 ) -> tuple[int, ...]:
-    """Return the sorted ids, or raise ValueError. `region_weights` defaults to equal ones."""
+    """Return the sorted ids, or raise ValueError. `node_regions` defaults to a round-robin."""
     mask = 0
     is_one_region = text.startswith("region:") and text.removeprefix("region:") in regions
     for term in [text] if is_one_region else dict.fromkeys(map(str.strip, text.split(","))):
-        mask |= _resolve_term(term, node_count, f, regions, region_weights)
+        mask |= _resolve_term(term, node_count, f, regions, node_regions)
     return tuple(map(re.Match.start, re.finditer("1", f"{mask:b}"[::-1])))
 
 
@@ -111,7 +110,7 @@ def format_node_set(nodes: Iterable[int]) -> str:
 
 
 def _resolve_term(
-    term: str, node_count: int, f: int, regions: tuple[str, ...], weights: tuple[float, ...]
+    term: str, node_count: int, f: int, regions: tuple[str, ...], node_regions: tuple[int, ...]
 ) -> int:
     """Return a bit mask, so that a term's cost does not grow with the nodes that it selects."""
     if term == "all":
@@ -120,7 +119,9 @@ def _resolve_term(
         name = term.removeprefix("region:").strip()
         if name not in regions:
             raise ValueError(f"unknown region {name!r}; {suggest_region(name, regions)}")
-        return _build_region_mask(regions.index(name), node_count, weights or (1.0,) * len(regions))
+        if not node_regions:
+            return _build_mask(regions.index(name), node_count, len(regions))
+        return _build_region_masks(node_regions).get(regions.index(name), 0)
     if match := _ID_RANGE.fullmatch(term):
         first, last, step = int(match[1]), int(match[2] or match[1]), int(match[3] or 1)
         if first > last or step == 0:
@@ -140,10 +141,12 @@ def _resolve_term(
     raise ValueError(f"invalid node set term {term[:100]!r}; {_SYNTAX}")
 
 
-@lru_cache(maxsize=1024)
-def _build_region_mask(index: int, node_count: int, weights: tuple[float, ...]) -> int:
-    node_regions = assign_node_regions(node_count, weights)
-    return sum(1 << node for node, region in enumerate(node_regions) if region == index)
+@lru_cache(maxsize=16)
+def _build_region_masks(node_regions: tuple[int, ...]) -> dict[int, int]:
+    masks: dict[int, int] = {}
+    for node, region in enumerate(node_regions):
+        masks[region] = masks.get(region, 0) | 1 << node
+    return masks
 
 
 def _build_mask(start: int, stop: int, step: int = 1) -> int:

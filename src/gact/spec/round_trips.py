@@ -33,19 +33,21 @@ def decode_round_trips(url: str) -> RoundTrips:
     return decode_data_url(url, RoundTrips, "round_trip_file")
 
 
-def check_matrix(regions: Sequence[str], round_trip_ms: Sequence[Sequence[float]]) -> None:
+def check_matrix(
+    regions: Sequence[str], matrix: Sequence[Sequence[float]], key: str = "round_trip_ms"
+) -> None:
     """Raise ValueError unless the names are distinct and each has a row and a column."""
     count = len(regions)
     if len(set(regions)) != count:
         name = format_value(Counter(regions).most_common(1)[0][0])
         raise ValueError(f"regions has {name} more than once: expected distinct names")
     expectation = f"expected {count} rows of {count} values, one for each of regions"
-    if len(round_trip_ms) != count:
-        raise ValueError(f"round_trip_ms has {len(round_trip_ms)} rows: {expectation}")
-    for index, row in enumerate(round_trip_ms):
+    if len(matrix) != count:
+        raise ValueError(f"{key} has {len(matrix)} rows: {expectation}")
+    for index, row in enumerate(matrix):
         if len(row) != count:
             raise ValueError(
-                f"round_trip_ms[{index}], the row of {format_value(regions[index])}, "
+                f"{key}[{index}], the row of {format_value(regions[index])}, "
                 f"has {len(row)} values: {expectation}"
             )
 

@@ -3,23 +3,15 @@
 import asyncio
 import heapq
 import itertools
-from collections.abc import Callable
-from math import inf
+from collections.abc import Callable, Sequence
 
-from gact.spec.experiment import ExperimentSpec
-from gact.spec.network import MAX_EGRESS_DELAY_US, NetworkSpec
+from gact.spec.network import MAX_EGRESS_DELAY_US, Link
 from gact.transport.clock import Clock
 from gact.transport.connection import get_frame_bytes
 from gact.transport.egress import BULK_TYPES
 from gact.transport.fault_tracker import FaultTracker
 from gact.transport.link_time import CURSOR_COUNT, DROPPED, pass_link
 from gact.transport.packets import Packet
-from gact.units import BYTES_PER_MEGABIT
-
-
-def has_ingress_limit(spec: ExperimentSpec) -> bool:
-    is_limited = spec.network.resolve_settings().ingress_mbit_per_s < inf
-    return is_limited or any(fault.direction != "egress" for fault in spec.faults)
 
 
 class IngressLink:
@@ -27,15 +19,15 @@ class IngressLink:
 
     def __init__(
         self,
-        network: NetworkSpec,
+        bytes_per_us: float,
+        sender_links: Sequence[Link],
         address: int,
         faults: FaultTracker,
         clock: Clock,
         on_packet: Callable[[int, Packet], None],
     ) -> None:
-        settings = network.resolve_settings()
-        self._bytes_per_us = settings.ingress_mbit_per_s * BYTES_PER_MEGABIT / 1e6
-        self._sender_bytes_per_us = settings.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
+        self._bytes_per_us = bytes_per_us
+        self._sender_links = sender_links
         self._address = address
         self._faults = faults
         self._clock = clock
@@ -50,7 +42,7 @@ class IngressLink:
             self._cursors,
             self._faults.get_conditions(now_us).list_throttles("ingress", self._address),
             self._bytes_per_us,
-            now_us - int(size_bytes / self._sender_bytes_per_us),
+            now_us - int(size_bytes / self._sender_links[sender].egress_bytes_per_us),
             now_us,
             size_bytes,
             type(packet.message) in BULK_TYPES,

@@ -10,7 +10,7 @@ from math import inf
 from pathlib import Path
 from typing import NamedTuple
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from gact.core import tcp_model
 from gact.crypto.hashing import hash_fields
@@ -22,9 +22,8 @@ from gact.transport.clock import Clock
 from gact.transport.connection import get_frame_bytes, get_queue_limit_bytes
 from gact.transport.egress import BULK_TYPES, EgressLink
 from gact.transport.fault_tracker import FaultTracker
-from gact.transport.ingress import IngressLink, has_ingress_limit
+from gact.transport.ingress import IngressLink
 from gact.transport.packets import Packet
-from gact.units import BYTES_PER_MEGABIT
 
 _Transmit = Callable[[int, Packet], None]
 _TIMER_RESOLUTION_US = 1000
@@ -55,8 +54,11 @@ class LinkShaper:
         self._clock = clock
         self._faults = FaultTracker(spec, cluster_directory)
         self._settings = settings = spec.network.resolve_settings()
+        self._links = spec.list_address_links()
+        self._bytes_per_us = self._links[address].egress_bytes_per_us
+        own_settings = replace(settings, **asdict(self._links[address]), node_file=None)
         # The real network is the model.
-        self._is_lan = replace(settings, congestion_control="cubic") == PRESETS["lan"]
+        self._is_lan = replace(own_settings, congestion_control="cubic") == PRESETS["lan"]
         self._algorithm = tcp_model.ALGORITHMS[settings.congestion_control]
         self._retransmit_us = max(round(1000 * settings.retransmit_timeout_ms), 1000)
         self._connections: dict[int, tcp_model.ConnectionState]
@@ -78,12 +80,11 @@ class LinkShaper:
         return bool(self._held or self._egress.bulk_items)
 
     def wrap_receiver(self, on_packet: _Transmit) -> _Transmit:
-        spec = self._spec
-        if self._has_real_links:  # a received packet has passed the link, so only faults delay it
-            spec = replace(spec, network=replace(spec.network, ingress_mbit_per_s=None))
-        if not has_ingress_limit(spec):
+        # A received packet has passed a real link, so only faults delay it.
+        rate = inf if self._has_real_links else self._links[self._address].ingress_bytes_per_us
+        if rate == inf and not self._spec.has_ingress_fault():
             return on_packet
-        link = IngressLink(spec.network, self._address, self._faults, self._clock, on_packet)
+        link = IngressLink(rate, self._links, self._address, self._faults, self._clock, on_packet)
         return link.receive_packet
 
     def schedule_packet(self, destination: int, packet: Packet, transmit: _Transmit) -> None:
@@ -104,8 +105,7 @@ class LinkShaper:
         is_full = link_time.is_egress_full(egress, now_us, is_bulk, MAX_EGRESS_DELAY_US)
         if delay_us is None or is_full:
             return
-        start_us = max(egress.busy_until_us, now_us)
-        bytes_per_us = self._settings.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
+        start_us, bytes_per_us = max(egress.busy_until_us, now_us), self._bytes_per_us
         throttles = conditions.list_throttles("egress", self._address)
         duration_us = link_time.compute_link_us(throttles, bytes_per_us, start_us, size_bytes)
         copy = _Copy(destination, packet, transmit, now_us, duration_us, delay_us)
@@ -184,10 +184,11 @@ class LinkShaper:
             self._timer = asyncio.get_running_loop().call_later(delay_s, self._release_packets)
 
     def _draw_delay_us(self, destination: int, fault: LinkFault) -> float | None:
-        settings, regions = self._settings, self._regions
+        settings = self._settings
+        regions = self._regions[self._address], self._regions[destination]
         delay_us = fault.delay_us + self._random.uniform(0, fault.jitter_us)
-        delay_us += settings.get_delay_us(regions[self._address], regions[destination])
-        delay_us += self._random.uniform(0, settings.jitter_ms * 1000)
+        delay_us += settings.get_delay_us(*regions)
+        delay_us += self._random.uniform(0, settings.get_jitter_us(*regions))
         loss_fraction = 1 - (1 - settings.loss_fraction) * (1 - fault.loss_fraction)
         while self._random.random() < loss_fraction:
             delay_us += self._retransmit_us

@@ -63,6 +63,9 @@ def list_warnings(runs: dict[str, ArmSummary]) -> Iterator[str]:
     yield from _list_advice_warnings(runs["advised"])
     if capacity := describe_capacity_warning(runs["advised"].manifest.spec):
         yield capacity
+    manifest = runs["advised"].manifest
+    if manifest.runtime == "live" and (problem := manifest.spec.describe_simulated_hardware()):
+        yield problem
     if overload := describe_control_overload(runs.get("control")):
         yield overload
     for name, run in runs.items():

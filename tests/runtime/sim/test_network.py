@@ -48,7 +48,7 @@ def test_arrival_is_transmission_time_plus_region_delay():
 @pytest.mark.parametrize("message", [ChunkResponse(1, 0, bytes(10**5)), Refusal(0, 0, "x" * 10**5)])
 @pytest.mark.parametrize(
     ("algorithm", "expected_ms"),
-    [("none", [40, 40, 40]), ("cubic", [200, 200, 200]), ("bbr", [264, 95, 264])],
+    [("none", [40, 40, 40]), ("cubic", [200, 200, 200]), ("bbr", [271, 104, 271])],
 )
 def test_connection_has_a_window_until_its_peer_crashes(message, algorithm, expected_ms):
     network = RecordedNetwork(

@@ -60,7 +60,7 @@ def estimate_run(spec: ExperimentSpec, runtime: Runtime, advisor_memory_bytes: i
 
 
 def list_data_urls(spec: ExperimentSpec) -> list[str]:
-    return list(filter(None, (spec.load.rate_file, spec.network.round_trip_file)))
+    return spec.list_data_urls()
 
 
 def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:

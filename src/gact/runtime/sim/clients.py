@@ -25,7 +25,7 @@ _MAX_SHARED_ROW_COUNT = 16
 
 
 class ClientDriver:
-    """Messages that are sent together and arrive within the jitter and 1 ms are one input."""
+    """Messages that are sent together and arrive within the least jitter and 1 ms are one input."""
 
     def __init__(
         self, generator: LoadGenerator, kernel: Kernel, objects: ObjectTable, costs: CostModel
@@ -33,7 +33,8 @@ class ClientDriver:
         self.generator = generator
         self._kernel = kernel
         self._objects = objects
-        self._model = _BATCH_WINDOW_US + int(kernel.run["jitter_us"]), *costs.payload_rates
+        jitter_us = int(kernel.arrays.region_jitters_us.min())
+        self._model = _BATCH_WINDOW_US + jitter_us, *costs.payload_rates
 
     def handle_timer(self, time_us: int) -> None:
         if submissions := self.generator.handle_timer(time_us):

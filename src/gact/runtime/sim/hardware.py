@@ -9,7 +9,6 @@ from gact.runtime.sim.kernel.machine import Kernel
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.hardware import DiskSpec, HostSpec
 from gact.storage.store import compute_checkpoint_delay_s
-from gact.units import BYTES_PER_MEGABIT
 
 
 def create_kernel(spec: ExperimentSpec) -> Kernel:
@@ -19,6 +18,7 @@ def create_kernel(spec: ExperimentSpec) -> Kernel:
     kernel.run["send_us"] = round(spec.hardware.cpu.send_us)
     streams, processes = kernel.arrays.streams, kernel.arrays.processes[:node_count]
 
+    processes["cpu_time_factor"] = [node.cpu_time_factor for node in nodes]
     disks: dict[DiskSpec, int] = {}
     processes["disk_class"] = [disks.setdefault(node.disk, len(disks)) for node in nodes]
     processes["disk_bytes_per_us"] = [node.disk.bandwidth_mb_per_s for node in nodes]
@@ -54,8 +54,7 @@ def _share_hosts(kernel: Kernel, host: HostSpec, host_indexes: tuple[int, ...]) 
     run, node_count, node_counts = kernel.run, kernel.node_count, np.bincount(host_indexes)
     kernel.arrays.processes["host_index"][:node_count] = host_indexes
     run["host_count"], run["connect_us"] = len(node_counts), round(host.connect_us)
-    run["cpu_time_factor"] = host.cpu_time_factor
-    run["host_bytes_per_us"] = host.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
+    kernel.arrays.processes["cpu_time_factor"] *= host.cpu_time_factor
     run["host_disk_bytes_per_us"] = host.disk_bandwidth_mb_per_s
     server_counts = np.ones(layout.RESOURCE_COUNT, np.int64)
     server_counts[[layout.CORES, layout.FSYNCS]] = host.core_count, host.concurrent_fsync_count

@@ -21,10 +21,15 @@ class Network:
         processes["region"] = spec.list_address_regions()
         delays_us = np.rint(np.array(settings.round_trip_ms) * 500).astype(np.int64)
         kernel.replace_array("region_delays_us", delays_us)
-        run = kernel.run
-        run["link_bytes_per_us"] = settings.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
-        run["ingress_bytes_per_us"] = settings.ingress_mbit_per_s * BYTES_PER_MEGABIT / 1e6
-        run["jitter_us"] = 1000 * settings.jitter_ms
+        regions = range(len(settings.regions))
+        jitters_us = [[settings.get_jitter_us(row, other) for other in regions] for row in regions]
+        kernel.replace_array("region_jitters_us", np.array(jitters_us, float))
+        run, links = kernel.run, spec.list_address_links()
+        rates = [link.egress_bytes_per_us for link in links]
+        rates += [link.ingress_bytes_per_us for link in links]
+        host_bytes_per_us = spec.hardware.host.bandwidth_mbit_per_s * BYTES_PER_MEGABIT / 1e6
+        rates += [host_bytes_per_us] * (2 * int(run["host_count"]))
+        kernel.replace_array("link_bytes_per_us", np.array(rates))
         run["retransmit_us"] = max(1000, round(1000 * settings.retransmit_timeout_ms))
         run["loss_fraction"] = settings.loss_fraction
         run["max_queue_us"] = MAX_EGRESS_DELAY_US
@@ -36,7 +41,7 @@ class Network:
             run["first_stage"] = layout.LEAVING
         elif spec.has_ingress_limit():
             run["first_stage"] = layout.ARRIVING
-        link_count = 2 * (len(processes) + run["host_count"])
+        link_count = len(rates)
         kernel.replace_array("link_cursors", np.zeros((link_count, CURSOR_COUNT), np.int64))
         kernel.replace_array("throttles", np.zeros((link_count, 0, 2)))
 

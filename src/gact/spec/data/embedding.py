@@ -5,6 +5,7 @@ import gzip
 import logging
 import zlib
 from collections.abc import Callable, Hashable
+from contextlib import suppress
 from functools import lru_cache
 from io import TextIOWrapper
 from json import detect_encoding
@@ -16,11 +17,13 @@ from msgspec import Struct
 from gact.errors import InputError
 from gact.spec.data import tables
 from gact.spec.data.keys import has_key, hash_keys
+from gact.spec.data.node_file import read_node_table
 from gact.spec.data.rate_file import read_rate_trace
 from gact.spec.data.round_trip_file import RoundTripOptions, read_round_trips
 from gact.spec.data.urls import abbreviate_data_url, encode_data_url, is_data_url
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.load import LoadSpec
+from gact.spec.node_table import decode_node_table
 from gact.spec.schema import Table, convert_table
 
 _Reader = Callable[..., tuple[object, str]]
@@ -50,6 +53,11 @@ def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
                 f"{source}: network has round_trip_file and round_trip_ms; expected one"
             )
         embed_file("network", "round_trip_file", read_round_trips, network)
+    if has_key(table, "network", "node_file") and isinstance(table["network"]["node_file"], str):
+        embed_file("network", "node_file", read_node_table)
+        with suppress(ValueError, TypeError):  # the validation of `table` reports these
+            if node_count := decode_node_table(table["network"]["node_file"]).node_count:
+                table["cluster"] = {"node_count": node_count} | table.get("cluster", {})
     if has_key(table, "load", "rate_file"):
         load = convert_table(table["load"], LoadSpec, f"{source}: load")
         options = load.rate_columns, load.rate_layout, load.rate_time_format
@@ -59,7 +67,7 @@ def embed_data_files(table: Table, source: str, base_directory: Path) -> Table:
 
 def abbreviate_data(spec: ExperimentSpec, text: str) -> str:
     """Replace the embedded data of `spec` in `text` with its digest, for people to read."""
-    for url in filter(None, (spec.network.round_trip_file, spec.load.rate_file)):
+    for url in spec.list_data_urls():
         text = text.replace(url, abbreviate_data_url(url))
     return text
 

@@ -17,6 +17,7 @@ _FILE_KEYS = {
         "round_trip_unit",
         "round_trip_one_way",
     ),
+    ("network", "node_file"): (),
     ("load", "rate_file"): ("rate_columns", "rate_layout", "rate_time_format"),
 }
 _TIMING_KEYS = ("rate_start_s", "rate_speedup")

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Mapping
+from unicodedata import normalize
 
 UNITS_US = {"ns": 1e-3, "us": 1, "ms": 1e3, "s": 1e6, "min": 60e6, "h": 3600e6, "day": 86_400e6}
 UNIT_WORDS = {
@@ -22,6 +23,10 @@ _PREFIXED_UNIT = re.compile(
     r"(?:(?<![A-Za-z])|(?<=[a-z])(?=[MUN]))"
     r"(?i:([mun]|milli|micro|nano)[ ._-]?(s|secs?|seconds?))(?![a-z]|(?<=[A-Z])[A-Z])"
 )
+
+
+def normalize_name(cell: str) -> str:
+    return normalize("NFC", " ".join(cell.split()))
 
 
 def list_words(name: str) -> set[str]:

@@ -5,13 +5,19 @@ from collections import defaultdict
 from itertools import product
 from math import inf
 from statistics import median
-from unicodedata import normalize
 
 import numpy as np
 from msgspec import Struct
 
 from gact.spec.data.cells import Block, DataError, is_quantity, parse_numbers
-from gact.spec.data.names import UNIT_WORDS, UNITS_US, list_units, list_words, match_columns
+from gact.spec.data.names import (
+    UNIT_WORDS,
+    UNITS_US,
+    list_units,
+    list_words,
+    match_columns,
+    normalize_name,
+)
 from gact.spec.data.tables import SUMMARY_WORDS, Row, Table
 from gact.spec.round_trips import (
     MAX_REGION_COUNT,
@@ -103,14 +109,10 @@ def read_round_trips(table: Table, options: RoundTripOptions) -> tuple[RoundTrip
     )
 
 
-def _normalize_name(cell: str) -> str:
-    return normalize("NFC", " ".join(cell.split()))
-
-
 def _add_regions(regions: _Regions, names: Block, are_distinct: bool) -> list[int]:
     """Return the index of each cell's region."""
     indexes: list[int] = []
-    for position, name in enumerate(map(_normalize_name, names.cells)):
+    for position, name in enumerate(map(normalize_name, names.cells)):
         index, _ = regions.setdefault(name.lower(), (len(regions), name))
         if not name or "\ufffd" in name or index == MAX_REGION_COUNT:
             problem = f"expected a name in UTF-8, of one of at most {MAX_REGION_COUNT} regions"
@@ -133,9 +135,9 @@ def _is_unnamed(table: Table) -> bool:
 
 def _is_named(table: Table) -> bool:
     """Whether most columns are named like one of the rows."""
-    corner, *names = (_normalize_name(table.first.cells[index]).lower() for index in table.names)
+    corner, *names = (normalize_name(table.first.cells[index]).lower() for index in table.names)
     cells = [row.get_cell(min(table.names)) for row in table.sample if row is not table.first]
-    row_names = {_normalize_name(cell).lower() for cell in cells} - {""}
+    row_names = {normalize_name(cell).lower() for cell in cells} - {""}
     shared_count = len(row_names.intersection(names))
     return 2 * shared_count > min(len(set(names) - {""}), len(cells)) and corner not in row_names
 
@@ -174,10 +176,10 @@ def _read_matrix(table: Table, options: RoundTripOptions, regions: _Regions) -> 
 
 def _find_remark_columns(header: Row, rows: list[Row], corner: int) -> set[int]:
     """Return the columns that are named like no row, and have text or nothing instead of times."""
-    row_names = {_normalize_name(row.get_cell(corner)).lower() for row in rows}
+    row_names = {normalize_name(row.get_cell(corner)).lower() for row in rows}
     columns = set()
     for index in range(corner + 1, max(len(row.cells) for row in (header, *rows))):
-        if _normalize_name(header.get_cell(index)).lower() not in row_names - {""}:
+        if normalize_name(header.get_cell(index)).lower() not in row_names - {""}:
             cells = {row.get_cell(index).lower() for row in rows} - {""}
             if (not cells or cells - _MISSING_VALUES) and not any(map(is_quantity, cells)):
                 columns.add(index)

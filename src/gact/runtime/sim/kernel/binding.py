@@ -66,6 +66,7 @@ _VARIABLE_WIDTHS = (
     "mailboxes",
     "registers",
     "region_delays_us",
+    "region_jitters_us",
     "last_arrivals_us",
     "link_cursors",
     "connections",

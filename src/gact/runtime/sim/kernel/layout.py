@@ -172,8 +172,7 @@ RUN = _create_dtype(
     "node_count memoize send_us retransmit_us max_queue_us spare_arrival_row first_stage "
     # `host_count` is 0 if each node has its own host.
     "host_count connect_us congestion_control",
-    "link_bytes_per_us ingress_bytes_per_us jitter_us "
-    "loss_fraction cpu_time_factor host_bytes_per_us host_disk_bytes_per_us",
+    "loss_fraction host_disk_bytes_per_us",
 )
 PROCESS = _create_dtype(
     # `state` is NONE while the node is down. `clock_us` is when it has finished its work so far,
@@ -182,7 +181,7 @@ PROCESS = _create_dtype(
     "unsynced_bytes fsync_delay_us busy_until_us last_arrival_us bulk_end_us bulk_queued_us "
     "checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
     "evaluation_us report_end",
-    "disk_bytes_per_us",
+    "disk_bytes_per_us cpu_time_factor",
     "hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
     "bulk_last incarnation is_compacted held_first held_last last_destination arrival_row "
     "host_index link_fault_count first_report last_report "
@@ -241,10 +240,12 @@ class Arrays(Struct):
     report_counts: NDArray[np.int64]  # a ring with rows of (round, nodes that have entered it)
     disk_logs: NDArray[np.int32]  # by node
     region_delays_us: NDArray[np.int64]
+    region_jitters_us: NDArray[np.float64]
     link_faults: NDArray[np.float64]  # by address, the rows of `faults.links`
     last_arrivals_us: NDArray[np.int64]  # rows by destination: see `propagation`
     arrival_owners: NDArray[np.int64]  # the node that last had each of those rows
-    # These two have each address's egress link, then its ingress link, then both of each host.
+    # These three have each address's egress link, then its ingress link, then both of each host.
+    link_bytes_per_us: NDArray[np.float64]
     throttles: NDArray[np.float64]  # rows of (bytes per µs, end time), slowest first
     link_cursors: NDArray[np.int64]  # see `pass_link`
     connections: NDArray[Any]  # a CONNECTION each, if there is congestion control: see `windows`
@@ -298,9 +299,11 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         report_counts=create_integers(1 << 10, 2),
         disk_logs=np.zeros((node_count, 1, 3), np.int32),
         region_delays_us=create_integers(1, 1),
+        region_jitters_us=np.zeros((1, 1)),
         link_faults=np.zeros((address_count, 0, links.COLUMN_COUNT)),
         last_arrivals_us=create_integers(session_count, address_count),
         arrival_owners=create_integers(session_count),
+        link_bytes_per_us=np.zeros(0),
         throttles=np.zeros((address_count, 1, 2)),
         link_cursors=create_integers(0, 0),
         connections=np.zeros((0, 0), CONNECTION),

@@ -14,12 +14,10 @@ from gact.transport.link_time import DROPPED, compute_link_us, pass_link
 
 
 def _compute_egress_us(arrays: Arrays, source: int, start_us: int, size_bytes: int) -> int:
-    run = arrays.run[0]
-    link_us = size_bytes / run.link_bytes_per_us
+    run, bytes_per_us = arrays.run[0], arrays.link_bytes_per_us[source]
+    link_us = size_bytes / bytes_per_us
     if arrays.processes[source].is_throttled:
-        link_us = compute_link_us(
-            arrays.throttles[source], run.link_bytes_per_us, start_us, size_bytes
-        )
+        link_us = compute_link_us(arrays.throttles[source], bytes_per_us, start_us, size_bytes)
     egress_us: int = max(int(link_us), run.send_us)
     return egress_us
 
@@ -114,13 +112,13 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
         host_link = 2 * (address_count + host_index) + is_leaving
     own_link = NONE if is_leaving else address_count + event.destination
     first_byte_us, end_us = now_us - arrays.transits[index].duration_us, now_us
-    for link, rate in ((host_link, run.host_bytes_per_us), (own_link, run.ingress_bytes_per_us)):
+    for link in (host_link, own_link):
         if link == NONE:
             continue
         passed_us = pass_link(
             arrays.link_cursors[link],
             arrays.throttles[link],
-            rate,
+            arrays.link_bytes_per_us[link],
             first_byte_us,
             now_us,
             costs.size_bytes,
@@ -134,7 +132,7 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
     if is_leaving:
         transit = arrays.transits[index]
         if host_link != NONE:
-            link_us = int(costs.size_bytes / run.host_bytes_per_us)
+            link_us = int(costs.size_bytes / arrays.link_bytes_per_us[host_link])
             transit.duration_us = max(transit.duration_us, link_us)
         end_us += transit.delay_us
         end_us = draw_arrival_us(arrays, event.sender, event.destination, end_us)
@@ -169,7 +167,6 @@ def push_submissions(arrays: Arrays, time_us: int, node: int, submissions: int) 
     event.message, event.sender = submissions, NONE
     if run.first_stage != layout.DELIVERED:
         event.stage = layout.ARRIVING
-        arrays.transits[index].duration_us = (
-            arrays.objects[submissions].size_bytes // run.link_bytes_per_us
-        )
+        bytes_per_us = arrays.link_bytes_per_us[run.node_count]  # the sessions' links are equal
+        arrays.transits[index].duration_us = arrays.objects[submissions].size_bytes // bytes_per_us
     push_event(arrays, time_us, index)

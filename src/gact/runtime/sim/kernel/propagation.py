@@ -54,7 +54,8 @@ def draw_delay_us(arrays: Arrays, source: int, destination: int) -> int:
 
 def draw_arrival_us(arrays: Arrays, source: int, destination: int, time_us: int) -> int:
     run, process = arrays.run[0], arrays.processes[source]
-    arrival_us = time_us + int(run.jitter_us * draw_fraction(arrays, layout.JITTER_STREAM))
+    jitter_us = arrays.region_jitters_us[process.region, arrays.processes[destination].region]
+    arrival_us = time_us + int(jitter_us * draw_fraction(arrays, layout.JITTER_STREAM))
     if process.last_arrival_us <= run.event_us and source < run.node_count:
         process.arrival_row, process.last_destination = NONE, destination
     elif process.arrival_row == NONE and destination != process.last_destination:

@@ -30,8 +30,8 @@ def reserve_server(arrays: Arrays, node: int, resource: int, duration_us: int) -
 
 def charge_cpu(arrays: Arrays, node: int, duration_us: int) -> None:
     process = arrays.processes[node]
+    duration_us = int(duration_us * process.cpu_time_factor)
     if arrays.run[0].host_count and duration_us:
-        duration_us = int(duration_us * arrays.run[0].cpu_time_factor)
         process.clock_us = max(
             process.clock_us, reserve_server(arrays, node, layout.CORES, duration_us)
         )
