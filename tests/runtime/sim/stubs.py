@@ -15,6 +15,11 @@ TIMER = Timer("test")
 NODE_COUNT = 10
 
 
+class StubState(tuple):
+    def get_status(self):
+        return SimpleNamespace(round=0)
+
+
 class StubLogic:
     """A subclass implements `step`. Receiving a message takes no CPU time."""
 
@@ -26,7 +31,7 @@ class StubLogic:
         self.policy = build_policy(self.spec.guard, self.shared.config)
 
     def create_state(self):
-        return ()
+        return StubState()
 
     def run_until(self, end_us):
         generator = SimpleNamespace(deadline_us=NEVER)
