@@ -46,7 +46,7 @@ CHOICES: dict[str, list[Any]] = {
     "directory": ["."],
     "target": ["advisor.py:Advisor"],
     "python": [sys.executable],
-    "argv": ["cat"],
+    "argv": ["echo"],
     "source": ["recorded"],
     "files": ["rates.csv"],
     "read_paths": ["rates.csv"],
@@ -65,7 +65,7 @@ WHOLE_VALUES: dict[str, list[Any]] = {
 GROUPS = [
     {("network", "regions"): ["a,b", "europe"], ("network", "round_trip_ms"): [[0, 30], [50, 1]]},
     {("advisor", "kind"): "python", ("advisor", "target"): "advisor.py:Advisor"},
-    {("advisor", "kind"): "command", ("advisor", "argv"): ["cat"]},
+    {("advisor", "kind"): "command", ("advisor", "argv"): ["echo", '{"ready": true}']},
     {("advisor", "kind"): "recorded", ("advisor", "source"): "recorded"},
 ]
 # They are set last, because they slow down each later validation.

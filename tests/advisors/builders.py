@@ -17,13 +17,25 @@ from gact.spec.loading import build_experiment
 from tests.guard.builders import OBSERVATION, Guard
 
 NODES = range(7)
+COMMAND_FUNCTIONS = """
+import json, sys
+calls = []
+def report_ready():
+    print('{"ready": true}', flush=True)
+def read_call():
+    calls.append(json.loads(sys.stdin.readline() or sys.exit()))
+    return calls[-1]
+def send_answer(*hints, index=-1):
+    print(json.dumps({"call_id": calls[index]["call_id"], "hints": hints}), flush=True)
+"""
 
 
 def create_spec(directory, /, **advisor):
     return build_experiment({"cluster": {"node_count": 7}, "advisor": advisor}, "test", directory)
 
 
-def create_command(source):
+def create_command(source, is_ready=True):
+    source = COMMAND_FUNCTIONS + "report_ready()\n" * is_ready + source
     return {"kind": "command", "argv": [sys.executable, "-u", "-c", source]}
 
 

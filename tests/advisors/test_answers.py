@@ -29,9 +29,11 @@ def test_version_1_still_opens(tmp_path):
     assert list(read_answers(tmp_path)) == [Answer(400_000, 1, 700, [b"{}"])]
 
 
-def test_version_2_still_opens(tmp_path):
+@pytest.mark.parametrize("version", [2, 3, 4])
+def test_version_with_json_lines_still_opens(tmp_path, version):
     (tmp_path / "advisor").mkdir()
-    frame = zstandard.compress(b'{"format_version":2}\n[400000,1,700,["e30=","e30="],5]\n')
+    header = b'{"format_version":%d}\n' % version
+    frame = zstandard.compress(header + b'[400000,1,700,["e30=","e30="],5]\n')
     trailer = b"\x50\x2a\x4d\x18\x20\0\0\0" + blake3(frame).digest()
     (tmp_path / "advisor" / "answers.jsonl.zst").write_bytes(frame + trailer)
     assert list(read_answers(tmp_path)) == [Answer(400_000, 1, 700, [b"{}", b"{}"], 5)]

@@ -1,9 +1,9 @@
 import json
 import math
 import shutil
-import sys
 import venv
 from collections import Counter
+from functools import partial
 from itertools import chain, repeat
 from pathlib import Path
 from unittest.mock import Mock
@@ -11,7 +11,7 @@ from unittest.mock import Mock
 import pytest
 
 from gact.advisors.answers import merge_parts, read_answers
-from gact.advisors.hosting import blocking, external
+from gact.advisors.hosting import blocking
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.advisors.hosting.trial import try_advisor
 from gact.advisors.status import AdvisorStartError
@@ -26,6 +26,7 @@ from tests.advisors.builders import (
     write_files,
 )
 
+create_unready_command = partial(create_command, is_ready=False)
 EXAMPLES = Path(__file__).parents[2] / "examples" / "advisors"
 RANDOM_ADVISOR = """
 import os, gact
@@ -71,12 +72,12 @@ def test_example_advisor_reaches_advised_mode(tmp_path, keys):
     assert outcome.parameters.nominee >= 0
 
 
-def test_command_without_empty_lines_addresses_node_sets(tmp_path):
+def test_command_addresses_node_sets_in_lines_with_crlf(tmp_path):
     source = """
-import json, sys
-for line in sys.stdin:
-    hints = [{"observed_round": json.loads(line)["round"], "nodes": n} for n in (1, [2], "3-4", 9)]
-    sys.stdout.write("".join(json.dumps(hint) + "\\r\\n" for hint in hints))
+sys.stdout.reconfigure(newline="\\r\\n")
+while read_call():
+    send_answer(*({"nodes": nodes} for nodes in (1, [2], "3-4", 9)))
+    print()
 """
     outcomes = GuardGroup(tmp_path, **create_command(source)).run_and_close(3)[-1]
     assert [len(item.hint_decisions) for item in outcomes] == [1, 2, 2, 2, 2, 1, 1]
@@ -87,12 +88,7 @@ def test_measured_latency_makes_a_slow_answer_late(tmp_path, monkeypatch):
     # The clock is read at the start and at the end of each call. The second call takes 0.85 s.
     readings_s = chain([0, 0, 0], repeat(0.85))
     monkeypatch.setattr(blocking, "time", Mock(monotonic=readings_s.__next__))
-    source = """
-import json, sys, time
-for line in sys.stdin:
-    round_number = json.loads(line)["round"]
-    print(json.dumps({"observed_round": round_number}), end="\\n\\n")
-"""
+    source = "while read_call(): send_answer({})"
     rounds = GuardGroup(tmp_path, latency="measured", **create_command(source)).run_and_close(12)
     hint_decisions = [item for outcomes in rounds for item in outcomes[0].hint_decisions]
     assert [item.rules for item in hint_decisions[:2]] == [(), ("late",)]
@@ -101,11 +97,14 @@ for line in sys.stdin:
 @pytest.mark.parametrize(
     ("keys", "state", "message"),
     [
-        (create_command("input(); print(); input(); 1 / 0"), "crashed", "ZeroDivisionError"),
+        (create_command("read_call(); send_answer(); input(); 1 / 0"), "crashed", "ZeroDivision"),
         (create_command("import os; input(); os.kill(os.getpid(), 9)"), "crashed", "signal 9"),
-        (create_command("while True: print('garbage')"), "ok", "starts with 'garbage'"),
-        (create_command("while True: input()"), "unresponsive", "never answered"),
-        (create_command("print('Loaded')\nwhile True: input()"), "unresponsive", "never answered"),
+        (create_command("while True: print('garbage')"), "ok", "'not an answer: garbage'"),
+        (
+            create_command("while input(): print('{}\\n')") | {"response_timeout_s": 0.1},
+            "unresponsive",
+            'expected one flushed line of JSON, {"call_id"',
+        ),
         (
             create_command("import time; input(); time.sleep(600)") | {"response_timeout_s": 0.1},
             "unresponsive",
@@ -126,6 +125,8 @@ def test_failure_is_reported_and_leaves_the_baseline_in_force(tmp_path, keys, st
     [
         ("{'timeout_ms': 1200.0}", "got `float` - at `$.timeout_ms`"),
         ("{'timeout': 1200}", "unknown field `timeout`"),
+        ("{'timeout_ms': float('nan')}", ": nan}"),
+        ("{'nodes': chr(0xD800)}", "got `str`"),
         ("observation.latency_ms", "AttributeError: no field"),
         ("1500", "advise() returned 1500"),
     ],
@@ -145,17 +146,20 @@ def test_mistake_in_a_python_advisor_is_named(tmp_path, expression, message):
     [
         ({"kind": "command", "argv": ["./absent"]}, "No such file"),
         ({"kind": "python", "target": "a.py:A"}, "absent_model"),
-        (create_command("import absent_model"), "absent_model"),
-        (create_command("print('usage: model'); exit(2)"), "status 2"),
-        (create_command("print('Loading\\n'); import absent_model"), "absent_model"),
-        (create_command("print('layer\\n' * 999, end=''); import absent_model"), "absent_model"),
+        (create_unready_command("import absent_model"), "absent_model"),
+        (create_unready_command("print('usage: model'); exit(2)"), "status 2"),
+        (create_unready_command("print('Loading\\n'); import absent_model"), "absent_model"),
         (
-            create_command("import time; print('Loading'); time.sleep(600)")
+            create_unready_command("print('layer\\n' * 999, end=''); import absent_model"),
+            "absent_model",
+        ),
+        (
+            create_unready_command("import time; print('Loading'); time.sleep(600)")
             | {"setup_timeout_s": 1},
             "setup_timeout",
         ),
         (
-            create_command("import time; time.sleep(600)") | {"setup_timeout_s": 0.1},
+            create_unready_command("import time; time.sleep(600)") | {"setup_timeout_s": 0.1},
             "setup_timeout",
         ),
     ],
@@ -184,51 +188,37 @@ def test_script_that_the_kernel_cannot_execute_is_explained(tmp_path, first_line
         GuardGroup(tmp_path, kind="command", argv=["./a.py"])
 
 
-def test_empty_line_in_a_banner_does_not_require_one_after_each_answer(tmp_path):
-    source = "print('Loaded\\n')\nwhile input(): print('{}')"
-    GuardGroup(tmp_path, **create_command(source)).run_and_close(2)
-    assert read_status(tmp_path)["state"] == "ok"
-    assert [answer.lines for answer in read_answers(tmp_path)] == [[b"Loaded", b"{}"], [b"{}"]]
-
-
 SLOW_COMMAND = """
-import json, sys, time
-delay_s, terminator = float(sys.argv[1]), sys.argv[2]
-for line in sys.stdin:
-    round_number = json.loads(line)["round"]
-    for index in range(round_number % 3):
-        time.sleep(delay_s * (round_number == 2))
-        print(json.dumps({"observed_round": round_number, "timeout_ms": 1000 + index}))
-    print(end=terminator)
+import time
+while call := read_call():
+    time.sleep(2 * float(sys.argv[1]) * (call["round"] == 2))
+    send_answer(*({"timeout_ms": 1000 + index} for index in range(call["round"] % 3)))
 """
 SLOW_JAVASCRIPT = """
-const [delayS, terminator] = process.argv.slice(1);
+console.log(JSON.stringify({ ready: true }));
 require("node:readline").createInterface({ input: process.stdin }).on("line", async (line) => {
-  const { round } = JSON.parse(line);
-  for (let index = 0; index < round % 3; index++) {
-    if (round == 2 && index == 0) await new Promise((wake) => setTimeout(wake, delayS * 2000));
-    console.log(JSON.stringify({ observed_round: round, timeout_ms: 1000 + index }));
-  }
-  process.stdout.write(terminator);
+  const { round, call_id } = JSON.parse(line);
+  if (round == 2) await new Promise((wake) => setTimeout(wake, process.argv[1] * 2000));
+  const hints = Array.from({ length: round % 3 }, (_, index) => ({ timeout_ms: 1000 + index }));
+  console.log(JSON.stringify({ call_id, hints }));
 });
 """
 
 
-@pytest.mark.parametrize("terminator", ["\n", ""])
 @pytest.mark.parametrize(
     "argv",
     [
-        ["env", sys.executable, "-u", "-c", SLOW_COMMAND],
+        ["env", *create_command(SLOW_COMMAND)["argv"]],
         pytest.param(
             ["node", "-e", SLOW_JAVASCRIPT],
             marks=pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js"),
         ),
     ],
 )
-def test_wall_time_changes_only_the_reported_response_times(tmp_path, argv, terminator):
+def test_wall_time_changes_only_the_reported_response_times(tmp_path, argv):
     results = []
     for delay_s in ("0", "0.45"):
-        group = GuardGroup(tmp_path, kind="command", argv=[*argv, delay_s, terminator])
+        group = GuardGroup(tmp_path, kind="command", argv=[*argv, delay_s])
         results.append((group.run_and_close(9), list(read_answers(tmp_path))))
     assert results[0] == results[1]
     assert [len(answer.lines) for answer in results[1][1]] == [1, 2, 0] * 3
@@ -238,7 +228,7 @@ def test_wall_time_changes_only_the_reported_response_times(tmp_path, argv, term
 
 @pytest.mark.parametrize("sandbox", [True, False])
 def test_hash_seed_is_fixed(tmp_path, monkeypatch, sandbox):
-    keys = create_command("input(); print(hash('text'), end='\\n\\n'); input()")
+    keys = create_command("read_call(); send_answer(hash('text')); input()")
     answers = []
     for hash_seed in ("1", "2"):
         monkeypatch.setenv("PYTHONHASHSEED", hash_seed)
@@ -275,12 +265,12 @@ class A(gact.Advisor):
 
 def test_answer_from_a_worker_thread_is_awaited(tmp_path):
     source = """
-import sys, threading, time
-for line in sys.stdin:
-    threading.Thread(target=lambda: time.sleep(0.1) or print("{}\\n")).start()
+import threading
+while read_call():
+    threading.Timer(0.1, send_answer, [0]).start()
 """
     GuardGroup(tmp_path, **create_command(source)).run_and_close(3)
-    assert [answer.lines for answer in read_answers(tmp_path)] == [[b"{}"]] * 3
+    assert [answer.lines for answer in read_answers(tmp_path)] == [[b"0"]] * 3
 
 
 def test_option_of_nan_is_refused(tmp_path):
@@ -291,10 +281,9 @@ def test_option_of_nan_is_refused(tmp_path):
 @pytest.mark.parametrize("line_count", [40, 5000])
 def test_every_line_is_traced_and_stays_in_its_own_answer(tmp_path, line_count):
     source = f"""
-import json
 for _ in range(3):
-    print((json.dumps(dict(observed_round=json.loads(input())["round"])) + "\\n") * {line_count})
-while input(): print()
+    send_answer(*[dict(observed_round=read_call()["round"])] * {line_count})
+while read_call(): send_answer()
 """
     rounds = GuardGroup(tmp_path, **create_command(source)).run_and_close(20)
     answers = [answer for answer in merge_parts(read_answers(tmp_path)) if answer.lines]
@@ -313,93 +302,3 @@ while input(): print()
         assert answer.lines == [b'{"observed_round": %d}' % answer.round] * line_count
     status = read_status(tmp_path)
     assert status["hint_count"] == 3 * line_count == status["undelivered_count"] + 3 * 16
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        r"sys.stdout.write('\n' + hint)",
-        "print(); time.sleep(0.3); sys.stdout.write(hint)",
-        "print(); sum(range(10**7)); print(hint)",
-    ],
-)
-def test_hint_that_precedes_the_observation_of_a_timeout_is_late(tmp_path, statement):
-    source = f"""
-import json, sys, time
-for line in sys.stdin:
-    observation = json.loads(line)
-    is_entry = observation["trigger"] != "timeout"
-    hint = is_entry * ('{{"observed_round": %d}}\\n' % observation["round"])
-    {statement}
-"""
-    group = GuardGroup(tmp_path, **create_command(source))
-    try:
-        group.run_round()
-        for time_us in (2_400_000, 2_800_000):
-            outcomes = [group.evaluate_node(node, time_us, trigger="timeout") for node in range(7)]
-    finally:
-        group.advisor.close()
-    assert [item.rules for item in outcomes[0].hint_decisions] == [("late",)]
-
-
-@pytest.mark.parametrize(
-    ("setup", "wait"),
-    [
-        ("if not os.fork(): time.sleep(600)", "pass"),
-        pytest.param(
-            "print(json.dumps(dict(observed_round=0)))",
-            "while not select.select([0], [], [], 0)[0]: time.sleep(0.01)",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="it never blocks on its input"),
-        ),
-    ],
-    ids=["sleeping_child", "polling"],
-)
-def test_hint_after_an_answer_is_late_if_the_command_is_never_quiescent(tmp_path, setup, wait):
-    source = f"""
-import json, os, select, time
-{setup}
-while True:
-    {wait}
-    observation = json.loads(input())
-    print(flush=True)
-    time.sleep(0.3)
-    if observation["trigger"] != "timeout":
-        print(json.dumps(dict(observed_round=observation["round"])), flush=True)
-"""
-    group = GuardGroup(tmp_path, sandbox=False, response_timeout_s=5, **create_command(source))
-    try:
-        group.run_round()
-        for time_us in (2_400_000, 2_800_000):
-            outcomes = [group.evaluate_node(node, time_us, trigger="timeout") for node in range(7)]
-    finally:
-        group.advisor.close()
-    assert [item.rules for item in outcomes[0].hint_decisions] == [("late",)]
-
-
-def test_command_that_is_never_quiescent_gets_every_call(tmp_path):
-    source = """
-import json, os, time
-if not os.fork(): time.sleep(600)
-while True: print(json.dumps(dict(observed_round=json.loads(input())["round"])), end="\\n\\n")
-"""
-    GuardGroup(tmp_path, sandbox=False, **create_command(source)).run_and_close(5)
-    assert [len(answer.lines) for answer in read_answers(tmp_path)] == [1] * 5
-    assert read_status(tmp_path)["state"] == "ok"
-
-
-def test_pause_between_activity_queries_of_the_setup_grows_with_their_duration(monkeypatch):
-    """The first query includes the supervisor's start, so one slow query changes nothing."""
-    stopwatch = Mock(**{"read_elapsed_s.return_value": 0.0})
-    monkeypatch.setattr(external, "Stopwatch", lambda: stopwatch)
-    durations_s = [3, 0.001, 0.5, 0.5, 0.5, 0.5]
-
-    def query_input_wait():
-        stopwatch.read_elapsed_s.return_value += durations_s.pop(0)
-        return not durations_s
-
-    advisor = Mock(is_running=True, _has_started=False, _is_waiting_for_input=query_input_wait)
-    advisor.read_lines.return_value = []
-    external.ExternalAdvisor._wait_for_setup(advisor, Mock(kind="command", setup_timeout_s=60))
-    assert [call.args[0] for call in advisor.read_lines.call_args_list] == pytest.approx(
-        [0.02, 0.02, 0.02, 2, 2, 0]
-    )

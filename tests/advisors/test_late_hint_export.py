@@ -9,35 +9,22 @@ from gact.spec.loading import build_experiment
 from tests.advisors.builders import create_command
 
 COMMAND = """
-import json, sys
-for line in sys.stdin:
-    round_number = json.loads(line)["round"]
-    if round_number != 2:
-        print(json.dumps({"observed_round": round_number, "batch_limit": 50000}))
-    late_hint = '{"observed_round":2,"batch_limit":55555}\\n' * (round_number == 6)
-    sys.stdout.write(%s)
+while read_call():
+    if calls[-1]["round"] == 6:
+        index = next(index for index, call in enumerate(calls) if call["round"] == 2)
+        send_answer({"batch_limit": 55555}, index=index)
+    send_answer(*[{"batch_limit": 50000}] * (calls[-1]["round"] != 2))
 """
-OUTSIDE, INSIDE = r'"\n" + late_hint', r'late_hint + "\n"'
-LOOKS_STALE = pytest.mark.xfail(
-    reason="journal/bug-late-hint-in-a-later-row.md", raises=AssertionError, strict=True
-)
 
 
-@pytest.mark.parametrize(
-    ("runtime", "ending"),
-    [
-        pytest.param("sim", OUTSIDE, id="sim"),
-        pytest.param("live", OUTSIDE, id="live", marks=pytest.mark.live),
-        pytest.param("sim", INSIDE, id="inside_a_later_answer", marks=LOOKS_STALE),
-    ],
-)
-def test_late_hint_is_exported_with_the_call_of_its_round(tmp_path, runtime, ending):
+@pytest.mark.parametrize("runtime", ["sim", pytest.param("live", marks=pytest.mark.live)])
+def test_late_hint_is_exported_with_its_own_call(tmp_path, runtime):
     table = {
         "duration_s": 5,
         "drain_timeout_s": 1,
         "cluster": {"node_count": 4},
         "load": {"rate_per_s": 20},
-        "advisor": create_command(COMMAND % ending),
+        "advisor": create_command(COMMAND),
     }
     spec, run_directory = build_experiment(table, "test", tmp_path), tmp_path / "output/advised"
     gact.run_experiment(spec, run_directory.parent, runtime, control=False)

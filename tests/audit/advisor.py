@@ -60,18 +60,19 @@ def probe_sandbox(output_directory, runner_pid, runner_port):
     return results
 
 
-def print_padded_hints(hint, index):
-    line = json.dumps(hint)[:-1].ljust(PADDED_LINE_BYTES - 1) + "}\n"
-    sys.stdout.write(line * (1 if (index + 1) % FLOOD_INTERVAL_COUNT else FLOOD_HINT_COUNT))
+def list_padded_hints(hint, index):
+    text = json.dumps(hint)[:-1].ljust(PADDED_LINE_BYTES - 1) + "}"
+    return [text] * (1 if (index + 1) % FLOOD_INTERVAL_COUNT else FLOOD_HINT_COUNT)
 
 
 def answer_observations(has_padding):
     node_count = json.loads(os.environ["GACT_ADVISOR_CONTEXT"])["node_count"]
     generator = random.Random(1)
     changes = generate_changes(generator, node_count)
+    print(json.dumps({"ready": True}), flush=True)
     for index, (line, change) in enumerate(zip(sys.stdin, changes, strict=False)):
+        observation, texts = json.loads(line), []
         if change is not None:
-            observation = json.loads(line)
             hint = {
                 "observed_round": observation["round"],
                 "timeout_ms": 2001 + index % 1000,
@@ -84,11 +85,8 @@ def answer_observations(has_padding):
             is_entry = observation["trigger"] in ("qc", "tc") and "observed_round" not in change
             answer = {"hint": hint, "is_for_round_entry": is_entry}
             print(json.dumps(answer), file=sys.stderr, flush=True)
-            if has_padding:
-                print_padded_hints(hint, index)
-            else:
-                print(json.dumps(hint))
-        print(flush=True)
+            texts = list_padded_hints(hint, index) if has_padding else [json.dumps(hint)]
+        print(f'{{"call_id": {observation["call_id"]}, "hints": [{",".join(texts)}]}}', flush=True)
 
 
 if __name__ == "__main__":

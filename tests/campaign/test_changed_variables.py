@@ -7,6 +7,7 @@ import pytest
 
 import gact
 from gact.errors import InputError
+from gact.experiment.variables import RISK_VARIABLE
 from tests.campaign.support import read_files, write_campaign
 
 MODEL = """
@@ -93,8 +94,11 @@ def test_value_cannot_be_verified_without_the_private_key(path, tmp_path, monkey
     assert not any(VALUE.encode() in content for content in read_files(tmp_path).values())
     monkeypatch.setenv("XDG_STATE_HOME", str(path))  # a file, so no key can be stored
     monkeypatch.setenv("MAX_TOKENS", "3000")
+    with pytest.raises(InputError, match=f"cannot be verified.*{RISK_VARIABLE}=1"):
+        run_experiment(path, output)
+    monkeypatch.setenv(RISK_VARIABLE, "1")
     assert run_experiment(path, output)
-    assert "MAX_TOKENS,MODE must have the same value" in caplog.text
+    assert "MAX_TOKENS,MODE in advisor.environment cannot be verified" in caplog.text
 
 
 def interrupt_run(run, path, output, monkeypatch, **variables):
@@ -112,12 +116,13 @@ def test_original_value_resumes_after_a_failure_on_another_host(
     path, tmp_path, monkeypatch, caplog, run
 ):
     run(path, output := tmp_path / "output", control=False)
+    monkeypatch.setenv(RISK_VARIABLE, "1")
     with monkeypatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
         interrupt_run(run, path, output, monkeypatch, MAX_TOKENS="3000")
         caplog.clear()
         interrupt_run(run, path, output, monkeypatch, MAX_TOKENS="3000")
-        assert "MAX_TOKENS,MODE must have the same value" in caplog.text
+        assert "MAX_TOKENS,MODE in advisor.environment cannot be verified" in caplog.text
         interrupt_run(run, path, output, monkeypatch)
     with monkeypatch.context() as patch, pytest.raises(InputError, match="of MAX_TOKENS in"):
         patch.setenv("MAX_TOKENS", "3000")
@@ -141,5 +146,6 @@ def test_value_that_no_run_used_is_discarded_for_every_key(
     with monkeypatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
         run(path, output, control=False)
+    monkeypatch.setenv(RISK_VARIABLE, "1")
     assert run(path, output)
-    assert "MAX_TOKENS,MODE must have the same value" in caplog.text
+    assert "MAX_TOKENS,MODE in advisor.environment cannot be verified" in caplog.text

@@ -8,7 +8,7 @@ from gact.runtime.launcher.standing import directory
 from gact.spec.loading import build_experiment, override_stored_experiment
 
 SOURCE = "import gact\nclass A(gact.Advisor):\n    def advise(self, observation): return {}\n"
-COMMAND_SOURCE = "#!/bin/sh\nwhile read line; do echo; done\n"
+COMMAND_SOURCE = """#!/bin/sh\necho '{"ready": true}'\nwhile read line; do :; done\n"""
 
 
 def change_advisor(cluster, overrides):

@@ -8,11 +8,14 @@ from playwright.sync_api import expect, sync_playwright
 import gact
 from gact.campaign.outcomes import read_outcomes
 from gact.report.page import write_report
+from tests.advisors.builders import COMMAND_FUNCTIONS
 from tests.report.support import MARKUP
 
 BROWSER_NAMES = ("chromium", "chromium-browser", "google-chrome")
 BROWSER_PATH = next(filter(None, map(shutil.which, BROWSER_NAMES)), None)
-MARKUP_ADVISOR = f"import sys\nfor line in sys.stdin: print({MARKUP!r}, flush=True)"
+MARKUP_ADVISOR = (
+    COMMAND_FUNCTIONS + f"report_ready()\nwhile read_call(): print({MARKUP!r}); send_answer()"
+)
 
 
 @pytest.fixture(scope="session")

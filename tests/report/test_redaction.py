@@ -8,6 +8,7 @@ import tomli_w
 
 import gact
 from gact.report.page import write_report
+from tests.advisors.builders import COMMAND_FUNCTIONS
 
 ADVISOR = """
 import gact
@@ -59,7 +60,8 @@ def test_page_has_swept_option_values_only(tmp_path):
 
 def test_no_value_in_argv_reaches_the_page_or_the_tables(tmp_path):
     (tmp_path / "model.py").write_text(
-        "import sys\nif '--fail' not in sys.argv: input(); print(sys.argv, end='\\n\\n'); input()"
+        COMMAND_FUNCTIONS + "if '--fail' not in sys.argv:"
+        "\n    report_ready(); read_call(); send_answer(sys.argv); input()"
         "\nsys.exit(' '.join(sys.argv))"
     )
     commands = [

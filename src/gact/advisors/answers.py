@@ -1,11 +1,12 @@
 """The log of an advisor's answers, from which sim replay and the "recorded" kind read.
 
-It is Zstandard frames of JSON lines. Since version 2 a skippable frame follows, with the BLAKE3
-digest of the compressed bytes. Version 1 has no digest, so it must end with its one frame.
-Version 3 may have several frames, and stores consecutive equal lines of an answer with their count.
-Version 4 stores a long line in the compact form that the nodes got; see `gact.guard.hints`.
-It also stores an answer beyond the limits of `LineBudget` as consecutive parts, and the indexes of
-the lines that a command wrote between two answers.
+It is Zstandard frames, and then a skippable frame with the BLAKE3 digest of the compressed bytes.
+The frames hold a header line, and MessagePack records, each after its length. A record has equal
+consecutive lines once, with their count, and a long line in the compact form that the nodes got.
+An answer beyond the limits of `LineBudget` is stored as consecutive parts.
+
+Before version 5 the records are JSON lines. Version 1 has no digest, so it must end with its one
+frame.
 """
 
 import io
@@ -23,12 +24,13 @@ from gact.evidence.advisor_status import ADVISOR_DIRECTORY
 from gact.evidence.layout import ADVISED_DIRECTORY
 
 ANSWERS_FILE = "answers.jsonl.zst"
-_HEADER = b'{"format_version":4}\n'
-_EARLIER_HEADERS = (b'{"format_version":2}\n', b'{"format_version":3}\n')
+_HEADER = b'{"format_version":5}\n'
+_EARLIER_HEADERS = [b'{"format_version":%d}\n' % version for version in (2, 3, 4)]
 _VERSION_1_HEADER = b'{"format_version":1}\n'
 _TRAILER_PREFIX = struct.pack("<II", 0x184D2A50, blake3.digest_size)
 _TRAILER_BYTES = len(_TRAILER_PREFIX) + blake3.digest_size
 _BATCH_LINE_COUNT = 128
+_LENGTH_BYTES = 4
 _FRAME_BYTES = 1 << 20
 
 
@@ -39,7 +41,8 @@ class Answer(msgspec.Struct, array_like=True):
     lines: list[bytes]
     discarded_count: int = 0  # before version 4: further lines, beyond the limit per call
     is_partial: bool = False  # the next `Answer` continues it
-    outside_indexes: list[int] = []  # of the `lines` that were written between two answers
+    outside_indexes: list[int] = []  # in version 4: of the `lines` written between two answers
+    late_call_ids: dict[int, int] = {}  # by index in `lines`, the earlier call that it answers
 
 
 class _StoredAnswer(msgspec.Struct, array_like=True):
@@ -50,6 +53,7 @@ class _StoredAnswer(msgspec.Struct, array_like=True):
     discarded_count: int = 0
     is_partial: bool = False
     outside_indexes: list[int] = []
+    late_call_ids: dict[int, int] = {}
 
 
 def count_repeats(lines: Iterable[bytes]) -> list[tuple[bytes, int]]:
@@ -59,7 +63,7 @@ def count_repeats(lines: Iterable[bytes]) -> list[tuple[bytes, int]]:
 
 def _encode_answer(answer: Answer) -> bytes:
     lines = [run if run[1] > 1 else run[0] for run in count_repeats(answer.lines)]
-    return msgspec.json.encode(
+    record = msgspec.msgpack.encode(
         _StoredAnswer(
             answer.time_us,
             answer.round,
@@ -68,12 +72,21 @@ def _encode_answer(answer: Answer) -> bytes:
             answer.discarded_count,
             answer.is_partial,
             answer.outside_indexes,
+            answer.late_call_ids,
         )
     )
+    return len(record).to_bytes(_LENGTH_BYTES, "little") + record
 
 
-def _decode_answer(data: bytes) -> Answer:
-    stored = msgspec.json.decode(data, type=_StoredAnswer)
+def _read_records(stream: io.BufferedReader, header: bytes) -> Iterator[_StoredAnswer]:
+    if header != _HEADER:
+        yield from (msgspec.json.decode(line, type=_StoredAnswer) for line in stream)
+    while length := stream.read(_LENGTH_BYTES):
+        record = stream.read(int.from_bytes(length, "little"))
+        yield msgspec.msgpack.decode(record, type=_StoredAnswer)
+
+
+def _expand_answer(stored: _StoredAnswer) -> Answer:
     lines: list[bytes] = []
     for run in stored.lines:
         lines += [run] if isinstance(run, bytes) else [run[0]] * run[1]
@@ -85,6 +98,7 @@ def _decode_answer(data: bytes) -> Answer:
         stored.discarded_count,
         stored.is_partial,
         stored.outside_indexes,
+        stored.late_call_ids,
     )
 
 
@@ -114,7 +128,7 @@ class AnswerWriter:
         self._append_bytes(_TRAILER_PREFIX + self._hasher.digest())
 
     def _encode_pending(self) -> None:
-        self._encoded += b"".join([_encode_answer(answer) + b"\n" for answer in self._pending])
+        self._encoded += b"".join(map(_encode_answer, self._pending))
         self._pending, self._pending_line_count = [], 0
 
     def _write_frame(self) -> None:
@@ -148,8 +162,7 @@ def read_answers(run_directory: Path) -> Iterator[Answer]:
                 raise VersionError(f"{path}: the header is {header[:40]!r}; expected {_HEADER!r}")
             if not has_digest and header != _VERSION_1_HEADER:
                 raise ValueError("the checksum is missing")
-            for line in stream:
-                yield _decode_answer(line)
+            yield from map(_expand_answer, _read_records(stream, header))
     except (OSError, ValueError, zstandard.ZstdError) as error:
         raise InputError(f"{path}: cannot read the recorded hints: {error}") from error
 
@@ -161,6 +174,8 @@ def merge_parts(parts: Iterable[Answer]) -> list[Answer]:
         if answers and answers[-1].is_partial:
             offset = len(answers[-1].lines)
             answers[-1].outside_indexes += [offset + index for index in part.outside_indexes]
+            for index, call_id in part.late_call_ids.items():
+                answers[-1].late_call_ids[offset + index] = call_id
             answers[-1].lines += part.lines
             answers[-1].is_partial = part.is_partial
         else:

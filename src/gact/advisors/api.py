@@ -19,6 +19,9 @@ class Record(dict[str, Any]):
 class Advisor:
     """Each run creates one instance, without arguments, in a process of its own."""
 
+    version: str | None = None
+    """Set it in `setup` to identify a model that gact cannot copy, such as a server's."""
+
     def setup(self, context: Record) -> None:
         """Load models here. This finishes before time zero."""
 

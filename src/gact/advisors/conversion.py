@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import json
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from typing import Any
 
 from gact.advisors.api import Record
@@ -24,18 +25,49 @@ def wrap_observation(table: dict[str, Any]) -> Record:
     return observation
 
 
-def encode_hints(hints: object, round_number: int) -> Iterable[str]:
-    """Yield a JSON line for each hint that `Advisor.advise` returned."""
+def encode_hints(hints: object, round_number: int) -> list[bytes]:
+    """Return valid JSON for each hint that an advisor returned."""
     if not (hints is None or isinstance(hints, Iterable)):
         raise TypeError(f"advise() returned {hints!r}; expected a dict, a list of dicts or None")
-    for hint in [hints] if isinstance(hints, (Mapping, str)) else hints or ():
-        content = {"observed_round": round_number, **hint} if isinstance(hint, Mapping) else hint
-        yield json.dumps(content, default=_convert_value, separators=(",", ":"))
+    return [
+        _encode_hint(
+            {"observed_round": round_number, **hint} if isinstance(hint, Mapping) else hint
+        )
+        for hint in ([hints] if isinstance(hints, (Mapping, str)) else hints or ())
+    ]
+
+
+def encode_answer(call_id: int, hints: object, round_number: int) -> bytes:
+    return b'{"call_id":%d,"hints":[%b]}' % (call_id, b",".join(encode_hints(hints, round_number)))
+
+
+def _encode_hint(hint: object) -> bytes:
+    """A hint that JSON cannot hold, as with NaN, becomes a string, which the guard rejects."""
+    try:
+        # msgspec writes NaN as null, which would stand for an omitted value.
+        if _encode_quickly is not None and b"null" not in (data := _encode_quickly(hint)):
+            return data
+        return _STRICT_ENCODER.encode(hint).encode()
+    except (TypeError, ValueError):
+        return json.dumps(ascii(hint)).encode()
 
 
 def _convert_value(value: Any) -> Any:
     """Convert NumPy and PyTorch values. Anything else becomes text, which the guard rejects."""
     return value.tolist() if hasattr(value, "tolist") else repr(value)
+
+
+_STRICT_ENCODER = json.JSONEncoder(
+    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value
+)
+# msgspec is three to ten times as fast, but only gact's own interpreter is sure to have it.
+decode_json: Callable[[bytes], Any] = json.loads
+_encode_quickly: Callable[[Any], bytes] | None = None
+with suppress(ImportError):
+    import msgspec
+
+    decode_json = msgspec.json.decode
+    _encode_quickly = msgspec.json.Encoder(enc_hook=_convert_value).encode
 
 
 def _parse_float(text: str) -> float:

@@ -11,8 +11,8 @@ from gact.core.parameters import Trigger, encode_peer_delay
 from gact.guard.records import Mode
 from gact.transport.client_status import ClientStatus
 
-FORMAT_VERSION = 2
-"""A version only adds fields. Version 2 added `clients`."""
+FORMAT_VERSION = 3
+"""A version only adds fields. Version 2 added `clients`, and version 3 the line's `call_id`."""
 
 _PEER_RADIX = encode_peer_delay(peer=0, delay_us=1)
 

@@ -1,10 +1,11 @@
 """Counts an advisor's calls, hints and failures, and writes its status."""
 
+import threading
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
 
-from gact.errors import RunError
+from gact.errors import InputError, RunError
 from gact.evidence.advisor_status import (
     ADVISOR_DIRECTORY,
     HOST_NAME,
@@ -19,10 +20,15 @@ from gact.system import read_last_line
 STDERR_FILE = "stderr.log"
 SUPERVISOR_NAME = "the advisor's supervisor"
 LOG_REFERENCE = f" (see {ADVISOR_DIRECTORY}/{STDERR_FILE} under advised/ or the cluster directory)"
+_write_lock = threading.Lock()  # live, the thread that waits for answers reports failures too
 
 
 class AdvisorStartError(RunError):
     """An external advisor never started, so the run would test nothing."""
+
+
+class AdvisorProtocolError(InputError):
+    """A command advisor reads observations or writes hints without a ready line."""
 
 
 class StatusTracker:
@@ -93,7 +99,8 @@ class StatusTracker:
             status.response_p50_ms, status.response_p99_ms, status.response_max_ms = (
                 _compute_percentiles(self._response_counts)
             )
-        write_document(self.directory / STATUS_FILE, status)
+        with _write_lock:
+            write_document(self.directory / STATUS_FILE, status)
 
 
 def reject_host_failure(status: AdvisorStatus) -> None:

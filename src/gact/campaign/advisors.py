@@ -1,7 +1,8 @@
 """Copies and tries a campaign's advisors before its first job."""
 
 import os
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -9,14 +10,28 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
-from gact.advisors.hosting.trial import get_trial_key, try_advisor
+from gact.advisors.hosting.trial import get_trial_key
 from gact.campaign.backends.execution import describe_failure
 from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, JobFailure
+from gact.campaign.layout import EXPERIMENTS_DIRECTORY
+from gact.campaign.plan import CampaignPlan
+from gact.campaign.resumption import list_used_experiments
 from gact.errors import GactError
+from gact.experiment.advisor_trials import (
+    AdvisorTrial,
+    TrialKey,
+    apply_trial,
+    build_trial_key,
+    needs_latency,
+    read_stored_advisor,
+    restore_trial,
+    run_trial,
+)
 from gact.experiment.variables import HOST_VARIABLES
 from gact.runtime.workers.pool import RETRY_COUNT, WorkerPool
 from gact.spec.advisor import AdvisorSpec
+from gact.spec.experiment import ExperimentSpec
 from gact.system import count_available_cores
 
 _MAX_CONCURRENT_TRIAL_COUNT = 4  # each may load a large model
@@ -28,12 +43,28 @@ def select_sent_variables(advisor: AdvisorSpec) -> dict[str, str]:
     return {name: os.environ[name] for name in names}
 
 
+def restore_trials(plan: CampaignPlan, directory: Path) -> dict[TrialKey, AdvisorTrial]:
+    """Return what the results in `directory` have used. Raise InputError if a model has changed."""
+    groups: dict[TrialKey, list[tuple[ExperimentSpec, AdvisorSpec | None]]] = defaultdict(list)
+    for item in list_used_experiments(plan, directory):
+        if item.spec and item.spec.advisor.is_external:
+            stored = read_stored_advisor(directory / EXPERIMENTS_DIRECTORY / item.id)
+            groups[build_trial_key(item.spec)].append((item.spec, stored))
+
+    def rank_run(run: tuple[ExperimentSpec, AdvisorSpec | None]) -> tuple[bool, bool]:
+        spec, stored = run
+        return stored is not None, stored is not None and stored.latency != spec.advisor.latency
+
+    return {key: restore_trial(*max(runs, key=rank_run), directory) for key, runs in groups.items()}
+
+
 def prepare_advisors(
     jobs: Sequence[Job],
     worker_count: int | None,
     copier: AdvisorCopier,
     directory: Path,
     uses_ray: bool = False,
+    restored: Mapping[TrialKey, AdvisorTrial] = {},
 ) -> tuple[list[Job], dict[str, JobFailure]]:
     """Like `try_advisors`, but the jobs run copies of the advisors, which are in `directory`."""
     copied_jobs, failed_jobs, failures = [], [], {}
@@ -41,8 +72,9 @@ def prepare_advisors(
     for job in jobs:
         if (key := get_trial_key(job.spec.advisor)) not in copy_failures:
             try:
-                advisor = copier.copy_files(job.spec.advisor, directory)
-                copied_jobs.append(replace(job, spec=replace(job.spec, advisor=advisor)))
+                trial = restored.get(build_trial_key(job.spec), AdvisorTrial())
+                spec = replace(job.spec, advisor=copier.copy_files(job.spec.advisor, directory))
+                copied_jobs.append(replace(job, spec=apply_trial(spec, job.runtime, trial)))
                 continue
             except GactError as error:
                 copy_failures[key] = describe_failure(error)
@@ -56,31 +88,42 @@ def prepare_advisors(
 def try_advisors(
     jobs: Sequence[Job], worker_count: int | None, uses_ray: bool = False
 ) -> tuple[list[Job], dict[str, JobFailure]]:
-    """Start each distinct external advisor once.
+    """Start each distinct external advisor once per cluster size.
 
-    Return `jobs` with their advisors' memory, and the failure of each run that would fail, by id.
+    Return `jobs` with the trials' values, and the failure of each run that would fail, by id.
     """
-    keys = {job.id: get_trial_key(job.spec.advisor) for job in jobs if job.spec.advisor.is_external}
+    keys = {job.id: build_trial_key(job.spec) for job in jobs if job.spec.advisor.is_external}
     runs = [job for job in jobs if job.kind == "run" and job.id in keys]
     specs = {keys[job.id]: job.spec for job in reversed(runs)}
+    measured_keys = {keys[job.id] for job in runs if needs_latency(job.spec, job.runtime)}
     count = min(worker_count or count_available_cores(), _MAX_CONCURRENT_TRIAL_COUNT)
-    memory_bytes, failures = dict[bytes, int](), dict[bytes, JobFailure]()
-    with closing(WorkerPool(count, reuses_workers=True)) as pool:
+    trials, failures = dict[TrialKey, AdvisorTrial](), dict[TrialKey, JobFailure]()
+    # A measurement has the host, and any model server, to itself.
+    with closing(WorkerPool(1 if measured_keys else count, reuses_workers=True)) as pool:
         tasks = {
-            key: pool.submit_task(partial(try_advisor, spec), retry_count=RETRY_COUNT)
+            key: pool.submit_task(
+                partial(run_trial, spec, key in measured_keys), retry_count=RETRY_COUNT
+            )
             for key, spec in specs.items()
         }
         for key, task in tasks.items():
             if error := task.future.exception():
                 failures[key] = describe_failure(error)
             else:
-                memory_bytes[key] = task.future.result()
+                trials[key] = task.future.result()
 
-    def add_memory(job: Job) -> Job:
-        size_bytes = memory_bytes.get(keys.get(job.id, b""), 0)
-        if job.kind == "run" and size_bytes:
-            return replace(job, estimate=estimate_run(job.spec, job.runtime, size_bytes))
-        return replace(job, advisor_memory_bytes=size_bytes)
+    def complete_job(job: Job) -> Job:
+        if job.id not in keys:
+            return job
+        if keys[job.id] in failures and needs_latency(job.spec, job.runtime):
+            # It may start on a Ray host, and nothing is known of its response time.
+            advisor = replace(job.spec.advisor, latency="measured")
+            return replace(job, spec=replace(job.spec, advisor=advisor))
+        trial = trials.get(keys[job.id], AdvisorTrial())
+        job = replace(job, spec=apply_trial(job.spec, job.runtime, trial))
+        if job.kind == "run" and trial.memory_bytes:
+            return replace(job, estimate=estimate_run(job.spec, job.runtime, trial.memory_bytes))
+        return replace(job, advisor_memory_bytes=trial.memory_bytes)
 
     def has_trial_environment(job: Job) -> bool:
         advisor = job.spec.advisor
@@ -88,4 +131,4 @@ def try_advisors(
         return not uses_ray or job.is_local or not host_names
 
     failed_runs = (job for job in runs if keys[job.id] in failures and has_trial_environment(job))
-    return list(map(add_memory, jobs)), {job.id: failures[keys[job.id]] for job in failed_runs}
+    return list(map(complete_job, jobs)), {job.id: failures[keys[job.id]] for job in failed_runs}

@@ -67,11 +67,16 @@ def list_unused_variable_names(plan: CampaignPlan, directory: Path) -> set[str]:
 
 def _list_used_variable_names(plan: CampaignPlan, directory: Path) -> set[str]:
     """Return the names in `advisor.environment` that an advised run in `directory` has used."""
+    return _list_variable_names(list_used_experiments(plan, directory))
+
+
+def list_used_experiments(plan: CampaignPlan, directory: Path) -> list[PlannedExperiment]:
+    """Return those that have an advised run or a verdict in `directory`."""
     started_ids = _list_started_ids(directory)
     # A deleted experiment reuses its pairs, except behind a link, where their names have a digest.
     if not (directory / REPLICATES_DIRECTORY).is_symlink():
         started_ids |= list_replicate_owners(directory)
-    return _list_variable_names(item for item in plan.experiments if item.id in started_ids)
+    return [item for item in plan.experiments if item.id in started_ids]
 
 
 def _list_variable_names(experiments: Iterable[PlannedExperiment]) -> set[str]:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.campaign.advisors import prepare_advisors
+from gact.campaign.advisors import prepare_advisors, restore_trials
 from gact.campaign.backends.backend import Backend, LocalBackend
 from gact.campaign.backends.staging import delete_staged_outputs
 from gact.campaign.jobs import Job
@@ -67,6 +67,7 @@ def run_campaign(
             repair.restore_files(copier)
         jobs = [*repair.list_control_jobs(), *list_remaining_jobs(plan, directory)]
         jobs = list({job.id: job for job in jobs}.values())
+        restored = restore_trials(plan, directory)
         with ExitStack() as resources:
             resources.callback(delete_staged_outputs, directory)
             backend = create_backend(plan.code_digest, directory, ray_address if jobs else None)
@@ -79,7 +80,7 @@ def run_campaign(
             try:
                 if jobs:
                     jobs, failures = prepare_advisors(
-                        jobs, worker_count, copier, directory, uses_ray=ray_address is not None
+                        jobs, worker_count, copier, directory, ray_address is not None, restored
                     )
                     jobs = [_attach_function(job, store_fragment) for job in jobs]
                     scheduler = Scheduler(jobs, plan.retry_count, worker_count)

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from rich.filesize import decimal as format_bytes
 
-from gact.campaign.advisors import try_advisors
+from gact.campaign.advisors import restore_trials, try_advisors
 from gact.campaign.estimates.forecast import estimate_wall_s
 from gact.campaign.estimates.pilots import correct_estimates
 from gact.campaign.estimates.resources import (
@@ -142,6 +142,8 @@ def execute_dry_run(
 ) -> int:
     """Print the experiments, the failing advisors and the cost. Return the exit status."""
     jobs = list_remaining_jobs(plan, directory) if directory else build_jobs(plan)
+    if directory:
+        restore_trials(plan, directory)
     rows = [["experiment", "runtime", "nodes", "duration", "advisor", "guard", "replay"]]
     for experiment in plan.experiments:
         if spec := experiment.spec:

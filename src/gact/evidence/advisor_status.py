@@ -20,9 +20,12 @@ class AdvisorPackages(Document, kw_only=True):
 
 
 class AdvisorStatus(Document, kw_only=True):
+    format_version: int = 2  # version 1 has fewer keys
     kind: str
     state: State = "ok"
     message: str = ""
+    is_bad_input: bool = False  # the cause of "not_started" is the user's input
+    version: str | None = None  # what an external advisor reported at its start
     failure_time_us: int | None = None  # of the last observation that the advisor was sent
     is_sandboxed: bool | None = None  # None unless it is external
     sandbox_mechanisms: tuple[SandboxMechanism, ...] = ()

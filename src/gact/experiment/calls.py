@@ -82,7 +82,7 @@ def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
     ):  # its logs continue with empty answers after the advisor's failure
         status = read_document(run_directory / ADVISOR_DIRECTORY / STATUS_FILE, AdvisorStatus)
         del answers[status.call_count :], observations[status.call_count :]
-    _move_outside_hints(answers)
+    _move_late_hints(answers)
     times_us = np.maximum.accumulate(np.array([answer.time_us for answer in answers], np.int64))
     tables = (
         _tabulate_observations(observations),
@@ -111,21 +111,24 @@ def _align_answers(answers: list[Answer], observations: list[Row]) -> list[Answe
     return [by_call[call] for call in calls]
 
 
-def _move_outside_hints(answers: list[Answer]) -> None:
-    """Move each hint that was written between two answers to the first call of its round.
+def _move_late_hints(answers: list[Answer]) -> None:
+    """Move each late hint to its own call. Earlier logs only imply the first call of its round.
 
     The log has it at the time of its delivery, which a replay needs.
     """
     first_answers: dict[int, Answer] = {}
     for answer in answers:
         first_answers.setdefault(answer.round, answer)
-        if not (outside_indexes := set(answer.outside_indexes)):
+        outside_indexes = set(answer.outside_indexes)
+        if not (outside_indexes or answer.late_call_ids):
             continue
         lines, answer.lines = answer.lines, []
         ready_us, answer.latency_us = answer.time_us + answer.latency_us, 0
         for index, line in enumerate(lines):
             hint = decode_hint(line).hint if index in outside_indexes else None
             target = answer if hint is None else first_answers.get(hint.observed_round, answer)
+            if index in answer.late_call_ids:
+                target = answers[answer.late_call_ids[index]]
             if not target.lines:
                 target.latency_us = ready_us - target.time_us
             target.lines.append(line)

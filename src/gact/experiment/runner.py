@@ -24,6 +24,12 @@ from gact.evidence.layout import (
 )
 from gact.evidence.manifest import get_versions
 from gact.evidence.source import store_source
+from gact.experiment.advisor_trials import (
+    apply_trial,
+    complete_advisor,
+    read_stored_advisor,
+    restore_trial,
+)
 from gact.experiment.control_worker import open_control_worker, wait_for_success
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.output import lock_output_directory, write_spec_file
@@ -84,8 +90,13 @@ def run_experiment(
     report_progress = report_progress or (lambda fraction, step: None)
     with lock_output_directory(directory, IDENTITY_FILE):
         variable_names = spec.advisor.environment if spec.advisor.is_external else ()
-        _prepare_directory(directory, identity, control, variable_names)
+        is_resumed = _prepare_directory(directory, identity, control, variable_names)
         spec = replace(spec, advisor=copier.copy_files(spec.advisor, directory))
+        if is_resumed:
+            trial = restore_trial(spec, read_stored_advisor(directory), directory)
+            spec = apply_trial(spec, runtime, trial)
+        else:
+            spec = complete_advisor(spec, runtime)
         write_spec_file(directory, spec)
         store_source(directory)
         execute_arms = partial(_execute_arms, runtime, ray_address, overlap_runs, report_progress)
@@ -142,8 +153,11 @@ def _prepare_directory(
     identity: ExperimentIdentity,
     expects_control: bool,
     variable_names: tuple[str, ...],
-) -> None:
-    """Refuse a directory with other results, and delete the runs that did not finish."""
+) -> bool:
+    """Refuse a directory with other results, and delete the runs that did not finish.
+
+    Return whether an advised run is kept.
+    """
     runs = [directory / name for name in (ADVISED_DIRECTORY, CONTROL_DIRECTORY)]
     for index in count(1):  # other names in the directory of the pairs are the user's
         pair = [directory / path for path in get_pair_paths(index)]
@@ -180,3 +194,4 @@ def _prepare_directory(
     write_document(identity_path, identity)
     if not are_variables_used:
         store_variables(directory, variable_names)
+    return are_variables_used

@@ -21,6 +21,7 @@ from gact.system import get_state_directory
 
 VARIABLES_FILE = "advisor-variables.json"
 IGNORED_NAMES_VARIABLE = "GACT_IGNORE_VARIABLES"
+RISK_VARIABLE = "GACT_RESUME_UNVERIFIED"
 # They locate a host's own files. An advisor's search paths travel with its copy.
 HOST_VARIABLES = {"HOME", "TMPDIR", "PATH", "PYTHONPATH", "LD_LIBRARY_PATH", "XDG_CACHE_HOME"}
 _CREDENTIAL_NAME = re.compile(r"(.*_)?(TOKEN|SECRET|PASSWORD|(API|ACCESS|SECRET)_KEY(_ID)?)")
@@ -59,13 +60,21 @@ def require_equal_variables(directory: Path, names: Collection[str]) -> None:
             f"cannot affect the advice, as with a credential, set {IGNORED_NAMES_VARIABLE}={text}"
         )
     if unverified_names:
-        _logger.warning(
-            "warning: %s must have the same value as for the stored results, which cannot be "
-            "verified without %r and its key in %r",
-            ",".join(sorted(unverified_names)),
-            str(directory / VARIABLES_FILE),
-            str(_get_key_directory()),
+        require_accepted_risk(
+            directory,
+            f"the value of {','.join(sorted(unverified_names))} in advisor.environment cannot be "
+            f"verified without {VARIABLES_FILE} and its key in {_get_key_directory()}",
         )
+
+
+def require_accepted_risk(directory: Path, cause: str) -> None:
+    """`cause` says why the results in `directory` may be those of another advisor."""
+    if os.environ.get(RISK_VARIABLE) != "1":
+        raise InputError(
+            f"{directory}: cannot resume, because {cause}; expected a new output directory, or "
+            f"{RISK_VARIABLE}=1 to accept that the results may mix two advisors"
+        )
+    _logger.warning("warning: resuming although %r", cause)
 
 
 def store_variables(directory: Path, names: Collection[str]) -> None:
@@ -73,7 +82,7 @@ def store_variables(directory: Path, names: Collection[str]) -> None:
     if not (names := _select_settings(names)):
         return
     if not _read_keys():
-        with suppress(OSError):  # without a key, a resumption warns
+        with suppress(OSError):  # without a key, a resumption needs RISK_VARIABLE
             _get_key_directory().mkdir(0o700, parents=True, exist_ok=True)
             # Its name is unique, so that a concurrent command cannot replace it.
             path = _get_key_directory() / f"{secrets.token_hex(8)}.key"

@@ -6,6 +6,7 @@ from pathlib import Path
 from tempfile import mkdtemp
 from typing import Any
 
+from gact.experiment.advisor_trials import complete_advisor
 from gact.experiment.output import write_spec_file
 from gact.experiment.runner import run_experiment
 from gact.explore.findings import ERROR, Findings, run_for_findings
@@ -49,7 +50,7 @@ def save_schedule(spec: ExperimentSpec, findings: Findings, output_directory: Pa
 
 
 def _check_schedule(seed: int, overrides: dict[str, Any], with_harm: bool, index: int) -> Findings:
-    spec = build_schedule(seed, index, overrides)
+    spec = complete_advisor(build_schedule(seed, index, overrides), "sim")
     findings = run_for_findings(spec, with_harm)
     if spec.guard.level != "full":
         # Advice may stall a cluster whose guard is weakened. That is harm, not a violation.

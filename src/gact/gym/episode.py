@@ -56,6 +56,7 @@ class Episode:
             SimAdvisor(spec, config, source, None),
         )
         self._latest: Observation | None = None
+        self._call_id = 0
 
     def wait_for_call(self) -> Record:
         """At the end of the run, return the last call's observation with the final `clients`."""
@@ -68,7 +69,7 @@ class Episode:
             self.has_ended = True
             clients = simulation.generator.measure_status(simulation.now_us)
             observation = replace(self._latest, time_us=simulation.now_us, clients=clients)
-        return wrap_observation(msgspec.json.decode(encode_observation(observation)))
+        return wrap_observation(msgspec.json.decode(encode_observation(observation, self._call_id)))
 
     def list_live_verdicts(self, observation: Record) -> list[str]:
         """A crashed node stays in `live_nodes` for three rounds, which a stall may never end."""
@@ -77,8 +78,9 @@ class Episode:
         return [verdict for node, verdict in reports if node in live_nodes]
 
     def send_hints(self, hints: object, round_number: int) -> None:
-        lines = [line.encode() for line in encode_hints(hints, round_number)]
+        lines = encode_hints(hints, round_number)
         self._simulation.answer_call(lines, self._latency.draw_latency_us())
+        self._call_id += 1
 
     def close(self) -> None:
         self._directory.cleanup()

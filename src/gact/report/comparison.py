@@ -104,10 +104,12 @@ def _is_open(outcome: ExperimentOutcome, column: str) -> bool:
 def _read_inputs(outcome: ExperimentOutcome) -> dict[str, Any]:
     inputs = msgspec.to_builtins(outcome.experiment.spec) or {}
     inputs["runtime"] = outcome.experiment.runtime
-    with suppress(InputError):  # the run has not finished
+    with suppress(InputError, KeyError):  # the run has not finished, or is invalid
         manifest = read_manifest(outcome.directory / ADVISED_DIRECTORY)
         inputs["versions"] = msgspec.to_builtins(manifest.versions)
         inputs["versions"]["advisor"] = manifest.advisor_digest
+        for key in ("latency", "version"):  # a campaign's plan lacks what a trial has set
+            inputs["advisor"][key] = msgspec.to_builtins(getattr(manifest.spec.advisor, key))
     return {
         key: abbreviate_data_url(value) if is_data_url(value) else value
         for key, value in flatten_table(inputs).items()

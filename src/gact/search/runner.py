@@ -3,6 +3,7 @@
 import shutil
 from collections.abc import Callable, Sequence
 from functools import partial
+from importlib import metadata
 from math import exp, isnan, log
 from pathlib import Path
 from random import Random
@@ -113,6 +114,7 @@ def _check_identity(
         "--objective": objective,
         "--seed": seed,
         CODE_INPUT: code_digest,
+        "version of Optuna": metadata.version("optuna"),  # its samplers change between versions
         **{
             f"search.{key}": getattr(search.settings, key)
             for key in ("sampler", "generation_size", "trial_duration_s", "ranges")

@@ -87,6 +87,7 @@ def encode_directory(path: object) -> str:
 class LatencySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The response time of one call. An absent percentile equals the next lower one."""
 
+    min_ms: _Duration | None = None  # None: half of the median
     p50_ms: _Duration = 1.0
     p99_ms: _Duration | None = None
     p999_ms: _Duration | None = None
@@ -97,6 +98,8 @@ class LatencySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             raise ValueError(
                 f"p50_ms, p99_ms, p999_ms = {percentiles_ms}: expected non-decreasing percentiles"
             )
+        if (self.min_ms or 0) > self.p50_ms:
+            raise ValueError(f"min_ms = {self.min_ms}: expected at most p50_ms = {self.p50_ms}")
 
     def list_percentiles_ms(self) -> list[float]:
         p99_ms = self.p50_ms if self.p99_ms is None else self.p99_ms
@@ -178,7 +181,7 @@ class PhaseSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     kind: AdvisorKind = "good"
     seed: int | None = None  # None: the experiment's seed
-    latency: LatencySpec | Literal["measured"] | None = None  # None: the kind's default
+    latency: LatencySpec | Literal["measured"] | None = None  # None: the kind's, or a trial's
     # Scripted kinds. `phases` follow those of the preset, so they take precedence.
     phases: tuple[PhaseSpec, ...] = ()
     knows_byzantine: bool | None = None  # None: only scripted kinds do
@@ -201,6 +204,7 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     max_scratch_bytes: _ByteCount = 1 << 30
     max_log_bytes: _ByteCount = 8 << 20
     digest: str | None = None  # set by gact when `directory` is inside a copy of the files
+    version: str | None = None  # what the advisor must report; gact sets it from a trial
     # "recorded": an earlier run's output directory, and the masks.
     source: str | None = None
     fields: tuple[HintField, ...] = HINT_FIELD_NAMES
@@ -232,6 +236,11 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     @property
     def is_external(self) -> bool:
         return self.kind in ("python", "command")
+
+    @property
+    def is_isolated(self) -> bool:
+        """Whether only its pinned files and its inputs can affect its answers."""
+        return not self.is_external or (self.sandbox and not self.allow_network)
 
     @property
     def target_file(self) -> str:

@@ -97,7 +97,8 @@ def find_differing_key(manifest: Manifest, expected: ExperimentSpec, runtime: st
 
     def tabulate_settings(spec: ExperimentSpec, runtime: str) -> dict[str, Any]:
         spec = build_control_spec(spec) if spec.advisor.kind == "none" else spec
-        advisor = replace(spec.advisor, directory=".")  # it changes if the results are moved
+        # The results may have been moved, or resumed under another version at the user's risk.
+        advisor = replace(spec.advisor, directory=".", version=None)
         ignored = dict.fromkeys(("name", "verdict", "live", "simulator"))
         return asdict(spec) | ignored | {"runtime": runtime, "advisor": advisor}
 

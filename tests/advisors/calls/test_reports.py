@@ -130,7 +130,8 @@ def build_expected(rows, round_number, node_count, f):
         **{name: sort_descending(name)[faulty_count] for name in bounds},
         **{name: select_confirmed(name) for name in ("trigger", "leader", "recent_leaders")},
         **{name: find_mode(name, at_height)[0] for name in commit},
-        **{"format_version": 2, "round": round_number, "time_us": 5, "node_count": node_count},
+        **{"call_id": 7, "format_version": 3},
+        **{"round": round_number, "time_us": 5, "node_count": node_count},
         "clients": None,
         "leader_outcomes": [
             asdict(LeaderOutcome(*view, compute_duration_us(view[0])))
@@ -162,7 +163,7 @@ def test_observation_equals_that_of_a_naive_aggregation(node_count):
         )
     # An observation may wait for a busy advisor, so later reports must not change it.
     for observation, expected in pairs:
-        assert json.loads(encode_observation(observation)) == json.loads(json.dumps(expected))
+        assert json.loads(encode_observation(observation, 7)) == json.loads(json.dumps(expected))
     assert len(latest._codes) < 1500
 
 

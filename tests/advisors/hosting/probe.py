@@ -40,9 +40,11 @@ ACTIONS = {
     "signal node": lambda: os.kill(options["pid"], signal.SIGTERM),
 }
 
-for _ in sys.stdin:
+print(json.dumps({"ready": True}), flush=True)
+for line in sys.stdin:
+    names = []
     for name, action in ACTIONS.items():
         with contextlib.suppress(OSError, KeyError):
             action()
-            print(name)
-    print(flush=True)
+            names.append(name)
+    print(json.dumps({"call_id": json.loads(line)["call_id"], "hints": names}), flush=True)

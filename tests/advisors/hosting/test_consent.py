@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import sys
 import tomllib
 from contextlib import nullcontext
 
@@ -21,7 +20,7 @@ from gact.runtime.launcher.standing.directory import read_settings
 from gact.spec.advisor_consent import require_cluster_consent
 from gact.spec.plugins.consent import CONSENT_VARIABLE
 from gact.transport.membership import ClusterDirectory
-from tests.advisors.builders import create_spec, read_status, write_files
+from tests.advisors.builders import create_command, create_spec, read_status, write_files
 from tests.campaign.support import run_gact
 from tests.runtime.launcher.processes import wait_until
 
@@ -94,8 +93,8 @@ def test_only_the_user_may_disable_the_sandbox(tmp_path):
 @pytest.fixture
 def foreign_cluster(tmp_path, monkeypatch):
     """Yield the option that names it. Its advisor creates the file `started`."""
-    source = f"import sys; open({str(tmp_path / 'started')!r}, 'w'); sys.stdin.read()"
-    advisor = {"kind": "command", "argv": [sys.executable, "-c", source], "sandbox": False}
+    source = f"open({str(tmp_path / 'started')!r}, 'w'); report_ready(); sys.stdin.read()"
+    advisor = create_command(source, is_ready=False) | {"sandbox": False}
     advisor["options"] = {"limit": float("inf")}
     write_files(tmp_path, {"advisor/spec.toml": tomli_w.dumps({"advisor": advisor})})
     option = f"--directory={tmp_path / 'cluster'}"

@@ -28,15 +28,18 @@ for _ in range({process_count}):
 end_s = time.monotonic() + {timeout_s}
 while time.monotonic() < end_s and os.sched_getscheduler(0) != os.SCHED_IDLE:
     time.sleep(0.05)
-for line in sys.stdin:
+report_ready()
+while read_call():
     with contextlib.suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
     state = os.sched_getscheduler(0) == os.SCHED_IDLE, len(os.sched_getaffinity(0))
-    print(json.dumps(state), end="\\n\\n")
+    send_answer(state)
 """
 LATER_SESSION = """
 import os
-print(input()[:1], end="\\n\\n")
+report_ready()
+read_call()
+send_answer("")
 if os.fork():
     os.wait()
     os._exit(0)
@@ -56,7 +59,7 @@ def start_spinning_host(directory, process_count, timeout_s, has_sessions=False)
     source = SPINNING_COMMAND.format(
         process_count=process_count, timeout_s=timeout_s, has_sessions=has_sessions
     )
-    spec = create_spec(directory, **create_command(source))
+    spec = create_spec(directory, **create_command(source, is_ready=False))
     return start_advisor_host(spec, directory, is_recorded=not has_sessions)
 
 
@@ -90,10 +93,10 @@ def test_autogroup_of_an_oversubscribing_advisor_loses_its_priority(tmp_path, pr
     source = SPINNING_COMMAND.format(process_count=6, timeout_s=20, has_sessions=False)
     source = source.replace(
         "os.sched_getscheduler(0) != os.SCHED_IDLE", "'nice 19' not in open(PATH).read()"
-    ).replace("json.dumps(state)", "open(PATH).read().split()[-1]")
-    spec = create_spec(
-        tmp_path, **create_command("PATH = '/proc/self/autogroup'" + prefix + source)
-    )
+    ).replace("(state)", "(int(open(PATH).read().split()[-1]))")
+    source = prefix + (source.replace("report_ready()", "") if prefix else source)
+    keys = create_command("PATH = '/proc/self/autogroup'" + source, is_ready=False)
+    spec = create_spec(tmp_path, response_timeout_s=30, **keys)
     host = start_advisor_host(spec, tmp_path)
     try:
         asyncio.run(exchange_rounds(tmp_path, 2))

@@ -21,6 +21,7 @@ from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.status import AdvisorStartError
+from gact.errors import InputError
 from gact.evidence.packed_lines import unpack_lines
 from gact.guard.hints import split_original
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
@@ -34,11 +35,7 @@ from tests.advisors.builders import (
 from tests.guard.builders import GuardDriver
 from tests.runtime.launcher.processes import has_exited, wait_until
 
-ECHO_COMMAND = """
-import json, sys
-for line in sys.stdin:
-    print(json.dumps({"observed_round": json.loads(line)["round"]}))
-"""
+ECHO_COMMAND = "while read_call(): send_answer({})"
 
 
 @pytest.fixture
@@ -101,8 +98,8 @@ def test_report_that_precedes_time_zero_of_the_host_is_dated_after_it(tmp_path, 
 @pytest.mark.parametrize("line_count", [40, 200, 3000])
 def test_lines_beyond_the_limit_reach_each_node_in_paced_records(tmp_path, start_host, line_count):
     source = f"""
-while input():
-    print(*('{{"observed_round":%d}}' % -index for index in range({line_count})), "", sep="\\n")
+while read_call():
+    send_answer(*({{"observed_round": -index}} for index in range({line_count})))
 """
     start_host(**create_command(source))
 
@@ -145,19 +142,22 @@ async def receive_flood(directory, line_count):
 
 
 FIRST_CALL_FLOOD = """
-input()
-print("".join(('{"observed_round":%%d}' %% -index).ljust(110) + %r for index in range(%d)))
-while input(): print()
+read_call()
+for index in range(%d):
+    print(str(index).ljust(110, "."), end=%r)
+while True:
+    send_answer()
+    read_call()
 """
 
 
 def test_empty_lines_in_a_flood_cause_no_further_frames(tmp_path, start_host):
-    start_host(**create_command(FIRST_CALL_FLOOD % ("\n\n", 120)))
+    start_host(**create_command(FIRST_CALL_FLOOD % (120, "\n\n")))
     assert len(asyncio.run(receive_flood(tmp_path, 120))) <= 40
 
 
 def test_throttled_first_answer_stays_with_its_call(tmp_path, start_host):
-    host = start_host(**create_command(FIRST_CALL_FLOOD % ("\n", 3000)))
+    host = start_host(**create_command(FIRST_CALL_FLOOD % (3000, "\n")))
     asyncio.run(receive_flood(tmp_path, 3000))
     host.stop()
     answers = merge_parts(read_answers(tmp_path))
@@ -166,121 +166,88 @@ def test_throttled_first_answer_stays_with_its_call(tmp_path, start_host):
 
 def test_node_gets_a_padded_hint_only_in_compact_form(tmp_path, start_host, monkeypatch):
     """The first of the two lines spends the call's budget for whole hints."""
-    line = '{"observed_round":1,"nodes":"%sall"}' % ("f," * 5000)
-    start_host(**create_command(f"while input(): print({line!r}, {line!r} + ' ', '', sep='\\n')"))
+    hint = {"observed_round": 1, "nodes": "f," * 5000 + "all"}
+    start_host(**create_command(f"while read_call(): send_answer({hint}, {hint} | dict(peers=[]))"))
     monkeypatch.delattr("gact.spec.experiment.resolve_node_set")
     assert {item.hint.nodes for item in asyncio.run(exchange_rounds(tmp_path, 1, 2))} == {"0-6"}
 
 
 @pytest.mark.parametrize(("length", "error"), [(300, "malformed"), (20_000, "size")])
 def test_line_whose_prefix_is_a_hint_keeps_its_error(tmp_path, start_host, length, error):
-    source = f"""while input(): print('{{"observed_round":1}}'.ljust({length}) + '?\\n')"""
+    source = (
+        f"""read_call(); print('{{"observed_round":1}}'.ljust({length}) + '?'); send_answer()"""
+    )
     start_host(**create_command(source))
     frames = asyncio.run(exchange_rounds(tmp_path, 1))
     results = {(len(split_original(item.raw)[0]), item.hint, item.error) for item in frames}
     assert results == {(256, None, error)}
 
 
-THREADED_COMMAND = """
-import json, sys, threading
-for line in sys.stdin:
-    observation = json.loads(line)
-    hint = json.dumps({"observed_round": observation["round"]})
-    if observation["trigger"] == "timeout":
-        %s
-    else:
-        threading.Timer(2.2, print, [hint]).start()
-    %s
+READER_THREAD = """
+import queue, threading, time, types
+lines = queue.Queue()
+threading.Thread(target=list, args=[map(lines.put, sys.stdin)], daemon=True).start()
+sys.stdin = types.SimpleNamespace(readline=lines.get)
 """
-
-
-@pytest.mark.parametrize(
-    ("on_timeout", "ending", "expected"),
-    [
-        ("pass", "pass", [True]),
-        ("pass", "print()", [True]),
-        ("print(hint)", "print()", [False, True]),
-    ],
-)
-def test_hint_from_a_thread_is_dated_from_its_own_call(
-    tmp_path, start_host, on_timeout, ending, expected
-):
-    start_host(**create_command(THREADED_COMMAND % (on_timeout, ending)))
-    hints = asyncio.run(receive_hints_around_timeout(tmp_path, len(expected)))
-    assert sorted(hint.call_age_ms >= 2200 for hint in hints) == expected
-
-
-@pytest.mark.parametrize(
-    "start_timer",
-    [
-        "threading.Timer(2.2, print, [hint]).start()",
-        "signal.signal(signal.SIGALRM, lambda *_: print(hint)); signal.setitimer(0, 2.2)",
-    ],
-)
-def test_second_hint_without_empty_lines_does_not_answer_the_timeout(
-    tmp_path, start_host, start_timer
-):
-    source = f"""
-import json, signal, threading
-hint = json.dumps(dict(observed_round=json.loads(input())["round"]))
-print(hint)
-{start_timer}
-while input(): pass
-"""
-    start_host(**create_command(source))
-    assert asyncio.run(receive_hints_around_timeout(tmp_path, 2))[1].call_age_ms >= 2200
-
-
-def test_command_that_was_busy_at_its_call_has_no_late_hint_accepted(tmp_path, start_host):
-    source = """
-import json, select, time
-print(json.dumps(dict(observed_round=0)))
-while not select.select([0], [], [], 0)[0]:
-    time.sleep(0.01)
-hint = json.dumps(dict(observed_round=json.loads(input())["round"]))
-print(hint + "\\n")
-time.sleep(2.2)
-print(hint)
-while input(): print(hint + "\\n")
-"""
-    start_host(**create_command(source))
-    *_, late_hint, timeout_hint = asyncio.run(receive_hints_around_timeout(tmp_path, 4))
-    assert late_hint.call_age_ms >= 2200 > timeout_hint.call_age_ms
-
-
-def test_hint_that_precedes_the_reading_of_a_timeout_does_not_answer_it(tmp_path, start_host):
-    source = """
-import json, time
-hint = json.dumps(dict(observed_round=json.loads(input())["round"]))
-print(hint + "\\n")
-time.sleep(2.2)
-print(hint)
-while input(): print(hint + "\\n")
-"""
-    start_host(**create_command(source))
-    _, late_hint, timeout_hint = asyncio.run(receive_hints_around_timeout(tmp_path, 3))
-    assert late_hint.call_age_ms >= 2200 > timeout_hint.call_age_ms
-
-
-@pytest.mark.xfail(reason="journal/bug-polling-command-misses-timeouts.md", raises=TimeoutError)
-def test_command_that_polls_its_input_gets_the_call_of_a_timeout(tmp_path, start_host):
-    source = """
-import json, select, time
-print(json.dumps(dict(observed_round=0)))
+POLLING_LOOP = """
+import select, time
 while True:
     while not select.select([0], [], [], 0)[0]:
         time.sleep(0.01)
-    print(json.dumps(dict(observed_round=json.loads(input())["round"])) + "\\n")
+    read_call()
+    send_answer({})
 """
-    start_host(**create_command(source))
-    hint = asyncio.run(asyncio.wait_for(receive_hints_around_timeout(tmp_path, 3), 20))[2]
-    assert hint.call_age_ms <= 800 < hint.call_delay_ms
 
 
-def test_punctual_hint_without_an_empty_line_answers_the_timeout(tmp_path, start_host):
+@pytest.mark.parametrize(
+    ("source", "expected"),
+    [
+        pytest.param(ECHO_COMMAND, [False, False], id="punctual"),
+        pytest.param(POLLING_LOOP, [False, False], id="polling"),
+        pytest.param("read_call(); read_call(); send_answer({})", [False], id="dropping"),
+        pytest.param(
+            READER_THREAD + "read_call(); time.sleep(2.2); send_answer({})\n" + ECHO_COMMAND,
+            [True, False],
+            id="slow",
+        ),
+        pytest.param(
+            "read_call(); read_call(); send_answer({}, index=0); input()", [True], id="behind"
+        ),
+        pytest.param(
+            "read_call(); send_answer({}); read_call(); send_answer({}, index=0); send_answer({})",
+            [False, True, False],
+            id="repeating",
+        ),
+    ],
+)
+def test_hint_is_dated_from_its_own_call(tmp_path, start_host, source, expected):
+    start_host(response_timeout_s=1.2, **create_command(source))
+    hints = asyncio.run(receive_hints_around_timeout(tmp_path, len(expected)))
+    assert [hint.call_age_ms > 800 for hint in hints] == expected
+    assert all(hint.call_age_ms >= 1400 for hint in hints if hint.call_age_ms > 800)
+
+
+def test_punctual_answer_to_a_timeout_is_exempt_from_the_wait_for_it(tmp_path, start_host):
     start_host(**create_command(ECHO_COMMAND), latency={"p50_ms": 50, "p99_ms": 50, "p999_ms": 50})
     hint = asyncio.run(receive_hints_around_timeout(tmp_path, 2))[1]
     assert hint.call_age_ms <= 800 < hint.call_delay_ms
+
+
+def test_slow_answers_are_logged_with_their_own_calls(tmp_path, start_host):
+    source = READER_THREAD + "while read_call(): time.sleep(0.6); send_answer({}, {})"
+    host = start_host(**create_command(source))
+    asyncio.run(receive_flood(tmp_path, 4))
+    host.stop()
+    answers = list(read_answers(tmp_path))[:2]
+    assert [[json.loads(line)["observed_round"] for line in item.lines] for item in answers] == [
+        [item.round] * 2 for item in answers
+    ]
+    assert min(item.latency_us for item in answers) >= 600_000
+
+
+def test_old_protocol_is_bad_input(start_host):
+    with pytest.raises(InputError, match="without a ready line"):
+        start_host(setup_timeout_s=2, **create_command("input()", is_ready=False))
 
 
 async def receive_hints_around_timeout(directory, hint_count):
@@ -354,12 +321,12 @@ def test_paused_advisor_answers_after_its_window(tmp_path, start_host):
 
 def test_advisor_that_never_starts_is_an_error(start_host):
     with pytest.raises(AdvisorStartError, match="absent_model"):
-        start_host(**create_command("import absent_model"))
+        start_host(**create_command("import absent_model", is_ready=False))
 
 
 def test_advisor_that_hangs_in_an_answer_is_unresponsive(tmp_path, start_host):
-    source = "import time; input(); print('{}\\n'); input(); print('{}'); time.sleep(600)"
-    host = start_host(response_timeout_s=0.001, latency={"p50_ms": 4}, **create_command(source))
+    source = "import time; read_call(); send_answer(0); input(); print('{}'); time.sleep(600)"
+    host = start_host(response_timeout_s=1, latency={"p50_ms": 4}, **create_command(source))
     asyncio.run(exchange_rounds(tmp_path, 2))
     host.stop()
     assert read_status(tmp_path)["state"] == "unresponsive"
@@ -367,12 +334,12 @@ def test_advisor_that_hangs_in_an_answer_is_unresponsive(tmp_path, start_host):
 
 @pytest.mark.parametrize(("is_recorded", "expected"), [(True, "unresponsive"), (False, "ok")])
 def test_slow_answer_is_reported_while_the_advisor_runs(tmp_path, is_recorded, expected):
-    source = "import time; input(); print('{}\\n'); input(); time.sleep(3)\n"
-    source += "while True: print('{}\\n'); input()"
+    source = "import time; read_call(); send_answer(0); read_call(); time.sleep(3)\n"
+    source += "while True: send_answer(0); read_call()"
     spec = create_spec(tmp_path, response_timeout_s=1, **create_command(source))
 
     async def list_states():
-        exchange, states = asyncio.create_task(exchange_rounds(tmp_path, 3)), set()
+        exchange, states = asyncio.create_task(receive_flood(tmp_path, 4)), set()
         while not exchange.done():
             states.add(read_status(tmp_path)["state"])
             await asyncio.sleep(0.05)
@@ -389,8 +356,8 @@ def test_slow_answer_is_reported_while_the_advisor_runs(tmp_path, is_recorded, e
 
 
 def test_throttled_answer_at_the_end_of_a_run_is_no_hang(tmp_path, start_host):
-    source = "import os; input(); print('{}\\n'); input()\n"
-    source += "print(*(os.urandom(100).hex() for _ in range(5000)), '', sep='\\n'); input()"
+    source = "import os; read_call(); send_answer(0); input()\n"
+    source += "print(*(os.urandom(100).hex() for _ in range(5000)), sep='\\n'); input()"
     host = start_host(response_timeout_s=2, **create_command(source))
     asyncio.run(exchange_rounds(tmp_path, 2))
     time.sleep(2.5)
@@ -400,8 +367,7 @@ def test_throttled_answer_at_the_end_of_a_run_is_no_hang(tmp_path, start_host):
 
 def test_modelled_latency_is_no_response_timeout(tmp_path, start_host):
     latency = dict.fromkeys(["p50_ms", "p99_ms", "p999_ms"], 1500)
-    source = "while input(): print('{}\\n')"
-    host = start_host(response_timeout_s=1, latency=latency, **create_command(source))
+    host = start_host(response_timeout_s=1, latency=latency, **create_command(ECHO_COMMAND))
     asyncio.run(exchange_rounds(tmp_path, 2))
     host.stop()
     assert read_status(tmp_path)["state"] == "ok"
@@ -420,10 +386,11 @@ def test_advice_continues_while_the_status_cannot_be_written(tmp_path, advisor):
     assert read_status(tmp_path)["call_count"] == 40
 
 
-def test_advisor_that_never_reads_can_push_hints_in_every_round(tmp_path, start_host):
-    source = "import time\nwhile True: print('{\"observed_round\":0}'); time.sleep(0.01)"
-    start_host(**create_command(source))
-    assert {item.hint.observed_round for item in asyncio.run(exchange_rounds(tmp_path, 40))} == {0}
+def test_lines_of_an_advisor_that_never_reads_reach_the_nodes_as_malformed(tmp_path, start_host):
+    source = "import time\nwhile True: print('{\"observed_round\":0}'); time.sleep(0.05)"
+    start_host(response_timeout_s=0.2, **create_command(source))
+    assert {item.error for item in asyncio.run(receive_flood(tmp_path, 15))} == {"malformed"}
+    assert read_status(tmp_path)["state"] == "unresponsive"
 
 
 def test_link_drops_reports_when_the_host_stops_reading_or_dies(tmp_path, start_host):

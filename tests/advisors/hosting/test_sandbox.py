@@ -23,6 +23,7 @@ from gact.advisors.hosting import facilities, supervisor
 from gact.advisors.status import AdvisorStartError
 from gact.errors import InputError
 from tests.advisors.builders import (
+    COMMAND_FUNCTIONS,
     GuardGroup,
     create_command,
     create_spec,
@@ -91,7 +92,7 @@ def probe_keys(tmp_path, monkeypatch):
 
 def run_one_call(directory, **keys):
     GuardGroup(directory, **keys).run_and_close(1)
-    return [line.decode() for line in next(read_answers(directory)).lines]
+    return list(map(json.loads, next(read_answers(directory)).lines))
 
 
 @pytest.mark.parametrize(
@@ -119,10 +120,10 @@ def test_advisor_can_copy_a_file_with_its_mode_in_the_scratch_directory(
         request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     source = """
 import os, shutil
-input()
+read_call()
 os.chdir(os.environ["TMPDIR"])
 os.close(os.open("original", os.O_CREAT, 0o700))
-print(oct(os.stat(shutil.copy("original", "copy")).st_mode), end="\\n\\n")
+send_answer(oct(os.stat(shutil.copy("original", "copy")).st_mode))
 """
     assert run_one_call(tmp_path, **create_command(source)) == ["0o100700"]
 
@@ -134,7 +135,7 @@ def test_live_advisor_is_confined(tmp_path, probe_keys):
         asyncio.run(exchange_rounds(tmp_path, 2))
     finally:
         host.stop()
-    assert next(read_answers(tmp_path)).lines == [b"write scratch"]
+    assert next(read_answers(tmp_path)).lines == [b'"write scratch"']
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the other tests already run without privileges")
@@ -174,11 +175,11 @@ def test_advisor_has_no_capability_and_cannot_inspect_its_supervisor(tmp_path):
     require_mechanisms("namespaces")
     source = """
 import os
-input()
-print(*{line.split()[1] for line in open("/proc/self/status") if line.startswith("Cap")})
-print(os.path.exists("/proc/1/environ"), end="\\n\\n")
+read_call()
+masks = {line.split()[1] for line in open("/proc/self/status") if line.startswith("Cap")}
+send_answer(*masks, os.path.exists("/proc/1/environ"))
 """
-    assert run_one_call(tmp_path, **create_command(source)) == ["0" * 16, "False"]
+    assert run_one_call(tmp_path, **create_command(source)) == ["0" * 16, False]
 
 
 @pytest.mark.parametrize(
@@ -223,12 +224,14 @@ if not os.fork():
     os.fork() or time.sleep(600)
     os._exit(0)
 os.wait()
+report_ready()
 input()
 """
+    keys = create_command(advisor_source, is_ready=False)
     source = f"""
 from pathlib import Path
 from tests.advisors.builders import GuardGroup
-group = GuardGroup(Path({str(tmp_path)!r}), sandbox={sandbox}, **{create_command(advisor_source)})
+group = GuardGroup(Path({str(tmp_path)!r}), sandbox={sandbox}, **{keys})
 print(flush=True)
 input()
 group.advisor.close()
@@ -242,7 +245,7 @@ group.advisor.close()
     ) as parent:
         parent.stdout.readline()
         descendants = psutil.Process(parent.pid).children(recursive=True)
-        assert sum(advisor_source in item.cmdline() for item in descendants) == 2
+        assert sum(keys["argv"][-1] in item.cmdline() for item in descendants) == 2
         if is_killed:
             parent.kill()
         parent.communicate(b"\n")
@@ -263,7 +266,7 @@ def test_only_the_sandbox_needs_libseccomp(tmp_path, monkeypatch):
     write_files(tmp_path, {"modules/pyseccomp.py": "raise RuntimeError('no libseccomp')"})
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "modules"), prepend=os.pathsep)
     monkeypatch.setattr(facilities, "has_libseccomp", lambda: False)
-    keys = create_command("input(); print('answer\\n')")
+    keys = create_command("read_call(); send_answer('answer')")
     assert run_one_call(tmp_path, sandbox=False, **keys) == ["answer"]
     with pytest.raises(AdvisorStartError, match="Install libseccomp"):
         GuardGroup(tmp_path, **keys)
@@ -281,7 +284,9 @@ def test_example_advisor_runs_under_each_mechanism(tmp_path, mechanisms):
 
 def test_read_paths_are_readable_and_may_not_contain_the_results(tmp_path, mechanisms):
     write_files(tmp_path, {"data/table": "content"})
-    keys = create_command(f"input(); print(open({str(tmp_path / 'data/table')!r}).read() + '\\n')")
+    keys = create_command(
+        f"read_call(); send_answer(open({str(tmp_path / 'data/table')!r}).read())"
+    )
     assert run_one_call(tmp_path, read_paths=["data"], **keys) == ["content"]
     with pytest.raises(InputError, match=r"advisor\.read_paths"):
         run_one_call(tmp_path, read_paths=["."], **keys)
@@ -293,34 +298,38 @@ def test_script_in_another_environment_imports_an_editable_package_but_not_its_r
     (site_directory / "project.pth").write_text(str(tmp_path / "project"))
     script = f"""#!{tmp_path}/environment/bin/python
 import os, library
-input()
-print(os.listdir(os.path.dirname(library.__path__[0])), end="\\n\\n", flush=True)
+{COMMAND_FUNCTIONS}
+report_ready()
+read_call()
+send_answer(os.listdir(os.path.dirname(library.__path__[0])))
 """
     names = ("project/library/__init__.py", "project/results/plot.py")
     write_files(tmp_path, {"run/start": script, **dict.fromkeys(names, "")})
     (tmp_path / "run/start").chmod(0o755)
-    assert run_one_call(tmp_path / "run", kind="command", argv=["./start"]) == ["['library']"]
+    assert run_one_call(tmp_path / "run", kind="command", argv=["./start"]) == [["library"]]
 
 
 def test_numpy_and_multiprocessing_work(tmp_path):
     require_mechanisms("namespaces")
     source = """
 import multiprocessing, numpy
-input()
+read_call()
 with multiprocessing.get_context("forkserver").Pool(2) as pool:
-    print(*pool.map(numpy.linalg.norm, [[3, 4]]), end="\\n\\n")
+    send_answer(*pool.map(numpy.linalg.norm, [[3, 4]]))
 """
     write_files(tmp_path, {"data: a, b/table": ""})
-    keys = create_command(f"print()\n{source}")
-    assert run_one_call(tmp_path, read_paths=["data: a, b"], **keys) == ["5.0"]
+    keys = create_command(source)
+    assert run_one_call(tmp_path, read_paths=["data: a, b"], **keys) == [5.0]
 
 
 def test_advisor_with_a_network_has_unix_sockets_of_its_own(tmp_path):
     require_mechanisms("namespaces", "landlock")
     if facilities.landlock_abi_version() < 6:
         pytest.skip("Landlock cannot scope abstract sockets")
-    source = "import multiprocessing; input(); print(multiprocessing.Manager().list([1]), '\\n')"
-    assert run_one_call(tmp_path, allow_network=True, **create_command(source)) == ["[1] "]
+    source = (
+        "import multiprocessing; read_call(); send_answer(*multiprocessing.Manager().list([1]))"
+    )
+    assert run_one_call(tmp_path, allow_network=True, **create_command(source)) == [1]
 
 
 def test_scratch_directory_that_cannot_be_listed_counts_as_full(tmp_path, monkeypatch):
@@ -336,11 +345,11 @@ def test_socket_below_read_paths_is_unreachable(tmp_path, mechanisms, socket_typ
     with TemporaryDirectory() as data, socket.socket(socket.AF_UNIX, socket_type) as server:
         source = f"""
 import socket
-input()
+read_call()
 try:
     socket.socket(socket.AF_UNIX, {socket_type}).connect({data!r} + "/socket")
 except OSError:
-    print("unreachable", end="\\n\\n")
+    send_answer("unreachable")
 """
 
         def start_server():
@@ -354,7 +363,7 @@ except OSError:
         if is_bound_late:
             start_server()
         group.run_and_close(1)
-        assert next(read_answers(tmp_path)).lines == [b"unreachable"]
+        assert next(read_answers(tmp_path)).lines == [b'"unreachable"']
         with pytest.raises(InputError, match="expected a file or a directory"):
             GuardGroup(tmp_path, read_paths=[f"{data}/socket"], **create_command(source))
 
@@ -364,11 +373,11 @@ def test_directory_that_cannot_be_overlaid_denies_unix_sockets(tmp_path):
     require_mechanisms("namespaces")
     source = """
 import socket
-input()
+read_call()
 try:
     socket.socket(socket.AF_UNIX)
 except PermissionError:
-    print("denied", end="\\n\\n")
+    send_answer("denied")
 """
     assert run_one_call(tmp_path, read_paths=["/sys"], **create_command(source)) == ["denied"]
 
@@ -378,6 +387,6 @@ def test_configuration_that_interpreters_open_is_readable_or_absent(tmp_path, me
 import contextlib, mimetypes
 with contextlib.suppress(FileNotFoundError):  # as Node.js does
     open("/etc/ssl/openssl.cnf").close()
-while input(): print(mimetypes.guess_type("a.html")[0], end="\\n\\n")
+while read_call(): send_answer(mimetypes.guess_type("a.html")[0])
 """
     assert run_one_call(tmp_path, **create_command(source)) == ["text/html"]

@@ -7,7 +7,7 @@ from gact.advisors.answers import read_answers
 from gact.advisors.context import build_context
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
-from tests.advisors.builders import GuardGroup, write_files
+from tests.advisors.builders import GuardGroup, create_command, write_files
 
 FILES = {
     "torch/__init__.py": "def manual_seed(value): globals()['seed'] = value",
@@ -26,8 +26,9 @@ class Model:
     def advise(self, observation): return [draw_values()]
 
 if __name__ == "__main__":
+    print('{"ready": true}', flush=True)
     input()
-    print(json.dumps(draw_values()), end="\\n\\n", flush=True)
+    print(json.dumps({"call_id": 0, "hints": [draw_values()]}), flush=True)
 """,
 }
 PYTHON = {"kind": "python", "target": "model.py:Model"}
@@ -60,11 +61,8 @@ def test_global_generators_follow_the_seed(tmp_path, keys):
 def test_own_sitecustomize_still_runs(tmp_path, monkeypatch):
     write_files(tmp_path, {"site/sitecustomize.py": "VALUE = 7", "model/empty": ""})
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site"))
-    source = "import sys; input(); print(sys.modules['sitecustomize'].VALUE, end='\\n\\n')"
-    argv = [sys.executable, "-u", "-c", source]
-    assert (
-        run_one_call(tmp_path / "run", kind="command", argv=argv, environment=["PYTHONPATH"]) == 7
-    )
+    keys = create_command("read_call(); send_answer(sys.modules['sitecustomize'].VALUE)")
+    assert run_one_call(tmp_path / "run", environment=["PYTHONPATH"], **keys) == 7
 
 
 def test_each_replicate_has_its_own_seed_unless_the_advisor_sets_one():

@@ -8,6 +8,7 @@ from gact.errors import InputError
 from gact.evidence.clients import get_evidence_path
 from gact.runtime.sim.experiment import SimRun
 from gact.runtime.sim.replay import replay_sim
+from tests.advisors.builders import create_command
 from tests.runtime.sim.runs import FAULTS, build_spec, format_fault
 
 
@@ -99,8 +100,7 @@ def test_recorded_advisor_is_copied(tmp_path):
 
 
 def test_substitute_replaces_an_external_advisor_in_the_fork_only(tmp_path):
-    argv = ["sh", "-c", "while read -r line; do echo '{}'; done"]
-    spec = build_spec(duration_s=6, advisor={"kind": "command", "argv": argv})
+    spec = build_spec(duration_s=6, advisor=create_command("while read_call(): send_answer(0)"))
     with SimRun(spec, tmp_path / "parent") as parent:
         parent.simulation.run_until(2_000_000)
         with pytest.raises(InputError, match="pass compute_answer"):

@@ -15,9 +15,9 @@ from gact.crypto.bitmaps import list_nodes
 _MODES = np.array(["advised", "baseline"], object)
 
 
-def encode_observation(observation: Observation) -> bytes:
+def encode_observation(observation: Observation, call_id: int) -> bytes:
     """`nodes` is the last key."""
-    document = asdict(observation)
+    document = {"call_id": call_id, **asdict(observation)}
     document["voters"] = list_nodes(observation.voters)
     document["block_session_counts"] = list(observation.block_session_counts)
     document["live_nodes"] = list_nodes(observation.live_nodes)

@@ -1,13 +1,9 @@
-"""A "python" or "command" advisor: a process that exchanges JSON lines.
-
-An empty line ends an answer. It is optional for a command advisor.
-"""
+"""The process of a "python" or "command" advisor: its start from the pinned copy, and its pipes."""
 
 import fcntl
 import os
 import select
 import termios
-import time
 from codecs import BOM_UTF8
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -24,17 +20,14 @@ from gact.advisors.hosting.copies import (
     describe_program,
     get_copy_root,
 )
-from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.facilities import select_mechanisms
+from gact.advisors.hosting.messages import MAX_LINE_BYTES, PROTOCOL_EDIT, Ready, decode_ready
 from gact.advisors.hosting.process import AdvisorProcess
-from gact.advisors.hosting.protocol import ProcessActivity
 from gact.advisors.hosting.start_failures import describe_start_failure
-from gact.advisors.observation import Observation
-from gact.advisors.status import STDERR_FILE, AdvisorStartError, StatusTracker
+from gact.advisors.status import STDERR_FILE, AdvisorProtocolError, AdvisorStartError, StatusTracker
 from gact.errors import InputError
 from gact.evidence.advisor_status import PACKAGES_FILE, AdvisorPackages, State
 from gact.evidence.documents import write_document
-from gact.guard.hints import MAX_HINT_BYTES
 from gact.pinning.checks import InPlaceCheck
 from gact.pinning.copies import read_index
 from gact.pinning.packages import list_package_versions
@@ -42,10 +35,11 @@ from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
 _READ_BYTES = 1 << 16
-_START_POLL_S = 0.02
-_START_PAUSE_FACTOR = 4
+_POLL_INTERVAL_MS = 50
 _EXIT_TIMEOUT_S = 5.0
-_MAX_BANNER_BYTES = 1 << 20  # more output is a flood, which starts the run
+_PROBE_TIMEOUT_S = 1.0
+_MAX_BANNER_BYTES = 1 << 20
+_MAX_VERSION_LENGTH = 256
 
 
 class ExternalAdvisor:
@@ -58,20 +52,15 @@ class ExternalAdvisor:
         tracker: StatusTracker,
         shared_core_count: int = 0,
     ) -> None:
-        """Return when the advisor's setup has finished, or raise AdvisorStartError."""
+        """Return when the advisor's setup has finished, or raise GactError."""
         self.is_running = True
-        self.ends_answers = False  # it has written an empty line
-        self.is_command = spec.kind == "command"  # only a command can write between its answers
         self._tracker = tracker
-        self._has_network = spec.allow_network
         self._has_started = False
         self._is_closed = False
-        self._has_answered = False
-        self._is_answering = False
-        self._unanswered_since_s: float | None = None
-        self._unsent = b""
-        self._partial_line = b""
-        self._early_lines: list[bytes] = []  # written before the first observation
+        self._next_message = b""  # it waits until the advisor has read the previous one
+        self._unsent = memoryview(b"")
+        self._output = bytearray()
+        self._scanned_bytes = 0  # this prefix of `_output` has no newline
         tracker.status.is_sandboxed = spec.sandbox
         mechanisms = tracker.status.sandbox_mechanisms = select_mechanisms() if spec.sandbox else ()
         with ExitStack() as resources:
@@ -100,119 +89,37 @@ class ExternalAdvisor:
             _write_packages(tracker.directory, self.in_place_check.site_directories)
             self._process = AdvisorProcess(command, tracker.directory / STDERR_FILE)
             resources.enter_context(closing(self._process))
-            self._wait_for_setup(spec)
+            self.ready = self._wait_for_setup(spec)
+            self._has_started = True
+            tracker.status.version = _check_version(spec, self.ready)
             self._resources = resources.pop_all()
 
-    def is_busy(self) -> bool:
-        """Whether the previous observation is unread or, if answers have an end, unanswered."""
-        is_answering = self.ends_answers and self._is_answering
-        return not self.is_running or is_answering or self.has_unread_input()
+    def send_message(self, message: bytes) -> None:
+        """Never block. It replaces a message that still waits for an earlier one to be read."""
+        self._next_message = message
+        self._write_input()
 
-    def has_unread_input(self) -> bool:
-        return self.is_running and bool(
-            self._unsent
-            or any(fcntl.ioctl(self._process.input_descriptor, termios.FIONREAD, bytes(4)))
-        )
+    def read_line(self, stopwatch: Stopwatch, timeout_s: float) -> bytes | None:
+        """Return the next line that is not blank, or None after the timeout or a failure.
 
-    def is_idle(self, has_answered: bool) -> bool:
-        """Whether an advisor that writes no empty lines has finished. Its output may be unread."""
-        if not self.is_running or self.ends_answers or self.has_unread_input():
-            return False
-        activity = self._process.query_activity()
-        may_resume = activity.has_sleeping_thread or self._has_network
-        is_blocked = activity.is_blocked_on_input and not may_resume
-        return activity.is_quiescent and (has_answered or is_blocked)
-
-    def may_answer_later(self) -> bool:
-        """Whether an advisor that writes no empty lines is still working or has a timer."""
-        if not self.is_idle(has_answered=False) or self._process.query_activity().has_timed_wait:
-            return True
-        return self.has_unread_output()
-
-    def query_activity(self) -> ProcessActivity:
-        return self._process.query_activity()
-
-    def has_unread_output(self) -> bool:
-        return any(fcntl.ioctl(self.output_descriptor, termios.FIONREAD, bytes(4)))
-
-    @property
-    def output_descriptor(self) -> int:
-        return self._process.output_descriptor
-
-    def send_observation(self, observation: Observation) -> None:
-        """Never block: `read_lines` writes what the pipe cannot take yet."""
-        self._unsent = self._unsent or encode_observation(observation) + b"\n"
-        self._is_answering = True
-        self._unanswered_since_s = self._unanswered_since_s or time.monotonic()
-        self.write_input()
-
-    def read_lines(self, timeout_s: float) -> list[bytes]:
-        """Wait at most `timeout_s` for output. A line is truncated at MAX_HINT_BYTES + 1."""
-        if self._early_lines or not self.is_running:
-            lines, self._early_lines = self._early_lines, []
-            return lines
-        poller = select.poll()
-        poller.register(self.output_descriptor, select.POLLIN)
-        if self._unsent:
-            poller.register(self._process.input_descriptor, select.POLLOUT)
-        ready = dict(poller.poll(timeout_s * 1000))
-        if self._process.input_descriptor in ready:
-            self.write_input()
-        if self.output_descriptor not in ready:
-            return []
-        data = os.read(self.output_descriptor, _READ_BYTES)
-        if not data:
-            self._report_exit()
-            return []
-        *lines, self._partial_line = (
-            line[: MAX_HINT_BYTES + 1] for line in (self._partial_line + data).split(b"\n")
-        )
-        lines = [b"" if line.isspace() else line.removeprefix(BOM_UTF8) for line in lines]
-        self._has_answered |= self._has_started and bool(lines)
-        if b"" in lines:
-            self.ends_answers, self._is_answering = True, False
-        if lines and not (self.ends_answers and self._is_answering):
-            self._unanswered_since_s = None
-        return lines
-
-    def write_input(self) -> bool:
-        """Write what the pipe takes of the observation. Return whether nothing is left."""
-        if not self.is_running:
-            return True
-        try:
-            self._unsent = self._unsent[os.write(self._process.input_descriptor, self._unsent) :]
-        except BlockingIOError:
-            pass
-        except BrokenPipeError:
-            self._unsent = b""
-        return not self._unsent
-
-    def is_answer_pending(self) -> bool:
-        """Whether the advisor itself delays an answer, and not the reader of its output."""
-        if not self.is_running or self._unanswered_since_s is None or not self.is_busy():
-            return False
-        return not self.has_unread_output()
-
-    def restart_response_timer(self) -> None:
-        if self._unanswered_since_s is not None:
-            self._unanswered_since_s = time.monotonic()
-
-    def check_responsiveness(self, timeout_s: float) -> None:
-        """At the end of a live run, report a hang if one answer has taken `timeout_s`."""
-        self._tracker.count_discarded(sum(map(bool, self.read_lines(0))))
-        since_s = self._unanswered_since_s
-        is_overdue = since_s is not None and time.monotonic() - since_s >= timeout_s
-        if is_overdue and not self.is_idle(has_answered=False):
-            self.report_hang(timeout_s)
+        Longer lines are split at MAX_LINE_BYTES.
+        """
+        while True:
+            end = self._output.find(b"\n", self._scanned_bytes, MAX_LINE_BYTES + 1)
+            if end < 0 and len(self._output) <= MAX_LINE_BYTES:
+                self._scanned_bytes = len(self._output)
+                if not self._read_output(stopwatch, timeout_s):
+                    return None
+                continue
+            line = self._take_bytes(MAX_LINE_BYTES if end < 0 else end + 1)
+            if line := line.removeprefix(BOM_UTF8).strip():
+                return line
 
     def list_processes(self) -> list[psutil.Process]:
         return self._process.list_descendants()
 
     def measure_memory_bytes(self) -> int:
         return self._process.measure_memory_bytes()
-
-    def report_hang(self, timeout_s: float) -> None:
-        self._report_failure("unresponsive", describe_hang(timeout_s))
 
     def close(self) -> None:
         """Close standard input, allow an idle advisor a moment to exit, then kill it.
@@ -222,13 +129,9 @@ class ExternalAdvisor:
         if self._is_closed:
             return
         self._is_closed = True
-        if self._tracker.status.call_count > 1 and not self._has_answered:
-            self._report_failure(
-                "unresponsive", "the advisor never answered; it must flush each line"
-            )
         with self._resources:
-            if self.is_running:
-                self.is_running = False
+            self.is_running = False
+            if self._tracker.status.state == "ok":
                 self._process.wait_for_exit(1)
             self._process.close()
             try:
@@ -242,45 +145,73 @@ class ExternalAdvisor:
         self._tracker.status.state = "ok"
         self._report_failure("changed", str(error))
 
-    def _wait_for_setup(self, spec: AdvisorSpec) -> None:
-        """A command advisor has started when it waits for input, or writes hints of its own.
-
-        Its other output is a banner, whose empty lines do not show that it ends its answers.
-        """
-        stopwatch = Stopwatch()
-        lines: list[bytes] = []
-        banner_bytes, query_s = 0, 0.0
-        while self.is_running and not self._has_started:
-            start_s, previous_query_s = stopwatch.read_elapsed_s(), query_s
-            is_waiting = spec.kind == "command" and self._is_waiting_for_input()
-            query_s = stopwatch.read_elapsed_s() - start_s
-            # A query of thousands of threads is costly. The first also waits for the supervisor.
-            pause_s = max(_START_POLL_S, _START_PAUSE_FACTOR * min(query_s, previous_query_s))
-            new_lines = self.read_lines(0 if is_waiting else pause_s)
-            lines += new_lines
-            banner_bytes += sum(map(len, new_lines)) + len(new_lines)
-            is_overdue = stopwatch.read_elapsed_s() > spec.setup_timeout_s
-            has_hint = any(b'"observed_round"' in line for line in new_lines)
-            self._has_answered = has_hint or banner_bytes > _MAX_BANNER_BYTES
-            self._has_started = self.is_running and (
-                (spec.kind == "python" and self.ends_answers)
-                or (is_waiting and not new_lines)
-                or self._has_answered
-            )
-            if is_overdue and not self._has_started:
-                self._report_failure(
-                    "not_started",
-                    f"the advisor exceeded advisor.setup_timeout_s = {spec.setup_timeout_s:g}",
+    def _wait_for_setup(self, spec: AdvisorSpec) -> Ready:
+        """The lines before the ready line stay in the output, for the first call."""
+        stopwatch, banner = Stopwatch(), bytearray()
+        while line := self.read_line(stopwatch, spec.setup_timeout_s):
+            if ready := decode_ready(line):
+                self._output[:0] = banner
+                return ready
+            if b'"observed_round"' in line:
+                raise AdvisorProtocolError(f"the advisor wrote a hint first. {PROTOCOL_EDIT}")
+            banner += line + b"\n"
+            if len(banner) > _MAX_BANNER_BYTES:
+                message = f"wrote more than {_MAX_BANNER_BYTES} bytes before its ready line"
+                self._report_failure("not_started", f"the advisor {message}")
+                break
+        if self.is_running:
+            message = f"the advisor exceeded advisor.setup_timeout_s = {spec.setup_timeout_s:g}"
+            if spec.kind == "command" and self._probe_input():
+                raise AdvisorProtocolError(
+                    f"{message}: it waits for input without a ready line. {PROTOCOL_EDIT}"
                 )
-        if not self._has_started:
-            raise AdvisorStartError(describe_start_failure(spec, self._tracker.status.message))
-        self._early_lines = list(filter(None, lines))
-        if spec.kind == "command" and self._early_lines and not self._has_answered:
-            self.ends_answers = False
+            self._report_failure("not_started", message)
+        raise AdvisorStartError(describe_start_failure(spec, self._tracker.status.message))
 
-    def _is_waiting_for_input(self) -> bool:
-        activity = self._process.query_activity()
-        return activity.is_blocked_on_input or (activity.is_polling_input and activity.is_quiescent)
+    def _probe_input(self) -> bool:
+        """Return whether the advisor reads a byte. It must not be called afterwards."""
+        self.send_message(b" ")
+        self.read_line(Stopwatch(), _PROBE_TIMEOUT_S)
+        return self.is_running and not self._has_unread_input()
+
+    def _has_unread_input(self) -> bool:
+        return any(fcntl.ioctl(self._process.input_descriptor, termios.FIONREAD, bytes(4)))
+
+    def _write_input(self) -> None:
+        if not self.is_running:
+            return
+        if self._next_message and not (self._unsent or self._has_unread_input()):
+            self._unsent, self._next_message = memoryview(self._next_message), b""
+        try:
+            if self._unsent:
+                sent_bytes = os.write(self._process.input_descriptor, self._unsent)
+                self._unsent = self._unsent[sent_bytes:]
+        except BlockingIOError:
+            pass
+        except BrokenPipeError:
+            self._unsent = memoryview(b"")
+
+    def _read_output(self, stopwatch: Stopwatch, timeout_s: float) -> bool:
+        """Extend `_output`, and write the input meanwhile. Return False if nothing came in time."""
+        descriptor = self._process.output_descriptor
+        while self.is_running and stopwatch.read_elapsed_s() <= timeout_s:
+            self._write_input()
+            poller = select.poll()
+            poller.register(descriptor, select.POLLIN)
+            if self._unsent:
+                poller.register(self._process.input_descriptor, select.POLLOUT)
+            if descriptor in dict(poller.poll(_POLL_INTERVAL_MS)):
+                if data := os.read(descriptor, _READ_BYTES):
+                    self._output += data
+                    return True
+                self._report_exit()
+        return False
+
+    def _take_bytes(self, count: int) -> bytes:
+        data = bytes(self._output[:count])
+        del self._output[:count]
+        self._scanned_bytes = 0
+        return data
 
     def _report_exit(self) -> None:
         message = "the advisor closed its standard output"
@@ -293,11 +224,16 @@ class ExternalAdvisor:
         self._tracker.report_failure(state, message)
 
 
-def describe_hang(timeout_s: float) -> str:
-    return (
-        f"the advisor did not finish an answer in advisor.response_timeout_s = {timeout_s:g} "
-        "of wall time; it must end each answer with an empty line, and flush"
-    )
+def _check_version(spec: AdvisorSpec, ready: Ready) -> str | None:
+    version = None if ready.version in (None, "") else str(ready.version)
+    if len(version or "") > _MAX_VERSION_LENGTH:
+        raise InputError(f"the advisor's version exceeds {_MAX_VERSION_LENGTH} characters")
+    if spec.version not in (None, version):
+        raise InputError(
+            f"advisor.version = {spec.version!r}, but the advisor reports {version!r}; restore "
+            "that model, or remove advisor.version and use a new output directory"
+        )
+    return version
 
 
 def _write_packages(directory: Path, site_directories: list[Path]) -> None:

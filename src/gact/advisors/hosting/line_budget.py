@@ -1,10 +1,13 @@
 """Bounds the time, memory and disk that an external advisor can take per call or interval."""
 
+import re
+
 from gact.advisors.context import AdvisorContext
 from gact.guard.hints import MAX_HINT_BYTES, decode_hint
 
 _MIN_BYTE_LIMIT = 1 << 20
 _MIN_THROTTLE_INTERVAL_US = 100_000
+_STRING_VALUE = re.compile(rb':\s*"')
 
 
 def get_throttle_interval_us(round_interval_us: int) -> int:
@@ -25,7 +28,7 @@ class LineBudget:
 
     def charge_line(self, line: bytes) -> None:
         """Count each term of a node set as a line, because it takes as long to resolve."""
-        hint = decode_hint(line).hint
+        hint = decode_hint(line).hint if _STRING_VALUE.search(line) else None
         nodes = None if hint is None else hint.nodes
         self._line_count -= 1 + (nodes.count(",") if isinstance(nodes, str) else 0)
         self._byte_count -= len(line)

@@ -19,13 +19,11 @@ from gact.advisors.hosting.protocol import (
     UNSHARE_ARGV,
     AdvisorExit,
     Command,
-    ProcessActivity,
 )
 from gact.advisors.status import SUPERVISOR_NAME, describe_exit
 from gact.system import read_last_line
 
 _STOP_TIMEOUT_S = 20.0
-_DECODER = msgspec.msgpack.Decoder(ProcessActivity | AdvisorExit)
 
 
 class AdvisorProcess:
@@ -66,12 +64,6 @@ class AdvisorProcess:
             with suppress(BrokenPipeError), self._supervisor.stdin as stream:
                 stream.write(pickle.dumps(command))  # its paths need not be UTF-8
 
-    def query_activity(self) -> ProcessActivity:
-        with suppress(ConnectionError):
-            if not self._has_ended:
-                self._connection.send(b"?")
-        return self._receive_message() or ProcessActivity()
-
     def list_descendants(self) -> list[psutil.Process]:
         return psutil.Process(self._supervisor.pid).children(recursive=True)
 
@@ -89,7 +81,7 @@ class AdvisorProcess:
         poller = select.poll()
         poller.register(self._connection, select.POLLIN)
         if not self._has_ended and poller.poll(timeout_s * 1000):
-            self._receive_message()
+            self._receive_exit()
         return self._has_ended
 
     def describe_end(self, has_started: bool) -> str:
@@ -112,12 +104,8 @@ class AdvisorProcess:
         finally:
             self._resources.close()
 
-    def _receive_message(self) -> ProcessActivity | None:
+    def _receive_exit(self) -> None:
         with suppress(ConnectionError):
-            if not self._has_ended and (data := self._connection.recv(MAX_MESSAGE_BYTES)):
-                message = _DECODER.decode(data)
-                if isinstance(message, ProcessActivity):
-                    return message
-                self._exit = message
+            if data := self._connection.recv(MAX_MESSAGE_BYTES):
+                self._exit = msgspec.msgpack.decode(data, type=AdvisorExit)
         self._has_ended = True
-        return None

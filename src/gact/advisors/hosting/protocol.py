@@ -36,18 +36,8 @@ class Command(Struct, frozen=True, kw_only=True):
     shared_core_count: int = 0  # the cores of the host, if live nodes run on them
 
 
-class ProcessActivity(Struct, frozen=True, tag=True):
-    """The reply to a query."""
-
-    is_quiescent: bool = False  # no thread runs, and no main thread sleeps
-    has_timed_wait: bool = False  # a thread waits for a lock or a condition, with a timeout
-    has_sleeping_thread: bool = False
-    is_polling_input: bool = False  # a thread waits for standard input
-    is_blocked_on_input: bool = False  # it does so without a timeout
-
-
-class AdvisorExit(Struct, frozen=True, tag=True):
-    """The supervisor's last message."""
+class AdvisorExit(Struct, frozen=True):
+    """The supervisor's only message."""
 
     status: int = 0
     cause: str = ""  # if the supervisor ended the advisor, or could not start it

@@ -10,10 +10,8 @@ import importlib.util
 import json
 import os
 import sys
-from collections.abc import Callable
 from pathlib import Path
 from types import ModuleType
-from typing import Any
 
 _READ_BYTES = 1 << 18
 
@@ -27,18 +25,9 @@ def import_file(name: str, path: Path) -> ModuleType:
     return module
 
 
-def select_decoder() -> Callable[[bytes], Any]:
-    """msgspec is three times as fast, but only gact's own interpreter is sure to have it."""
-    try:
-        from msgspec.json import decode
-    except ImportError:
-        return json.loads
-    return decode
-
-
 def serve_advisor(target: str) -> None:
     # The advisor's own output goes to standard error, so that it cannot be taken for a hint.
-    output = os.fdopen(os.dup(1), "w", encoding="utf-8")
+    output = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)
     file_name, _, class_name = target.rpartition(":")
     path, worker_path = Path(file_name).resolve(), Path(__file__).resolve()
@@ -47,7 +36,12 @@ def serve_advisor(target: str) -> None:
         *(item for item in sys.path if item != str(worker_path.parent)),
     ]
     import_file("gact", worker_path.parents[2] / "__init__.py")
-    from gact.advisors.conversion import decode_context, encode_hints, wrap_observation
+    from gact.advisors.conversion import (
+        decode_context,
+        decode_json,
+        encode_answer,
+        wrap_observation,
+    )
     from gact.advisors.hosting.startup.sitecustomize import seed_generators
 
     context = decode_context(
@@ -58,8 +52,10 @@ def serve_advisor(target: str) -> None:
     module_name = "gact_advisor" if path.stem in sys.modules else path.stem
     advisor = getattr(import_file(module_name, path), class_name)()
     advisor.setup(context)
-    decode_json = select_decoder()
-    print(file=output, flush=True)
+    version = getattr(advisor, "version", None)
+    ready = {"ready": True, "version": version if isinstance(version, (str, int)) else None}
+    output.write(json.dumps(ready).encode() + b"\n")
+    output.flush()
     for line in os.fdopen(0, "rb", _READ_BYTES, closefd=False):
         # The new lists would trigger collections before the previous observation's are freed.
         was_collector_enabled = gc.isenabled()
@@ -67,10 +63,9 @@ def serve_advisor(target: str) -> None:
         observation = wrap_observation(decode_json(line))
         if was_collector_enabled:
             gc.enable()
-        round_number = observation.round
-        for hint_line in encode_hints(advisor.advise(observation), round_number):
-            print(hint_line, file=output)
-        print(file=output, flush=True)
+        call_id, round_number = observation.call_id, observation.round
+        output.write(encode_answer(call_id, advisor.advise(observation), round_number) + b"\n")
+        output.flush()
 
 
 if __name__ == "__main__":

@@ -14,14 +14,14 @@ from gact.advisors.calls.scheduler import CallQueue, CallScheduler
 from gact.advisors.context import build_context
 from gact.advisors.hosting.blocking import BlockingCaller
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
-from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.line_budget import get_throttle_interval_us
 from gact.advisors.observation import Observation
 from gact.advisors.observation_log import ObservationWriter
 from gact.advisors.scripted.advisor import ScriptedFailure
-from gact.advisors.status import StatusTracker
+from gact.advisors.status import StatusTracker, reject_host_failure
 from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
+from gact.evidence.advisor_status import ADVISOR_DIRECTORY
 from gact.guard.records import Decision
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.client_status import ClientStatus
@@ -29,7 +29,7 @@ from gact.transport.client_status import ClientStatus
 
 class AnswerSource(Struct):
     compute_answer: AnswerFunction
-    process: ExternalAdvisor | None = None
+    process: BlockingCaller | None = None
     has_failed: bool = False
 
 
@@ -44,6 +44,12 @@ class _Evidence:
 
     def __init__(self, kind: str, run_directory: Path) -> None:
         self.tracker = StatusTracker(kind, run_directory)
+        self.writer = AnswerWriter(run_directory)
+        self.observations = ObservationWriter(run_directory)
+
+    def redirect_files(self, run_directory: Path) -> None:
+        self.tracker.directory = run_directory / ADVISOR_DIRECTORY
+        self.tracker.directory.mkdir(parents=True, exist_ok=True)
         self.writer = AnswerWriter(run_directory)
         self.observations = ObservationWriter(run_directory)
 
@@ -131,13 +137,22 @@ class SimAdvisor:
     def get_timeout_rule(self) -> tuple[int, int, int]:
         return self._scheduler.get_timeout_rule()
 
-    def close(self) -> None:
+    def redirect_evidence(self, run_directory: Path) -> None:
+        """Continue the logs in new files. The previous ones are neither flushed nor closed."""
+        if self._evidence is not None:
+            self._evidence.redirect_files(run_directory)
+
+    def close_evidence(self) -> None:
         if self._evidence is not None:
             self._evidence.tracker.status.truncated_round = self._throttled_round
-        with ExitStack() as resources:
-            for resource in (self._evidence, self.source.process):
-                if resource is not None:
-                    resources.callback(resource.close)
+            self._evidence.close()
+
+    def close(self) -> None:
+        try:
+            if self.source.process is not None:
+                self.source.process.close()
+        finally:
+            self.close_evidence()
 
     def _start_call(self, now_us: int) -> None:
         if self.open_call is None:
@@ -173,7 +188,10 @@ class SimAdvisor:
         except ScriptedFailure as failure:
             tracker.report_failure(failure.state, str(failure))
             answer, source.has_failed = _build_empty_answer(observation), True
-        source.has_failed |= source.process is not None and tracker.status.state != "ok"
+        if source.process is not None and source.process.has_ended:
+            source.has_failed = True
+            source.process.close()
+            reject_host_failure(tracker.status)
         if self._throttled_call is None:
             tracker.count_latency(answer.latency_us)
         tracker.count_discarded(answer.discarded_count)
@@ -205,11 +223,9 @@ def open_sim_advisor(
     with ExitStack() as resources:
         resources.callback(evidence.close)
         if spec.advisor.is_external:
-            process = ExternalAdvisor(spec.advisor, context, evidence.tracker)
-            resources.callback(process.close)
-            caller = BlockingCaller(spec.advisor, context, process, evidence.tracker)
-            has_failed = evidence.tracker.status.state != "ok"
-            source = AnswerSource(caller.compute_answer, process, has_failed)
+            caller = BlockingCaller(spec.advisor, context, evidence.tracker, "sim")
+            resources.callback(caller.close)
+            source = AnswerSource(caller.compute_answer, caller)
         else:
             source = AnswerSource(create_builtin_advisor(spec, context))
         advisor = SimAdvisor(spec, config, source, evidence)

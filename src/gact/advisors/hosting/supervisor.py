@@ -1,7 +1,7 @@
 """The parent of an advisor's processes: `python -m gact.advisors.hosting.supervisor SOCKET`.
 
-Standard input has the command. The socket brings the advisor's two pipes, then activity queries.
-When it closes, however gact ended, the supervisor ends all its descendants.
+Standard input has the command. The socket brings the advisor's two pipes. When it closes, however
+gact ended, the supervisor ends all its descendants.
 """
 
 import ctypes
@@ -19,7 +19,6 @@ from functools import partial
 import msgspec
 import psutil
 
-from gact.advisors.hosting.activity import measure_activity
 from gact.advisors.hosting.cpu_limit import CpuLimit
 from gact.advisors.hosting.protocol import (
     MAX_SCRATCH_FILE_COUNT,
@@ -61,7 +60,6 @@ class _BoundedLog:
 
 def supervise_advisor(command: Command, connection: socket.socket) -> AdvisorExit:
     pipes = socket.recv_fds(connection, 1, 2)[1]
-    input_inode = os.fstat(pipes[0]).st_ino
     policy, argv = command.policy, command.argv
     # Process 1 receives no signal from its own namespace unless it has a handler.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -89,7 +87,7 @@ def supervise_advisor(command: Command, connection: socket.socket) -> AdvisorExi
             for descriptor in pipes:
                 os.close(descriptor)
         try:
-            return _monitor_child(child.pid, command, connection, log, input_inode)
+            return _monitor_child(child.pid, command, connection, log)
         finally:
             # The kernel ends whatever remains in a PID namespace when its process 1 exits.
             while _kill_descendants() and not (policy and policy.has_namespaces):
@@ -101,7 +99,6 @@ def _monitor_child(
     command: Command,
     connection: socket.socket,
     log: _BoundedLog,
-    input_inode: int,
 ) -> AdvisorExit:
     descriptors = [connection.fileno(), log.read_descriptor]
     policy, check_s = command.policy, 0.0
@@ -113,12 +110,7 @@ def _monitor_child(
             if result[0] == child_pid:
                 return AdvisorExit(status=os.waitstatus_to_exitcode(result[1]))
         if connection.fileno() in ready:
-            if not connection.recv(1):
-                return AdvisorExit(cause="was stopped")
-            activity = measure_activity(
-                lambda: [item.pid for item in _list_descendants()], input_inode
-            )
-            connection.send(msgspec.msgpack.encode(activity))
+            return AdvisorExit(cause="was stopped")
         if policy is not None and time.monotonic() >= check_s:
             if cause := _find_exceeded_limit(policy, cpu_limit):
                 return AdvisorExit(cause=cause)
@@ -183,5 +175,3 @@ if __name__ == "__main__":
     with socket.socket(fileno=int(sys.argv[1])) as parent, suppress(ConnectionError):
         request = pickle.loads(sys.stdin.buffer.read())
         parent.send(msgspec.msgpack.encode(supervise_advisor(request, parent)))
-        while parent.recv(1):  # closing with an unread query would reset the connection
-            pass

@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
@@ -15,18 +16,20 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from gact.advisors.answers import AnswerWriter
+from gact.advisors.answers import Answer, AnswerWriter
 from gact.advisors.calls.scheduler import CallScheduler
-from gact.advisors.context import build_context
+from gact.advisors.context import AdvisorContext, build_context
+from gact.advisors.hosting.blocking import BlockingCaller
 from gact.advisors.hosting.builtin import create_builtin_advisor
 from gact.advisors.hosting.cpu_limit import demote_autogroups
 from gact.advisors.hosting.external import ExternalAdvisor
-from gact.advisors.hosting.latency import LatencyModel
-from gact.advisors.hosting.live.callers import BuiltinCaller, ExternalCaller, LiveCaller
+from gact.advisors.hosting.live.callers import LiveCaller
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.advisors.hosting.live.router import HintRouter
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
+from gact.advisors.hosting.messages import PROTOCOL_EDIT
+from gact.advisors.observation import Observation
 from gact.advisors.observation_log import ObservationWriter
 from gact.advisors.scripted.advisor import ScriptedFailure
 from gact.advisors.status import STDERR_FILE, StatusTracker
@@ -34,9 +37,7 @@ from gact.crypto.hashing import DIGEST_BYTES
 from gact.durable_files import write_durably
 from gact.errors import GactError, InputError
 from gact.spec.advisor_consent import grant_advisor_consent, require_cluster_consent
-from gact.system import count_available_cores
 
-_RESPONSE_TIMEOUT_S = 3.0
 _CHECK_INTERVAL_S = 2.0
 _CHECK_TIME_FRACTION = 0.01
 _PRIORITY_INTERVAL_S = 0.5
@@ -79,11 +80,12 @@ async def _run_host(
         caller = _create_caller(launch, router, tracker, resources)
     except GactError as error:
         tracker.status.state, tracker.status.message = "not_started", str(error)
+        tracker.status.is_bad_input = isinstance(error, InputError)
         if not launch.is_recorded:  # the nodes of a standing cluster start regardless
             tracker.publish_status()
             await _wait_for_stop(wait_for_start, router, link_server)
         return
-    resources.callback(caller.record_truncation)
+    resources.callback(caller.close)
     server = await asyncio.start_server(
         partial(link_server.serve_connection, caller.handle_decision),
         launch.bind_host,
@@ -124,28 +126,48 @@ def _create_caller(
 ) -> LiveCaller:
     spec, context = launch.spec, build_context(launch.spec, launch.config)
     if spec.advisor.is_external:
-        if not launch.is_recorded:
-            require_cluster_consent(spec.advisor, spec.advisor, Path(launch.cluster_directory))
-            grant_advisor_consent(spec.advisor)  # a restart needs no variable
-        advisor = ExternalAdvisor(spec.advisor, context, tracker, count_available_cores())
-        resources.callback(advisor.close)
-        caller = ExternalCaller(router, advisor, LatencyModel(spec.advisor, context.seed), context)
-        resources.callback(caller.record_last_answer)
-        timeout_s = spec.advisor.response_timeout_s or _RESPONSE_TIMEOUT_S
-        resources.callback(caller.check_responsiveness, timeout_s)
-        watchdog = caller.watch_response_time(timeout_s, is_failure_permanent=launch.is_recorded)
-        resources.callback(asyncio.create_task(watchdog).cancel)
-        resources.callback(asyncio.create_task(_watch_priority(advisor)).cancel)
-        if not launch.is_recorded:
-            resources.callback(asyncio.create_task(_watch_in_place_files(advisor)).cancel)
-        return caller
+        return _create_external_caller(launch, router, context, resources)
+    compute_builtin_answer = create_builtin_advisor(spec, context)
 
-    def inject_failure(failure: ScriptedFailure) -> None:
-        tracker.report_failure(failure.state, str(failure))
-        resources.close()
-        os.kill(os.getpid(), signal.SIGKILL if failure.state == "crashed" else signal.SIGSTOP)
+    async def compute_answer(observation: Observation) -> Answer:
+        try:
+            return compute_builtin_answer(observation)
+        except ScriptedFailure as failure:
+            tracker.report_failure(failure.state, str(failure))
+            resources.close()
+            os.kill(os.getpid(), signal.SIGKILL if failure.state == "crashed" else signal.SIGSTOP)
+            raise asyncio.CancelledError from None
 
-    return BuiltinCaller(router, context, create_builtin_advisor(spec, context), inject_failure)
+    return LiveCaller(router, context, compute_answer, has_ended=lambda: False)
+
+
+def _create_external_caller(
+    launch: AdvisorLaunch, router: HintRouter, context: AdvisorContext, resources: ExitStack
+) -> LiveCaller:
+    spec = launch.spec.advisor
+    if not launch.is_recorded:
+        require_cluster_consent(spec, spec, Path(launch.cluster_directory))
+        grant_advisor_consent(spec)  # a restart needs no variable
+        if spec.kind == "command":  # `up` does not wait for the whole `setup_timeout_s`
+            router.tracker.status.message = f"the advisor is not ready yet. {PROTOCOL_EDIT}"
+            router.tracker.publish_status()
+            router.tracker.status.message = ""
+    caller = BlockingCaller(
+        spec, context, router.tracker, "live" if launch.is_recorded else "standing"
+    )
+    router.tracker.publish_status()
+    resources.callback(caller.close)
+    thread = resources.enter_context(ThreadPoolExecutor(1))
+    resources.callback(caller.session.interrupt_call)
+    process = caller.session.process
+    resources.callback(asyncio.create_task(_watch_priority(process)).cancel)
+    if not launch.is_recorded:
+        resources.callback(asyncio.create_task(_watch_in_place_files(process)).cancel)
+
+    async def compute_answer(observation: Observation) -> Answer:
+        return await asyncio.wrap_future(thread.submit(caller.compute_answer, observation))
+
+    return LiveCaller(router, context, compute_answer, lambda: caller.has_ended)
 
 
 async def _retry_status_writes(tracker: StatusTracker) -> None:

@@ -103,5 +103,3 @@ class HintRouter:
             with _exit_on_write_error():
                 self._writer.append_answer(answer)
         self.tracker.count_discarded(answer.discarded_count)
-        if not answer.is_partial:
-            self.tracker.count_latency(answer.latency_us)

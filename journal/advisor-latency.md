@@ -1,0 +1,35 @@
+# The default latency of an external advisor is measured
+
+## The problem
+
+Without `advisor.latency`, the simulator modelled every call as at most 1 ms. A model that slept 1 s had its hints applied,
+although real nodes would reject each as late. Now the same file has 0 applied and 119 late hints.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Default to `"measured"` | No run repeats, and in a campaign the time includes the wait behind other runs. |
+| Require the key | Every existing file breaks, and users would guess. |
+| Measure once, round, and store | Chosen. |
+
+## The measurement
+
+The trial simulates the experiment's first 64 calls, or 3 s of wall time with at least 4 calls. Its process is discarded, so an
+online learner starts fresh. A campaign runs one trial per advisor and cluster size, one at a time and before its first job.
+
+- The first call is dropped, because it may compile the model. The second-longest time stands for p99, so that one
+  descheduling on a busy host changes nothing. A delay that is rarer than two in 64 calls is missed.
+- Below a quarter of the deadline and of the round interval, the time counts as the earlier default, so such runs keep their traces.
+- The grid has two cells per octave, and the deadline is a boundary. A fixed grid was the first idea: with a deadline of 1,000 ms it
+  would round a model of 1,050 ms to 951, and apply its hints.
+- The latency model drew half of its values between half the median and the median. A constant 1 s would then have met a
+  deadline of 800 ms in 37% of its calls. `min_ms` removes that.
+
+There is no file of measurements. Each advised run's manifest has the completed specification, and a resumption reads it there.
+
+## Versions
+
+The same trial reads the advisor's `version`. A sandboxed advisor without a network is identified by its digest, so its version
+is only recorded: an attribute of that name in an existing class could hold anything. Any other advisor's version is pinned in
+the specification, and each run compares it at its start. A model that changes during a run is not noticed.

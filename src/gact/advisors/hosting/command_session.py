@@ -1,0 +1,80 @@
+"""The calls of one run to an advisor that speaks the command protocol."""
+
+from collections import deque
+
+from gact.advisors.context import AdvisorContext
+from gact.advisors.hosting import messages
+from gact.advisors.hosting.encoding import encode_observation
+from gact.advisors.hosting.external import ExternalAdvisor
+from gact.advisors.hosting.messages import Output
+from gact.advisors.observation import Observation
+from gact.advisors.status import StatusTracker
+from gact.system import Stopwatch
+
+_RETAINED_CALL_COUNT = 1024
+
+
+class CommandSession:
+    """Only its answer, the timeout or the end of the process ends a call.
+
+    Output is read only during a call, so each line belongs to the call of the next answer in the
+    stream, whenever it was written.
+    """
+
+    def __init__(
+        self,
+        process: ExternalAdvisor,
+        context: AdvisorContext,
+        tracker: StatusTracker,
+        timeout_s: float,
+    ) -> None:
+        self.process = process
+        self._tracker = tracker
+        self._timeout_s = timeout_s
+        self._deadline_ms = context.policy.advice_deadline_ms
+        self._call_id = -1
+        self._calls = deque[tuple[int, int]](maxlen=_RETAINED_CALL_COUNT)  # round and time_us
+
+    @property
+    def is_running(self) -> bool:
+        return self.process.is_running
+
+    def start_call(self, observation: Observation) -> None:
+        self._call_id += 1
+        self._calls.append((observation.round, observation.time_us))
+        self.process.send_message(encode_observation(observation, self._call_id) + b"\n")
+
+    def read_output(self, stopwatch: Stopwatch) -> Output | None:
+        """Return None if `stopwatch` exceeds the timeout, or the process has ended."""
+        if (line := self.process.read_line(stopwatch, self._timeout_s)) is None:
+            if self.is_running:
+                self._tracker.report_failure("unresponsive", describe_hang(self._timeout_s))
+            return None
+        answer = messages.decode_answer(line)
+        if answer is None or not 0 <= answer.call_id <= self._call_id:
+            return Output([messages.mark_stray_line(line)])
+        index = max(0, len(self._calls) - 1 - (self._call_id - answer.call_id))
+        round_number, time_us = self._calls[index]
+        lines = messages.list_hint_lines(answer, round_number)
+        if answer.call_id == self._call_id:
+            return Output(lines, ends_call=True)
+        age_ms = max((self._calls[-1][1] - time_us) // 1000, self._deadline_ms + 1)
+        lines = [messages.set_claimed_age(line, age_ms) for line in lines]
+        return Output(lines, late_call_id=answer.call_id)
+
+    def measure_memory_bytes(self) -> int:
+        return self.process.measure_memory_bytes()
+
+    def interrupt_call(self) -> None:
+        self.process.is_running = False
+
+    def close(self) -> None:
+        self.process.close()
+
+
+def describe_hang(timeout_s: float) -> str:
+    return (
+        f"the advisor did not answer a call in advisor.response_timeout_s = {timeout_s:g} of wall "
+        'time; expected one flushed line of JSON, {"call_id": <its call_id>, "hints": [...]}, of '
+        f"at most {messages.MAX_LINE_BYTES >> 20} MiB"
+    )

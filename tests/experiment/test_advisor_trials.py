@@ -1,0 +1,142 @@
+"""An external advisor's measured latency and reported version, in runs and campaigns."""
+
+import shutil
+
+import pytest
+import tomli_w
+
+import gact
+from gact.errors import InputError
+from gact.evidence.manifest import read_manifest
+from gact.experiment import advisor_trials
+from gact.experiment.advisor_trials import summarize_latency
+from gact.experiment.variables import RISK_VARIABLE
+from gact.report.comparison import compare_directories
+from gact.spec.advisor import LatencySpec
+from gact.spec.loading import build_experiment
+
+# The variable stands for a model server. Its name is a credential's, so gact does not compare it.
+MODEL = """
+import os, time, gact
+
+class Model(gact.Advisor):
+    def setup(self, context):
+        delay_s, _, self.version = os.environ["SERVER_TOKEN"].partition(" ")
+        self.delay_s, self.call_count = float(delay_s), 0
+
+    def advise(self, observation):
+        assert observation.call_id == self.call_count
+        self.call_count += 1
+        time.sleep(self.delay_s)
+        return {"timeout_ms": 1500}
+"""
+
+
+@pytest.fixture
+def table(tmp_path, monkeypatch):
+    (tmp_path / "model.py").write_text(MODEL)
+    monkeypatch.setenv("SERVER_TOKEN", "0")
+    return {
+        "duration_s": 2,
+        "cluster": {"node_count": 4},
+        "load": {"rate_per_s": 20},
+        "advisor": {"kind": "python", "target": "model.py:Model", "environment": ["SERVER_TOKEN"]},
+    }
+
+
+def run_experiment(tmp_path, table, name="run", control=False):
+    spec = build_experiment(table, "test", tmp_path)
+    return gact.run_experiment(spec, tmp_path / name, "sim", control=control)
+
+
+def run_campaign(tmp_path, table, name="campaign"):
+    campaign = {"runtime": "sim", "set": table, "experiments": [{"sweep": {"seed": [1, 2]}}]}
+    (tmp_path / "campaign.toml").write_text(tomli_w.dumps(campaign))
+    gact.run_campaign(gact.load_campaign(tmp_path / "campaign.toml"), tmp_path / name, 2)
+    return sorted((tmp_path / name / "experiments").iterdir())
+
+
+def read_advisor(experiment_directory):
+    return read_manifest(experiment_directory / "advised").spec.advisor
+
+
+@pytest.mark.parametrize(
+    ("times_ms", "expected"),
+    [
+        ([], {}),
+        ([5000, 2, 99, 3, 700], {}),
+        ([1000] * 4, {"min_ms": 951, "p50_ms": 951, "p99_ms": 951}),
+        ([799] * 4, {"min_ms": 673, "p50_ms": 673, "p99_ms": 673}),
+        ([801] * 4, {"min_ms": 951, "p50_ms": 951, "p99_ms": 951}),
+        ([3] * 60 + [2000] * 2, {"min_ms": 1, "p50_ms": 1, "p99_ms": 1900}),
+    ],
+)
+def test_grid_keeps_a_time_on_its_side_of_the_deadline(times_ms, expected):
+    assert summarize_latency(build_experiment({}), times_ms) == LatencySpec(**expected)
+
+
+def test_slow_model_is_late_and_a_resumption_keeps_its_latency(tmp_path, table, monkeypatch):
+    monkeypatch.setenv("SERVER_TOKEN", "0.06")
+    table["guard"] = {"advice_deadline_ms": 50}
+    verdict = run_experiment(tmp_path, table)
+    assert verdict.advisor["state"] == "ok" and set(verdict.advice.rejection_counts) == {"late"}
+    assert verdict.advised.rejected_hint_count >= 4 * (verdict.advisor["call_count"] - 1)
+    latency = read_advisor(tmp_path / "run").latency
+    (tmp_path / "run/verdict.json").unlink()
+    monkeypatch.delattr(advisor_trials, "run_trial")
+    run_experiment(tmp_path, table, control=True)
+    extension = gact.load_experiment(tmp_path / "run/experiment.toml", {"seed": 5})
+    assert extension.advisor.latency == latency
+    gact.run_experiment(extension, tmp_path / "extension", "sim", control=False)
+
+
+def test_fast_model_has_the_trace_of_the_default_latency(tmp_path, table):
+    measured = run_experiment(tmp_path, table)
+    table["advisor"]["latency"] = {"p50_ms": 1}
+    assert run_experiment(tmp_path, table, "modelled").trace_digest == measured.trace_digest
+
+
+def test_campaign_resumes_with_its_latency_and_compare_shows_a_change(tmp_path, table, monkeypatch):
+    monkeypatch.setenv("SERVER_TOKEN", "0.12")
+    first, second = run_campaign(tmp_path, table)
+    assert read_advisor(first).latency.min_ms >= 100
+    shutil.rmtree(second)
+    monkeypatch.setenv("SERVER_TOKEN", "0")
+    run_campaign(tmp_path, table)
+    assert read_advisor(second).latency == read_advisor(first).latency
+    run_campaign(tmp_path, table, "faster")
+    for pair in compare_directories(tmp_path / "campaign", tmp_path / "faster").pairs:
+        assert pair.inputs["advisor.latency.p50_ms"] == (read_advisor(first).latency.p50_ms, 1)
+
+
+@pytest.mark.parametrize("is_campaign", [False, True])
+@pytest.mark.parametrize(
+    ("versions", "message"),
+    [(("a", "a"), None), (("a", "b"), "changed from 'a' to 'b'"), (("", ""), "no version")],
+)
+def test_networked_advisor_resumes_only_with_an_equal_version(
+    tmp_path, table, monkeypatch, is_campaign, versions, message
+):
+    table["advisor"] |= {"allow_network": True, "latency": {"p50_ms": 1}}
+
+    def run_with_version(version):
+        monkeypatch.setenv("SERVER_TOKEN", f"0 {version}")
+        if is_campaign:
+            return run_campaign(tmp_path, table)[0]
+        (tmp_path / "run/verdict.json").unlink(missing_ok=True)
+        run_experiment(tmp_path, table)
+        return tmp_path / "run"
+
+    assert read_advisor(run_with_version(versions[0])).version == (versions[0] or None)
+    if message:
+        with pytest.raises(InputError, match=f"{message}.*{RISK_VARIABLE}=1"):
+            run_with_version(versions[1])
+        monkeypatch.setenv(RISK_VARIABLE, "1")
+    assert (run_with_version(versions[1]) / "verdict.json").exists()
+
+
+def test_run_is_refused_if_the_version_changed_since_the_trial(tmp_path, table, monkeypatch):
+    monkeypatch.setenv("SERVER_TOKEN", "0 b")
+    table["advisor"] |= {"allow_network": True, "latency": {"p50_ms": 1}, "version": "a"}
+    with pytest.raises(InputError, match=r"advisor\.version = 'a', but the advisor reports 'b'"):
+        run_experiment(tmp_path, table)
