@@ -21,7 +21,7 @@ from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.status import AdvisorStartError
-from gact.errors import InputError
+from gact.errors import GactError
 from gact.evidence.packed_lines import unpack_lines
 from gact.guard.hints import split_original
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
@@ -246,7 +246,7 @@ def test_slow_answers_are_logged_with_their_own_calls(tmp_path, start_host):
 
 
 def test_old_protocol_is_bad_input(start_host):
-    with pytest.raises(InputError, match="without a ready line"):
+    with pytest.raises(GactError, match="without a ready line"):
         start_host(setup_timeout_s=2, **create_command("input()", is_ready=False))
 
 
