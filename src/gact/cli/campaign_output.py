@@ -9,8 +9,10 @@ import msgspec
 from rich.filesize import decimal as format_bytes
 
 from gact.campaign.advisors import restore_trials, try_advisors
+from gact.campaign.estimates.copies import measure_copied_bytes
 from gact.campaign.estimates.forecast import estimate_wall_s
 from gact.campaign.estimates.pilots import correct_estimates
+from gact.campaign.estimates.replicates import add_expected_replicates
 from gact.campaign.estimates.resources import (
     estimate_campaign_overhead,
     list_data_urls,
@@ -155,7 +157,7 @@ def execute_dry_run(
     _print_errors(f"{item.id} is invalid: {item.error}" for item in plan.experiments if item.error)
     jobs, failures = try_advisors(jobs, worker_count, uses_ray=ray_address is not None)
     _print_errors(f"{job_id} would fail: {item.message}" for job_id, item in failures.items())
-    _print_estimates(plan, jobs, (directory or Path()).absolute(), worker_count, ray_address)
+    _print_estimates(plan, jobs, directory, worker_count, ray_address)
     if not all(failure.is_bad_input for failure in failures.values()):
         return RunError.exit_status
     is_valid = not failures and all(experiment.spec for experiment in plan.experiments)
@@ -165,10 +167,12 @@ def execute_dry_run(
 def _print_estimates(
     plan: CampaignPlan,
     jobs: list[Job],
-    directory: Path,
+    output_directory: Path | None,
     worker_count: int | None,
     ray_address: str | None,
 ) -> None:
+    directory, listed_count = (output_directory or Path()).absolute(), len(jobs)
+    jobs = add_expected_replicates(jobs)
     with closing(create_backend(plan.code_digest, directory, ray_address)) as backend:
         hosts = backend.list_hosts()
     capacity = sum_capacities(hosts)
@@ -183,14 +187,15 @@ def _print_estimates(
     core_hours = sum(estimate.wall_s * estimate.core_count for estimate in estimates) / 3600
     specs = [item.spec for item in plan.experiments if item.spec]
     urls = {url for spec in specs for url in list_data_urls(spec)}
-    overhead = estimate_campaign_overhead(experiment_count, sum(map(len, urls)))
+    copied_bytes = measure_copied_bytes(plan, output_directory)
+    overhead = estimate_campaign_overhead(experiment_count, sum(map(len, urls)), copied_bytes)
     wall_s = overhead.wall_s + estimate_wall_s(jobs, hosts, worker_count)
     retained_bytes = sum(estimate.retained_bytes for estimate in (overhead, *estimates))
     memory_bytes = max((estimate.memory_bytes for estimate in estimates), default=0)
     temporary_bytes = max((estimate.temporary_bytes for estimate in estimates), default=0)
     print(
         f"\nTo run: {experiment_count} experiments, {control_count} controls, "
-        f"{replay_count} replays\n"
+        f"{replay_count} replays, about {len(jobs) - listed_count} replicate runs\n"
         f"Estimated time: {format_duration(wall_s)} "
         f"({core_hours:.2f} core-hours; {capacity.core_count} cores available)\n"
         f"Estimated memory: up to {format_bytes(memory_bytes)} per job "
@@ -200,7 +205,7 @@ def _print_estimates(
         f"({format_bytes(measure_free_bytes(directory))} free)"
     )
     if control_count:
-        print("Not included: replicate pairs, which run only where a margin is exceeded")
+        print("Not included: further replicates, which run only if a result calls for them")
     if any(estimate.core_count > capacity.core_count for estimate in estimates):
         print("Warning: a live run may need more cores than are available, and be inconclusive")
     if any(estimate.memory_bytes > capacity.memory_bytes for estimate in estimates):

@@ -21,7 +21,7 @@ from gact.advisors.hosting.live.link import AdvisorLink
 from gact.advisors.hosting.live.server import LinkServer
 from gact.advisors.hosting.live.wire import LINK_FILE, LinkSettings
 from gact.advisors.status import AdvisorStartError
-from gact.errors import GactError
+from gact.errors import InputError
 from gact.evidence.packed_lines import unpack_lines
 from gact.guard.hints import split_original
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
@@ -168,7 +168,7 @@ def test_node_gets_a_padded_hint_only_in_compact_form(tmp_path, start_host, monk
     """The first of the two lines spends the call's budget for whole hints."""
     hint = {"observed_round": 1, "nodes": "f," * 5000 + "all"}
     start_host(**create_command(f"while read_call(): send_answer({hint}, {hint} | dict(peers=[]))"))
-    monkeypatch.delattr("gact.spec.experiment.resolve_node_set")
+    monkeypatch.delattr("gact.spec.node_sets.resolve_node_set")
     assert {item.hint.nodes for item in asyncio.run(exchange_rounds(tmp_path, 1, 2))} == {"0-6"}
 
 
@@ -246,7 +246,7 @@ def test_slow_answers_are_logged_with_their_own_calls(tmp_path, start_host):
 
 
 def test_old_protocol_is_bad_input(start_host):
-    with pytest.raises(GactError, match="without a ready line"):
+    with pytest.raises(InputError, match="without a ready line"):
         start_host(setup_timeout_s=2, **create_command("input()", is_ready=False))
 
 

@@ -17,6 +17,7 @@ from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.plugins.consent import require_consent
 
 _QUOTED_LINE_COUNT = 20
+_STACK_HEADER = "Traceback (most recent call last):"  # it would read as a crash of gact
 
 
 def try_advisor(spec: ExperimentSpec) -> None:
@@ -37,6 +38,7 @@ def open_trial_directory() -> Iterator[Path]:
         except AdvisorStartError as error:  # the log is deleted, so the message quotes its end
             path = Path(directory, ADVISOR_DIRECTORY, STDERR_FILE)
             lines = path.read_text(errors="replace").splitlines() if path.exists() else []
+            lines = [line for line in lines if line != _STACK_HEADER]
             quoted = [f"\n  | {repr(line[:300])[1:-1]}" for line in lines[-_QUOTED_LINE_COUNT:]]
             message = str(error).replace(LOG_REFERENCE, "")
             raise AdvisorStartError(message + "".join(quoted if len(quoted) > 1 else ())) from None

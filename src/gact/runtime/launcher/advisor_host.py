@@ -27,7 +27,7 @@ class AdvisorHost:
     """The process, and the advisor's own, also end when the caller's process does."""
 
     def __init__(self, launch: AdvisorLaunch) -> None:
-        """Return after the advisor's setup, or raise AdvisorStartError."""
+        """Return after the advisor's setup, or raise GactError."""
         self._directory = Path(launch.run_directory, ADVISOR_DIRECTORY)
         self._is_recorded = launch.is_recorded
         self._is_stopped = False
@@ -43,7 +43,8 @@ class AdvisorHost:
             for event in group.exits:
                 if event.status:
                     raise RunError(self._describe_exit(event.status))
-                raise AdvisorStartError(self._read_status().message)
+                status = self._read_status()
+                raise (InputError if status.is_bad_input else AdvisorStartError)(status.message)
         except BaseException:
             group.close()
             raise
