@@ -34,6 +34,7 @@ ADDED_KEYS = (
     AddedKey("verdict.mean_latency_factor", 1e6, False),
     AddedKey("verdict.max_replicate_count", 0, False),
     # After 3562ee88.
+    AddedKey("advisor.version", None),
     AddedKey("network.congestion_control", "none"),
 )
 
