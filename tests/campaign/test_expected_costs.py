@@ -1,5 +1,7 @@
 """Estimates include the replicate runs that are certain, and the advisors' copies."""
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,7 +11,7 @@ from gact.campaign.estimates.forecast import Forecast
 from gact.campaign.estimates.replicates import add_expected_replicates
 from gact.campaign.jobs import build_jobs
 from gact.verdict.pairs import PairRequest
-from tests.campaign.support import write_campaign, write_model
+from tests.campaign.support import run_gact, write_campaign, write_model
 from tests.campaign.test_scheduler import create_scheduler
 
 CAMPAIGN = """
@@ -57,3 +59,11 @@ def test_time_left_falls_with_each_requested_pair(tmp_path):
 def test_full_guard_makes_no_pair_certain(tmp_path):
     jobs = build_jobs(load_plan(tmp_path, "full"))
     assert add_expected_replicates(jobs) == jobs
+
+
+def test_dry_run_counts_the_replicates_and_the_copy(tmp_path):
+    load_plan(tmp_path, "off")
+    (tmp_path / "weights").write_bytes(bytes(20_000_000))
+    output = run_gact("campaign", tmp_path / "campaign.toml", "--dry-run").stdout
+    assert "about 6 replicate runs" in output
+    assert re.search(r"Estimated disk: 2\d\.\d MB", output)
