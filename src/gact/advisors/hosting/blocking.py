@@ -7,6 +7,8 @@ failure. A suspension of the host does not count. Live, a thread of the advisor 
 
 import time
 from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Literal
 
 from gact.advisors.answers import Answer
@@ -35,6 +37,7 @@ class BlockingCaller:
         self, spec: AdvisorSpec, context: AdvisorContext, tracker: StatusTracker, mode: CallerMode
     ) -> None:
         """Return when the advisor's setup has finished, or raise GactError."""
+        self._spec = spec
         self._is_measured = spec.latency == "measured"
         self._mode = mode
         self._context = context
@@ -48,7 +51,7 @@ class BlockingCaller:
         is_sim = mode == "sim"
         timeout_s = spec.response_timeout_s or (_SIM_TIMEOUT_S if is_sim else _LIVE_TIMEOUT_S)
         process = ExternalAdvisor(spec, context, tracker, 0 if is_sim else count_available_cores())
-        self.session = CommandSession(process, context, tracker, timeout_s)
+        self.session = CommandSession(spec, process, context, tracker, timeout_s)
 
     @property
     def has_ended(self) -> bool:
@@ -70,6 +73,21 @@ class BlockingCaller:
         real_us = int(duration_s * 1e6) if self._is_measured or self._mode != "sim" else 0
         answer.latency_us = max(modelled_us, real_us)
         return answer
+
+    @contextmanager
+    def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:
+        """Let one child process call a copy of the advisor, whose generators `seed` redraws.
+
+        Enter it before `os.fork`, and leave it after the child has ended. The child first calls the
+        yielded function. It needs `session.can_branch`.
+        """
+        with self.session.open_branch(seed) as enter_session:
+
+            def enter_branch() -> None:
+                self._latency = LatencyModel(self._spec, seed)
+                enter_session()
+
+            yield enter_branch
 
     def close(self) -> None:
         """Raise InputError if what the advisor reads in place has changed."""

@@ -1,17 +1,24 @@
 """The calls of one run to an advisor that speaks the command protocol."""
 
 from collections import deque
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+
+import psutil
 
 from gact.advisors.context import AdvisorContext
-from gact.advisors.hosting import messages
+from gact.advisors.hosting import messages, worker_branches
 from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.messages import Output
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
+from gact.errors import RunError
+from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
 _RETAINED_CALL_COUNT = 1024
+_BRANCH_END_TIMEOUT_S = 1.0  # after which its processes are killed
 
 
 class CommandSession:
@@ -23,12 +30,16 @@ class CommandSession:
 
     def __init__(
         self,
+        spec: AdvisorSpec,
         process: ExternalAdvisor,
         context: AdvisorContext,
         tracker: StatusTracker,
         timeout_s: float,
     ) -> None:
         self.process = process
+        self.can_branch = spec.kind == "python" and spec.is_isolated and process.ready.can_branch
+        self._is_branch = False  # this process is a fork, and the advisor belongs to its parent
+        self._own_processes: set[psutil.Process] = set()  # since the first branch
         self._tracker = tracker
         self._timeout_s = timeout_s
         self._deadline_ms = context.policy.advice_deadline_ms
@@ -50,6 +61,10 @@ class CommandSession:
             if self.is_running:
                 self._tracker.report_failure("unresponsive", describe_hang(self._timeout_s))
             return None
+        if self._is_branch and line == worker_branches.EXIT_LINE:
+            self._tracker.report_failure("crashed", "the advisor's copy exited in a fork")
+            self.interrupt_call()
+            return None
         answer = messages.decode_answer(line)
         if answer is None or not 0 <= answer.call_id <= self._call_id:
             return Output([messages.mark_stray_line(line)])
@@ -69,7 +84,37 @@ class CommandSession:
         self.process.is_running = False
 
     def close(self) -> None:
-        self.process.close()
+        if not self._is_branch:
+            self.process.close()
+
+    @contextmanager
+    def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:
+
+        def enter_branch() -> None:
+            self._is_branch = True
+
+        if not self.is_running:
+            yield enter_branch
+            return
+        self._own_processes = self._own_processes or set(self.process.list_processes())
+        self.process.send_message(worker_branches.START_PREFIX + b"%d\n" % seed)
+        self.process.wait_until_read()
+        yield enter_branch
+        self._end_branch()
+
+    def _end_branch(self) -> None:
+        """The branch may have read or written part of a line, and may hang."""
+        stopwatch, end_s = Stopwatch(), 0.0
+        while self.is_running and end_s < self._timeout_s + _BRANCH_END_TIMEOUT_S:
+            end_s += _BRANCH_END_TIMEOUT_S
+            self.process.send_message(b"\n" + worker_branches.END_LINE + b"\n")
+            while line := self.process.read_line(stopwatch, end_s):
+                if line == worker_branches.RESUMED_LINE:
+                    return
+            for process in set(self.process.list_processes()) - self._own_processes:
+                with suppress(psutil.Error):
+                    process.kill()
+        raise RunError("the run is void, because its advisor did not resume after a fork")
 
 
 def describe_hang(timeout_s: float) -> str:

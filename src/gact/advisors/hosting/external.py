@@ -4,6 +4,7 @@ import fcntl
 import os
 import select
 import termios
+import time
 from codecs import BOM_UTF8
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -37,6 +38,7 @@ from gact.system import Stopwatch
 _READ_BYTES = 1 << 16
 _POLL_INTERVAL_MS = 50
 _EXIT_TIMEOUT_S = 5.0
+_READ_TIMEOUT_S = 30.0
 _PROBE_TIMEOUT_S = 1.0
 _MAX_BANNER_BYTES = 1 << 20
 _MAX_VERSION_LENGTH = 256
@@ -98,6 +100,15 @@ class ExternalAdvisor:
         """Never block. It replaces a message that still waits for an earlier one to be read."""
         self._next_message = message
         self._write_input()
+
+    def wait_until_read(self) -> None:
+        """Return once the advisor has read the latest message, or has failed to in time."""
+        stopwatch = Stopwatch()
+        while self._next_message or self._has_unread_input():
+            if not self.is_running or stopwatch.read_elapsed_s() > _READ_TIMEOUT_S:
+                return
+            self._write_input()
+            time.sleep(0.001)
 
     def read_line(self, stopwatch: Stopwatch, timeout_s: float) -> bytes | None:
         """Return the next line that is not blank, or None after the timeout or a failure.

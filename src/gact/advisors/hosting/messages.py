@@ -17,6 +17,7 @@ _STRAY_PREFIX = b"not an answer: "  # so that a hint outside an answer is malfor
 class Ready(Struct, frozen=True):
     ready: bool
     version: Any = None
+    can_branch: bool = False  # only the Python worker's counts
 
 
 class AnswerLine(Struct, frozen=True):

@@ -1,7 +1,7 @@
 """The simulator's side of the advisor. Hints are delivered early, with their arrival times."""
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,6 +31,14 @@ class AnswerSource(Struct):
     compute_answer: AnswerFunction
     process: BlockingCaller | None = None
     has_failed: bool = False
+
+    @property
+    def can_branch(self) -> bool:
+        return self.process is None or self.process.session.can_branch
+
+    def open_branch(self, seed: int) -> AbstractContextManager[Callable[[], None] | None]:
+        """See `BlockingCaller.open_branch`. A fork itself copies a built-in advisor."""
+        return nullcontext() if self.process is None else self.process.open_branch(seed)
 
 
 class OpenCall(NamedTuple):

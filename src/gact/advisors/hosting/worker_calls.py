@@ -1,0 +1,57 @@
+"""Adapts a Python advisor to the command protocol. It needs only the standard library."""
+
+from __future__ import annotations
+
+import gc
+import json
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, BinaryIO
+
+from gact.advisors.api import Record
+from gact.advisors.conversion import decode_context, decode_json, encode_answer, wrap_observation
+from gact.advisors.hosting import worker_branches as branches
+from gact.advisors.hosting.startup.sitecustomize import seed_generators
+
+
+def serve_advisor(load_class: Callable[[], Any], source: BinaryIO, output: BinaryIO) -> None:
+    context, descriptors = read_context(), branches.list_descriptors()
+    seed_generators(context.seed)
+    advisor, is_branch = load_class()(), False
+    advisor.setup(context)
+    write_ready(output, advisor, can_branch=branches.can_fork(descriptors))
+    for line in source:
+        if line.startswith(branches.START_PREFIX):
+            seed, can_copy = int(line.split()[1]), branches.can_fork(descriptors)
+            is_branch = branches.fork_branch(seed, can_copy, source, output)
+        elif line.startswith(b"{"):
+            output.write(_answer_call(advisor, line) + b"\n")
+            output.flush()
+        elif is_branch:
+            branches.end_branch()
+
+
+def read_context() -> Record:
+    return decode_context(
+        os.environ.get("GACT_ADVISOR_CONTEXT")
+        or Path(os.environ["GACT_ADVISOR_CONTEXT_FILE"]).read_text("utf-8")
+    )
+
+
+def write_ready(output: BinaryIO, advisor: object, **abilities: bool) -> None:
+    version = getattr(advisor, "version", None)
+    version = version if isinstance(version, (str, int, float)) else None
+    output.write(json.dumps({"ready": True, "version": version, **abilities}).encode() + b"\n")
+    output.flush()
+
+
+def _answer_call(advisor: Any, line: bytes) -> bytes:
+    # The new lists would trigger collections before the previous observation's are freed.
+    was_collector_enabled = gc.isenabled()
+    gc.disable()
+    observation = wrap_observation(decode_json(line))
+    if was_collector_enabled:
+        gc.enable()
+    call_id, round_number = observation.call_id, observation.round
+    return encode_answer(call_id, advisor.advise(observation), round_number)
