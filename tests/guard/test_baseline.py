@@ -264,3 +264,12 @@ def test_only_the_first_block_after_a_slow_view_is_small(index, expected_step):
     parameters = get_baseline_parameters(POLICY, state)
     assert parameters.window_bytes == STEP_BYTES[expected_step]
     assert (parameters.batch_limit, parameters.nominee, parameters.peers) == (50_000, NO_NODE, ())
+
+
+@pytest.mark.parametrize(("round_ms", "expected_ms"), [(999, 2000), (1000, 2519)])
+def test_view_that_others_end_before_half_of_the_timeout_adds_no_backoff(round_ms, expected_ms):
+    driver = GuardDriver()
+    driver.evaluate()
+    driver.evaluate("timeout", round_ms, is_timeout_forced=True)
+    timeout_ms = driver.evaluate("tc", failed_view_count=3).parameters.timeout_ms
+    assert timeout_ms == pytest.approx(expected_ms, abs=1)

@@ -11,6 +11,7 @@ from gact.consensus.quorum import shares
 from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.replica import Replica
 from gact.consensus.restart import abstention as restart
+from gact.consensus.restart import notices
 from gact.consensus.restart import poll as restart_poll
 from gact.consensus.restart.query_limit import admit_query
 from gact.consensus.sync import catch_up as sync
@@ -41,6 +42,7 @@ TIMERS: dict[Timer, Callable[[Replica], None]] = {
     sync_server.ANSWER_TIMER: sync_server.send_answers,
     sync.DOWNLOAD_TIMER: sync.handle_timer,
     restart.QUERY_TIMER: restart.send_query,
+    notices.NOTICE_TIMER: notices.send_notice,
     restart_poll.POLL_TIMER: restart_poll.send_poll,
 }
 
@@ -142,16 +144,28 @@ def _handle_signal(replica: Replica, signal: messages.TimeoutSignal) -> None:
         _handle_signal_certificate(replica, result, is_collected=True)
 
 
+def _handle_abstention(replica: Replica, notice: messages.AbstentionNotice) -> None:
+    """A leader's own notice ends its view: a silent leader would fail that view too."""
+    rounds.adopt_certificates(replica, notice.certificates)
+    if not replica.restart.may_sign or notice.view != replica.entry.view:
+        return
+    if replica.environment.sender == replica.entry.leader:
+        if not replica.pacemaker.is_stalled:
+            rounds.handle_view_timeout(replica, is_forced=True)
+    elif result := view_change.collect_abstention(replica, notice):
+        _handle_signal_certificate(replica, result, is_collected=True)
+
+
 def _handle_signal_certificate(
     replica: Replica, certificate: SignalCertificate, is_collected: bool = False
 ) -> None:
-    """Give up the view once a quorum is ready to, in either mode of the guard."""
+    """Give up the view on the first valid certificate, in either mode of the guard."""
     if (
         replica.restart.may_sign
         and view_change.adopt_signals(replica, certificate, is_collected)
         and not replica.pacemaker.is_stalled
     ):
-        rounds.handle_view_timeout(replica, certificate)
+        rounds.handle_view_timeout(replica, is_forced=True, cause=certificate)
 
 
 def _handle_restart_query(replica: Replica, query: messages.RestartQuery) -> None:
@@ -203,6 +217,7 @@ HANDLERS: dict[type, Callable[[Replica, Any], None]] = {
     messages.Vote: _handle_vote,
     messages.Timeout: _handle_timeout,
     messages.TimeoutSignal: _handle_signal,
+    messages.AbstentionNotice: _handle_abstention,
     SignalCertificate: _handle_signal_certificate,
     messages.Accusation: shares.handle_accusation,
     messages.PayloadQuery: payload_server.handle_query,

@@ -102,14 +102,28 @@ class TimeoutSignal(WireStruct, frozen=True, cache_hash=True, tag=22):
     signature: bytes
 
 
-SIGNAL_GROUP = -1
+class AbstentionNotice(WireStruct, frozen=True, cache_hash=True, tag=49):
+    """The sender has restarted, and signs no vote in `view`. It never counts toward a TC."""
+
+    view: int  # the view that `certificates` enter
+    certificates: Certificates
+    share: bytes
+    signature: bytes
+
+
+SIGNAL_GROUP = -2
+ABSTENTION_GROUP = -1
 
 
 class SignalCertificate(WireStruct, frozen=True, cache_hash=True, tag=23):
-    """A quorum has signalled in `round` or given up its view. It enters no round."""
+    """Makes every node give up the view of `round`. It enters no round.
+
+    Either a quorum has signalled in `round`, abstains or has given up the view, or more than n - q
+    nodes abstain or have given it up, so that the other nodes are no quorum.
+    """
 
     round: int
-    groups: tuple[tuple[int, bytes], ...]  # SIGNAL_GROUP's bitmap, then groups as in a TC
+    groups: tuple[tuple[int, bytes], ...]  # SIGNAL_GROUP, ABSTENTION_GROUP, then as in a TC
     signature: bytes
 
 
@@ -120,7 +134,7 @@ class Timeout(WireStruct, frozen=True, cache_hash=True, tag=5):
     certificates: Certificates
     share: bytes
     signature: bytes
-    cause: SignalCertificate | None = None  # None: the sender's own timer expired
+    cause: SignalCertificate | None = None  # None: the sender's timer, or its leader's notice
 
 
 class PollQuery(WireStruct, frozen=True, tag=24):
@@ -150,7 +164,7 @@ class PollResult(WireStruct, frozen=True, tag=27):
     certificates: Certificates  # they enter the highest of those views, or a later one
 
 
-ShareMessage = Vote | Timeout | TimeoutSignal | PollAnswer
+ShareMessage = Vote | Timeout | TimeoutSignal | AbstentionNotice | PollAnswer
 
 
 class SignedShare(WireStruct, frozen=True, gc=False):
@@ -351,6 +365,7 @@ PeerMessage = (
     | Certificates
     | Timeout
     | TimeoutSignal
+    | AbstentionNotice
     | SignalCertificate
     | Accusation
     | PayloadQuery

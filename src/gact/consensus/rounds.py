@@ -43,10 +43,12 @@ def start_replica(replica: Replica, recovered: RecoveredState, nonce: bytes | No
     update_after_progress(replica)
 
 
-def handle_view_timeout(replica: Replica, cause: SignalCertificate | None = None) -> None:
-    """`cause` is None if the node's own timer has expired."""
+def handle_view_timeout(
+    replica: Replica, is_forced: bool = False, cause: SignalCertificate | None = None
+) -> None:
+    """Give up the view. If `is_forced`, no timer ends it, but `cause` or its leader's notice."""
     round_us = _measure_since(replica, ROUND_START)
-    _update_parameters(replica, "timeout", replica.entry, round_us, is_forced=cause is not None)
+    _update_parameters(replica, "timeout", replica.entry, round_us, is_forced=is_forced)
     timeout = None
     if replica.restart.may_sign:
         signer, cluster_id = replica.environment.share_signer, replica.config.cluster_id

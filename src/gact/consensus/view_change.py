@@ -1,9 +1,11 @@
-"""The collector's side of a view change: it aggregates signals and timeouts."""
+"""The collector's side of a view change: it aggregates signals, abstention notices and timeouts."""
 
 from functools import partial
 
 from gact.consensus.messages import (
+    ABSTENTION_GROUP,
     SIGNAL_GROUP,
+    AbstentionNotice,
     Certificates,
     SignalCertificate,
     Timeout,
@@ -18,10 +20,13 @@ from gact.core.environment import LONG_AGO, NEVER, Register
 from gact.core.local import get_minimum, look_up
 from gact.core.views import get_last_round, get_view
 
-_SHARES = Accumulator("view_change")  # the view's timeouts, and the round's signals
+_SHARES = Accumulator("view_change")  # the view's timeouts and notices, and the round's signals
 _VIEW = Register("collected_view")
 _SIGNAL_ROUND = Register("collected_signal_round")
 _SIGNAL_COUNT = Register("collected_signal_count")
+_NOTICE_COUNT = Register("collected_notice_count")
+_GROUP_COUNTS = {SIGNAL_GROUP: _SIGNAL_COUNT, ABSTENTION_GROUP: _NOTICE_COUNT}
+_NOTICE_VIEW = Register("collected_notice_view")  # the last one in which a notice arrived
 _WAITING_SINCE = Register("waiting_since_us", NEVER)  # the first timeout since `_ANNOUNCED`
 _ANNOUNCED = Register("announced_us", LONG_AGO)
 _SIGNALLED_VIEW = Register("signalled_view")  # the last one with a signal certificate
@@ -55,6 +60,17 @@ def collect_signal(replica: Replica, signal: TimeoutSignal) -> SignalCertificate
     if signal.round != entry.round or replica.environment[_SIGNALLED_VIEW] == entry.view:
         return None
     return _form_signal_certificate(replica) if _add_share(replica, SIGNAL_GROUP, signal) else None
+
+
+def collect_abstention(replica: Replica, notice: AbstentionNotice) -> SignalCertificate | None:
+    """Return the certificate, if `notice`, which is for the current view, completes one."""
+    environment = replica.environment
+    if environment[_SIGNALLED_VIEW] == notice.view:
+        return None
+    is_first = environment[_NOTICE_VIEW] != notice.view
+    environment[_NOTICE_VIEW] = notice.view
+    is_added = _add_share(replica, ABSTENTION_GROUP, notice)
+    return _form_signal_certificate(replica) if is_added or is_first else None
 
 
 def adopt_signals(replica: Replica, certificate: SignalCertificate, is_collected: bool) -> bool:
@@ -91,13 +107,16 @@ def announce_without_quorum(replica: Replica) -> None:
         _broadcast_certificates(replica, replica.entry.certificates)
 
 
-def _add_share(replica: Replica, group: int, message: Timeout | TimeoutSignal) -> bool:
-    """A sender's highest group counts, so its timeout replaces its signal."""
+def _add_share(
+    replica: Replica, group: int, message: Timeout | TimeoutSignal | AbstentionNotice
+) -> bool:
+    """A sender's highest group counts: its timeout replaces its notice, and that its signal."""
     environment, entry = replica.environment, replica.entry
     if environment[_SIGNAL_ROUND] != entry.round:
         if environment[_VIEW] != entry.view:
             _SHARES.clear_shares(environment)
             environment[_VIEW], environment[_WAITING_SINCE] = entry.view, NEVER
+            environment[_NOTICE_COUNT] = 0
         elif environment[_SIGNAL_COUNT]:
             _SHARES.remove_group(environment, SIGNAL_GROUP)
         environment[_SIGNAL_ROUND], environment[_SIGNAL_COUNT] = entry.round, 0
@@ -105,14 +124,16 @@ def _add_share(replica: Replica, group: int, message: Timeout | TimeoutSignal) -
     get_statement = partial(build_group_statement, replica.config.cluster_id, entry.round)
     if previous_group >= group or not _SHARES.add_share(replica, group, message, get_statement):
         return False
-    environment[_SIGNAL_COUNT] += (group == SIGNAL_GROUP) - (previous_group == SIGNAL_GROUP)
+    for counted_group, count in _GROUP_COUNTS.items():
+        environment[count] += (group == counted_group) - (previous_group == counted_group)
     return True
 
 
 def _form_tc(replica: Replica) -> Certificates | None:
     environment, entry = replica.environment, replica.entry
-    timeout_count = environment[_SHARES.sender_count] - environment[_SIGNAL_COUNT]
-    if timeout_count < replica.config.quorum or not (result := _aggregate_groups(replica, 0)):
+    other_count = environment[_SIGNAL_COUNT] + environment[_NOTICE_COUNT]
+    timeout_count = environment[_SHARES.sender_count] - other_count
+    if not (result := _aggregate_groups(replica, 0, timeout_count, replica.config.quorum)):
         return None
     certificates = Certificates(
         entry.high_qc, TimeoutCertificate(get_last_round(entry.view), *result)
@@ -122,24 +143,29 @@ def _form_tc(replica: Replica) -> Certificates | None:
 
 
 def _form_signal_certificate(replica: Replica) -> SignalCertificate | None:
-    environment, entry = replica.environment, replica.entry
-    if (
-        environment[_SHARES.sender_count] >= replica.config.quorum
-        and environment[_SIGNALLED_VIEW] != entry.view
-        and environment[_SIGNAL_COUNT]
-        and (result := _aggregate_groups(replica, SIGNAL_GROUP))
-    ):
-        return SignalCertificate(entry.round, *result)
-    return None
+    """Without a notice, the timers expire at about the same time, and a TC follows at once."""
+    environment, config, entry = replica.environment, replica.config, replica.entry
+    result = None
+    if environment[_NOTICE_VIEW] == entry.view and environment[_SIGNALLED_VIEW] != entry.view:
+        signer_count = environment[_SHARES.sender_count] - environment[_SIGNAL_COUNT]
+        result = _aggregate_groups(replica, ABSTENTION_GROUP, signer_count, config.blocking_count)
+    if not result and environment[_SIGNAL_COUNT] and environment[_SIGNALLED_VIEW] != entry.view:
+        signer_count = environment[_SHARES.sender_count]
+        result = _aggregate_groups(replica, SIGNAL_GROUP, signer_count, config.quorum)
+    return SignalCertificate(entry.round, *result) if result else None
 
 
 def _aggregate_groups(
-    replica: Replica, min_group: int
+    replica: Replica, min_group: int, signer_count: int, min_signer_count: int
 ) -> tuple[tuple[tuple[int, bytes], ...], bytes] | None:
+    """`signer_count` is the number of shares from `min_group` on."""
+    if signer_count < min_signer_count:
+        return None
     get_statement = partial(build_group_statement, replica.config.cluster_id, replica.entry.round)
-    result = _SHARES.aggregate_quorum(replica, get_statement, min_group)
+    result = _SHARES.aggregate_quorum(replica, get_statement, min_group, min_signer_count)
     if result is None:  # banned senders were removed
-        replica.environment[_SIGNAL_COUNT] = _SHARES.count_group(replica.environment, SIGNAL_GROUP)
+        for group, count in _GROUP_COUNTS.items():
+            replica.environment[count] = _SHARES.count_group(replica.environment, group)
         return None
     return tuple(result[0].items()), result[1]
 

@@ -70,6 +70,11 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
         return (self.node_count + self.f) // 2 + 1
 
     @cached_property
+    def blocking_count(self) -> int:
+        """The smallest size of a set that intersects every quorum. It is at least f + 1."""
+        return self.node_count - self.quorum + 1
+
+    @cached_property
     def resend_interval_us(self) -> int:
         return max(1_000, self.base_timeout_us // 4)
 

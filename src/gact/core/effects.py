@@ -83,6 +83,7 @@ TraceEventKind = Literal[
     "snapshot_installed",  # value: the height, from which commits continue
     "view_change",  # value: the view that ended in a timeout certificate
     "signalled",  # value: the round in which a shortened timeout expired
+    "abstained",  # value: a view in which the node tells the others that it signs no vote
     "byzantine_action",  # value: the index of the [[byzantine]] entry that changed this event
     "timer_late",  # value: a bound in ms on how long after the deadline this event ran
     "advised_peer",  # value: a relay that the node used because `parameters.peers` has it

@@ -38,3 +38,5 @@ class Facts(Struct, frozen=True, kw_only=True, gc=False):
     # Among recent certified rounds, and at least the round interval. It and `backlog_count` differ
     # between nodes, so they stay local integers unless the guard has a plug-in. The rest is plain.
     longest_round_ms: int
+    # For "timeout": other nodes ended the view before half of the baseline timeout had passed.
+    is_view_ended_early: bool = False

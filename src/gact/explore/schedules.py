@@ -5,6 +5,7 @@ from typing import get_args
 
 from gact.advisors.scripted.presets import PRESET_PHASES
 from gact.explore.conditions import draw_conditions, draw_log_uniform
+from gact.explore.restarts import draw_rollbacks, draw_rolling_restart
 from gact.spec.faults import LEADER, Behavior, FaultKind
 from gact.spec.node_sets import format_node_set
 from gact.spec.schema import Table
@@ -16,6 +17,7 @@ _BEHAVIORS = (*get_args(Behavior), *["equivocate"] * 6)
 _WIDE_FRACTION = 0.15
 _CLIENT_TRAFFIC_FRACTION = 0.1
 _LARGE_CLUSTER_FRACTION = 0.01
+_RESTART_FRACTION = 0.04
 _MAX_WIDE_LOAD_BYTES = 6 << 20
 _HINT_VALUES: dict[str, list[int | str]] = {
     "timeout_ms": [1, 150, 390, 410, 450, 500, 900, 6000, 6001, "lowest-accepted", "adaptive"],
@@ -36,6 +38,9 @@ def draw_schedule(seed: int, index: int) -> Table:
         _widen_schedule(range_random, table, node_count)
         if quantile >= _WIDE_FRACTION:
             _add_client_traffic(range_random, table)
+    elif quantile >= 1 - _RESTART_FRACTION:
+        draw_faults = range_random.choice([draw_rollbacks, draw_rollbacks, draw_rolling_restart])
+        table |= draw_faults(range_random, node_count)
     return table
 
 

@@ -36,6 +36,7 @@ class ViewProgress(Struct, frozen=True, gc=False):
     slow_round_count: int = 0  # of those that were certified before the first expiry
     expiry_count: int = 0  # of the timer, up to _LONG_VIEW_EXPIRY_COUNT
     is_late: bool = False  # a QC or another expiry has followed the first expiry
+    is_ended_early: bool = False  # by other nodes, and nothing has followed
 
 
 class BaselineState(Struct, frozen=True, gc=False):
@@ -56,6 +57,9 @@ class BuiltinBaseline(Struct, frozen=True):
     def advance_state(self, state: BaselineState, facts: Facts) -> BaselineState:
         """Back off per failed view, not per expiry: an outage without a quorum adds nothing."""
         exponent, window = state.timeout_exponent, state.window
+        if facts.trigger == "tc" and state.view.is_ended_early:
+            # Such a view shows nothing about the timeout or the window.
+            return replace(state, is_first_round=True, view=ViewProgress())
         if facts.round_sample is not None:
             timeout_ms = self._get_timeout_ms(state)
             window = advance_window(self.window, window, facts.round_sample, timeout_ms)
@@ -100,7 +104,8 @@ class BuiltinBaseline(Struct, frozen=True):
     def _advance_view(self, view: ViewProgress, facts: Facts) -> ViewProgress:
         if facts.trigger == "timeout" or view.expiry_count:
             count = min(view.expiry_count + (facts.trigger == "timeout"), _LONG_VIEW_EXPIRY_COUNT)
-            return replace(view, expiry_count=count, is_late=view.expiry_count > 0)
+            is_late = view.expiry_count > 0
+            return ViewProgress(view.slow_round_count, count, is_late, facts.is_view_ended_early)
         sample = facts.round_sample
         if sample is not None and sample.duration_ms > self.window.fast_round_ms:
             return ViewProgress(view.slow_round_count + 1)

@@ -98,6 +98,8 @@ def measure_interval(
         round_sample=measure_round(policy.window, observation),
         slow_round_ms=coarse.slow_round_ms,
         longest_round_ms=int(longest_ms) if policy.has_plugins else longest_ms,
+        is_view_ended_early=observation.is_timeout_forced
+        and bool(2 * observation.previous_round_us < 1000 * usage.baseline_timeout_ms),
     )
     has_recent_hint = not has_hints and observation.time_us <= environment[_RECENT_HINT_END]
     environment[_RECENT_HINT_END] = _RECENT_HINT_END.initial

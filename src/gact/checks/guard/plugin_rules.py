@@ -48,6 +48,7 @@ class _Inputs(NamedTuple):
     was_own_slow_round: int
     slow_round_ms: int
     longest_round_ms: int
+    is_view_ended_early: int
 
 
 class _NodeState(NamedTuple):
@@ -68,6 +69,7 @@ class PluginRuleChecker:
         }
         self._initial_state = _NodeState(tuple(rule.initial_state for rule in self._rules.values()))
         self._states = [self._initial_state] * cluster.node_count
+        self._baseline_timeouts_ms = np.zeros(cluster.node_count, np.int64)
         self._meter = RoundTimeMeter(manifest)
         self._fast_round_ms = (
             max(cluster.base_timeout_ms, 5 * cluster.min_round_interval_ms, 4) // 4
@@ -156,6 +158,10 @@ class PluginRuleChecker:
         step_ms = max(self._spec.cluster.base_timeout_ms // 16, 1)
         is_slow = rounds_us > 1000 * self._fast_round_ms
         previous_leaders = decisions.map_observations(lambda item: item.previous_leader)
+        baselines_ms = decisions.shift_column(
+            decisions.map_outcomes(lambda item: item.baseline_timeout_ms),
+            self._baseline_timeouts_ms,
+        )
         return (
             decisions.observation_indexes,
             decisions.indexes,
@@ -170,6 +176,8 @@ class PluginRuleChecker:
             round_up_ms(rounds_us, protocol.round_time_step_ms)
             * (rounds_us > protocol.slow_round_us),
             self._meter.measure_longest_ms(decisions),
+            decisions.match_observations(lambda item: item.is_timeout_forced)
+            & (2 * decisions.previous_rounds_us < 1000 * baselines_ms),
         )
 
     def _build_facts(self, observation: Observation, inputs: _Inputs) -> Facts:
@@ -190,6 +198,7 @@ class PluginRuleChecker:
             round_sample=sample,
             slow_round_ms=inputs.slow_round_ms,
             longest_round_ms=inputs.longest_round_ms,
+            is_view_ended_early=bool(inputs.is_view_ended_early),
         )
 
 

@@ -27,6 +27,7 @@ from gact.checks.protocol.quorums import QuorumChecker
 from gact.checks.protocol.restarts import RestartChecker
 from gact.checks.protocol.syncs import SyncChecker
 from gact.checks.protocol.timers import TimerChecker
+from gact.checks.protocol.view_ends import ViewEndChecker
 from gact.checks.protocol.voting import VotingChecker
 from gact.checks.scanning.decisions import Decisions, DecisionState
 from gact.checks.scanning.faults import (
@@ -72,11 +73,13 @@ class TraceScan:
         self._restarts = RestartChecker(manifest, findings["agreement"])
         self._elections = ElectionChecker(manifest, findings["envelope"])
         self._proposals = ProposalChecker(manifest, findings["trace"])
+        self._view_ends = ViewEndChecker(manifest, findings["trace"])
         self._segment_checks = [
             VotingChecker(manifest, findings["agreement"]).check_segment,
             self._quorums.check_segment,
             self._restarts.check_segment,
             self._elections.check_segment,
+            self._view_ends.check_segment,
             self.durability.check_segment,
             SyncChecker(SentProposal, node_count, findings["durability"]).check_segment,
             SyncChecker(SentTimeout, node_count, findings["durability"]).check_segment,
@@ -157,9 +160,10 @@ class TraceScan:
         self._quorums.check_log(log, count_unobserved)
         self._restarts.check_log(log, self.agreement.first_commit_us)
         self._elections.check_elections(count_unobserved)
+        unobserved_nodes = lost_tail_nodes.union(self._manifest.spec.list_byzantine_nodes())
+        self._view_ends.check_forced_timeouts(unobserved_nodes)
         if self._nominees is not None:
-            byzantine_nodes = self._manifest.spec.list_byzantine_nodes()
-            self._nominees.check_votes(lost_tail_nodes.union(byzantine_nodes))
+            self._nominees.check_votes(unobserved_nodes)
         commit_times_us = self.agreement.list_commit_times_us()
         self._proposals.check_full_blocks(log, outcomes, commit_heights, commit_times_us)
 

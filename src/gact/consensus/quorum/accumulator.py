@@ -17,7 +17,7 @@ from gact.core.environment import Environment, MessageTable, Register, Table
 from gact.core.local import get_minimum, read_exact
 from gact.crypto.scheme import MAX_SIGNATURE_BYTES
 
-NO_GROUP = -2
+NO_GROUP = -3
 """A *group* is an integer above this, which determines the statement that a share signs."""
 
 _MAX_SIGNATURES_BYTES = 2 * MAX_SIGNATURE_BYTES
@@ -86,9 +86,15 @@ class Accumulator:
         return int((environment.read_table(self._groups) == group - NO_GROUP).sum())
 
     def aggregate_quorum(
-        self, replica: Replica, get_statement: StatementFunction, min_group: int = NO_GROUP + 1
+        self,
+        replica: Replica,
+        get_statement: StatementFunction,
+        min_group: int = NO_GROUP + 1,
+        min_signer_count: int | None = None,
     ) -> Aggregate | None:
         """Aggregate the largest groups from `min_group` on, if they are a valid quorum.
+
+        `min_signer_count` replaces the size of a quorum.
 
         If the aggregate is invalid, ban and remove at least one sender.
         """
@@ -99,7 +105,7 @@ class Accumulator:
             candidates.sort(key=lambda group: -(groups == group).sum())
         members = {group: groups == group for group in sorted(candidates[:MAX_TC_GROUP_COUNT])}
         senders = np.concatenate([is_member.nonzero()[0] for is_member in members.values()])
-        if len(senders) < replica.config.quorum:
+        if len(senders) < (min_signer_count or replica.config.quorum):
             return None
         bitmaps = {
             group: np.packbits(is_member, bitorder="little").tobytes()

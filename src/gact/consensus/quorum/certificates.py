@@ -70,9 +70,11 @@ class Verifier:
         return self._has_bounded_size(tc) and self._verify_tc(tc)
 
     def is_valid_signal_certificate(self, certificate: SignalCertificate) -> bool:
-        return self._has_bounded_size(certificate) and self._verify_groups(
-            certificate, SIGNAL_GROUP
-        )
+        if not self._has_bounded_size(certificate):
+            return False
+        has_signals = any(group == SIGNAL_GROUP for group, _ in certificate.groups)
+        signer_count = self._config.quorum if has_signals else self._config.blocking_count
+        return self._verify_groups(certificate, SIGNAL_GROUP, signer_count)
 
     def _has_bounded_size(self, certificate: TimeoutCertificate | SignalCertificate) -> bool:
         return (
@@ -159,11 +161,15 @@ class Verifier:
         return self._scheme.verify_aggregate(groups, qc.signature)
 
     def _verify_tc(self, tc: TimeoutCertificate) -> bool:
-        """The lowest group is 0: a signal must never count toward a TC."""
-        return tc.round == get_last_round(get_view(tc.round)) and self._verify_groups(tc, 0)
+        """The lowest group is 0: a signal or a notice must never count toward a TC."""
+        is_last_round = tc.round == get_last_round(get_view(tc.round))
+        return is_last_round and self._verify_groups(tc, 0, self._config.quorum)
 
     def _verify_groups(
-        self, certificate: TimeoutCertificate | SignalCertificate, min_group: int
+        self,
+        certificate: TimeoutCertificate | SignalCertificate,
+        min_group: int,
+        min_signer_count: int,
     ) -> bool:
         all_signers, last_round = 0, get_last_round(get_view(certificate.round))
         for group, bitmap in certificate.groups:
@@ -172,7 +178,7 @@ class Verifier:
                 return False
             all_signers |= signers
             min_group = group + 1
-        if not self._is_quorum(all_signers):
+        if all_signers.bit_count() < min_signer_count or all_signers >> self._config.node_count:
             return False
         groups = [
             (build_group_statement(self._config.cluster_id, certificate.round, group), bitmap)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import SIGNAL_GROUP, Header
+from gact.consensus.messages import ABSTENTION_GROUP, SIGNAL_GROUP, Header
 from gact.core.environment import Signer
 from gact.core.views import get_last_round, get_view
 from gact.crypto.hashing import hash_fields
@@ -33,10 +33,16 @@ def build_signal_statement(cluster_id: bytes, round_number: int) -> bytes:
     return hash_fields("timeout-signal", cluster_id, round_number)
 
 
+def build_abstention_statement(cluster_id: bytes, view: int) -> bytes:
+    return hash_fields("abstention", cluster_id, view)
+
+
 def build_group_statement(cluster_id: bytes, round_number: int, group: int) -> bytes:
     """Return what one group of a TC or a signal certificate for `round_number` signed."""
     if group == SIGNAL_GROUP:
         return build_signal_statement(cluster_id, round_number)
+    if group == ABSTENTION_GROUP:
+        return build_abstention_statement(cluster_id, get_view(round_number))
     return build_timeout_statement(cluster_id, get_last_round(get_view(round_number)), group)
 
 

@@ -20,6 +20,7 @@ from gact.consensus.messages import (
     RestartQuery,
 )
 from gact.consensus.replica import Replica, RestartState
+from gact.consensus.restart import notices
 from gact.consensus.restart import poll as restart_poll
 from gact.core.effects import MarkRejoined, Multicast, Persist, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
@@ -143,6 +144,7 @@ def update_progress(replica: Replica) -> None:
     if state.nonce is not None:
         _detect_rollback(replica, state.nonce)
         return
+    notices.schedule_notice(replica)
     if state.is_rejoined or tree.tip.round < entry.high_qc.round:
         return
     # A view's first round can follow a TC that its signers never stored. A lost disk waits for the

@@ -148,7 +148,7 @@ def _schedule_poll(replica: Replica) -> None:
     """Wait briefly for further queries, and send at most one poll per resend interval."""
     environment, interval_us = replica.environment, replica.config.resend_interval_us
     due_us = get_maximum(
-        environment.now_us + interval_us // 16, environment[_SENT_TIME] + interval_us
+        environment.now_us + interval_us // 4, environment[_SENT_TIME] + interval_us
     )
     environment[POLL_TIMER] = get_minimum(environment[POLL_TIMER], due_us)
     environment[_TRANSMISSION_COUNT] = 0

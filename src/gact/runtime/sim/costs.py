@@ -63,6 +63,7 @@ class CostModel:
             messages.Vote: (FRAME_BYTES + 40 + _SIGNATURES_BYTES, share_us),
             messages.Timeout: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
             messages.TimeoutSignal: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
+            messages.AbstentionNotice: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
             messages.SignalCertificate: (FRAME_BYTES + qc_bytes, receive_us),
             messages.Certificates: (FRAME_BYTES + qc_bytes, receive_us),
             messages.PayloadQuery: (FRAME_BYTES + 40, receive_us),

@@ -1,0 +1,98 @@
+"""Checks that other nodes end a correct node's view only with the necessary signers."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from gact.checks.findings import Findings
+from gact.evidence.entries import Observation, RecordedEvent, SentVote, Start
+from gact.evidence.manifest import Manifest
+from gact.evidence.segment import Segment
+
+_MAX_ABSTAINED_VIEW_COUNT = 2  # per restart
+
+
+class ViewEndChecker:
+    """A forced timeout needs a quorum of signals, or abstention that rules out a QC."""
+
+    def __init__(self, manifest: Manifest, findings: Findings) -> None:
+        cluster = manifest.spec.cluster
+        self._findings = findings
+        self._get_view = manifest.get_protocol().get_view
+        self._quorum = (cluster.node_count + cluster.get_f()) // 2 + 1
+        self._blocking_count = cluster.node_count - self._quorum + 1
+        # By view.
+        self._expired_nodes: dict[int, set[int]] = defaultdict(set)
+        self._signalling_nodes: dict[int, set[int]] = defaultdict(set)
+        self._abstaining_nodes: dict[int, set[int]] = defaultdict(set)
+        self._forced_timeouts: dict[tuple[int, int], tuple[int, int]] = {}  # by view and leader
+        # By node.
+        self._start_counts = np.zeros(cluster.node_count, np.int64)
+        self._notice_counts = np.zeros(cluster.node_count, np.int64)  # since the last start
+        self._abstained_views: dict[int, int] = {}  # until the node's next vote or start
+
+    def check_segment(self, segment: Segment) -> None:
+        is_timeout = segment.map_entries(
+            Observation, lambda item: item.trigger == "timeout", np.bool_
+        )
+        for node, item, time_us in segment.iterate_records(segment.select_rows(is_timeout)):
+            view = self._get_view(item.round)
+            if item.is_timeout_forced:
+                self._forced_timeouts.setdefault((view, item.leader), (node, time_us))
+            else:
+                self._expired_nodes[view].add(node)
+        rows = segment.find_event_rows("signalled")
+        rounds = segment.map_entries(RecordedEvent, lambda item: item.value)[segment.indexes[rows]]
+        for round_number in np.unique(rounds).tolist():
+            nodes = segment.nodes[rows[rounds == round_number]]
+            self._signalling_nodes[self._get_view(round_number)].update(nodes.tolist())
+        self._check_notices(segment)
+
+    def _check_notices(self, segment: Segment) -> None:
+        notice_rows = segment.find_event_rows("abstained")
+        rows = [notice_rows, segment.find_rows(Start)]
+        if nodes := [*self._abstained_views, *segment.nodes[notice_rows].tolist()]:
+            vote_rows = segment.find_rows(SentVote)
+            rows.append(vote_rows[np.isin(segment.nodes[vote_rows], nodes)])
+        for node, entry, time_us in segment.iterate_records(np.sort(np.concatenate(rows))):
+            if type(entry) is SentVote:
+                view = self._abstained_views.pop(node, 0)
+                if self._get_view(entry.round) <= view:
+                    self._findings.add_violation(
+                        f"node {node} voted in round {entry.round} after its notice that it "
+                        f"abstains in view {view}"
+                    )
+            elif type(entry) is Start:
+                self._start_counts[node] += 1
+                self._notice_counts[node] = 0
+                self._abstained_views.pop(node, 0)
+            else:
+                self._record_notice(node, entry.value, time_us)
+
+    def _record_notice(self, node: int, view: int, time_us: int) -> None:
+        self._abstaining_nodes[view].add(node)
+        self._abstained_views[node] = view
+        self._notice_counts[node] += 1
+        max_count = _MAX_ABSTAINED_VIEW_COUNT * (self._start_counts[node] > 1)
+        if self._notice_counts[node] > max_count:
+            self._findings.add_violation(
+                f"node {node} abstains in view {view}, and so in {self._notice_counts[node]} views "
+                f"since its start; expected at most {max_count}",
+                time_us,
+            )
+
+    def check_forced_timeouts(self, unobserved_nodes: set[int]) -> None:
+        """`unobserved_nodes` may have signed anything."""
+        for (view, leader), (node, time_us) in sorted(self._forced_timeouts.items()):
+            abstaining = self._abstaining_nodes[view] | unobserved_nodes
+            blocking = abstaining | self._expired_nodes[view]
+            ready_count = len(blocking | self._signalling_nodes[view])
+            is_blocked = bool(abstaining) and len(blocking) >= self._blocking_count
+            if not (leader in abstaining or is_blocked or ready_count >= self._quorum):
+                self._findings.add_violation(
+                    f"node {node} was forced to give up view {view}, in which at most "
+                    f"{len(abstaining)} nodes abstain, {len(blocking)} cannot vote and "
+                    f"{ready_count} are ready to give up; expected {self._blocking_count} that "
+                    f"cannot vote, or {self._quorum} that are ready",
+                    time_us,
+                )

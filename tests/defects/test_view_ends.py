@@ -1,0 +1,32 @@
+"""Defects that end a view which could have continued."""
+
+import pytest
+
+from gact.consensus.restart import notices
+from gact.core.config import ClusterConfig
+from tests.defects.experiments import inject_fault
+
+
+def end_view_on_one_notice(patch):
+    patch.setattr(ClusterConfig, "blocking_count", property(lambda config: 1))
+
+
+def send_notices_until_rejoined(patch):
+    patch.setattr(
+        notices,
+        "is_abstaining",
+        lambda replica: replica.restart.nonce is None and not replica.restart.is_rejoined,
+    )
+
+
+@pytest.mark.parametrize(
+    ("inject_defect", "expected_message"),
+    [
+        (end_view_on_one_notice, "was forced to give up view"),
+        (send_notices_until_rejoined, "after its notice that it abstains"),
+        (send_notices_until_rejoined, "in 3 views since its start; expected at most 2"),
+    ],
+)
+def test_defect_fails_the_trace_promise(inject_defect, expected_message, assert_detection):
+    table = {"cluster": {"node_count": 10}, **inject_fault("crash", "0", (5.1, 5.2))}
+    assert_detection(inject_defect, table, "trace", expected_message)
