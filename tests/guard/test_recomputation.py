@@ -24,6 +24,7 @@ TABLES = {
     "byzantine": [{"behavior": "censor", "nodes": "1-2", "sessions": [0, 1], "delay_ms": 900}],
     "faults": [
         {"kind": "crash", "nodes": "3", "window_s": [20, 50]},
+        {"kind": "power_loss", "nodes": "5", "window_s": [24, 25]},  # in debt for node 3's view
         {"kind": "power_loss", "nodes": "0", "window_s": [60, 62]},
         {"kind": "pause", "nodes": "4", "window_s": [80, 90]},
     ],
