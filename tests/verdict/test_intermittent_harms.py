@@ -19,7 +19,7 @@ TABLES = {
     "duration_s": 50,
     "cluster": {"node_count": 16},
     "load": {"rate_per_s": 50, "session_count": 2},
-    "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 30]}],
+    "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 32]}],
 }
 
 

@@ -31,12 +31,12 @@ def test_ends_of_a_byzantine_window_and_of_each_burst_are_recoveries(tmp_path):
 
 
 def test_times_that_never_ended_are_shown_as_such(tmp_path, capsys):
-    faults = [{"kind": "crash", "nodes": "all", "window_s": [5, 9]}]
+    faults = [{"kind": "crash", "nodes": "all", "window_s": [5, 9.9]}]
     simulate_experiment(tmp_path, duration_s=10, drain_timeout_s=0, faults=faults)
     verdict = write_verdict(tmp_path)
     [recovery] = verdict.recoveries["advised"]
     assert (recovery.first_commit_ms, recovery.catch_up_ms, recovery.drain_ms) == (None,) * 3
-    assert list(recovery.lower_bounds_ms.values()) == [1000] * 4
+    assert list(recovery.lower_bounds_ms.values()) == [100] * 4
     assert verdict.advised.is_commit_gap_open and verdict.recovery == "not_checked"
     print_verdict(verdict, ())
     rows = [row for row in capsys.readouterr().out.splitlines() if "never ended" in row]

@@ -60,8 +60,6 @@ def record_header(replica: Replica, header: Header) -> None:
     earliest_us = environment.now_us - config.round_interval_us // _MAX_LATENESS_DIVISOR
     due_us = get_minimum(get_maximum(environment[_HEADER_DUE], earliest_us), environment.now_us)
     environment[_NEXT_START] = environment[_HEADER_DUE] = due_us + config.round_interval_us
-    if replica.entry.certificates.entry_tc is not None:  # commits resume only with the next round
-        environment[_NEXT_START] = LONG_AGO
     environment[RESEND_TIMER] = NEVER
     if replica.pacemaker.is_stalled:  # the view may be advancing without this node's votes
         environment[RESEND_TIMER] = environment.now_us + config.resend_interval_us

@@ -55,6 +55,10 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     egress_bytes_per_s: int = 1_250_000_000
     # The outgoing rate alone, if it is higher: the copies of a broadcast share no incoming link.
     broadcast_bytes_per_s: int | None = None
+    # Per node, the lower of its two declared rates. Empty: all are `egress_bytes_per_s`.
+    node_bytes_per_s: tuple[int, ...] = ()
+    max_round_trip_us: int = 0  # declared, between the regions that have nodes
+    congestion_control: str = "none"
     # A standing cluster's nodes refuse a larger request. Blocks are valid up to `max_run_bytes`.
     max_admitted_bytes: int | None = None
     preload: Preload | None = None

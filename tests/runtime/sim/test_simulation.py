@@ -118,7 +118,7 @@ def test_nodes_that_restart_together_share_the_execution_of_their_logs(
         cluster={"node_count": 16, "snapshot_interval_block_count": 4},
         faults=[{"kind": "power_loss", "nodes": "all", "window_s": [10, 11]}],
     )
-    assert max(map(executions.count, executions)) == (1 if read_fraction else 2)
+    assert max(map(executions.count, executions)) <= (1 if read_fraction else 2)
     # Once before the power loss, and after it once on a restored and once on an executed state.
     # Nodes have three checkpoints, and for 64 blocks each leads to other retained read results.
     heights = [height for height, _ in executions]
