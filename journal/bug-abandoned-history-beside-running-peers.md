@@ -24,7 +24,7 @@ jumped to its round and stopped committing. Such data now repeats the check.
 
 **Limit.** A log that was already replaced under 0.2.0 is lost. If a checkpoint hides the fork, the operator chooses with `--restore`.
 
-**Test.** `tests/cli/test_upgraded_epochs.py`. It replaces an expected failure that started such a node in a scripted network, without the
+**Test.** `tests/standing/test_upgraded_epochs.py`. It replaces an expected failure that started such a node in a scripted network, without the
 start checks. Consensus is unchanged, and that case is still bug-whole-directory-rollback.md.
 
 **Cost.** Reasoned: each upgraded cluster on several hosts needs one recovery, and its clients need the new `cluster.json`, even if it was never

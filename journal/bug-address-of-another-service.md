@@ -11,6 +11,6 @@
 proves nothing, because another cluster's node sends one too. While another address has never failed, a handshake gets 3 s instead of 15.
 Operator commands try every address, and ignore a listener that closes or speaks another protocol. A silent one may be a paused node.
 
-**Tests.** `test_next_address_is_used_if_the_first_is_not_the_node`, `tests/runtime/launcher/test_health.py`.
+**Tests.** `test_next_address_is_used_if_the_first_is_not_the_node`, `tests/standing/test_health.py`.
 
 **Cost.** Messages that were queued for the wrong address are lost until their retry. `status` waits 2 s for paused nodes of other hosts.

@@ -9,7 +9,7 @@ copies without a confirmation, and lost a put that the replacements had committe
 abstention raises that round beyond what a replacement must learn, and a rejoined node need not appear in any stored QC. They also asked for
 only n − q + 1 such nodes, although f of them may be Byzantine and ignore their fences. One replacement is then enough to lose a put.
 
-**Fix.** One rule, whose proof is the docstring of `standing/rejoins.py`: more than n − q + f fenced signing records must show a certificate
+**Fix.** One rule, whose proof is the docstring of `standing/recovery/rejoins.py`: more than n − q + f fenced signing records must show a certificate
 from the view before that of the highest certificate, or a later one. A lost disk now rejoins on a QC above the first round after its
 abstention, instead of in that round. The disks of the quorum that signed the highest certificate then always satisfy the rule.
 
@@ -20,7 +20,7 @@ proposed. Counting only the last view, as the tester suggested, still trusts vot
 **Rejected.** Nodes could store whose restart queries they have answered, which would show that an early node has no successor. That needs
 a sync per answer, and polls hide their requesters. The local address does not show that the directory is the host's current one.
 
-**Tests.** In `tests/cli/test_scripted_histories.py`, `test_copies_that_were_fenced_in_three_views_need_a_confirmation` and the three
+**Tests.** In `tests/standing/test_scripted_histories.py`, `test_copies_that_were_fenced_in_three_views_need_a_confirmation` and the three
 after it. Two live tests had expected a recovery from copies of fewer than n − q + f + 1 nodes that ran last. One now expects the
 refusal, and the other stops its hosts in another order.
 

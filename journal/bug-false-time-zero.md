@@ -11,4 +11,4 @@
 **Rejected.** Always requiring more than f: the second of four hosts to start has only the first to ask. A faulty node can therefore still
 choose a time within those bounds, which moves only fault windows and the trace's times.
 
-**Test.** `tests/runtime/launcher/test_peer_queries.py`. **Cost.** None.
+**Test.** `tests/standing/test_peer_queries.py`. **Cost.** None.

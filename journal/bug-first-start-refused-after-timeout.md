@@ -13,6 +13,6 @@ leader that voted for its own proposal while it waited.
 **Rejected.** Initializing that disk again: the node could then vote in a view for which its timeout reports an older QC, which can fork
 the log. It keeps its disk. Judging by the signing record alone: a timeout hides the earlier votes of its view.
 
-**Tests.** `tests/cli/test_interrupted_first_start.py`.
+**Tests.** `tests/standing/test_interrupted_first_start.py`.
 
 **Cost.** That node does not vote in the first view, so the first commit can take one more timeout.

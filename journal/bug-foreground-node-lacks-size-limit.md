@@ -8,4 +8,4 @@
 
 **Fix.** The creation stores them, and so does `gact node`.
 
-**Test.** `tests/cli/test_foreground_node_limits.py`. **Cost.** Reasoned: one more write of `cluster.json` per directory.
+**Test.** `tests/standing/test_foreground_node_limits.py`. **Cost.** Reasoned: one more write of `cluster.json` per directory.

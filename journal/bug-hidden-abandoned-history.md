@@ -17,7 +17,7 @@ file, so they cannot have restored within the epoch. In any other epoch, an unli
 current disks hold the chain, so that each quorum includes one. Otherwise `recover` refuses, and lists both groups of directories for
 `--restore`. The inferences from records and data versions are deleted.
 
-**Test.** `tests/cli/test_hidden_abandoned_history.py`.
+**Test.** `tests/standing/test_hidden_abandoned_history.py`.
 
 **Cost.** Reasoned: until its first recovery, an upgraded cluster with a node that lags behind the checkpoint needs `--restore` if at most
 n − q up-to-date disks are intact and current. On several hosts, only fenced copies count.

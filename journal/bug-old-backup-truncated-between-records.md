@@ -13,7 +13,7 @@ these releases' logs were exempt from the check for padding.
 a copy that is truncated after an earlier marker has the same bytes as a complete, earlier backup. Interrupted copies tend to end at block
 boundaries. The checkpoint can be older than the truncation, and a backup has no signing record.
 
-**Test.** `tests/cli/test_truncated_old_backups.py`.
+**Test.** `tests/standing/test_truncated_old_backups.py`.
 
 **Cost.** By calculation, 4 of 4,096 complete backups of earlier releases end in under 4 bytes of padding and need the file. So do those of
 nodes that were stopped before their first write after a start.

@@ -9,6 +9,6 @@
 **Fix.** A node's first record of an epoch gets the debts of its record of the previous epoch, on one host and at `--first-start`. If that
 record is unreadable, the node assumes a debt, as a replacement host does.
 
-**Test.** `tests/cli/test_recovered_debts.py`.
+**Test.** `tests/standing/test_recovered_debts.py`.
 
 **Cost.** Reasoned: a node that is recovered or restored without its record withholds the budgeted uses of advice, by default for 80 minutes.

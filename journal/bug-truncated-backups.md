@@ -23,6 +23,6 @@ votes and fetches a snapshot.
 
 **Earlier releases.** See bug-old-backup-truncated-between-records.md.
 
-**Tests.** `tests/cli/test_incomplete_backups.py`.
+**Tests.** `tests/standing/test_incomplete_backups.py`.
 
 **Cost.** One more block of 4 KiB in about 1 of 1,000 writes, and per 640 KiB of a large one (0.6%).

@@ -10,4 +10,4 @@
 
 **Failed attempt.** Testing the node's lock first. A foreground node holds its own lock during the upgrade, and would release it by that test.
 
-**Test.** `tests/cli/test_upgrade_while_running.py`. **Cost.** One connection attempt per such node, once per directory.
+**Test.** `tests/standing/test_upgrade_while_running.py`. **Cost.** One connection attempt per such node, once per directory.

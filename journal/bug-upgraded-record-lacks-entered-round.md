@@ -10,6 +10,6 @@
 
 **Rejected.** Merging each intact copy's rounds in `recover`: an unfenced copy could make a fenced disk look final.
 
-**Test.** `tests/cli/test_fenced_old_copies.py`.
+**Test.** `tests/standing/test_fenced_old_copies.py`.
 
 **Cost.** No additional read or write. Not timed.

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from gact.runtime.launcher.ports import reserve_ports
-from gact.runtime.launcher.standing.directory import read_settings
+from gact.standing.directory import read_settings
 from gact.storage.signing_file import read_signing_record
 from gact.transport.membership import ClusterDirectory
 from tests.runtime.launcher.processes import list_processes, wait_until

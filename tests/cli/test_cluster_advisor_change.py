@@ -4,8 +4,8 @@ import pytest
 
 from gact.advisors.hosting.copies import get_copy_root
 from gact.errors import InputError, RunError
-from gact.runtime.launcher.standing import directory
 from gact.spec.loading import build_experiment, override_stored_experiment
+from gact.standing import directory
 
 SOURCE = "import gact\nclass A(gact.Advisor):\n    def advise(self, observation): return {}\n"
 COMMAND_SOURCE = """#!/bin/sh\necho '{"ready": true}'\nwhile read line; do :; done\n"""

@@ -11,10 +11,10 @@ import pytest
 
 from gact.errors import InputError
 from gact.runtime.launcher.ports import is_local_address
-from gact.runtime.launcher.standing import cluster as standing
-from gact.runtime.launcher.standing import directory as standing_directory
-from gact.runtime.launcher.standing.recovery import recover_cluster
 from gact.spec.experiment import ExperimentSpec
+from gact.standing import cluster as standing
+from gact.standing import directory as standing_directory
+from gact.standing.recovery.commands import recover_cluster
 from gact.transport.membership import ClusterDirectory
 from tests.campaign.support import read_files
 from tests.runtime.launcher.processes import wait_until

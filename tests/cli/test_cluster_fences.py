@@ -7,15 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from gact.core.views import get_last_round, get_view
-from gact.runtime.live.status import read_status
 from tests.campaign.support import read_files
-from tests.runtime.launcher.processes import list_processes, wait_until
+from tests.runtime.launcher.processes import list_processes
 from tests.support.standing import (
     SHORT_ROUNDS,
     Hosts,
     assign_free_ports,
-    kill_nodes,
     read_values,
     run_command,
     stop_on_exit,
@@ -90,33 +87,3 @@ def test_fence_stores_a_format_version_that_earlier_releases_refuse(tmp_path, re
         assert json.loads((directory / "standing.json").read_text())["format_version"] > 2
         run_command(directory, "cluster", "up", "--unfence")
         assert read_values(directory, [b"overwritten-0"])[b"overwritten-0"]
-
-
-def test_host_cannot_be_fenced_from_another_machine(tmp_path):
-    run_command(directory := tmp_path / "cluster", "cluster", "create", "--advisor=none")
-    path = directory / "cluster.json"
-    path.write_text(path.read_text().replace("127.0.0.1", "192.0.2.1"))  # `down` connects nowhere
-    arguments = "cluster", "down", "--fence", "--host=192.0.2.1"
-    assert "on that host" in run_command(directory, *arguments, expected_status=2)
-    assert not list(directory.glob("keys/*.fenced"))
-
-
-def test_copies_are_no_quorum_if_nodes_could_rejoin_between_their_fences(tmp_path):
-    with stop_on_exit(tmp_path / "cluster") as directory:  # n = 6, f = 1, q = 4
-        run_command(directory, "cluster", "up", "--nodes=6", "--advisor=none", *SHORT_ROUNDS)
-        kill_nodes(directory, [0, 1])
-        min_round = get_last_round(get_view(read_status(directory, 2).round) + 1) + 3
-        wait_until(lambda: read_status(directory, 2).round > min_round)
-        read_values(directory, [b"key"])
-    path = directory / "cluster.json"
-    path.write_text(path.read_text().replace("127.0.0.1", "127.0.0.2", 2))
-    ignore_state = shutil.ignore_patterns("nodes", "status", "*.signed")
-    replacement = shutil.copytree(directory, tmp_path / "replacement", ignore=ignore_state)
-    run_command(directory, "cluster", "down", "--fence")
-    for node in "45":
-        (directory / "nodes" / node).rename(tmp_path / node)
-    arguments = "cluster", "recover", f"--from={directory}"
-    assert "may have rejoined" in run_command(replacement, *arguments, expected_status=2)
-    arguments += (f"--from={tmp_path / '4'}",)  # a Byzantine node could commit with 0, 1 and 5
-    assert "may have rejoined" in run_command(replacement, *arguments, expected_status=2)
-    assert "intact: 0-5" in run_command(replacement, *arguments, f"--from={tmp_path / '5'}")

@@ -9,8 +9,8 @@ import gact
 from gact.consensus.messages import Proposal
 from gact.core.views import get_last_round
 from gact.errors import InputError
-from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
 from gact.runtime.live.status import read_status
+from gact.standing.recovery.commands import recover_cluster, restore_cluster
 from gact.storage.files import StorageError
 from gact.storage.inspection import read_disk
 from gact.storage.signing import SignedRounds

@@ -6,7 +6,8 @@ from contextlib import ExitStack
 import pytest
 
 import gact
-from gact.runtime.launcher.standing import recovery as standing_recovery
+from gact.standing.recovery import epochs
+from gact.standing.recovery.commands import recover_cluster
 from gact.transport.membership import ClusterDirectory
 from tests.campaign.support import read_files
 from tests.support.standing import (
@@ -76,8 +77,8 @@ def test_interrupted_recovery_changes_nothing_and_can_be_repeated(tmp_path, monk
             "write_membership",
         ):
             with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-                patch.setattr(standing_recovery, name, interrupt)
-                standing_recovery.recover_cluster(ClusterDirectory(directory), [], False)
+                patch.setattr(epochs, name, interrupt)
+                recover_cluster(ClusterDirectory(directory), [], False)
             assert read_files(directory).items() >= files.items()
         for epoch in (1, 2):
             output = run_command(directory, "cluster", "recover")

@@ -13,9 +13,9 @@ from gact.cli.log import LogFormat, show_log
 from gact.cli.trace import show_trace
 from gact.consensus.effects import Commit
 from gact.evidence.entries import BlockHeader, CommittedBlock, Start
-from gact.runtime.launcher.standing.directory import create_standing_cluster
-from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
 from gact.spec.experiment import ExperimentSpec
+from gact.standing.directory import create_standing_cluster
+from gact.standing.recovery.commands import recover_cluster, restore_cluster
 from gact.trace.journal import JournalRecorder
 from gact.trace.kept_blocks import (
     KEPT_BLOCKS_FILE,

@@ -4,8 +4,8 @@ from queue import SimpleQueue
 
 import gact
 from gact.errors import RunError
-from gact.runtime.launcher.standing.directory import create_standing_cluster
 from gact.spec.loading import build_experiment
+from gact.standing.directory import create_standing_cluster
 
 
 def run_in_client_thread(client, function):

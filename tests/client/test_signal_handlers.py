@@ -9,8 +9,8 @@ import threading
 import pytest
 
 import gact
-from gact.runtime.launcher.standing.directory import create_standing_cluster
 from gact.spec.loading import build_experiment
+from gact.standing.directory import create_standing_cluster
 
 # A trace function stands in for the handler: it also runs in the interrupted thread.
 PROGRAM = """

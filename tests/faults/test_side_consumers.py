@@ -10,9 +10,9 @@ import gact
 from gact.runtime.launcher.inspection import inspect_nodes
 from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.launcher.process_locks import ADVISOR_PROCESS, METRICS_PROCESS, find_process
-from gact.runtime.launcher.standing.cluster import start_cluster, stop_cluster
-from gact.runtime.launcher.standing.directory import create_standing_cluster
 from gact.spec.loading import build_experiment
+from gact.standing.cluster import start_cluster, stop_cluster
+from gact.standing.directory import create_standing_cluster
 from tests.runtime.launcher.processes import has_exited, wait_until
 
 NODES = range(4)

@@ -7,7 +7,7 @@ from unittest.mock import patch
 from gact.consensus.messages import Proposal
 from gact.consensus.records import RecoveredState
 from gact.runtime.launcher.node_disks import initialize_disk
-from gact.runtime.launcher.standing.first_start import read_initial_state
+from gact.standing.first_start import read_initial_state
 from gact.transport.membership import ClusterDirectory
 from tests.support import scripted_network
 from tests.support.standing import assign_free_ports, run_command

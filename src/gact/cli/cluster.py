@@ -57,9 +57,9 @@ def start_standing_cluster(
 ) -> None:
     """Create a cluster and start it, or start an existing cluster's stopped nodes."""
     from gact.runtime.launcher import inspection
-    from gact.runtime.launcher.standing import cluster as standing
-    from gact.runtime.launcher.standing import directory as standing_directory
     from gact.spec.advisor_consent import require_cluster_consent
+    from gact.standing import cluster as standing
+    from gact.standing import directory as standing_directory
     from gact.transport.membership import is_cluster_directory
 
     with ExitStack() as locks:
@@ -90,7 +90,7 @@ def create_directory(
     assignments: SetOption = None,
 ) -> None:
     """Create a cluster directory without starting it, to copy it to several hosts."""
-    from gact.runtime.launcher.standing.directory import create_standing_cluster
+    from gact.standing.directory import create_standing_cluster
 
     spec = _build_spec(directory, None, node_count, advisor, spec_path, assignments)
     create_standing_cluster(directory, spec)
@@ -106,8 +106,8 @@ def show_cluster_status(
     import msgspec
 
     from gact.runtime.launcher.inspection import inspect_nodes, list_local_nodes
-    from gact.runtime.launcher.standing.directory import list_advisor_warnings
-    from gact.runtime.launcher.standing.health import HALT_PREFIX, describe_halt, list_node_warnings
+    from gact.standing.directory import list_advisor_warnings
+    from gact.standing.health import HALT_PREFIX, describe_halt, list_node_warnings
     from gact.transport.membership import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
@@ -153,7 +153,7 @@ def stop_standing_cluster(
 ) -> None:
     """Stop this host's processes. The data stays, and `up` restarts the cluster."""
     from gact.runtime.launcher.inspection import list_local_nodes
-    from gact.runtime.launcher.standing.cluster import fence_cluster, stop_cluster
+    from gact.standing.cluster import fence_cluster, stop_cluster
     from gact.transport.membership import ClusterDirectory
 
     cluster = ClusterDirectory(directory)
@@ -189,7 +189,7 @@ def recover_standing_cluster(
     ] = False,
 ) -> None:
     """Start a new epoch of a stopped cluster from its surviving disks, or from backups."""
-    from gact.runtime.launcher.standing.recovery import recover_cluster, restore_cluster
+    from gact.standing.recovery.commands import recover_cluster, restore_cluster
     from gact.transport.membership import MEMBERSHIP_FILE_NAME, ClusterDirectory
 
     if backup_paths and copy_paths:
@@ -215,7 +215,7 @@ def run_node(
     is_first_start: _FirstStart = False,
 ) -> None:
     """Run one node of a standing cluster in the foreground."""
-    from gact.runtime.launcher.standing.cluster import run_foreground_node
+    from gact.standing.cluster import run_foreground_node
     from gact.transport.membership import ClusterDirectory
 
     run_foreground_node(ClusterDirectory(directory), node, is_first_start)

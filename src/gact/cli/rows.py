@@ -51,7 +51,7 @@ def open_trace(
     The segments hold at least the records that the last three arguments select.
     """
     if is_cluster_directory(directory) and not is_control:
-        from gact.runtime.launcher.standing.directory import read_settings
+        from gact.standing.directory import read_settings
 
         spec = read_settings(cluster := ClusterDirectory(directory)).spec
         _report_absent_trace(cluster, node)

@@ -16,9 +16,9 @@ from gact.cli.cluster import _build_spec
 from gact.cli.main import app
 from gact.errors import InputError
 from gact.experiment.output import write_spec_file
-from gact.runtime.launcher.standing.directory import read_settings
 from gact.spec.advisor_consent import require_cluster_consent
 from gact.spec.plugins.consent import CONSENT_VARIABLE
+from gact.standing.directory import read_settings
 from gact.transport.membership import ClusterDirectory
 from tests.advisors.builders import create_command, create_spec, read_status, write_files
 from tests.campaign.support import run_gact

@@ -6,8 +6,8 @@ import pytest
 
 from gact.errors import RunError
 from gact.runtime.launcher import ports
-from gact.runtime.launcher.standing.directory import create_standing_cluster
 from gact.spec.experiment import ExperimentSpec
+from gact.standing.directory import create_standing_cluster
 
 HOST = "127.0.0.1"
 

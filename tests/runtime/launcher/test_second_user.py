@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from gact.errors import RunError
 from gact.runtime.launcher.inspection import inspect_nodes
-from gact.runtime.launcher.standing.directory import create_standing_cluster
-from gact.runtime.launcher.standing.health import describe_halt, list_node_warnings
 from gact.spec.loading import build_experiment
+from gact.standing.directory import create_standing_cluster
+from gact.standing.health import describe_halt, list_node_warnings
 
 
 @pytest.fixture
