@@ -2,6 +2,7 @@ import pytest
 
 import gact
 from gact.checks.metrics.disturbances import iterate_disturbances
+from gact.checks.run import check_run
 from gact.evidence.manifest import read_manifest
 from gact.runtime.replay.experiment import replay_run
 from tests.runtime.sim.runs import build_spec, compute_digest, run_and_check
@@ -67,3 +68,16 @@ def test_recurring_behaviors_do_not_depend_on_memoization(tmp_path):
         for memoize in (True, False)
     ]
     assert len({compute_digest(x, tmp_path / str(x.simulator.memoize)) for x in specs}) == 1
+
+
+@pytest.mark.parametrize(
+    "runtime", ["sim", pytest.param("live", marks=pytest.mark.live)], ids=["sim", "live"]
+)
+def test_slow_processor_stretches_the_rounds_of_its_window_only(tmp_path, runtime):
+    fault = {"kind": "slow_cpu", "nodes": "all", "cpu_time_factor": 200, "window_s": [5, 12]}
+    gact.run_experiment(build_spec(faults=[fault]), tmp_path, runtime, control=False)
+    times_s = check_run(tmp_path / "advised").commit_times_us / 1e6
+    slow_count, later_count = (
+        ((start < times_s) & (times_s < start + 5)).sum() for start in (7, 15)
+    )
+    assert slow_count < 0.75 * later_count

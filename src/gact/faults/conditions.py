@@ -52,6 +52,7 @@ class FaultConditions:
         self._full_disk_counts: dict[int, int] = {}
         self._link_rows: dict[int, FloatArray] = {}
         self.fsync_delay_us: dict[int, int] = {}
+        self.cpu_time_factors: dict[int, float] = {}
         self.throttles: dict[str, dict[int, FloatArray]] = {"egress": {}, "ingress": {}}
         for fault in faults:
             self._change_fault(fault, is_start=True)
@@ -110,6 +111,8 @@ class FaultConditions:
             case "slow_disk":
                 delay_us = sign * round(fault.spec.delay_ms * 1000)
                 self.fsync_delay_us = _add_amount(self.fsync_delay_us, fault, delay_us)
+            case "slow_cpu":
+                self.cpu_time_factors = _list_cpu_time_factors(self.faults)
             case "bandwidth":
                 self.throttles = self.throttles | {
                     direction: _change_throttles(by_node, fault, is_start)
@@ -123,6 +126,13 @@ class FaultConditions:
 def _add_amount(totals: dict[int, int], fault: ActiveFault, amount: int) -> dict[int, int]:
     totals = totals | {node: totals.get(node, 0) + amount for node in fault.nodes}
     return {node: total for node, total in totals.items() if total}
+
+
+def _list_cpu_time_factors(faults: Iterable[ActiveFault]) -> dict[int, float]:
+    """Return the highest factor of each node that has one."""
+    slowdowns = [fault for fault in faults if fault.spec.kind == "slow_cpu"]
+    slowdowns.sort(key=attrgetter("spec.cpu_time_factor"))
+    return {node: fault.spec.cpu_time_factor for fault in slowdowns for node in fault.nodes}
 
 
 def _change_throttles(

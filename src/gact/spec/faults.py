@@ -18,6 +18,7 @@ FaultKind = Literal[
     "bandwidth",
     "slow_disk",
     "full_disk",
+    "slow_cpu",
 ]
 SIGNAL_KINDS = ("crash", "power_loss", "pause")  # injected by the launcher in a live run
 RestartDisk = Literal["intact", "torn_tail", "old", "empty", "damaged"]
@@ -52,6 +53,7 @@ _KINDS_BY_PARAMETER: dict[str, tuple[FaultKind, ...]] = {
     "loss_fraction": ("packet_loss",),
     "bandwidth_mbit_per_s": ("bandwidth",),
     "direction": ("bandwidth",),
+    "cpu_time_factor": ("slow_cpu",),
 }
 
 
@@ -77,6 +79,7 @@ class FaultSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     loss_fraction: Annotated[float, Meta(ge=0, lt=1)] = 0.05
     bandwidth_mbit_per_s: Annotated[float, Meta(ge=0.001, le=1e9)] = 10.0  # per node
     direction: Literal["egress", "ingress", "both"] = "egress"  # of the limited links
+    cpu_time_factor: Annotated[float, Meta(ge=1, le=1000)] = 4.0
 
     def check_values(self) -> None:
         _check_window(self.window_s)

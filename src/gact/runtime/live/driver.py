@@ -59,6 +59,7 @@ class NodeDriver:
         publish_status: Callable[[ProcessStatus], None],
         on_vote: Callable[[Vote], None] = lambda vote: None,
         stops_on_conflict: bool = False,
+        on_step: Callable[[], None] = lambda: None,
     ) -> None:
         self._node_id = node_id
         self._other_nodes = (*range(node_id + 1, node_count), *range(node_id))
@@ -69,6 +70,7 @@ class NodeDriver:
         self._inputs = inputs
         self._publish_status = publish_status
         self._on_vote = on_vote
+        self._on_step = on_step  # before its effects
         self._stops_on_conflict = stops_on_conflict
         self._pid = os.getpid()
         self._loop = asyncio.get_running_loop()
@@ -164,6 +166,7 @@ class NodeDriver:
 
         `packet` is the event's input. Its encoding is reused if the node relays its message.
         """
+        self._on_step()
         fingerprints = b""
         for effect in effects:
             if isinstance(effect, Transmission):

@@ -23,6 +23,7 @@ from gact.errors import RunError
 from gact.evidence.layout import get_journal_path
 from gact.native.loader import load_declared_kernels
 from gact.runtime.live.construction import create_node
+from gact.runtime.live.cpu_throttle import CpuThrottle
 from gact.runtime.live.disk import NodeDisk
 from gact.runtime.live.driver import NodeDriver
 from gact.runtime.live.launch import NodeLaunch
@@ -113,6 +114,9 @@ async def _serve_node(
             if _predict_next_leader(shared.schedule, vote) == node_id:
                 driver.connect_peers()
 
+        throttle = CpuThrottle(
+            lambda: faults.get_conditions(clock.get_time_us()).cpu_time_factors.get(node_id, 1)
+        )
         driver: NodeDriver = NodeDriver(
             node_id,
             directory.config.node_count,
@@ -123,6 +127,7 @@ async def _serve_node(
             inputs=inputs,
             publish_status=status.write_status,
             on_vote=connect_before_leading,
+            on_step=throttle.stretch_cpu_time,
             stops_on_conflict=launch.run_directory is None,  # an experiment's checker reports it
         )
         for signal_number in (signal.SIGTERM, signal.SIGINT):

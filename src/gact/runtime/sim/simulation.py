@@ -99,6 +99,7 @@ class Simulation:
             advisor.measure_clients = self.generator.measure_status
 
         self._kernel = kernel = create_kernel(spec)
+        self._cpu_time_factors = kernel.arrays.processes["cpu_time_factor"][:node_count].copy()
         self._objects = objects = ObjectTable(kernel)
         costs = CostModel(spec.hardware.cpu, node_count)
         self._network = Network(kernel, spec)
@@ -333,6 +334,10 @@ class Simulation:
         processes["fsync_delay_us"] = processes["is_disk_full"] = 0
         processes["fsync_delay_us"][list(conditions.fsync_delay_us)] = [
             *conditions.fsync_delay_us.values()
+        ]
+        processes["cpu_time_factor"] = self._cpu_time_factors
+        processes["cpu_time_factor"][list(conditions.cpu_time_factors)] *= [
+            *conditions.cpu_time_factors.values()
         ]
         processes["is_disk_full"][list(conditions.full_disk_nodes)] = 1
         processes["clock_us"] = np.maximum(processes["clock_us"], now_us)
