@@ -41,7 +41,7 @@ set.advisor = { kind = "scripted", phases = [{ batch_limit = 0, window_s = [13.7
 
 [[experiments]]
 name = "unguarded"
-set = { guard.level = "off", advisor.kind = "neutral" }
+set = { guard.level = "off", advisor.kind = "neutral", cluster.node_count = 16 }
 
 [[experiments]]
 name = "replicated"
