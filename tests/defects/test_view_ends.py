@@ -5,6 +5,7 @@ import pytest
 from gact.consensus.restart import notices
 from gact.core.config import ClusterConfig
 from tests.defects.experiments import inject_fault
+from tests.runtime.sim.runs import run_and_check
 
 
 def end_view_on_one_notice(patch):
@@ -30,3 +31,8 @@ def send_notices_until_rejoined(patch):
 def test_defect_fails_the_trace_promise(inject_defect, expected_message, assert_detection):
     table = {"cluster": {"node_count": 10}, **inject_fault("crash", "0", (5.1, 5.2))}
     assert_detection(inject_defect, table, "trace", expected_message)
+
+
+def test_node_whose_first_start_follows_a_fault_may_abstain(tmp_path):
+    run = run_and_check(tmp_path, **inject_fault("power_loss", "0", (0, 5.3)))
+    assert run.promises["trace"].status == "pass"

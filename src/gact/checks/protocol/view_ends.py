@@ -28,6 +28,8 @@ class ViewEndChecker:
         self._forced_timeouts: dict[tuple[int, int], tuple[int, int]] = {}  # by view and leader
         # By node.
         self._start_counts = np.zeros(cluster.node_count, np.int64)
+        # A fault from time 0 on makes a node's first start a restart.
+        self._start_counts[[node for fault in manifest.faults for node in fault.nodes]] = 1
         self._notice_counts = np.zeros(cluster.node_count, np.int64)  # since the last start
         self._abstained_views: dict[int, int] = {}  # until the node's next vote or start
 
