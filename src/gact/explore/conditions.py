@@ -25,6 +25,7 @@ class Conditions(Struct, frozen=True):
     command_size_bytes: int
     max_timeout_ms: int
     congestion_control: CongestionControl
+    loss_fraction: float
     has_regions: (
         bool  # those of the "wan" preset, scaled to a longest round trip of `round_trip_ms`
     )
@@ -43,6 +44,8 @@ class Conditions(Struct, frozen=True):
             bytes_per_s=self.bandwidth_mbit_per_s * BYTES_PER_MEGABIT,
             round_trip_ms=self.round_trip_ms,
             congestion_control=self.congestion_control,
+            loss_fraction=self.loss_fraction,
+            retransmit_timeout_ms=PRESETS["lan"].retransmit_timeout_ms,
         )
         transfer_ms = self.max_timeout_ms * 2 // 3 - model.estimate_empty_round_ms()
         return min(model.find_max_payload_bytes(transfer_ms) - 1, _MAX_REQUEST_BYTES)
@@ -59,6 +62,7 @@ class Conditions(Struct, frozen=True):
             "jitter_ms": self.round_trip_ms / 50,
             "bandwidth_mbit_per_s": self.bandwidth_mbit_per_s,
             "congestion_control": self.congestion_control,
+            "loss_fraction": self.loss_fraction,
         }
 
 
@@ -82,6 +86,7 @@ def draw_conditions(random: Random, node_count: int) -> Conditions:
             max_timeout_ms=_DEFAULT_MAX_TIMEOUT_MS * (1 if round_trip_ms < 1900 else 2),
             has_regions=random.random() < 0.3,
             congestion_control=random.choice(get_args(CongestionControl)),
+            loss_fraction=random.choice([0, 0, 0, 0.001, 0.01, 0.05]),
         )
         fitting_bytes = conditions.max_run_bytes - REQUEST_OVERHEAD_BYTES - COMMAND_OVERHEAD_BYTES
         if conditions.max_run_bytes >= _MIN_REQUEST_BYTES:
