@@ -13,6 +13,7 @@ from gact.explore.findings import run_for_findings
     [
         "repeated_sync_source",
         "probed_silent_source",
+        "large_first_block_under_loss",
         "slow_backoff",
         "slow_backoff_with_dead_leader",
     ],

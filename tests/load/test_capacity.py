@@ -22,7 +22,7 @@ def build_tables(round_trip_ms, algorithm, loss_fraction=0.0):
         (build_tables(280, "cubic") | {"load": LARGE_LOAD}, None),
         (build_tables(290, "cubic") | {"load": LARGE_LOAD}, "can take 4.1 s"),
         (build_tables(100, "bbr", 0.01) | {"load": LARGE_LOAD}, None),
-        (build_tables(100, "cubic", 0.01) | {"load": LARGE_LOAD}, "can take 15.6 s"),
+        (build_tables(100, "cubic", 0.01) | {"load": LARGE_LOAD}, "can take 15.8 s"),
         ({"load": LARGE_LOAD, "network": {"bandwidth_mbit_per_s": 9}}, None),
         ({"load": LARGE_LOAD, "network": {"bandwidth_mbit_per_s": 8}}, "1,048,710 bytes"),
         (

@@ -83,6 +83,16 @@ def test_jitter_is_a_fraction_of_the_round_trip(create_sender):
     assert (min(delays_ms), max(delays_ms)) == pytest.approx((40, 80), abs=1.5)
 
 
+def test_real_network_gets_only_the_faults(create_sender):
+    sender = create_sender(
+        network={"preset": "wan", "loss_fraction": 0.5},
+        live={"emulate_network": False},
+        faults=[{"kind": "latency", "nodes": "2", "window_s": [1, 2]}],
+    )
+    delays_ms = [sender.measure_delays_ms(time_s, [1, 2], 10**5) for time_s in (0, 1)]
+    assert delays_ms == [[0, 0], pytest.approx([0, 200], abs=1)]
+
+
 def test_partition_drops_packets_only_in_its_window(create_sender):
     sender = create_sender(faults=[{"kind": "partition", "nodes": "2", "window_s": [1, 2]}])
     delays = [sender.measure_delays_ms(time_s, [1, 2]) for time_s in (0.9, 1, 2)]

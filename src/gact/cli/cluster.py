@@ -60,6 +60,7 @@ def start_standing_cluster(
     from gact.spec.advisor_consent import require_cluster_consent
     from gact.standing import cluster as standing
     from gact.standing import directory as standing_directory
+    from gact.transport.congestion_control import list_algorithm_warnings
     from gact.transport.membership import is_cluster_directory
 
     with ExitStack() as locks:
@@ -79,6 +80,8 @@ def start_standing_cluster(
     typer.echo(f"{len(nodes)} of {cluster.config.node_count} nodes are up on this host.", err=True)
     _print_warnings(standing_directory.list_advisor_warnings(cluster, should_verify_copy=True))
     _print_warnings(list(filter(None, [spec.describe_simulated_hardware()])))
+    if spec.live.has_real_links:
+        _print_warnings(list_algorithm_warnings(spec.network.congestion_control))
 
 
 @cluster_app.command("create")

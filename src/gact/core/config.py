@@ -59,6 +59,8 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     node_bytes_per_s: tuple[int, ...] = ()
     max_round_trip_us: int = 0  # declared, between the regions that have nodes
     congestion_control: str = "none"
+    # The largest payload within the capacity condition. None: unknown.
+    max_initial_window_bytes: int | None = None
     # A standing cluster's nodes refuse a larger request. Blocks are valid up to `max_run_bytes`.
     max_admitted_bytes: int | None = None
     preload: Preload | None = None

@@ -47,8 +47,7 @@ class Conditions(Struct, frozen=True):
             loss_fraction=self.loss_fraction,
             retransmit_timeout_ms=PRESETS["lan"].retransmit_timeout_ms,
         )
-        transfer_ms = self.max_timeout_ms * 2 // 3 - model.estimate_empty_round_ms()
-        return min(model.find_max_payload_bytes(transfer_ms) - 1, _MAX_REQUEST_BYTES)
+        return min(model.find_capacity_bytes(self.max_timeout_ms) - 1, _MAX_REQUEST_BYTES)
 
     def build_network_table(self) -> Table:
         preset = "wan" if self.has_regions else "lan"

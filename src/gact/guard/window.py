@@ -49,10 +49,15 @@ def convert_to_step(size_bytes: int) -> int:
 
 
 def build_window_limits(config: ClusterConfig) -> WindowLimits:
-    """The initial window crosses the relay tree in a fast round, at the declared bandwidth."""
+    """The initial window crosses the relay tree in a fast round, at the declared bandwidth.
+
+    It also meets the capacity condition, because a block that TCP cannot carry in time delays the
+    later rounds on its connections.
+    """
     fast_round_us = max(config.base_timeout_us // 4, config.round_interval_us * 5 // 4)
     initial_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
     initial_bytes = min(initial_bytes // (2 * config.fan_out), MAX_INITIAL_WINDOW_BYTES)
+    initial_bytes = min(initial_bytes, config.max_initial_window_bytes or initial_bytes)
     max_step = convert_to_step(config.max_block_bytes - 1) + 1
     return WindowLimits(
         max_bytes=config.max_block_bytes,

@@ -211,7 +211,7 @@ def build_round_model(spec: ExperimentSpec) -> RoundModel:
     network = spec.network.resolve_settings()
     return RoundModel(
         node_count=spec.cluster.node_count,
-        bytes_per_s=build_cluster_config(spec).egress_bytes_per_s,
+        bytes_per_s=min(link.min_bytes_per_s for link in spec.list_address_links()),
         round_trip_ms=network.get_longest_round_trip_ms(),
         congestion_control=network.congestion_control,
         loss_fraction=network.loss_fraction,
@@ -243,9 +243,12 @@ def build_cluster_config(
         (zones[node], host_indexes[node] if host_indexes else 0)
         for node in range(cluster.node_count)
     )
-    links = spec.list_address_links()[: cluster.node_count + 1]
+    links, used_regions = spec.list_address_links()[: cluster.node_count + 1], set(regions)
     rates = [link.min_bytes_per_s for link in links]  # the last is that of the sessions
     broadcast_rate = round(min(link.bandwidth_mbit_per_s for link in links) * BYTES_PER_MEGABIT)
+    round_trip_ms = max(network.round_trip_ms[a][b] for a in used_regions for b in used_regions)
+    model, timeout_ms = build_round_model(spec), spec.guard.get_baseline_max_timeout_ms()
+    capacity_bytes = model.find_capacity_bytes(timeout_ms)
     config = ClusterConfig(
         cluster_id=cluster_id or hash_fields("cluster", spec.seed),
         seed=spec.compute_timing_seed(),
@@ -267,6 +270,12 @@ def build_cluster_config(
         direct_broadcast_bytes=cluster.direct_broadcast_bytes,
         egress_bytes_per_s=min(rates),
         broadcast_bytes_per_s=broadcast_rate if min(rates) < broadcast_rate else None,
+        node_bytes_per_s=tuple(rates[:-1]) if len(set(rates)) > 1 else (),
+        max_round_trip_us=round(1000 * round_trip_ms),
+        congestion_control=network.congestion_control,
+        max_initial_window_bytes=None
+        if network.congestion_control == "none"
+        else max(capacity_bytes, MIN_RELAYED_BYTES),
         preload=spec.load.build_preload(),
     )
     weights = spec.load.get_region_weights(network.regions)

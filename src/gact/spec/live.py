@@ -22,6 +22,8 @@ class LiveSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     start_timeout_s: Annotated[float, Meta(gt=0, le=86400)] = 120.0
     # How long the end of a run waits for a lost host to return with its evidence.
     host_return_timeout_s: Annotated[float, Meta(ge=0, le=86400)] = 300.0
+    # False: `[network]` describes the real network, so the members add only the faults.
+    emulate_network: bool = True
 
     @property
     def has_real_links(self) -> bool:

@@ -105,6 +105,16 @@ class NetworkSettings(Struct, frozen=True, kw_only=True):
         round_trip_ms = self.round_trip_ms[source_region][destination_region]
         return 1000 * (jitter_ms + self.jitter_fraction * round_trip_ms)
 
+    def remove_delays(self) -> "NetworkSettings":
+        """Return the network without what a real one adds by itself, apart from the bandwidths."""
+        return replace(
+            self,
+            round_trip_ms=((0.0,) * len(self.regions),) * len(self.regions),
+            jitter_ms=0.0,
+            loss_fraction=0.0,
+            congestion_control="none",
+        )
+
     def get_longest_round_trip_ms(self) -> float:
         return max(map(max, self.round_trip_ms))
 

@@ -213,6 +213,10 @@ def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) ->
         egress_bytes_per_s=derived.egress_bytes_per_s,
         max_timeout_us=derived.max_timeout_us,
         broadcast_bytes_per_s=derived.broadcast_bytes_per_s,
+        node_bytes_per_s=derived.node_bytes_per_s,
+        max_round_trip_us=derived.max_round_trip_us,
+        congestion_control=derived.congestion_control,
+        max_initial_window_bytes=derived.max_initial_window_bytes,
         max_admitted_bytes=compute_max_admitted_bytes(spec),
     )
     if config == cluster.config:

@@ -25,6 +25,7 @@ from gact.transport.authentication import (
     get_claimed_address,
     verify_hello,
 )
+from gact.transport.congestion_control import configure_connection
 from gact.transport.egress import BULK_TYPES
 from gact.transport.packets import (
     MalformedBodyError,
@@ -378,13 +379,13 @@ class Connection(asyncio.BufferedProtocol):
             pair_key = owner.get_pair_key(self.peer)
             hello, self.channel = answer_challenge(received, pair_key, owner.address)
             self.stream.write(hello)
-        self._set_timeouts(min(time.monotonic() - self._handshake_start_s, owner.max_round_trip_s))
+        self._set_options(min(time.monotonic() - self._handshake_start_s, owner.max_round_trip_s))
         self._expected_bytes = FRAME_HEADER_BYTES
         queued, self._queued = self._queued, []
         for packet in queued:
             self.send_packet(packet)
 
-    def _set_timeouts(self, round_trip_s: float) -> None:
+    def _set_options(self, round_trip_s: float) -> None:
         self.extra_timeout_s = 2 * round_trip_s
         if self.is_open and hasattr(socket, "TCP_USER_TIMEOUT"):
             is_session = self.peer >= self._owner.config.node_count
@@ -394,3 +395,4 @@ class Connection(asyncio.BufferedProtocol):
             timeout_ms += round(1000 * self.extra_timeout_s)
             tcp_socket = self.stream.get_extra_info("socket")
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+            configure_connection(tcp_socket, self._owner.config.congestion_control)

@@ -53,17 +53,18 @@ class LinkShaper:
         self._address = address
         self._clock = clock
         self._faults = FaultTracker(spec, cluster_directory)
-        self._settings = settings = spec.network.resolve_settings()
+        settings, is_real = spec.network.resolve_settings(), not spec.live.emulate_network
+        self._settings = settings = settings.remove_delays() if is_real else settings
         self._links = spec.list_address_links()
         self._bytes_per_us = self._links[address].egress_bytes_per_us
         own_settings = replace(settings, **asdict(self._links[address]), node_file=None)
-        # The real network is the model.
-        self._is_lan = replace(own_settings, congestion_control="cubic") == PRESETS["lan"]
+        is_lan = replace(own_settings, congestion_control="cubic") == PRESETS["lan"]
+        self._adds_only_faults = is_real or is_lan
         self._algorithm = tcp_model.ALGORITHMS[settings.congestion_control]
         self._retransmit_us = max(round(1000 * settings.retransmit_timeout_ms), 1000)
         self._connections: dict[int, tcp_model.ConnectionState]
         self._connections = defaultdict(tcp_model.ConnectionState)
-        self._has_real_links = is_standing and spec.live.has_real_links
+        self._has_real_links = is_real or (is_standing and spec.live.has_real_links)
         self._regions = spec.list_address_regions()
         self._random = random.Random(hash_fields("shaping", spec.compute_timing_seed(), address))
         self._max_body_bytes = build_cluster_config(spec).max_message_bytes
@@ -90,7 +91,7 @@ class LinkShaper:
     def schedule_packet(self, destination: int, packet: Packet, transmit: _Transmit) -> None:
         now_us = self._clock.get_time_us()
         conditions = self._faults.get_conditions(now_us)
-        if self._is_lan and not conditions.faults and not self.has_held_packets:
+        if self._adds_only_faults and not conditions.faults and not self.has_held_packets:
             transmit(destination, packet)
             return
         fault = conditions.get_link_fault(self._address, destination)

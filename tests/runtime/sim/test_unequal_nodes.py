@@ -74,6 +74,9 @@ def test_memoization_does_not_change_a_run_of_unequal_nodes(tmp_path):
 def test_nodes_and_advisors_know_the_declared_links_and_processors():
     spec = build_spec(**UNEQUAL)
     config = build_cluster_config(spec)
+    rates_mbit_per_s = [rate / 125_000 for rate in config.node_bytes_per_s]
+    assert rates_mbit_per_s == [80, 40, 80, 16, 16, 2500, 2500]
+    assert (config.max_round_trip_us, config.congestion_control) == (250_000, "cubic")
     assert (config.egress_bytes_per_s, config.broadcast_bytes_per_s) == (2_000_000, 5_000_000)
     context = build_context(spec, config)
     assert context.node_bandwidths_mbit_per_s == (80, 40, 80, 80, 2500, 2500, 2500)

@@ -37,6 +37,7 @@ from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec
 from gact.trace.compaction import compact_journals
 from gact.transport.clock import Clock
+from gact.transport.congestion_control import list_algorithm_warnings
 
 HOSTS_FILE = "hosts.json"
 _START_DELAY_NS = 500_000_000  # for the release to arrive, and for the load process's set-up
@@ -44,7 +45,7 @@ _logger = logging.getLogger(__name__)
 
 
 class HostReports(Document, kw_only=True):
-    format_version: int = 2
+    format_version: int = 3
     hosts: list[HostReport]
 
 
@@ -107,6 +108,9 @@ def run_live(
 
     failures += [f"{text} ({report.address})" for report in reports for text in report.failures]
     warnings = [warning for report in reports for warning in report.warnings]
+    if len({report.address for report in reports}) > 1:
+        actual_names = {report.congestion_control for report in reports} - {""}
+        warnings += list_algorithm_warnings(spec.network.congestion_control, actual_names)
     for warning in warnings:
         _logger.warning("warning: %s", warning)
     write_document(run_directory / HOSTS_FILE, HostReports(hosts=reports))

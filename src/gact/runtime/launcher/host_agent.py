@@ -49,6 +49,7 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.node_sets import format_node_set
 from gact.system import measure_free_bytes
 from gact.transport.clock import Clock
+from gact.transport.congestion_control import probe_algorithm
 from gact.transport.fault_targets import publish_transition
 from gact.transport.membership import ClusterDirectory, Endpoint, is_cluster_directory
 
@@ -70,7 +71,10 @@ class HostAgent:
         self._node_by_name = {get_node_name(node): node for node in nodes}
         self._correct_nodes = set(nodes).difference(spec.list_byzantine_nodes())
         self._report = HostReport(
-            address=address, nodes=format_node_set(nodes), core_count=len(os.sched_getaffinity(0))
+            address=address,
+            nodes=format_node_set(nodes),
+            core_count=len(os.sched_getaffinity(0)),
+            congestion_control=probe_algorithm(spec.network.congestion_control),
         )
         self._conditions = FaultConditions()
         self._stopped_nodes = set(nodes)  # to be started as soon as no fault forbids it

@@ -24,6 +24,7 @@ class HostReport(Struct, kw_only=True):
     failures: list[str] = []  # of the host itself; each makes the run void
     longest_silence_s: float = 0.0  # toward the runner; since format version 2
     samples: list[HostSample] = []
+    congestion_control: str = ""  # of its sockets to other hosts; since format version 3
 
 
 class Hosts(Protocol):
