@@ -68,7 +68,7 @@ def handle_global_options(
     """A testbed for Byzantine-tolerant consensus under guarded, untrusted advice.
 
     Exit status: 0 all promises held; 1 a promise failed, a replay differed or evidence changed;
-    2 bad input; 3 the run could not be completed; 4 replay needs another version.
+    2 bad input; 3 the run could not be completed; 4 the data needs another version.
     """
     if version:
         from importlib import metadata

@@ -75,8 +75,6 @@ def list_warnings(runs: dict[str, ArmSummary]) -> Iterator[str]:
 def _list_idle_entries(runs: dict[str, ArmSummary]) -> Iterator[str]:
     manifest = runs["advised"].manifest
     spec = manifest.spec
-    # A manifest of format version 1 has no file digests, and its trace no Byzantine actions.
-    are_actions_traced = manifest.file_digests is not None
     for key in get_args(ScheduleTable):
         for index, entry in enumerate(attrgetter(key)(spec)):
             if entry.window_s[0] >= spec.duration_s:
@@ -90,10 +88,8 @@ def _list_idle_entries(runs: dict[str, ArmSummary]) -> Iterator[str]:
                 has_effect(spec, fault) for fault in manifest.faults if fault.index == index
             ):
                 yield f"faults[{index}] affected none of the {spec.cluster.node_count} nodes"
-            elif (
-                key == "byzantine"
-                and are_actions_traced
-                and not any(run.byzantine_action_counts[index] for run in runs.values())
+            elif key == "byzantine" and not any(
+                run.byzantine_action_counts[index] for run in runs.values()
             ):
                 yield f'byzantine[{index}] with behavior = "{entry.behavior}" never acted'
 
