@@ -22,6 +22,6 @@ any disk of the chain that has a signing record.
 **Limit.** A late host whose log has already replaced the others' leaves only one history. For current disks that look lagging, see
 bug-hidden-abandoned-history.md.
 
-**Tests.** `tests/cli/test_cluster_histories.py`, `test_recovery_names_unrecorded_data_that_is_ahead_of_the_other_disks`.
+**Tests.** `tests/standing/test_scripted_histories.py`, `test_recovery_names_unrecorded_data_that_is_ahead_of_the_other_disks`.
 
 **Cost.** 0.3 ms per recovery of the stored cluster of 66a7e1c. More than f hosts that were rolled back to before a checkpoint now need `--restore`.

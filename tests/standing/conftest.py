@@ -3,7 +3,7 @@ from contextlib import ExitStack
 import pytest
 
 from tests.runtime.launcher.processes import list_processes
-from tests.support.scripted_hosts import invoke_command
+from tests.support.standing import invoke_command
 
 
 @pytest.fixture

@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 from gact.core.views import get_last_round, get_view
-from tests.support.scripted_hosts import ScriptedHosts, create_only_host, invoke_command
+from tests.support.scripted_hosts import ScriptedHosts, create_only_host
+from tests.support.standing import invoke_command
 
 
 @pytest.fixture

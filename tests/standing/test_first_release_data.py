@@ -19,9 +19,8 @@ from gact.transport.membership import ClusterDirectory
 from tests.support.scripted_hosts import (
     ScriptedNodes,
     assert_restore_in_place_is_refused,
-    invoke_command,
 )
-from tests.support.standing import assign_free_ports
+from tests.support.standing import assign_free_ports, invoke_command
 
 FIXTURES = Path(__file__).parents[1] / "compatibility/fixtures"
 

@@ -10,6 +10,7 @@ from gact.core.views import get_last_round
 from gact.errors import InputError
 from gact.standing.fences import write_fences
 from gact.standing.recovery.commands import recover_cluster, restore_cluster
+from gact.transport.membership import ClusterDirectory
 from tests.support.scripted_disks import (
     create_cluster,
     create_host_directories,
@@ -17,6 +18,7 @@ from tests.support.scripted_disks import (
     run_scripted_history,
     write_disk,
 )
+from tests.support.scripted_hosts import create_only_host
 from tests.support.scripted_network import Disk, ScriptedNetwork
 from tests.support.standing import run_command
 
@@ -54,6 +56,48 @@ def test_recovery_is_refused_if_a_checkpoint_hides_the_conflict(cluster):
     assert not (cluster.path / "epochs").exists()
     paths = list(map(cluster.get_data_directory, (1, 2, 3)))
     assert b"later" in read_initial_snapshot(restore_cluster(cluster.path, paths, True))
+
+
+def write_two_histories(cluster, abandoned, later):
+    """Node 0 has the abandoned history, whose log starts above the end of the later one."""
+    for node in range(4):
+        write_disk(cluster, later if node else abandoned, node)
+    assert abandoned.get_height(0) > later.get_height(1) + 8
+    checkpoint = abandoned.disks[0].checkpoint
+    assert checkpoint is None or checkpoint.snapshot.height > later.get_height(1) + 8
+
+
+@pytest.mark.parametrize("block_count", [1000, 8], ids=["blocks", "checkpoint"])
+def test_recovery_keeps_the_history_of_the_quorum_over_a_higher_one(tmp_path, stack, block_count):
+    setting = f"--set=cluster.snapshot_interval_block_count={block_count}"
+    cluster = create_cluster(tmp_path / "cluster", stack, setting)
+    assert cluster.config.snapshot_interval_block_count == block_count
+    abandoned = run_scripted_history(cluster, [b"abandoned"], 40)
+    write_two_histories(cluster, abandoned, run_scripted_history(cluster, [b"later"], 14))
+    with pytest.raises(InputError, match="conflicting histories") as error:
+        recover_cluster(cluster, [], False)
+    assert error.match(r"last block is in the data of nodes? [-,1-3]+\.")
+    assert b"later" in read_initial_snapshot(recover_cluster(cluster, [], True))
+
+
+def test_later_rounds_at_lower_heights_show_which_history_ran_last(cluster):
+    later = run_scripted_history(cluster, [b"later"], 2, stopped_nodes=[0])
+    later.run_until(
+        lambda: later.nodes[1].get_status().round - later.get_height(1) > get_last_round(8), 600
+    )
+    later.run_until_commits(2)
+    abandoned = run_scripted_history(cluster, [b"abandoned"] * 6, later.get_height(1) + 24)
+    write_two_histories(cluster, abandoned, later)
+    assert b"later" in read_initial_snapshot(recover_cluster(cluster, [], True))
+
+
+def test_recovery_keeps_a_chain_that_extends_the_rolled_back_disks(tmp_path, stack):
+    nodes = create_only_host(directory := tmp_path / "cluster", stack)
+    for node in (1, 2, 3):
+        write_disk(cluster := ClusterDirectory(directory), nodes.network, node)
+    nodes.put_value(b"current", block_count=12)
+    nodes.stop_nodes([0])
+    assert b"current" in read_initial_snapshot(recover_cluster(cluster, [], True))
 
 
 def test_recovery_accepts_unfenced_copies_of_one_history_that_differ_in_age(cluster):

@@ -10,7 +10,7 @@ from gact.runtime.launcher.node_disks import initialize_disk
 from gact.standing.first_start import read_initial_state
 from gact.transport.membership import ClusterDirectory
 from tests.support import scripted_network
-from tests.support.standing import assign_free_ports, run_command
+from tests.support.standing import assign_free_ports, invoke_command
 
 
 def create_network(cluster):
@@ -49,7 +49,7 @@ def write_disk(cluster, network, node):
 
 def create_cluster(directory, stack, *options):
     setting = "--set=cluster.snapshot_interval_block_count=8"
-    run_command(directory, "cluster", "create", "--advisor=none", setting, *options)
+    invoke_command(directory, "create", "--advisor=none", setting, *options)
     assign_free_ports(directory, stack)
     return ClusterDirectory(directory)
 

@@ -4,10 +4,6 @@ import json
 import shutil
 from contextlib import closing
 
-from typer.testing import CliRunner
-
-from gact.cli.main import app
-from gact.errors import GactError
 from gact.runtime.launcher.ports import reserve_ports
 from gact.runtime.live.status import ProcessStatus, StatusWriter
 from gact.standing.first_start import read_initial_state
@@ -15,20 +11,7 @@ from gact.transport.membership import ClusterDirectory
 from tests.campaign.support import read_files
 from tests.support.scripted_disks import create_network, write_disk
 from tests.support.scripted_network import Disk
-from tests.support.standing import assign_free_ports
-
-
-def invoke_command(directory, command, *arguments, expected_status=0):
-    """Run `gact cluster COMMAND` in this process. Return its error, or else its output."""
-    arguments = ["cluster", command, f"--directory={directory}", *map(str, arguments)]
-    result = CliRunner().invoke(app, arguments)
-    if isinstance(error := result.exception, GactError):
-        assert error.exit_status == expected_status, error
-        return str(error)
-    if error is not None:
-        raise error
-    assert expected_status == 0, result.stdout
-    return result.stdout
+from tests.support.standing import assign_free_ports, invoke_command
 
 
 class ScriptedNodes:

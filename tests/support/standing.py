@@ -11,7 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+from typer.testing import CliRunner
+
 import gact
+from gact.cli.main import app
+from gact.errors import GactError
 from gact.runtime.launcher.ports import reserve_ports
 from tests.runtime.launcher.processes import list_processes, wait_until
 
@@ -41,6 +45,19 @@ def run_process(directory, *arguments, expected_status=0, **options):
 def run_command(directory, *arguments, expected_status=0, **options):
     result = run_process(directory, *arguments, expected_status=expected_status, **options)
     return result.stderr if expected_status else result.stdout
+
+
+def invoke_command(directory, command, *arguments, expected_status=0):
+    """Run `gact cluster COMMAND` in this process. Return its error, or else its output."""
+    arguments = ["cluster", command, f"--directory={directory}", *map(str, arguments)]
+    result = CliRunner().invoke(app, arguments)
+    if isinstance(error := result.exception, GactError):
+        assert error.exit_status == expected_status, error
+        return str(error)
+    if error is not None:
+        raise error
+    assert expected_status == 0, result.stdout
+    return result.stdout
 
 
 def read_statuses(directory, *arguments):
