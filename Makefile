@@ -6,7 +6,7 @@ LOCK := $(BIN)/uv pip compile pyproject.toml --quiet --universal --python-versio
 # Expanded in the recipe, once gact is installed. Unlike nproc, it respects a container's quota.
 CORE_COUNT = $(shell $(BIN)/python -c 'import gact.system as s; print(s.count_available_cores())')
 PYTEST := $(BIN)/pytest --quiet
-LIVE_PYTEST = $(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 4 )) --maxprocesses 8 -m live
+CLUSTER_TESTS := tests/cli tests/compatibility tests/standing
 DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 
 .PHONY: demo test lint install lock docs
@@ -14,14 +14,16 @@ DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 demo: .venv/runtime.stamp
 	$(BIN)/gact campaign examples/demo.toml --explain 0 --output $(DEMO_OUTPUT)
 
-# Each live test gets four cores, because a saturated host makes its verdict inconclusive.
-# The restore tests are distributed singly, because one worker needs over 15 minutes for them.
+# A live experiment gets four cores, because a saturated host makes its verdict inconclusive.
+# The standing clusters' tests have no verdict and share no fixture, so they are distributed singly.
 test: lint
 	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 24 --dist loadfile -m "not live" \
 		--ignore tests/verification
 	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 24 tests/verification
-	$(LIVE_PYTEST) --dist loadfile --ignore tests/cli/test_cluster_restore.py
-	$(LIVE_PYTEST) tests/cli/test_cluster_restore.py
+	$(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 4 )) --maxprocesses 8 --dist loadfile -m live \
+		$(addprefix --ignore=,$(CLUSTER_TESTS))
+	$(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 2 )) --maxprocesses 16 --dist worksteal -m live \
+		$(CLUSTER_TESTS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check

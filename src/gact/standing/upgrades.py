@@ -96,7 +96,7 @@ def predates_signing_record(cluster: ClusterDirectory, node: int) -> bool:
 
 
 def check_upgrade_of_hosts(cluster: ClusterDirectory, nodes: Sequence[int]) -> None:
-    if not is_one_host(cluster) and (earlier_nodes := _list_earlier_nodes(cluster, nodes)):
+    if not is_one_host(cluster) and (earlier_nodes := list_earlier_nodes(cluster, nodes)):
         raise InputError(
             f"{cluster.path}: version 0.2.0 or earlier wrote the data of "
             f"{name_nodes(earlier_nodes)}. A restore by that version can leave two histories, "
@@ -107,7 +107,7 @@ def check_upgrade_of_hosts(cluster: ClusterDirectory, nodes: Sequence[int]) -> N
         )
 
 
-def _list_earlier_nodes(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[int]:
+def list_earlier_nodes(cluster: ClusterDirectory, nodes: Sequence[int]) -> list[int]:
     """Return those of `nodes` whose data may be of a history that a restore has abandoned."""
     return [
         node
