@@ -17,7 +17,6 @@ from gact.spec.loading import build_experiment
 from gact.verdict.experiment import read_verdict
 from gact.verdict.metrics import build_metrics
 from tests.campaign.support import read_files, run_gact
-from tests.compatibility.test_results import ARCHIVE
 from tests.runtime.sim.runs import LIGHT_LOAD
 
 HARMLESS = {"timeout_ms": 2100, "batch_limit": 40_000, "peers": "healthy"}
@@ -125,8 +124,10 @@ def test_fork_moves_back_if_the_cause_precedes_it(tmp_path):
     assert (result.fork_s, result.fields) == (0, ("timeout_ms",)) and result.window_s[1] <= 16
 
 
+@pytest.mark.live
 def test_live_harm_that_no_simulation_shows_gets_no_cause(tmp_path, stall_directory):
-    shutil.unpack_archive(ARCHIVE, tmp_path)
+    table = {"duration_s": 8, "load": LIGHT_LOAD, "verdict": {"max_replicate_count": 0}}
+    gact.run_experiment(build_experiment(table), tmp_path / "live", "live")
     harm = replace(read_verdict(stall_directory).harms[0], window_s=(1, 2))
     result = explain_harm(tmp_path / "live", replace(harm, metric="latency_p999_ms"))
     assert (result.status, result.fields, result.window_s) == ("not_reproduced", (), None)

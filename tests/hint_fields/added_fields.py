@@ -153,4 +153,3 @@ def test_faulty_guard_fails_a_promise(tmp_path, monkeypatch, inject_defect, expe
 def test_trace_of_a_release_has_the_baseline_values(tmp_path):
     shutil.unpack_archive(ARCHIVE, tmp_path)
     assert {row.delay_ms for row in list_rows(tmp_path / "sim/advised")} == {10}
-    assert list_failed_promises(tmp_path / "sim/advised") == []

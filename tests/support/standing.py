@@ -29,7 +29,7 @@ def stop_on_exit(directory):
         yield directory
     finally:
         if (directory / "cluster.json").exists():
-            run_command(directory, "cluster", "down")
+            invoke_command(directory, "down")
         wait_until(lambda: not list_processes(directory))
 
 
@@ -61,7 +61,7 @@ def invoke_command(directory, command, *arguments, expected_status=0):
 
 
 def read_statuses(directory, *arguments):
-    return json.loads(run_command(directory, "cluster", "status", "--json", *arguments))
+    return json.loads(invoke_command(directory, "status", "--json", *arguments))
 
 
 def kill_nodes(directory, nodes):
@@ -117,7 +117,7 @@ class Hosts:
             f"--set=live.hosts={json.dumps(self.addresses)}",
             f"--set=live.base_port={port}",
         ]
-        run_command(self.template, "cluster", "create", "--advisor=none", *settings, *options)
+        invoke_command(self.template, "create", "--advisor=none", *settings, *options)
         for node, directory in enumerate(self.directories):
             self.install_copy(node)
             stack.enter_context(stop_on_exit(directory))
@@ -136,7 +136,7 @@ class Hosts:
             list(threads.map(lambda node: self.run_command(node, "up", "--first-start"), range(4)))
 
     def read_status(self, node):
-        return json.loads(self.run_command(node, "status", "--json").stdout)[0]
+        return read_statuses(self.directories[node], f"--host={self.addresses[node]}")[0]
 
     def delete_fence(self, node):
         """As an operator does who bypasses `up --unfence`."""
