@@ -13,6 +13,7 @@ from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
 from gact.core.effects import Persist
 from gact.guard import budgets, control, decision, waits
+from gact.guard.mode import STREAK_COUNT
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
 from gact.state import request_row
@@ -158,12 +159,13 @@ count_any_success_toward_the_streak = change_arguments(
 count_any_evaluation_toward_the_streak = change_arguments(
     control,
     "advance_mode",
-    lambda limits, state, is_success, _, alarm: (
+    lambda limits, state, is_success, _, alarm, environment: (
         limits,
         state,
-        is_success or state.streak_count > 0,
+        is_success or environment[STREAK_COUNT] > 0,
         True,
         alarm,
+        environment,
     ),
 )
 

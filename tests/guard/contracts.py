@@ -17,7 +17,7 @@ from gact.guard.charges import LeaderPace, list_charges
 from gact.guard.control import ControlState, advance_baselines
 from gact.guard.decision import evaluate_advice
 from gact.guard.hints import Hint, ReceivedHint
-from gact.guard.intervals import Usage, describe_interval
+from gact.guard.intervals import LocalUsage, Usage, describe_interval
 from gact.guard.mode import ModeState
 from gact.guard.rules import RuleInputs
 from tests.guard.builders import FACTS, OBSERVATION, create_policy
@@ -227,7 +227,7 @@ def check_charges(timeout_ms: int, elapsed_us: int, round_us: int, has_failed: b
     pre: 500 <= timeout_ms <= 6000 and elapsed_us >= 0 and round_us >= 0
     post: __return__
     """
-    usage = Usage("qc", 0, 0, timeout_ms, 2000, is_leader_advised=True)
+    usage = Usage("qc", 0, 0, 2000, is_leader_advised=True)
     trigger = "timeout" if has_failed else "qc"
     observation = replace(OBSERVATION, trigger=trigger, previous_round_us=round_us)
     max_own_us = {
@@ -235,7 +235,10 @@ def check_charges(timeout_ms: int, elapsed_us: int, round_us: int, has_failed: b
         "shorter-timeout": 2_000_000 if timeout_ms < 2000 else -1,
     }
     for charge in list_charges(
-        FULL, *describe_interval(usage, observation, 0), LeaderPace(), elapsed_us
+        FULL,
+        *describe_interval(usage, LocalUsage(timeout_ms), observation, 0),
+        LeaderPace(),
+        elapsed_us,
     )[0]:
         max_us = max_own_us.get(charge.use, -1) if charge.is_own else 6_000_000
         if not 0 <= charge.lost_us <= max_us:

@@ -8,13 +8,14 @@ from gact.guard import budgets
 from gact.guard.budgets import Balances, Charge
 from gact.guard.charges import LeaderPace, list_charges
 from gact.guard.hints import Hint
-from gact.guard.intervals import Usage, describe_interval
+from gact.guard.intervals import LocalUsage, Usage, describe_interval
 from gact.guard.limits import apply_hint
 from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
 from tests.guard.builders import ALLOWANCE, FACTS, OBSERVATION, create_policy
 
 POLICY = create_policy()
-USAGE = Usage("qc", round=0, committed_height=0, timeout_ms=2000, baseline_timeout_ms=2000)
+USAGE = Usage("qc", round=0, committed_height=0, baseline_timeout_ms=2000)
+LOCAL_USAGE = LocalUsage(timeout_ms=2000)
 COMMIT = replace(OBSERVATION, committed_height=1)
 ENDORSED = {"is_leader_advised": True, "is_leader_endorsed": True}
 TIMEOUT = {"trigger": "timeout", "previous_round_us": 2_500_000}
@@ -46,7 +47,10 @@ TIMEOUT = {"trigger": "timeout", "previous_round_us": 2_500_000}
     ],
 )
 def test_evaluation_after_2800_ms_is_charged(usage, observation, expected):
-    interval = describe_interval(replace(USAGE, **usage), replace(COMMIT, **observation), 0)
+    shared = {name: usage[name] for name in usage if name not in LocalUsage._fields}
+    local_usage = LOCAL_USAGE._replace(**{name: usage[name] for name in usage.keys() - shared})
+    observation = replace(COMMIT, **observation)
+    interval = describe_interval(replace(USAGE, **shared), local_usage, observation, 0)
     charges, _ = list_charges(POLICY, *interval, LeaderPace(), 2_800_000)
     assert charges == [Charge(*fields) for fields in expected]
 
@@ -63,7 +67,9 @@ def test_evaluation_after_2800_ms_is_charged(usage, observation, expected):
 def test_round_updates_the_pace(is_advised, round_us, expected_pace, expected_losses_us):
     usage, pace = replace(USAGE, is_leader_advised=is_advised), LeaderPace(500_000, 3, 50_000)
     observation = replace(COMMIT, previous_round_us=round_us)
-    charges, pace = list_charges(POLICY, *describe_interval(usage, observation, 0), pace, round_us)
+    charges, pace = list_charges(
+        POLICY, *describe_interval(usage, LOCAL_USAGE, observation, 0), pace, round_us
+    )
     assert pace == LeaderPace(*expected_pace)
     assert [charge.lost_us for charge in charges] == expected_losses_us
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from gact.core.config import NO_NODE
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.guard.hints import Hint, encode_omission
+from gact.guard.intervals import load_usage
 from gact.guard.limits import apply_hint
 from tests.guard.builders import ALLOWANCE, FACTS, GuardDriver, create_policy
 
@@ -260,4 +261,4 @@ def test_full_previous_block_traces_the_window_as_a_limit():
 @pytest.mark.parametrize(("batch_limit", "is_reduced"), [(49999, True), (50000, False)])
 def test_only_a_batch_limit_below_the_baseline_counts_as_used(batch_limit, is_reduced):
     driver = GuardDriver().enter_advised_mode(batch_limit=batch_limit)
-    assert driver.guard.state.usage.is_batch_reduced == is_reduced
+    assert load_usage(driver.guard.environment).is_batch_reduced == is_reduced

@@ -11,6 +11,7 @@ from gact.guard.hints import decode_hint
 from gact.guard.history import BlockEvents
 from gact.guard.limits import apply_hint
 from gact.guard.measurements import measure_interval
+from gact.guard.mode import STREAK_COUNT, WINDOW_WORDS
 from tests.guard.builders import (
     ALLOWANCE,
     FACTS,
@@ -72,7 +73,7 @@ def test_miss_is_retracted_only_for_a_punctual_answer(elapsed_ms, call_age_ms, s
     driver.send_hint(300, call_age_ms=call_age_ms)
     assert not driver.evaluate("qc", elapsed_ms).is_success
     assert driver.evaluate().is_success
-    assert driver.guard.state.mode.streak_count == streak_count
+    assert driver.guard.environment[STREAK_COUNT] == streak_count
 
 
 @pytest.mark.parametrize(("elapsed_ms", "miss_bits"), [(100, 0), (101, 0b10)])
@@ -83,7 +84,7 @@ def test_tc_may_overtake_the_answer_to_a_timeout_by_the_grace_period(elapsed_ms,
     driver.send_hint(200, call_delay_ms=2000)
     assert not driver.evaluate("tc", elapsed_ms).is_success
     assert driver.evaluate().is_success
-    assert driver.guard.state.mode.miss_bits == miss_bits
+    assert driver.guard.environment[WINDOW_WORDS[0]] == miss_bits
 
 
 def test_timeout_does_not_restart_the_deadline():

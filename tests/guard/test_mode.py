@@ -13,6 +13,16 @@ from tests.guard.builders import create_policy
 INPUTS = list(product([True, False], [True, False], [None, *get_args(Alarm)]))
 
 
+class Registers(dict):
+    """All of an environment that the mode machine uses."""
+
+    def __missing__(self, register):
+        return register.initial
+
+    def freeze(self):
+        return frozenset([item for item in self.items() if item[1]])
+
+
 def explore_modes(limits):
     """Return the number of states and the switches taken.
 
@@ -20,10 +30,10 @@ def explore_modes(limits):
     mode, and the ages of the recent misses, in advised mode.
     """
     horizon = max(limits.window_count, limits.fallback_count)
-    pending = [(ModeState(), 0, ())]
+    pending = [(ModeState(), frozenset(), 0, ())]
     visited, switches = set(pending), set()
     while pending:
-        state, success_count, miss_ages = pending.pop()
+        state, values, success_count, miss_ages = pending.pop()
         older_ages = tuple(age + 1 for age in miss_ages if age + 1 < horizon)
         for is_success, is_certified, alarm in INPUTS:
             count, ages = 0, ()
@@ -37,11 +47,16 @@ def explore_modes(limits):
                     or ages[: limits.fallback_count] == tuple(range(limits.fallback_count))
                     or sum(age < limits.window_count for age in ages) >= limits.window_miss_limit
                 )
-            next_state = advance_mode(limits, state, is_success, is_certified, alarm)
+            registers = Registers(values)
+            next_state = advance_mode(limits, state, is_success, is_certified, alarm, registers)
             assert (next_state.mode != state.mode) == must_switch
             if must_switch:
                 switches.add((state.mode, next_state.reason))
-            successor = (next_state, 0, ()) if must_switch else (next_state, count, ages)
+            successor = (
+                next_state,
+                registers.freeze(),
+                *((0, ()) if must_switch else (count, ages)),
+            )
             if successor not in visited:
                 visited.add(successor)
                 pending.append(successor)
@@ -70,4 +85,16 @@ def test_diagram_in_the_docs_is_the_transition_table():
 
 
 def test_counters_of_the_other_mode_stay_zero():
-    assert advance_mode(create_policy().mode_limits, ModeState(), False, True, None) == ModeState()
+    limits, registers = create_policy().mode_limits, Registers()
+    assert advance_mode(limits, ModeState(), False, True, None, registers) == ModeState()
+    assert not registers.freeze()
+
+
+@pytest.mark.parametrize("window_count", [59, 60, 61, 64, 121, 1024])
+def test_long_window_holds_exactly_its_last_evaluations(window_count):
+    limits = ModeLimits(3, 1, window_count, window_miss_limit=2)
+    for distance, expected_mode in ((window_count - 1, "baseline"), (window_count, "advised")):
+        state, registers = ModeState("advised"), Registers()
+        for index in range(distance + 1):
+            state = advance_mode(limits, state, 0 < index < distance, False, None, registers)
+        assert state.mode == expected_mode

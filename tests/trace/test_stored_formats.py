@@ -8,10 +8,17 @@ from msgspec.structs import replace
 
 from gact.evidence.entries import (
     ENTRY_TYPES,
+    PER_NODE,
+    AdvisedWord,
+    Arrival,
     Backlog,
     Balance,
     BlockHeader,
     CommittedBlock,
+    DeliveredWord,
+    Delivery,
+    EffectiveWord,
+    HintRecord,
     LogSync,
     LostTail,
     PendingSince,
@@ -26,7 +33,9 @@ from gact.evidence.entries import (
     Start,
 )
 from gact.evidence.inputs import iterate_inputs
+from gact.evidence.reader import iterate_segments
 from gact.trace.compaction import compact_journals
+from gact.trace.queries import select_decision_rows
 from tests.trace.builders import OBSERVATION, OUTCOME, build_evaluation, read_records
 
 FIXTURES = Path(__file__).parent / "fixtures"
@@ -89,10 +98,44 @@ VERSION_5_RECORDS = [
     [replace(OBSERVATION, block_wait_counts=((5,),) * 16), 995_000],
     [replace(OUTCOME, guard_level="full", excess_count=2, excess_packs=(b"pack",)), 0],
 ]
+TEMPLATE = b'{"observed_round":11}\nper-node=1,0,2'
+PEER_WORD = 4096 + 3 + (4096 + 1 << 16)
+VERSION_6_RECORDS = [
+    *VERSION_5_RECORDS[:-1],
+    [replace(OUTCOME, guard_level="full"), 0],
+    [Delivery(TEMPLATE), 996_000],
+    [DeliveredWord(0), 2600],
+    [DeliveredWord(2), PEER_WORD],
+    [AdvisedWord(0, 0), 2600],
+    [AdvisedWord(2, 0), PEER_WORD],
+    [EffectiveWord(0), 2250],
+    [EffectiveWord(2), PEER_WORD],
+    [Arrival(), 996_000],
+    [OBSERVATION, 997_000],
+    [
+        replace(
+            OUTCOME,
+            hints=(HintRecord(TEMPLATE, "applied", ()),),
+            timeout_ms=PER_NODE,
+            binding_timeout_ms=PER_NODE,
+            peers=(PER_NODE, PER_NODE),
+        ),
+        0,
+    ],
+]
+
+
+def test_version_6_archive_is_read():
+    assert {type(entry) for entry, _ in VERSION_6_RECORDS} == set(ENTRY_TYPES)
+    assert read_records(FIXTURES / "archive-v6") == {0: VERSION_6_RECORDS}
+    segments = iterate_segments(FIXTURES / "archive-v6")
+    *_, row = select_decision_rows(segments, "full")
+    assert row.hint == {"observed_round": 11, "nodes": 0, "timeout_ms": 2600, "peers": [3, 1]}
+    assert (row.timeout_ms, row.binding_timeout_ms, row.peers) == (2250, 2250, (3, 1))
 
 
 def test_version_5_archive_is_read():
-    assert {type(entry) for entry, _ in VERSION_5_RECORDS} == set(ENTRY_TYPES)
+    assert {type(entry) for entry, _ in VERSION_5_RECORDS} == set(ENTRY_TYPES[:18])
     assert read_records(FIXTURES / "archive-v5") == {0: VERSION_5_RECORDS}
 
 

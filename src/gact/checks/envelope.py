@@ -1,15 +1,18 @@
 """`envelope`: exactly the hints inside the envelope that no rule forbids are accepted."""
 
-import numpy as np
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from typing import Any
 
 from gact.checks.findings import Findings
 from gact.checks.guard.hints import (
     DECODER_RULES,
-    build_limited_hint,
     describe_illegal_hint,
     describe_limited_hint,
     describe_wrong_rejection,
-    parse_hint,
+    holds_anywhere,
+    holds_everywhere,
+    limit_hint,
 )
 from gact.checks.guard.plugin_rules import PluginRuleChecker
 from gact.checks.guard.rules import HintRules
@@ -19,6 +22,7 @@ from gact.evidence.manifest import Manifest
 from gact.spec.plugins.consent import describe_missing_consent
 from gact.spec.plugins.table import get_plugin_name
 
+_MatchHint = Callable[[dict[str, Any], Callable[[Any], bool]], Iterator[tuple[str, str]]]
 _OTHER_CHECKERS_RULES = frozenset(("late", "timeout-near-round-time"))
 
 
@@ -40,42 +44,43 @@ class EnvelopeChecker:
     def check_decisions(self, decisions: Decisions) -> None:
         if self._plugin_checker is not None:
             self._plugin_checker.check_decisions(decisions)
-        for case in decisions.cases:
-            self._findings.checked_count += case.evaluation_count * len(case.outcome.hints)
-            accepted: dict[bytes, None] = {}
-            for record in case.outcome.hints:
-                if record.verdict == "rejected":
-                    self._check_rejected_hint(decisions, case, record)
-                else:
-                    accepted[record.raw] = None
-            for raw in accepted:
-                self._check_accepted_hint(decisions, case, raw)
-            is_held = case.hint_in_force and case.hint_in_force not in accepted
-            if is_held and case.outcome.list_advised_fields():
-                self._check_accepted_hint(decisions, case, case.hint_in_force, ignored_rule="rate")
-            if hint := build_limited_hint(case.hint_in_force, case.outcome):
-                for rule, problem in self._rules.match_hint(decisions, case, hint, np.any):
-                    if rule != "rate":
-                        message = describe_limited_hint(case.node, hint, problem)
-                        self._findings.add_violation(message, case.time_us)
+        self._findings.checked_count += int(decisions.hint_counts.sum())
+        decisions.check_cases(partial(self._find_problems, decisions), self._findings)
 
-    def _check_accepted_hint(
-        self, decisions: Decisions, case: Case, raw: bytes, ignored_rule: str = ""
-    ) -> None:
-        problems = {"malformed": "it is malformed"}
-        if hint := parse_hint(raw):
-            problems = dict(self._rules.match_hint(decisions, case, hint, np.any))
-        for rule, problem in problems.items():
-            if rule != ignored_rule:
-                message = describe_illegal_hint(case.node, raw, problem)
-                self._findings.add_violation(message, case.time_us)
+    def _find_problems(self, decisions: Decisions, case: Case) -> Iterator[str]:
+        match_hint = partial(self._rules.match_hint, decisions, case)
+        if case.is_per_node and self._plugin_checker is not None:
+            yield f"node {case.node} evaluated a template, whose values no plug-in's rule reads"
+        accepted: set[bytes] = set()
+        for record, hint in zip(case.outcome.hints, case.hints, strict=True):
+            if record.verdict == "rejected":
+                for rule in self._list_wrong_rules(match_hint, record, hint):
+                    yield describe_wrong_rejection(case.node, record.raw, rule)
+            elif record.raw not in accepted or case.is_per_node:
+                accepted.add(record.raw)
+                for _, problem in _match_accepted_hint(match_hint, hint):
+                    yield describe_illegal_hint(case.node, record.raw, problem)
+        if not (case.hint_in_force and case.outcome.list_advised_fields()):
+            return
+        is_applied = any(case.advice is hint for hint in case.hints)
+        if case.hint_in_force not in accepted or (case.is_per_node and not is_applied):
+            for rule, problem in _match_accepted_hint(match_hint, case.advice):
+                if rule != "rate":
+                    yield describe_illegal_hint(case.node, case.hint_in_force, problem)
+        if case.advice and (limited := limit_hint(case.advice, case.parameters)):
+            for rule, problem in match_hint(limited, holds_anywhere):
+                if rule != "rate":
+                    yield describe_limited_hint(case.node, limited, problem)
 
-    def _check_rejected_hint(self, decisions: Decisions, case: Case, record: HintRecord) -> None:
-        rules, hint = set(record.rules) - self._unchecked_rules, parse_hint(record.raw)
+    def _list_wrong_rules(
+        self, match_hint: _MatchHint, record: HintRecord, hint: dict[str, Any]
+    ) -> list[str]:
+        rules = set(record.rules) - self._unchecked_rules
         may_be_prefix = len(record.raw) >= self._protocol.traced_prefix_bytes
         if not hint or (may_be_prefix and rules & DECODER_RULES):
-            return
-        rules -= dict(self._rules.match_hint(decisions, case, hint, np.all)).keys()
-        for rule in sorted(rules):
-            message = describe_wrong_rejection(case.node, record.raw, rule)
-            self._findings.add_violation(message, case.time_us)
+            return []
+        return sorted(rules - dict(match_hint(hint, holds_everywhere)).keys())
+
+
+def _match_accepted_hint(match_hint: _MatchHint, hint: dict[str, Any]) -> Iterable[tuple[str, str]]:
+    return match_hint(hint, holds_anywhere) if hint else [("malformed", "it is malformed")]

@@ -3,8 +3,10 @@
 from collections.abc import Container, Iterator
 from typing import Any
 
+import numpy as np
+
 from gact.checks.findings import Findings
-from gact.checks.guard.hints import parse_hint
+from gact.checks.guard.hints import holds_anywhere, holds_everywhere
 from gact.checks.scanning.decisions import Case, Decisions
 from gact.core.hint_fields import (
     BATCH_LIMIT,
@@ -34,12 +36,14 @@ class TraceChecker:
 
     def check_decisions(self, decisions: Decisions) -> None:
         self._findings.checked_count += len(decisions.rows)
-        for case in decisions.cases:
-            for problem in (*self._find_baseline_problems(case), *_find_hint_problems(case)):
-                self._findings.add_violation(f"node {case.node} {problem}", case.time_us)
+        decisions.check_cases(self._find_problems, self._findings)
+
+    def _find_problems(self, case: Case) -> Iterator[str]:
+        for problem in (*self._find_baseline_problems(case), *_find_hint_problems(case)):
+            yield f"node {case.node} {problem}"
 
     def _find_baseline_problems(self, case: Case) -> Iterator[str]:
-        observation, outcome, protocol = case.observation, case.outcome, self._protocol
+        observation, outcome, protocol = case.observation, case.parameters, self._protocol
         for field in NUMBER_FIELDS:
             if (value := getattr(outcome, field.baseline_name)) not in self._baselines[field.name]:
                 yield f"traced {value}, which is not a baseline {field.noun}"
@@ -47,12 +51,13 @@ class TraceChecker:
             protocol.get_baseline_leader(protocol.get_view(observation.round))
         ):
             yield f"follows node {observation.leader}, neither the baseline nor an advised leader"
-        if outcome.get_expiry_ms() not in (outcome.timeout_ms, outcome.baseline_timeout_ms):
+        binding_ms, baseline_ms = outcome.binding_timeout_ms, outcome.baseline_timeout_ms
+        if holds_anywhere((binding_ms > outcome.timeout_ms) & (binding_ms != baseline_ms)):
             yield "has a binding_timeout_ms that is neither the baseline nor an applied hint's"
 
 
 def _find_hint_problems(case: Case) -> Iterator[str]:
-    outcome, hint = case.outcome, parse_hint(case.hint_in_force)
+    outcome, hint = case.parameters, case.advice
     if outcome.mode == "baseline" and case.hint_in_force:
         yield "applied a hint in baseline mode"
     if any((record.verdict == "rejected") != bool(record.rules) for record in outcome.hints):
@@ -62,23 +67,31 @@ def _find_hint_problems(case: Case) -> Iterator[str]:
     is_unlimited = not outcome.limits and any(item.verdict == "applied" for item in outcome.hints)
     for field in HINT_FIELDS:
         name, advised = field.name, hint.get(field.name)
-        if advised is not None and _is_in_force(outcome, field, advised):
+        is_in_force = advised is not None and _is_in_force(outcome, field, advised)
+        if holds_everywhere(is_in_force):
             continue
-        if getattr(outcome, field.parameter) != outcome.get_baseline_value(field):
+        value = getattr(
+            outcome if isinstance(field, NumberField) else case.outcome, field.parameter
+        )
+        if not holds_everywhere(is_in_force | (value == outcome.get_baseline_value(field))):
             yield f"has a value for {name} that is neither the baseline nor an applied hint's"
         # The current leader is never nominated.
         is_void = field is LEADER_ORDER and {*(advised or ())} == {case.observation.leader}
-        if is_unlimited and advised not in (None, []) and not is_void:
+        if is_unlimited and advised is not None and np.size(advised) and not is_void:
             yield f"applied a hint, but withheld its {name} without a traced limit"
 
 
-def _is_in_force(outcome: RecordedOutcome, field: AnyHintField, advised: Any) -> bool:
-    if not isinstance(field, NumberField):
-        nodes = outcome.get_nodes(field)
-        return bool(nodes) and set(nodes).issubset(advised)
-    is_extension_shortened = (
-        field is TIMEOUT
-        and "cost-budget" in outcome.limits
-        and outcome.baseline_timeout_ms < outcome.timeout_ms < advised
-    )
-    return bool(getattr(outcome, field.name) == advised or is_extension_shortened)
+def _is_in_force(outcome: RecordedOutcome, field: AnyHintField, advised: Any) -> Any:
+    """Return a boolean, or one per evaluation."""
+    value = getattr(outcome, field.parameter)
+    if isinstance(field, NumberField):
+        if field is TIMEOUT and "cost-budget" in outcome.limits:  # it may shorten an extension
+            return (value == advised) | ((outcome.baseline_timeout_ms < value) & (value < advised))
+        return value == advised
+    nodes = value if isinstance(value, np.ndarray) else outcome.get_nodes(field)
+    if not (len(nodes) and len(advised)):
+        return False
+    if isinstance(nodes, tuple) and isinstance(advised, list):
+        return set(nodes).issubset(advised)
+    matches = np.reshape(nodes, (len(nodes), 1, -1)) == np.reshape(advised, (len(advised), -1))
+    return matches.any(1).all(0)

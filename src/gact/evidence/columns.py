@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from gact.arrays import ByteArray, IntArray
+from gact.core.hint_words import SLOT_COUNT
 from gact.evidence.compiled import PREDICTOR_WIDTH, kernels
 from gact.evidence.entries import (
     ENTRY_TYPES,
@@ -156,6 +157,8 @@ def _convert_residuals(
         len(residuals),
         np.column_stack((segment.row_ends - segment.row_counts, segment.row_ends))[nodes],
         segment.entry_tags,
+        segment.entry_slots,
+        np.zeros(SLOT_COUNT, np.int64),
         residuals,
         choices,
         segment.tag_offsets.copy(),

@@ -11,13 +11,17 @@ from typing import Annotated, Literal, get_args
 from msgspec import Meta, Struct, msgpack
 
 from gact.core.hint_fields import BATCH_LIMIT, HINT_FIELDS, AnyHintField, NumberField
+from gact.core.hint_words import SLOT_COUNT
 from gact.core.structs import add_hint_attributes, list_trace_attributes
 
 Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
 HintStatus = Literal["applied", "rejected", "shadow_accepted", "superseded"]
 NO_WINDOW_BYTES = 1 << 40
 UNKNOWN = -1
+PER_NODE = -(2**62)
+"""In a `RecordedOutcome`, it stands for a number or a peer that an `EffectiveWord` holds."""
 EPOCH_EVENT = "epoch"  # the kind of the `RecordedEvent` before each commit of a standing cluster
+_Slot = Annotated[int, Meta(ge=0, lt=SLOT_COUNT)]
 _WaitRow = Annotated[tuple[Integer, ...], Meta(max_length=16)]
 
 
@@ -246,6 +250,28 @@ class SentQuery(Stored, frozen=True, tag=17):
     """The runtime got a query for a payload, blocks or a snapshot chunk. Value: the recipient."""
 
 
+class DeliveredWord(Stored, frozen=True, tag=18):
+    """Follows the `Delivery` of a template. Value: the node's word; see `gact.core.hint_words`."""
+
+    slot: _Slot
+
+
+class AdvisedWord(Stored, frozen=True, tag=19):
+    """Belongs to a template of the next `RecordedOutcome`. Value: the word that the guard used."""
+
+    slot: _Slot
+    hint_index: Annotated[int, Meta(ge=0, lt=2**31)]
+
+
+class EffectiveWord(Stored, frozen=True, tag=20):
+    """Value: a word with what is PER_NODE in the next `RecordedOutcome`.
+
+    A `binding_timeout_ms` that is PER_NODE equals `timeout_ms`.
+    """
+
+    slot: _Slot
+
+
 Entry = (
     Delivery
     | Arrival
@@ -265,7 +291,11 @@ Entry = (
     | SentPayload
     | SelectedSource
     | SentQuery
+    | DeliveredWord
+    | AdvisedWord
+    | EffectiveWord
 )
+WORD_TYPES = DeliveredWord, AdvisedWord, EffectiveWord
 ENTRY_TYPES: tuple[type[Entry], ...] = get_args(Entry)
 TAGS: dict[type, int] = {entry_type: tag for tag, entry_type in enumerate(ENTRY_TYPES)}
 decode_entry: Callable[[bytes], Entry] = msgpack.Decoder(Entry).decode

@@ -10,7 +10,7 @@ from blake3 import blake3
 
 from gact.errors import GactError, VersionError
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 _MIN_FORMAT_VERSION = 2  # its entries lack some fields
 MAX_FRAME_BYTES = 1 << 30
 CHAIN_DIGEST_BYTES = 16

@@ -6,6 +6,7 @@ from gact.native.memory import get_address, prefetch_memory
 
 # The tags of `gact.evidence.entries`, which the stored format fixes.
 _DELIVERY, _ARRIVAL, _OBSERVATION, _OUTCOME, _COMMIT = range(5)
+_DELIVERED_WORD, _ADVISED_WORD, _EFFECTIVE_WORD = range(18, 21)
 _NODE_MASK = 0xFFFFFFFF
 _RELATIVE_COUNT = 2  # of the candidates
 _CLUSTER_WIDTH_US = 1024
@@ -92,6 +93,39 @@ def expand_records(
     return 24 * (end - start)
 
 
+def tabulate_words(
+    indexes: IntArray,
+    values: IntArray,
+    row_count: int,
+    entry_tags: ByteArray,
+    entry_slots: IntArray,
+    entry_hint_indexes: IntArray,
+    table: IntArray,
+    slot_count: int,
+    column_count: int,
+) -> int:
+    """Fill `table`, by kind of word, slot and owner. Return a word's row if it has no owner, or -1.
+
+    The owner is the index of a delivery, of an arrival or of an outcome.
+    """
+    delivery_count = arrival_count = outcome_count = 0
+    for row in range(row_count):
+        index = indexes[row]
+        tag = entry_tags[index]
+        delivery_count += tag == _DELIVERY
+        arrival_count += tag == _ARRIVAL
+        outcome_count += tag == _OUTCOME
+        if _DELIVERED_WORD <= tag <= _EFFECTIVE_WORD:
+            owner = delivery_count - 1 if tag == _DELIVERED_WORD else outcome_count
+            if tag == _ADVISED_WORD:
+                owner = arrival_count + entry_hint_indexes[index]
+            if not 0 <= owner < column_count:
+                return row
+            table_row = (tag - _DELIVERED_WORD) * slot_count + entry_slots[index]
+            table[table_row * column_count + owner] = values[row]
+    return -1
+
+
 def convert_residuals(
     is_decoding: int,
     indexes: IntArray,
@@ -99,6 +133,8 @@ def convert_residuals(
     row_count: int,
     ranges: IntArray,
     entry_tags: ByteArray,
+    entry_slots: IntArray,
+    last_words: IntArray,
     residuals: IntArray,
     choices: ByteArray,
     cursors: IntArray,
@@ -109,6 +145,7 @@ def convert_residuals(
     A time is stored as its difference from one of its entry's candidates. Two are relative: an
     earlier time of the node, plus the interval that the previous node had. The others are recent
     times of other nodes. Any prediction is lossless, so the boundaries between nodes are ignored.
+    A word is stored as its exclusive or with the previous word of its slot, in `last_words`.
     Rows are visited in the order of `ranges`, whose (start, end) pairs must not be empty.
     A change to the candidates is a change of the stored format.
     """
@@ -125,6 +162,14 @@ def convert_residuals(
         tag = entry_tags[index]
         cursor = cursors[tag]
         cursors[tag] = cursor + 1
+        if _DELIVERED_WORD <= tag <= _EFFECTIVE_WORD:
+            slot = entry_slots[index]
+            if is_decoding:
+                values[row] = residuals[cursor] ^ last_words[slot]
+            else:
+                residuals[cursor] = values[row] ^ last_words[slot]
+            last_words[slot] = values[row]
+            continue
         if tag == _ARRIVAL or tag > _COMMIT:
             prediction = delivery_us if tag == _ARRIVAL else 0
             if is_decoding:

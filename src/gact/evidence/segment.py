@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
 from itertools import pairwise
+from operator import attrgetter
 from typing import Any, TypeVar
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from gact.arrays import BoolArray, IntArray
 from gact.evidence.compiled import kernels
-from gact.evidence.entries import TAGS, Entry, RecordedEvent
+from gact.evidence.entries import TAGS, WORD_TYPES, Entry, RecordedEvent
 
 EntryT = TypeVar("EntryT", bound=Entry)
 
@@ -47,6 +48,13 @@ class Segment:
     @cached_property
     def nodes(self) -> IntArray:
         return np.arange(len(self.row_counts)).repeat(self.row_counts)
+
+    @cached_property
+    def entry_slots(self) -> IntArray:
+        """By entry index, the slot of a word, or else 0."""
+        columns = [self.map_entries(item, attrgetter("slot")) for item in WORD_TYPES]
+        slots: IntArray = np.sum(columns, 0)
+        return slots
 
     @cached_property
     def _rows_by_tag(self) -> list[IntArray]:

@@ -23,10 +23,12 @@ from gact.evidence.clients import read_client_evidence
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import Manifest
 from gact.experiment.reward import compute_default_reward
+from gact.guard.array_hints import read_array_hint
 from gact.guard.hint_compaction import compact_hint
 from gact.guard.hints import TRACED_PREFIX_BYTES, decode_hint, split_original
 from gact.load.outcomes import read_request_outcomes
 from gact.load.workload import build_recorded_workload, list_schedules
+from gact.spec.experiment import ExperimentSpec
 from gact.transport.client_status import ClientStatus
 
 Row = dict[str, Any]
@@ -86,7 +88,7 @@ def tabulate_calls(run_directory: Path, manifest: Manifest) -> pl.DataFrame:
     times_us = np.maximum.accumulate(np.array([answer.time_us for answer in answers], np.int64))
     tables = (
         _tabulate_observations(observations),
-        _build_table(list(map(_describe_answer, answers)), _ANSWER_SCHEMA),
+        _build_table([_describe_answer(item, manifest.spec) for item in answers], _ANSWER_SCHEMA),
         _build_table(_list_decisions(run_directory, manifest, answers, times_us), _GUARD_SCHEMA),
         _tabulate_clients(run_directory, manifest, times_us),
     )
@@ -179,9 +181,16 @@ def _rebuild_observations(
     return rows
 
 
-def _describe_answer(answer: Answer) -> Row:
+def _decode_last_hint(line: bytes, spec: ExperimentSpec) -> Hint | None:
+    """Of a hint with arrays, return that of its last node."""
+    if (hint := decode_hint(line).hint) is None and (array_hint := read_array_hint(line, spec)):
+        return array_hint.build_hint(-1) if array_hint.nodes else None
+    return hint
+
+
+def _describe_answer(answer: Answer, spec: ExperimentSpec) -> Row:
     lines = [line for line, _ in count_repeats(answer.lines)]
-    hint = next(filter(None, (decode_hint(line).hint for line in lines[::-1])), Hint(0))
+    hint = next(filter(None, (_decode_last_hint(line, spec) for line in lines[::-1])), Hint(0))
     return {
         "hints": [line.decode(errors="backslashreplace") for line in lines],
         "hint_count": len(answer.lines) + answer.discarded_count,
@@ -193,7 +202,10 @@ def _describe_answer(answer: Answer) -> Row:
 def _list_decisions(
     run_directory: Path, manifest: Manifest, answers: list[Answer], times_us: IntArray
 ) -> list[Row]:
-    """A traced hint belongs to the latest call before its arrival that has an equal hint."""
+    """A traced hint belongs to the latest call before its arrival that has an equal hint.
+
+    One that comes from arrays is identified by its `observed_round`.
+    """
 
     @lru_cache(1 << 16)
     def identify_hint(line: bytes) -> Hint | bytes | None:
@@ -205,12 +217,17 @@ def _list_decisions(
         received = replace(received, hint=hint)
         return compact_hint(manifest.spec, received).hint
 
-    calls_by_hint: dict[Hint | bytes | None, list[int]] = defaultdict(list)
+    def identify_line(line: bytes) -> Hint | bytes | int | None:
+        if decode_hint(line).hint is None and (array_hint := read_array_hint(line, manifest.spec)):
+            return array_hint.shared.observed_round
+        return identify_hint(line)
+
+    calls_by_hint: dict[Hint | bytes | int | None, list[int]] = defaultdict(list)
     for index, answer in enumerate(answers):
-        for hint in set(map(identify_hint, set(answer.lines))):
+        for hint in set(map(identify_line, set(answer.lines))):
             calls_by_hint[hint].append(index)
     verdicts, rules, limits = ([Counter[str]() for _ in answers] for _ in range(3))
-    parameters = [Counter[tuple[int, ...]]() for _ in answers]
+    parameters = [[Counter[int]() for _ in NUMBER_FIELDS] for _ in answers]
     for group in iterate_evaluation_groups(run_directory, manifest, arrival_bounds_us=times_us):
         outcome = group.outcome
         latest_index = int(times_us.searchsorted(group.arrival_us, "right")) - 1
@@ -218,17 +235,20 @@ def _list_decisions(
             verdicts[max(0, latest_index)]["rejected"] += outcome.excess_count * len(group.nodes)
             rules[max(0, latest_index)].update(["rate"])
         for record in outcome.hints:
-            indexes = calls_by_hint.get(identify_hint(record.raw)) or [max(0, latest_index)]
+            if (hint := identify_hint(record.raw)) not in calls_by_hint and isinstance(hint, Hint):
+                hint = hint.observed_round
+            indexes = calls_by_hint.get(hint) or [max(0, latest_index)]
             index = indexes[max(0, bisect_right(indexes, latest_index) - 1)]
             verdicts[index][record.verdict] += len(group.nodes)
             rules[index].update(record.rules)
             if record.verdict == "applied":
                 limits[index].update(outcome.limits)
-                values = tuple([getattr(outcome, field.name) for field in NUMBER_FIELDS])
-                parameters[index][values] += len(group.nodes)
+                for field, counts in zip(NUMBER_FIELDS, parameters[index], strict=True):
+                    value, count = _find_commonest_value(group, field.name)
+                    counts[value] += count
     rows = []
-    for index, counts in enumerate(parameters):
-        values = counts.most_common(1)[0][0] if counts else ()
+    for index, counters in enumerate(parameters):
+        values = [counts.most_common(1)[0][0] for counts in counters if counts]
         rows.append(
             {
                 **{f"{verdict}_count": verdicts[index][verdict] for verdict in _VERDICTS},
@@ -238,6 +258,13 @@ def _list_decisions(
             }
         )
     return rows
+
+
+def _find_commonest_value(group: EvaluationGroup, name: str) -> tuple[int, int]:
+    """Return that of a parameter, and how many of the evaluations have it."""
+    if isinstance(values := getattr(group.parameters, name), int):
+        return values, len(group.nodes)
+    return Counter[int](values.tolist()).most_common(1)[0]
 
 
 def _read_due_times_us(run_directory: Path, manifest: Manifest) -> IntArray:

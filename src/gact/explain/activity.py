@@ -97,16 +97,21 @@ class Activity:
             self.alarm_nodes.setdefault(outcome.mode_reason, set()).update(switched)
 
     def _add_decisions(self, group: EvaluationGroup) -> None:
-        outcome, nodes = group.outcome, group.nodes[self._is_selected[group.nodes]]
+        outcome, is_selected = group.outcome, self._is_selected[group.nodes]
+        nodes = group.nodes[is_selected]
         if not len(nodes):
             return
         for field in outcome.list_advised_fields():
             if (counts := self.value_counts.get(field.name)) is None:
                 continue
+            values, baseline = getattr(group.parameters, field.parameter), 0
             if isinstance(field, NumberField):
-                pair = getattr(outcome, field.name), getattr(outcome, field.baseline_name)
+                baseline = getattr(outcome, field.baseline_name)
+            elif not isinstance(values, int):
+                values = values[0]
+            if isinstance(values, int):
+                counts[values, baseline] += len(nodes)
             else:
-                pair = outcome.get_nodes(field)[0], 0
-            counts[pair] += len(nodes)
+                counts.update((value, baseline) for value in values[is_selected].tolist())
         for rule in {*outcome.limits, *(rule for hint in outcome.hints for rule in hint.rules)}:
             self.rule_counts[rule] += len(nodes)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gact.core.hint import Hint
 from gact.core.hint_fields import HINT_FIELD_NAMES
 from gact.explain.rejections import RecordedRejections
+from gact.guard.array_hints import read_array_hint
 from gact.guard.envelopes import build_envelopes, match_envelopes
 from gact.guard.hints import decode_hint
 from gact.spec.advisor import HintField
@@ -63,9 +64,18 @@ class HintFilter:
         self._target_sets: dict[frozenset[int], None] = {}
 
     def filter_lines(self, time_us: int, lines: list[bytes]) -> list[bytes]:
-        filter_line = self._select_line if self._omits_hints else self._filter_line
-        results = {line: filter_line(time_us, line) for line in dict.fromkeys(lines)}
+        results = {line: self._mask_line(time_us, line) for line in dict.fromkeys(lines)}
         return [result for line in lines for result in results[line]]
+
+    def _mask_line(self, time_us: int, line: bytes) -> list[bytes]:
+        """A hint with arrays stands for one line per node."""
+        filter_line = self._select_line if self._omits_hints else self._filter_line
+        if (array_hint := read_array_hint(line, self._spec)) is None:
+            return filter_line(time_us, line)
+        hints = map(array_hint.build_hint, range(len(array_hint.nodes)))
+        lines = list(map(msgspec.json.encode, hints))
+        results = [result for item in lines for result in filter_line(time_us, item)]
+        return [line] if results == lines else results
 
     def get_used_set(self) -> HintSet:
         """Return the smallest set that selects the same hints."""
@@ -140,7 +150,7 @@ class HintFilter:
         masked, lines = replace(hint, **dict.fromkeys(removed)), []
         rejecting_nodes: frozenset[int] = frozenset()
         if self._rejections is not None:
-            rejecting_nodes = nodes & self._rejections.find_nodes(hint, time_us, removed)
+            rejecting_nodes = self._rejections.select_nodes(nodes, hint, time_us, removed)
         invalid = replace(masked, timeout_ms=_INVALID_TIMEOUT_MS)
         for item, recipients in ((masked, nodes - rejecting_nodes), (invalid, rejecting_nodes)):
             if recipients:

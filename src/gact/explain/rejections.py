@@ -8,11 +8,12 @@ from pathlib import Path
 
 from msgspec import Struct, field
 
-from gact.arrays import IntArray
 from gact.checks.guard.evaluation_groups import iterate_evaluation_groups
 from gact.core.hint import Hint
 from gact.core.hint_fields import BATCH_LIMIT, HINT_FIELD_NAMES, TIMEOUT
+from gact.core.hint_words import PER_NODE_NAMES
 from gact.evidence.manifest import read_manifest
+from gact.evidence.words import get_hint_shape
 from gact.guard.hints import decode_hint
 from gact.spec.comparisons import parse_comparison
 from gact.spec.guard import FIXED_RULES, ForbidSpec
@@ -25,11 +26,11 @@ _BUILTIN_RULE_FIELDS = {
 
 
 class _Verdicts(Struct):
-    """Those on the hints with equal values and an equal `observed_round`."""
+    """Those on the hints with equal values and an equal `observed_round`, or on templates."""
 
     arrival_us: int
     has_acceptance: bool = False
-    nodes_by_rule: dict[str, list[IntArray]] = field(default_factory=dict)
+    nodes_by_rule: dict[str, set[int]] = field(default_factory=dict)
 
 
 class RecordedRejections:
@@ -37,7 +38,6 @@ class RecordedRejections:
 
     def __init__(self, run_directory: Path, start_s: int, end_s: int) -> None:
         manifest = read_manifest(run_directory)
-        self._all_nodes = frozenset(range(manifest.spec.cluster.node_count))
         self._rule_fields = _BUILTIN_RULE_FIELDS | {
             rule.name: _list_rule_fields(rule) for rule in manifest.spec.guard.forbid
         }
@@ -45,45 +45,49 @@ class RecordedRejections:
         decode_cached_hint = lru_cache(1024)(decode_hint)
         time_range_us = 1_000_000 * start_s, 1_000_000 * end_s
         for group in iterate_evaluation_groups(run_directory, manifest, time_range_us):
-            for recorded in group.outcome.hints:
+            for recorded, stored in zip(group.outcome.hints, group.parameters.hints, strict=True):
                 if hint := decode_cached_hint(recorded.raw).hint:
-                    by_round = verdicts[_get_values(hint)]
+                    by_round = verdicts[_get_values(hint, get_hint_shape(stored.raw) is not None)]
                     item = by_round.setdefault(hint.observed_round, _Verdicts(group.arrival_us))
                     item.has_acceptance |= not recorded.rules
                     for rule in set(recorded.rules).difference(FIXED_RULES):
-                        item.nodes_by_rule.setdefault(rule, []).append(group.nodes)
+                        item.nodes_by_rule.setdefault(rule, set()).update(group.nodes.tolist())
         self._verdicts = {
             values: sorted(by_round.values(), key=lambda item: item.arrival_us)
             for values, by_round in verdicts.items()
             if any(item.nodes_by_rule for item in by_round.values())
         }
 
-    def find_nodes(
-        self, hint: Hint, time_us: int, removed_fields: Collection[str]
+    def select_nodes(
+        self, nodes: frozenset[int], hint: Hint, time_us: int, removed_fields: Collection[str]
     ) -> frozenset[int]:
-        """Return the nodes that rejected `hint` by a rule that reads one of `removed_fields`.
+        """Return those `nodes` that rejected `hint` by a rule that reads one of `removed_fields`.
 
         A mask shifts the calls, so it uses the hint with equal values that is nearest in time.
         """
-        if not (verdicts := self._verdicts.get(_get_values(hint))):
+        verdicts = self._verdicts.get(_get_values(hint, False))
+        if verdicts is None and isinstance(hint.nodes, int):
+            verdicts = self._verdicts.get(_get_values(hint, True))
+        if not verdicts:
             return frozenset()
         index = bisect_left(verdicts, time_us, key=lambda item: item.arrival_us)
         neighbours = verdicts[max(0, index - 1) : index + 1]
         nearest = min(neighbours, key=lambda item: abs(item.arrival_us - time_us))
         names = {name for name in removed_fields if getattr(hint, name) is not None}
-        nodes = frozenset(
-            node
-            for rule, groups in nearest.nodes_by_rule.items()
+        groups = [
+            group
+            for rule, group in nearest.nodes_by_rule.items()
             if names.intersection(self._rule_fields.get(rule, names))  # a plug-in may read any
-            for group in groups
-            for node in group.tolist()
-        )
+        ]
         # The evaluations of Byzantine nodes are not read, and crashed nodes have none.
-        return self._all_nodes if nodes and not nearest.has_acceptance else nodes
+        if groups and not nearest.has_acceptance:
+            return nodes
+        return frozenset().union(*[nodes & group for group in groups])
 
 
-def _get_values(hint: Hint) -> tuple[object, ...]:
-    return tuple(getattr(hint, name) for name in HINT_FIELD_NAMES)
+def _get_values(hint: Hint, is_template: bool) -> tuple[object, ...]:
+    names = [name for name in HINT_FIELD_NAMES if not (is_template and name in PER_NODE_NAMES)]
+    return tuple(getattr(hint, name) for name in names)
 
 
 def _list_rule_fields(rule: ForbidSpec) -> set[str]:

@@ -65,7 +65,7 @@ def limit_extension_ms(policy: Policy, extension_ms: int, balance_us: int) -> in
     """Return the part of a timeout's extension that whole steps of the balance cover."""
     step_ms = policy.budget_step_ms
     step_count = get_maximum(balance_us, 0) // (step_ms * 1000)
-    return int(get_minimum(step_count * step_ms, extension_ms))
+    return get_minimum(step_count * step_ms, extension_ms)
 
 
 def have_debts_changed(policy: Policy, previous_us: Balances, balances_us: Balances) -> bool:

@@ -67,6 +67,7 @@ class TimeoutShortForBatch(_StatelessRule, frozen=True):
     def is_forbidden(self, state: None, hint: Hint, facts: Facts, baseline: Parameters) -> bool:
         timeout_ms = baseline.timeout_ms if hint.timeout_ms is None else hint.timeout_ms
         batch_limit = baseline.batch_limit if hint.batch_limit is None else hint.batch_limit
-        is_tighter = timeout_ms < baseline.timeout_ms or batch_limit > baseline.batch_limit
         batch_time_us = self.round_interval_us + batch_limit * self.command_cost_us
-        return is_tighter and timeout_ms < batch_time_us // 1000
+        return timeout_ms < batch_time_us // 1000 and (
+            timeout_ms < baseline.timeout_ms or batch_limit > baseline.batch_limit
+        )

@@ -31,26 +31,27 @@ def list_charges(
     charges: list[Charge] = []
     # Time beyond the timer is a pause of this node, and time before the round's start is pacing.
     waited_us = get_minimum(elapsed_us, readings.previous_round_us or elapsed_us)
-    waited_us = get_minimum(waited_us, readings.timer_us)
+    timeout_us, baseline_us = readings.timeout_us, readings.baseline_timeout_us
+    waited_us = get_minimum(waited_us, get_maximum(timeout_us, baseline_us))
 
-    if interval.was_timeout_extended and waited_us > readings.baseline_timeout_us:
-        charges.append(Charge("longer-timeout", waited_us - readings.baseline_timeout_us, True))
+    if waited_us > baseline_us:  # the timeout was extended
+        charges.append(Charge("longer-timeout", waited_us - baseline_us, True))
     elif interval.previous_trigger == "timeout":  # the certificate waits for longer timeouts
         charges.append(Charge("longer-timeout", waited_us, False))
 
     if interval.trigger != "qc":
         if interval.previous_trigger != "timeout":
-            charges += _list_failure_charges(interval, waited_us)
+            charges += _list_failure_charges(interval, readings, waited_us)
     else:
         if interval.is_next_round:
             pace, lost_us = _advance_pace(policy, pace, interval.was_leader_advised, waited_us)
             charges.append(Charge("leader", lost_us, interval.was_leader_endorsed))
-        if interval.is_block_missing and interval.had_peers and interval.previous_trigger == "qc":
+        if interval.is_block_missing and readings.had_peers and interval.previous_trigger == "qc":
             charges.append(Charge("peers", waited_us, True))
 
     if interval.has_committed_full_block:
         lost_us = get_maximum(waited_us, policy.round_interval_us)
-        charges.append(Charge("batch-limit", lost_us, interval.was_batch_reduced))
+        charges.append(Charge("batch-limit", lost_us, bool(readings.was_batch_reduced)))
     charges.append(Charge("leader", interval.omitted_block_count * policy.round_interval_us, False))
     if readings.excess_wait:  # only advice causes it, and the blocks show it to every node
         round_us = get_maximum(pace.baseline_round_us, policy.round_interval_us)
@@ -58,14 +59,11 @@ def list_charges(
     return [charge for charge in charges if charge.lost_us > 0], pace
 
 
-def _list_failure_charges(interval: Interval, waited_us: int) -> list[Charge]:
+def _list_failure_charges(interval: Interval, readings: Readings, waited_us: int) -> list[Charge]:
     charges = []
-    if interval.was_leader_seen and (
-        interval.was_timeout_shortened
-        or interval.was_timeout_extended
-        or interval.is_timeout_forced
-    ):
-        charges.append(Charge("shorter-timeout", waited_us, interval.was_timeout_shortened))
+    timeout_us, baseline_us = readings.timeout_us, readings.baseline_timeout_us
+    if interval.was_leader_seen and (interval.is_timeout_forced or timeout_us != baseline_us):
+        charges.append(Charge("shorter-timeout", waited_us, timeout_us < baseline_us))
     if interval.was_leader_advised:
         charges.append(Charge("leader", waited_us, interval.was_leader_endorsed))
     return charges

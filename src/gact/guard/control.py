@@ -5,14 +5,16 @@ from collections.abc import Callable, Hashable
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gact.core.environment import Environment, Register
 from gact.core.facts import Facts
+from gact.core.local import flag_less, get_maximum
 from gact.core.parameters import Parameters
 from gact.core.views import get_view
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockHistory
-from gact.guard.intervals import Usage
+from gact.guard.intervals import Usage, load_usage
 from gact.guard.measurements import Measurement
-from gact.guard.mode import ModeState, advance_mode
+from gact.guard.mode import STREAK_COUNT, ModeState, advance_mode, retract_miss
 from gact.guard.monitor import detect_alarm
 from gact.guard.policy import Policy
 from gact.guard.records import HintDecision, HintStatus, Mode
@@ -21,16 +23,9 @@ MatchRules = Callable[[ReceivedHint], tuple[str, ...]]
 """Returns the names of the envelopes and forbid rules that reject a hint now."""
 
 _UNGUARDED = ModeState("advised", "guard-off")
-
-
-class OvertakenCall(Struct, frozen=True, gc=False):
-    """The latest evaluation was a miss, but its call's answer was not due yet.
-
-    A leader's QC and a TC follow their advisor calls within milliseconds.
-    """
-
-    round: int
-    streak_count: int  # before the miss
+_OBSERVED_ROUND = Register("observed_round")  # the highest of each evaluation's last accepted hint
+_OVERTAKEN_ROUND = Register("overtaken_round", -1)  # of the call, if the latest miss overtook one
+_OVERTAKEN_STREAK_COUNT = Register("overtaken_streak_count")  # before that miss
 
 
 class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
@@ -38,12 +33,10 @@ class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
     # Those of `Policy.baselines` and of `Policy.rules`; empty before the first evaluation.
     baseline_states: tuple[Hashable, ...] = ()
     rule_states: tuple[Hashable, ...] = ()
-    applied: ReceivedHint | None = None  # the hint in force
-    observed_round: int = 0  # the highest among each evaluation's last accepted hint
+    applied: ReceivedHint | None = None  # the hint in force, or its template
     usage: Usage = Usage()
     history: BlockHistory = BlockHistory()
     is_timeout_held: bool = False  # a view timed out, and no block has committed since
-    overtaken: OvertakenCall | None = None
 
 
 class Review(Struct, frozen=True, gc=False):
@@ -93,42 +86,50 @@ def is_successful(review: Review) -> bool:
     return not review.has_rejection and review.accepted_index >= 0
 
 
-def find_overtaken_call(
-    state: ControlState, review: Review, measurement: Measurement
-) -> OvertakenCall | None:
-    if measurement.has_recent_hint and not review.has_rejection:
-        return OvertakenCall(state.usage.round, state.mode.streak_count)
-    return None
+def _retract_overtaken_miss(
+    policy: Policy, review: Review, measurement: Measurement, usage: Usage, environment: Environment
+) -> None:
+    """Restore the streak and the miss window if `review` accepts an overtaken, punctual answer.
 
-
-def _retract_overtaken_miss(policy: Policy, state: ControlState, review: Review) -> ModeState:
-    """Restore the streak and the miss window if `review` accepts the punctual answer."""
-    call = state.overtaken
+    A leader's QC and a TC follow their advisor calls within milliseconds. Such an evaluation is a
+    miss, although its call's answer is not due yet.
+    """
+    call_round = environment[_OVERTAKEN_ROUND]
     if (
-        call is not None
-        and is_successful(review)
+        is_successful(review)
+        and call_round != _OVERTAKEN_ROUND.initial
         and any(
             item.hint
-            and item.hint.observed_round <= call.round
+            and item.hint.observed_round <= call_round
             and 1000 * item.hint.call_age_ms <= policy.round_interval_us
             for item in review.hints
         )
     ):
-        miss_bits = state.mode.miss_bits & ~1
-        return replace(state.mode, streak_count=call.streak_count, miss_bits=miss_bits)
-    return state.mode
+        retract_miss(environment[_OVERTAKEN_STREAK_COUNT], environment)
+    environment[_OVERTAKEN_ROUND] = _OVERTAKEN_ROUND.initial
+    if measurement.has_recent_hint and not review.has_rejection:
+        environment[_OVERTAKEN_ROUND] = usage.round
+        environment[_OVERTAKEN_STREAK_COUNT] = environment[STREAK_COUNT]
 
 
 def select_mode(
-    policy: Policy, state: ControlState, review: Review, measurement: Measurement
+    policy: Policy,
+    state: ControlState,
+    review: Review,
+    measurement: Measurement,
+    environment: Environment,
 ) -> ModeState:
     if policy.spec.level == "off":
         return _UNGUARDED if review.accepted_index >= 0 else state.mode
-    was_timeout_shortened = state.usage.timeout_ms < state.usage.baseline_timeout_ms
-    alarm = detect_alarm(policy, measurement, was_timeout_shortened)
-    is_counted = measurement.facts.trigger == "qc" and review.observed_round > state.observed_round
-    mode = _retract_overtaken_miss(policy, state, review)
-    return advance_mode(policy.mode_limits, mode, is_successful(review), is_counted, alarm)
+    was_shortened = flag_less(load_usage(environment).timeout_ms, state.usage.baseline_timeout_ms)
+    alarm = detect_alarm(policy, measurement, was_shortened)
+    highest_round = environment[_OBSERVED_ROUND]
+    environment[_OBSERVED_ROUND] = get_maximum(highest_round, review.observed_round)
+    is_new = flag_less(highest_round, review.observed_round)
+    is_counted = is_new if measurement.facts.trigger == "qc" else 0
+    _retract_overtaken_miss(policy, review, measurement, state.usage, environment)
+    is_success = is_successful(review)
+    return advance_mode(policy.mode_limits, state.mode, is_success, is_counted, alarm, environment)
 
 
 def select_hint(
@@ -166,13 +167,10 @@ def build_usage(
         trigger=facts.trigger,
         round=facts.round,
         committed_height=facts.committed_height,
-        timeout_ms=parameters.timeout_ms,
         baseline_timeout_ms=baseline.timeout_ms,
         nominee=parameters.nominee,
         is_leader_advised=facts.is_leader_advised,
         is_leader_endorsed=is_leader_endorsed,
-        is_batch_reduced=parameters.batch_limit < baseline.batch_limit,
-        has_peers=bool(parameters.peers),
         omitted_block_count=omitted_block_count,
         baseline_window_bytes=baseline.window_bytes,
     )

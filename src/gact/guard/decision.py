@@ -3,16 +3,21 @@
 from functools import partial
 
 from gact.core.effects import Counters, Effect, SaveCounters
-from gact.core.environment import Environment
+from gact.core.environment import Environment, Register
+from gact.core.hint_words import SLOT_COUNT, Shape
 from gact.core.parameters import NodeObservation
 from gact.guard import control, measurements, nominees
 from gact.guard.budgets import USES
 from gact.guard.control import ControlState
+from gact.guard.hints import BoundHint, bind_words
 from gact.guard.history import advance_history
+from gact.guard.intervals import store_usage
 from gact.guard.limits import Allowance, LimitedHint, apply_hint, review_limited_hint
 from gact.guard.policy import Policy
 from gact.guard.records import Decision, Outcome
 from gact.guard.rules import RuleInputs
+
+_HELD_WORDS = [Register(f"held_word_{slot}") for slot in range(SLOT_COUNT)]
 
 
 def start_guard(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
@@ -46,8 +51,12 @@ def evaluate_advice(
         arrival_us = arrivals_us[review.accepted_index]
         measurements.record_accepted_hint(policy, arrival_us, observation.time_us, environment)
 
-    mode = control.select_mode(policy, state, review, measurement)
-    applied, limits = control.select_hint(state.applied, review, mode.mode, rules.match_rules)
+    mode = control.select_mode(policy, state, review, measurement, environment)
+    held = state.applied
+    if held is not None and review.accepted_index < 0:
+        held = bind_words(held, lambda slot: environment[_HELD_WORDS[slot]])
+    applied, limits = control.select_hint(held, review, mode.mode, rules.match_rules)
+    shape = (applied and applied.shape) or Shape()
     is_timeout_held = facts.trigger in ("timeout", "tc") or (
         state.is_timeout_held and not facts.has_committed
     )
@@ -55,20 +64,25 @@ def evaluate_advice(
     if applied is not None and applied.hint is not None:
         has_failed = partial(nominees.has_failed_recently, environment, observation.time_us)
         allowance = Allowance(balances_us, observation.recent_voters, has_failed)
-        limited = apply_hint(policy, applied.hint, facts, baseline, is_timeout_held, allowance)
+        limited = apply_hint(
+            policy, applied.hint, facts, baseline, is_timeout_held, allowance, shape
+        )
         limited = review_limited_hint(applied, limited, rules)
 
     parameters = limited.parameters
+    store_usage(parameters, baseline, environment)
+    if isinstance(applied, BoundHint):
+        for slot, word in applied.words:
+            environment[_HELD_WORDS[slot]] = word
+        applied = applied.template
     next_state = ControlState(
         mode,
         baseline_states,
         rules.advance_states(parameters),
         applied,
-        max(state.observed_round, review.observed_round),
         control.build_usage(state.usage, facts, parameters, baseline, events.omitted_block_count),
         history,
         is_timeout_held,
-        control.find_overtaken_call(state, review, measurement),
     )
     min_timeout_ms, min_batch_limit = rules.compute_bounds()
     outcome = Outcome(
@@ -87,6 +101,13 @@ def evaluate_advice(
     uses, debts_ms = measurement.changes.traced_uses, measurement.changes.debts_ms
     traced_balances = tuple([(use, balances_us[USES.index(use)]) for use in uses])
     decision = Decision(
-        observation, arrivals_us, outcome, parameters, min_timeout_ms, traced_balances
+        observation,
+        arrivals_us,
+        outcome,
+        parameters,
+        min_timeout_ms,
+        traced_balances,
+        tuple([hint.get_words() for hint in hints]),
+        shape.number_names,
     )
     return next_state, decision, [] if debts_ms is None else [SaveCounters(debts_ms)]

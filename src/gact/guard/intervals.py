@@ -4,8 +4,9 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from gact.core.environment import Routine
-from gact.core.parameters import NodeObservation, Trigger
+from gact.core.environment import Environment, Register, Routine
+from gact.core.local import flag_less
+from gact.core.parameters import NodeObservation, Parameters, Trigger
 
 ROUND_TIME_EPOCH_ROUND_COUNT = 8
 METER = Routine("meter")
@@ -18,15 +19,34 @@ class Usage(Struct, frozen=True, gc=False):
     trigger: Trigger = "start"
     round: int = 0
     committed_height: int = 0
-    timeout_ms: int = 0
     baseline_timeout_ms: int = 0
     nominee: int = -1
     is_leader_advised: bool = False
     is_leader_endorsed: bool = False  # by this node
-    is_batch_reduced: bool = False
-    has_peers: bool = False
     omitted_block_count: int = 0  # that a session, now served, waited after an advised leader
     baseline_window_bytes: int = 0
+
+
+class LocalUsage(NamedTuple):
+    """The rest of `Usage`, which per-node advice makes differ between nodes. Flags are 0 or 1."""
+
+    timeout_ms: int
+    is_batch_reduced: int = 0
+    has_peers: int = 0
+
+
+_LOCAL_USAGE = [Register(f"usage_{name}") for name in LocalUsage._fields]
+
+
+def load_usage(environment: Environment) -> LocalUsage:
+    return LocalUsage(*[environment[register] for register in _LOCAL_USAGE])
+
+
+def store_usage(parameters: Parameters, baseline: Parameters, environment: Environment) -> None:
+    is_batch_reduced = flag_less(parameters.batch_limit, baseline.batch_limit)
+    usage = LocalUsage(parameters.timeout_ms, is_batch_reduced, int(bool(parameters.peers)))
+    for register, value in zip(_LOCAL_USAGE, usage, strict=True):
+        environment[register] = value
 
 
 class Interval(Struct, frozen=True, gc=False):
@@ -42,11 +62,7 @@ class Interval(Struct, frozen=True, gc=False):
     was_leader_advised: bool
     was_leader_endorsed: bool
     was_leader_seen: bool
-    was_timeout_shortened: bool
-    was_timeout_extended: bool
     is_timeout_forced: bool
-    was_batch_reduced: bool
-    had_peers: bool
     omitted_block_count: int
 
 
@@ -58,12 +74,14 @@ class Readings(NamedTuple):
     previous_round_us: int
     oldest_pending_age_us: int
     baseline_timeout_us: int  # at the interval's start
-    timer_us: int  # the larger of that and the timeout in force
+    timeout_us: int  # in force
+    was_batch_reduced: int
+    had_peers: int
     excess_wait: int  # the result of `measure_excess_wait`, or 0
 
 
 def describe_interval(
-    usage: Usage, observation: NodeObservation, excess_wait: int
+    usage: Usage, local_usage: LocalUsage, observation: NodeObservation, excess_wait: int
 ) -> tuple[Interval, Readings]:
     epoch_count = ROUND_TIME_EPOCH_ROUND_COUNT
     interval = Interval(
@@ -78,11 +96,7 @@ def describe_interval(
         was_leader_advised=usage.is_leader_advised,
         was_leader_endorsed=usage.is_leader_endorsed,
         was_leader_seen=observation.was_previous_leader_seen,
-        was_timeout_shortened=usage.timeout_ms < usage.baseline_timeout_ms,
-        was_timeout_extended=usage.timeout_ms > usage.baseline_timeout_ms,
         is_timeout_forced=observation.is_timeout_forced,
-        was_batch_reduced=usage.is_batch_reduced,
-        had_peers=usage.has_peers,
         omitted_block_count=usage.omitted_block_count,
     )
     readings = Readings(
@@ -91,7 +105,9 @@ def describe_interval(
         observation.previous_round_us,
         observation.oldest_pending_age_us,
         1000 * usage.baseline_timeout_ms,
-        1000 * max(usage.timeout_ms, usage.baseline_timeout_ms),
+        1000 * local_usage.timeout_ms,
+        local_usage.is_batch_reduced,
+        local_usage.has_peers,
         excess_wait,
     )
     return interval, readings

@@ -17,6 +17,8 @@ from gact.core.hint_fields import (
     PEERS,
     TIMEOUT,
 )
+from gact.core.hint_words import Shape
+from gact.core.local_parameters import LocalPeers
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.core.views import get_view, is_reserved_view
 from gact.crypto.bitmaps import has_node
@@ -25,6 +27,8 @@ from gact.guard.hints import ReceivedHint
 from gact.guard.policy import Policy
 from gact.guard.rules import RuleInputs
 from gact.spec.guard import OptionalRule
+
+_NO_SHAPE = Shape()
 
 
 class Allowance(Struct, frozen=True):
@@ -48,8 +52,10 @@ def apply_hint(
     baseline: Parameters,
     is_timeout_held: bool,
     allowance: Allowance,
+    shape: Shape = _NO_SHAPE,
 ) -> LimitedHint:
-    limiter = _Limiter(policy, facts, baseline, is_timeout_held, allowance, set(), [])
+    """`shape` names the local integers of `hint`. Only their parameters are local integers too."""
+    limiter = _Limiter(policy, facts, baseline, is_timeout_held, allowance, shape, set(), [])
     values: dict[str, Any] = {}
     for field in HINT_FIELDS:
         if (value := getattr(hint, field.name)) is not None:
@@ -69,8 +75,8 @@ def review_limited_hint(
     values = {
         field.name: value
         for field in NUMBER_FIELDS
-        if getattr(received.hint, field.name)
-        not in (None, value := getattr(limited.parameters, field.name))
+        if (advised := getattr(received.hint, field.name)) is not None
+        and advised != (value := getattr(limited.parameters, field.name))
     }
     if received.hint.peers and received.hint.peers != limited.parameters.peers:
         values[PEERS.name] = limited.parameters.peers or None
@@ -88,6 +94,7 @@ class _Limiter(Struct):
     baseline: Parameters
     is_timeout_held: bool
     allowance: Allowance
+    shape: Shape
     limits: set[str]
     silent_nodes: list[int]
 
@@ -113,6 +120,8 @@ class _Limiter(Struct):
         elif "cost-budget" in policy.enabled_rules:
             extension_ms = timeout_ms - baseline_ms
             allowed_ms = limit_extension_ms(policy, extension_ms, balances_us.longer_timeout)
+            if TIMEOUT.name not in self.shape.number_names:
+                allowed_ms = int(allowed_ms)
             self.check_limit("cost-budget", allowed_ms < extension_ms)
             timeout_ms = baseline_ms + allowed_ms
         if timeout_ms == baseline_ms:
@@ -123,7 +132,9 @@ class _Limiter(Struct):
 
     def limit_batch(self, batch_limit: int) -> dict[str, int]:
         baseline_limit, window_bytes = self.baseline.batch_limit, self.baseline.window_bytes
-        if batch_limit < baseline_limit and self.check_budget(self.allowance.balances_us.batch):
+        balance_us = self.allowance.balances_us.batch
+        # The balance comes first, because it tells fewer nodes apart.
+        if self.check_limit("cost-budget", balance_us <= 0 and batch_limit < baseline_limit):
             batch_limit = baseline_limit
         if "congestion-window" not in self.policy.enabled_rules:
             return {"batch_limit": batch_limit, "window_bytes": UNLIMITED_BYTES}
@@ -165,7 +176,8 @@ class _Limiter(Struct):
             return {}
         slot_count = (min(self.policy.spec.max_peer_count, self.policy.node_count - 1) + 1) // 2
         is_too_long = self.check_limit("peer-slots", len(peers) > slot_count)
-        return {"peers": peers[:slot_count] if is_too_long else peers}
+        peers = peers[:slot_count] if is_too_long else peers
+        return {"peers": LocalPeers(peers) if self.shape.peer_count else peers}
 
 
 _LIMIT_METHODS: dict[str, Callable[[_Limiter, Any], dict[str, Any]]] = {

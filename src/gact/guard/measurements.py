@@ -18,7 +18,7 @@ from gact.guard.accounting import BalanceChanges
 from gact.guard.budgets import Balances
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockEvents
-from gact.guard.intervals import METER, Interval, Readings, Usage, describe_interval
+from gact.guard.intervals import METER, Interval, Readings, Usage, describe_interval, load_usage
 from gact.guard.policy import Policy
 from gact.guard.window import measure_round
 
@@ -72,7 +72,7 @@ def measure_interval(
     excess_wait = 0
     if events.wait_sums is not None and "cost-budget" in policy.enabled_rules:
         excess_wait = waits.measure_excess_wait(events.wait_sums, policy.group_count, environment)
-    interval, readings = describe_interval(usage, observation, excess_wait)
+    interval, readings = describe_interval(usage, load_usage(environment), observation, excess_wait)
     coarse, (previous_entry_us, longest_ms, *balances_us), _ = environment.call_routine(
         METER, _close_interval, (policy, interval), readings
     )
@@ -131,7 +131,8 @@ def match_age_rules(
     if usage.round == 0 or hint.call_age_ms > policy.spec.advice_deadline_ms:
         return ("late",)
     # A running node evaluates at each timeout, so only a pause causes a longer wait.
-    round_us = 1000 * max(usage.timeout_ms, usage.baseline_timeout_ms) + policy.round_interval_us
+    timer_ms = get_maximum(load_usage(environment).timeout_ms, usage.baseline_timeout_ms)
+    round_us = 1000 * timer_ms + policy.round_interval_us
     if measurement.time_us - arrival_us > round_us + policy.advice_deadline_us:
         return ("late",)
     earliest_us = arrival_us - (hint.call_delay_ms * 1000 + policy.advice_deadline_us)

@@ -6,7 +6,7 @@ from gact.guard.policy import Policy
 
 
 def detect_alarm(
-    policy: Policy, measurement: Measurement, was_timeout_shortened: bool
+    policy: Policy, measurement: Measurement, was_timeout_shortened: int
 ) -> Alarm | None:
     """Return the first enabled alarm that holds. A dead baseline leader raises none."""
     facts = measurement.facts
@@ -15,7 +15,7 @@ def detect_alarm(
         "advised-leader-failed": has_view_failed and facts.was_previous_leader_advised,
         "advised-leader-slow": facts.slow_round_ms > 0 and facts.was_previous_leader_advised,
         "premature-timeout": (
-            has_view_failed and was_timeout_shortened and facts.was_previous_leader_seen
+            has_view_failed and facts.was_previous_leader_seen and bool(was_timeout_shortened)
         ),
         "pending-too-old": measurement.is_pending_too_old,
         "session-omitted": measurement.is_session_omitted,

@@ -21,8 +21,8 @@ class HintDecision(Struct, frozen=True, array_like=True, gc=False):
     rules: tuple[str, ...]  # sorted; empty unless rejected
 
 
-class Outcome(Struct, frozen=True, cache_hash=True, array_like=True, gc=False):
-    """The time-independent part of a decision. Nodes that decide alike share one object."""
+class Outcome(Struct, frozen=True, array_like=True, gc=False):
+    """The time-independent part of a decision. Only `parameters` may hold local integers."""
 
     hint_decisions: tuple[HintDecision, ...]  # in order of arrival; empty if advice is missing
     excess_count: int  # lines that were rejected without being decoded
@@ -44,3 +44,6 @@ class Decision(Effect, frozen=True, array_like=True):
     parameters: Parameters  # outcome.parameters
     min_timeout_ms: int  # it follows from the node's round times, so it is not in `outcome`
     balances_us: TracedBalances = ()
+    # Per entry of outcome.hint_decisions, a template's pairs of a slot and its word.
+    hint_words: tuple[tuple[tuple[int, int], ...], ...] = ()
+    per_node_names: tuple[str, ...] = ()  # the numbers in force that may be local integers

@@ -12,16 +12,22 @@ from gact.consensus.records import LogRecord, RecoveredState, SafetyRecord
 from gact.consensus.schedule import get_entered_round
 from gact.core.config import NO_NODE
 from gact.core.effects import TraceEvent
-from gact.core.hint_fields import NUMBER_FIELDS
+from gact.core.hint_fields import NUMBER_FIELDS, TIMEOUT
+from gact.core.hint_words import Shape
+from gact.core.local_parameters import LocalPeers
+from gact.core.parameters import Parameters
 from gact.crypto.bitmaps import count_nodes
 from gact.evidence.entries import (
     FREQUENT_EVENT_KINDS,
+    PER_NODE,
     UNKNOWN,
+    AdvisedWord,
     Arrival,
     Backlog,
     Balance,
     BlockHeader,
     CommittedBlock,
+    EffectiveWord,
     Entry,
     HintRecord,
     LogSync,
@@ -44,13 +50,18 @@ NO_RECORDS = LogSync(0, ())
 def convert_decision(decision: records.Decision) -> list[tuple[Entry, int]]:
     """Return the records of one evaluation."""
     observation, outcome = decision.observation, decision.outcome
-    # The trace holds the parameters that consensus receives.
-    if decision.parameters is not outcome.parameters:
-        outcome = replace(outcome, parameters=decision.parameters)
     rows: list[tuple[Entry, int]] = [(Balance(use), value) for use, value in decision.balances_us]
     if observation.backlog_count:
         since_us = observation.time_us - observation.oldest_pending_age_us
         rows += ((Backlog(), observation.backlog_count), (PendingSince(), since_us))
+    for index, words in enumerate(decision.hint_words):
+        rows += [(AdvisedWord(slot, index), word) for slot, word in words]
+    parameters = decision.parameters  # the trace holds those that consensus receives
+    if decision.per_node_names or isinstance(parameters.peers, LocalPeers):
+        parameters, word_rows = _extract_words(decision)
+        rows += word_rows
+    if parameters is not outcome.parameters:
+        outcome = replace(outcome, parameters=parameters)
     rows += [(Arrival(), arrival_us) for arrival_us in decision.arrivals_us]
     entry = Observation(
         observation.trigger,
@@ -82,6 +93,29 @@ def convert_decision(decision: records.Decision) -> list[tuple[Entry, int]]:
         (convert_outcome(outcome), observation.previous_round_us),
     )
     return rows
+
+
+def _extract_words(decision: records.Decision) -> tuple[Parameters, list[tuple[Entry, int]]]:
+    """Return the parameters with PER_NODE for each local integer, and the records of their words.
+
+    A number that equals the baseline's stays in the outcome, which then shows that it does.
+    """
+    parameters, baseline = decision.parameters, decision.outcome.baseline
+    values, names = asdict(parameters), []
+    shared = {name: getattr(baseline, name) for name in decision.per_node_names}
+    for name in decision.per_node_names:
+        if values[name] != shared[name]:
+            shared[name] = PER_NODE
+            names.append(name)
+    if TIMEOUT.name in names:
+        binding_ms = parameters.binding_timeout_ms
+        is_binding = binding_ms == parameters.timeout_ms
+        shared["binding_timeout_ms"] = PER_NODE if is_binding else int(binding_ms)
+    shape = Shape(tuple(names), len(parameters.peers) * isinstance(parameters.peers, LocalPeers))
+    if shape.peer_count:
+        shared["peers"] = (PER_NODE,) * shape.peer_count
+    rows = zip(map(EffectiveWord, shape.list_slots()), shape.pack_fields(values), strict=True)
+    return replace(parameters, **shared), list(rows)
 
 
 def convert_outcome(outcome: records.Outcome) -> RecordedOutcome:

@@ -26,6 +26,7 @@ from gact.evidence.manifest import Manifest
 from gact.evidence.packed_lines import unpack_lines
 from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
+from gact.evidence.words import SegmentWords, has_words
 from gact.guard.hints import OriginalLine, decode_hint, split_original
 
 ClosedRange = tuple[int, int]
@@ -105,24 +106,29 @@ def select_decision_rows(
         hints = segment.map_entries(
             RecordedOutcome, lambda item: _list_hints(item, verdict), object
         )
+        words, is_per_node = SegmentWords(segment), segment.map_entries(RecordedOutcome, has_words)
         is_selected &= hints.astype(np.bool_)[segment.indexes[rows + 1]]
         selected = _sort_by_time(segment, rows[is_selected])
-        evaluation_indexes = rows.searchsorted(selected) + offsets[segment.nodes[selected]]
         balances_us = _group_balances(segment, rows)
         outcome_columns = segment.map_entries(
             RecordedOutcome, partial(_build_outcome_columns, guard_level), object
         )
-        for (row_node, observation, time_us), row, evaluation_index in zip(
+        for (row_node, observation, time_us), row, position in zip(
             segment.iterate_records(selected),
             selected.tolist(),
-            evaluation_indexes.tolist(),
+            rows.searchsorted(selected).tolist(),
             strict=True,
         ):
             outcome_index = segment.indexes.item(row + 1)
-            for distance, hint, original, hint_verdict, rules in hints[outcome_index]:
+            own_hints, columns = hints[outcome_index], outcome_columns[outcome_index]
+            if is_per_node[outcome_index]:
+                outcome = words.expand_outcome(segment.entries[outcome_index], position, row_node)
+                own_hints = _list_hints(outcome, verdict)
+                columns = _build_outcome_columns(guard_level, outcome)
+            for distance, hint, original, hint_verdict, rules in own_hints:
                 yield DecisionRow(
                     node=row_node,
-                    evaluation_index=evaluation_index,
+                    evaluation_index=position + offsets.item(row_node),
                     round=observation.round,
                     time_us=time_us,
                     hint=hint,
@@ -137,7 +143,7 @@ def select_decision_rows(
                     balances_us=tuple(balances_us.get(row, {}).values()),
                     original_bytes=original.size_bytes if original else None,
                     original_digest=original.digest if original else None,
-                    **outcome_columns[outcome_index],
+                    **columns,
                 )
 
 

@@ -15,6 +15,7 @@ from gact.core.effects import TraceEvent
 from gact.evidence.compiled import kernels
 from gact.evidence.entries import (
     Arrival,
+    DeliveredWord,
     Delivery,
     Entry,
     Observation,
@@ -56,6 +57,8 @@ class Recorder(ABC):
 
     def record_delivery(self, node: int, arrival_us: int, hint: ReceivedHint) -> None:
         self.record_entry(node, Delivery(hint.get_traced_bytes()), arrival_us)
+        for slot, word in hint.get_words():
+            self.record_entry(node, DeliveredWord(slot), word)
 
     def record_decision(self, node: int, decision: Decision) -> None:
         for entry, value in conversion.convert_decision(decision):

@@ -4,6 +4,9 @@ A node gets a call's hints only after it has reported the same event itself. An 
 would be read one evaluation too soon, and the next evaluation would be a miss.
 """
 
+from collections.abc import Iterator
+from functools import partial
+
 import numpy as np
 from msgspec import Struct
 
@@ -12,6 +15,7 @@ from gact.advisors.calls.call_kernels import (
     FIELD_COUNT,
     FIRST_REPORT_TIME,
     OMITTED_COUNT,
+    QUEUED_COUNT,
     REPORTER_COUNT,
     TOTAL_COUNT,
     Queues,
@@ -19,7 +23,14 @@ from gact.advisors.calls.call_kernels import (
 from gact.advisors.calls.excess import ExcessLines
 from gact.arrays import IntArray
 from gact.core.environment import NEVER
-from gact.guard.hints import ReceivedHint, decode_hint, encode_omission, set_call_delay
+from gact.guard.hints import (
+    ReceivedHint,
+    bind_words,
+    decode_hint,
+    encode_hint_record,
+    encode_omission,
+    set_call_delay,
+)
 from gact.native.loader import KernelModule
 
 # One event may hold two evaluations, and both have run before the first is observed. A hint must
@@ -45,6 +56,15 @@ def _set_call_age(received: ReceivedHint, age_ms: int) -> ReceivedHint:
 class Deliveries(Struct, frozen=True):
     rows: IntArray  # of (node, virtual arrival time, index in `hints`), in order for each node
     hints: list[ReceivedHint]
+    words: IntArray | None = None  # by row and slot, if any of `hints` is a template
+
+    def encode_records(self) -> Iterator[tuple[int, bytes]]:
+        """Yield each row's node, and what it gets. That has no other node's values."""
+        for row, (node, _, index) in enumerate(self.rows.tolist()):
+            hint = self.hints[index]
+            if self.words is not None:
+                hint = bind_words(hint, partial(self.words.item, row))
+            yield node, encode_hint_record(hint)
 
     def write_rows(self, pairs: IntArray, output: IntArray) -> None:
         """Copy `rows` to `output`, with each hint's row of `pairs` instead of its index."""
@@ -74,6 +94,7 @@ class Call:
         self._queues: Queues = np.empty((2, node_count), np.int32)
         self._max_length = 0  # no node's queue is longer
         self._hints: list[ReceivedHint] = []
+        self._words: dict[int, IntArray] = {}  # of each template in `_hints`, by node and slot
         self._observation_times_us: list[int] = []  # per entry of `_hints`
         self._oldest_observation_us = NEVER
         self._round_interval_us = round_interval_us
@@ -143,6 +164,26 @@ class Call:
             self._oldest_observation_us = min(self._oldest_observation_us, observed_us)
         return added_count
 
+    def has_space(self, targets: IntArray, limit: int) -> bool:
+        """Whether the queue of each target has fewer than `limit` hints."""
+        lengths = self._table[QUEUED_COUNT * self._node_count :]
+        return self._max_length < limit or bool(lengths[targets].max() < limit)
+
+    def add_template(
+        self,
+        template: ReceivedHint,
+        words: dict[int, IntArray],
+        targets: IntArray,
+        limit: int,
+        observed_us: int,
+    ) -> None:
+        """`words` has, by slot, one for each of `targets`. `has_space` must hold for them."""
+        table = np.zeros((self._node_count, max(words, default=0) + 1), np.int64)
+        for slot, column in words.items():
+            table[targets, slot] = column
+        self._words[len(self._hints)] = table
+        self.add_hint(template, 1, targets, limit, observed_us)
+
     @property
     def has_excess(self) -> bool:
         """Whether a line that was not queued has no record yet."""
@@ -176,16 +217,32 @@ class Call:
         count = _KERNELS.dequeue_hints(
             self._table, self._node_count, self._queues, self.ready_us, MIN_DELAY_US, rows
         )
-        return self._mark_overdue_hints(rows[:count]) if count else None
+        if not count:
+            return None
+        rows = rows[:count]
+        words = self._gather_words(rows)
+        return Deliveries(rows, self._mark_overdue_hints(rows), words)
 
-    def _mark_overdue_hints(self, rows: IntArray) -> Deliveries:
-        """Set `call_age_ms`: a lagging node cannot tell a hint's age from its own evaluations."""
+    def _gather_words(self, rows: IntArray) -> IntArray | None:
+        if not self._words:
+            return None
+        slot_count = max(table.shape[1] for table in self._words.values())
+        words = np.zeros((len(rows), slot_count), np.int64)
+        for index, table in self._words.items():
+            selected = np.flatnonzero(rows[:, 2] == index)
+            words[selected, : table.shape[1]] = table.take(rows[selected, 0], 0)
+        return words
+
+    def _mark_overdue_hints(self, rows: IntArray) -> list[ReceivedHint]:
+        """Set `call_age_ms`: a lagging node cannot tell a hint's age from its own evaluations.
+
+        Return the hints to which `rows` then refer.
+        """
         if rows[:, 1].max() - self._oldest_observation_us <= self._round_interval_us:
-            return Deliveries(rows, self._hints)
+            return self._hints
         indexes: dict[tuple[int, int], int] = {}
         for row, (_, arrival_us, index) in enumerate(rows.tolist()):
             age_us = arrival_us - self._observation_times_us[index]
             age_ms = compute_age_ms(age_us, self._round_interval_us)
             rows[row, 2] = indexes.setdefault((index, age_ms), len(indexes))
-        hints = [_set_call_age(self._hints[index], age_ms) for index, age_ms in indexes]
-        return Deliveries(rows, hints)
+        return [_set_call_age(self._hints[index], age_ms) for index, age_ms in indexes]

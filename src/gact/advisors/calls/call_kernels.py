@@ -20,7 +20,7 @@ from gact.arrays import IntArray
 
 Queues = NDArray[np.int32]
 
-_HAS_REPORTED, _IS_COUNTED, _QUEUED_COUNT, _SENT_COUNT, _REPORT_TIME, OMITTED_COUNT = range(6)
+_HAS_REPORTED, _IS_COUNTED, QUEUED_COUNT, _SENT_COUNT, _REPORT_TIME, OMITTED_COUNT = range(6)
 FIELD_COUNT = 6
 REPORTER_COUNT, FIRST_REPORT_TIME, TOTAL_COUNT = range(3)
 
@@ -46,7 +46,7 @@ def add_reporters(
         if kind == TIMEOUT_REPORT and reports[report + REPORT_ROUND] != due_round:
             continue
         has_reported = table[_HAS_REPORTED * node_count + node]
-        queued_count = table[_QUEUED_COUNT * node_count + node]
+        queued_count = table[QUEUED_COUNT * node_count + node]
         awaits_hints = has_reported and table[_SENT_COUNT * node_count + node] < queued_count
         if (
             reports[report + REPORT_ROUND] != round_number
@@ -83,11 +83,11 @@ def enqueue_hint(
     max_added_count = 0
     for index in range(target_count):
         node = targets[index]
-        length = table[_QUEUED_COUNT * node_count + node]
+        length = table[QUEUED_COUNT * node_count + node]
         added_count = max(0, min(copy_count, max_length - length))
         for position in range(length, length + added_count):
             queues[position * node_count + node] = hint_index
-        table[_QUEUED_COUNT * node_count + node] += added_count
+        table[QUEUED_COUNT * node_count + node] += added_count
         table[OMITTED_COUNT * node_count + node] += copy_count - added_count
         max_added_count = max(max_added_count, added_count)
     return max_added_count
@@ -106,7 +106,7 @@ def dequeue_hints(
     for node in range(node_count):
         if table[_HAS_REPORTED * node_count + node]:
             arrival_us = max(ready_us, table[_REPORT_TIME * node_count + node] + min_delay_us)
-            length = table[_QUEUED_COUNT * node_count + node]
+            length = table[QUEUED_COUNT * node_count + node]
             for position in range(table[_SENT_COUNT * node_count + node], length):
                 rows[3 * count], rows[3 * count + 1] = node, arrival_us
                 rows[3 * count + 2] = queues[position * node_count + node]

@@ -11,6 +11,7 @@ from gact.advisors.calls.report_layout import (
     EARLY_REPORT,
     ENTRY_REPORT,
     REPORT_BACKLOG,
+    REPORT_BATCH_LIMIT,
     REPORT_DECISION,
     REPORT_DELAYS,
     REPORT_KIND,
@@ -19,6 +20,7 @@ from gact.advisors.calls.report_layout import (
     REPORT_PENDING_AGE,
     REPORT_ROUND,
     REPORT_ROUND_TIME,
+    REPORT_TIMEOUT,
     REPORT_VIEW_DURATION,
     REPORT_WIDTH,
 )
@@ -40,13 +42,13 @@ _DELAY_COUNT = REPORT_WIDTH - REPORT_DELAYS
     ENTRY_TRIGGER,
     VERDICT,
     COMMITTED_HEIGHT,
-    TIMEOUT,
-    BATCH_LIMIT,
     BASELINE_TIMEOUT,
     BASELINE_BATCH_LIMIT,
     IS_BASELINE,
     MIN_BATCH_LIMIT,
     ROUND,
+    TIMEOUT,
+    BATCH_LIMIT,
     MIN_TIMEOUT,
     BACKLOG,
     ROUND_TIME,
@@ -101,6 +103,8 @@ def store_reports(
             if field != ENTRY_TRIGGER or reports[report + REPORT_KIND] == ENTRY_REPORT:
                 table[field * node_count + node] = _clip_value(summaries[summary + field])
         table[ROUND * node_count + node] = reports[report + REPORT_ROUND]
+        table[TIMEOUT * node_count + node] = reports[report + REPORT_TIMEOUT]
+        table[BATCH_LIMIT * node_count + node] = reports[report + REPORT_BATCH_LIMIT]
         table[MIN_TIMEOUT * node_count + node] = reports[report + REPORT_MIN_TIMEOUT]
         table[BACKLOG * node_count + node] = reports[report + REPORT_BACKLOG]
         table[ROUND_TIME * node_count + node] = reports[report + REPORT_ROUND_TIME]

@@ -11,10 +11,12 @@
     REPORT_PENDING_AGE,
     REPORT_MIN_TIMEOUT,
     REPORT_VIEW_DURATION,
+    REPORT_TIMEOUT,
+    REPORT_BATCH_LIMIT,
     REPORT_DELAYS,
-) = range(11)
+) = range(13)
 REPORT_FIRST_VALUE = REPORT_BACKLOG
-REPORT_WIDTH = 14
+REPORT_WIDTH = 16
 
 # An early report is the simulator's copy of an entry report that follows later. Its node gets the
 # call's hints, but it counts toward no call and is in no observation.

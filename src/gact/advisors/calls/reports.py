@@ -28,6 +28,7 @@ def encode_report(time_us: int, decision: Decision) -> IntArray:
         *(report.node, 0, time_us, report.round, kind, report.backlog_count),
         *(report.previous_round_us, report.oldest_pending_age_us, decision.min_timeout_ms),
         (report.leader_outcome or _NO_OUTCOME).duration_us,
+        *(decision.outcome.parameters.timeout_ms, decision.outcome.parameters.batch_limit),
         *(report.peer_delays + (NO_DELAY,) * PEER_DELAY_COUNT)[:PEER_DELAY_COUNT],
     )
     if min(row) < -MAX_VALUE or max(row) > MAX_VALUE:
@@ -156,8 +157,6 @@ class LatestReports:
                 else ("missing", ())
             ],
             report.committed_height,
-            outcome.parameters.timeout_ms,
-            outcome.parameters.batch_limit,
             outcome.baseline.timeout_ms,
             outcome.baseline.batch_limit,
             outcome.mode == "baseline",

@@ -5,24 +5,29 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from gact.advisors.answers import count_repeats
 from gact.advisors.calls import call_kernels, report_kernels
 from gact.advisors.calls.call import Call, compute_age_ms
 from gact.advisors.calls.report_layout import REPORT_KIND, REPORT_TIME, TIMEOUT_REPORT
 from gact.advisors.calls.reports import LatestReports
+from gact.advisors.calls.templates import group_by_shape, merge_lines
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
 from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
 from gact.core.environment import NEVER
+from gact.core.hint import Hint
 from gact.crypto.hashing import hash_bytes
+from gact.guard.array_hints import ArrayHint, decode_array_hint
 from gact.guard.hint_compaction import compact_hint
 from gact.guard.hints import (
     TRACED_PREFIX_BYTES,
     OriginalLine,
     ReceivedHint,
     append_original,
+    build_template,
     decode_hint,
     set_call_delay,
     split_original,
@@ -88,6 +93,8 @@ class CallScheduler:
         self._round_start_us = 0  # the first report of the latest due round
         self._due_times_us: dict[int, int] = {}  # of the latest call of each recent round
         self._spec = spec
+        # A plug-in's rule takes plain integers, and may keep them in its state.
+        self._has_templates = not (spec.plugins.rules and spec.guard.level == "full")
         self._node_sets: dict[str, IntArray] = {}
 
     def add_reports(
@@ -142,26 +149,80 @@ class CallScheduler:
         Return their compact forms, which have the same result if they are added instead.
         """
         call.ready_us = ready_us
-        compact_lines = []
-        for line, count in count_repeats(lines):
-            received = decode_hint(line)
-            try:
-                targets = self._list_targets(received)
-            except ValueError:
-                received = decode_hint(b"invalid nodes: " + received.raw)
-                targets = self._list_targets(received)
-            compact = self._compact_hint(call, received, line, count)
-            compact_lines += [line if compact is received else compact.raw] * count
-            observed_us = self._find_observation_time_us(call, received)
-            age_ms = compute_age_ms(ready_us - observed_us, self._deadline_us)
-            if received.hint is not None:  # a claimed age can only make a hint late
-                age_ms = max(age_ms, min(received.hint.call_age_ms, _MAX_CLAIMED_AGE_MS))
-            delayed = set_call_delay(compact, self._compute_delay_ms(call, received), age_ms)
-            added_count = call.add_hint(delayed, count, targets, self._max_hint_count, observed_us)
-            if self._tracker is not None:
-                self._tracker.count_hint(received, count)
-                self._tracker.status.undelivered_count += count - added_count
+        compact_lines: list[bytes] = []
+        runs = (
+            merge_lines(list(lines), self._spec) if self._has_templates else [(list(lines), None)]
+        )
+        for run_lines, merged in runs:
+            if merged is None:
+                for line, count in count_repeats(run_lines):
+                    compact_lines += [self._add_line(call, line, count)] * count
+            else:
+                compact_lines += run_lines
+                for hint in merged:
+                    self._add_array_hint(call, hint, b"")
         return compact_lines
+
+    def _add_line(self, call: Call, line: bytes, copy_count: int) -> bytes:
+        """Return its compact form."""
+        received = decode_hint(line)
+        if received.hint is None:
+            try:
+                if array_hint := decode_array_hint(line, self._spec):
+                    line = array_hint.encode_line(self._node_count)
+                    for _ in range(copy_count):
+                        self._add_array_hint(call, array_hint, line)
+                    return line
+            except ValueError as error:
+                received = replace(received, error="malformed", reason=str(error)[:200])
+        try:
+            targets = self._list_targets(received)
+        except ValueError:
+            received = decode_hint(b"invalid nodes: " + received.raw)
+            targets = self._list_targets(received)
+        compact = self._compact_hint(call, received, line, copy_count)
+        dated, observed_us = self._date_hint(call, compact)
+        added_count = call.add_hint(dated, copy_count, targets, self._max_hint_count, observed_us)
+        if self._tracker is not None:
+            self._tracker.count_hint(received, copy_count)
+            self._tracker.status.undelivered_count += copy_count - added_count
+        return line if compact is received else compact.raw
+
+    def _add_array_hint(self, call: Call, array_hint: ArrayHint, line: bytes) -> None:
+        """Queue a template for each shape. The remaining nodes get their ordinary hints."""
+        if not array_hint.nodes:
+            return
+        nodes, limit = np.fromiter(array_hint.nodes, np.int64), self._max_hint_count
+        received = decode_hint(msgspec.json.encode(array_hint.shared))
+        shared = self._compact_hint(call, received, line or received.raw, 1)
+        array_hint, original = (
+            replace(array_hint, shared=shared.hint),
+            split_original(shared.raw)[1],
+        )
+
+        def encode_hint(hint: Hint) -> bytes:
+            return append_original(msgspec.json.encode(hint), original)
+
+        for indexes, shape, has_empty_peers, words in group_by_shape(array_hint):
+            hint = replace(array_hint.shared, peers=()) if has_empty_peers else array_hint.shared
+            template = build_template(decode_hint(encode_hint(hint)), shape)
+            template, observed_us = self._date_hint(call, template)
+            if self._has_templates and template.shape and call.has_space(nodes[indexes], limit):
+                by_slot = dict(zip(template.shape.list_slots(), words, strict=True))
+                call.add_template(template, by_slot, nodes[indexes], limit, observed_us)
+                if self._tracker is not None:
+                    self._tracker.count_hint(template, len(indexes))
+            else:
+                for index in indexes.tolist():
+                    self._add_line(call, encode_hint(array_hint.build_hint(index)), 1)
+
+    def _date_hint(self, call: Call, received: ReceivedHint) -> tuple[ReceivedHint, int]:
+        """Return the hint with the host's keys, and the time from which its age counts."""
+        observed_us = self._find_observation_time_us(call, received)
+        age_ms = compute_age_ms(call.ready_us - observed_us, self._deadline_us)
+        if received.hint is not None:  # a claimed age can only make a hint late
+            age_ms = max(age_ms, min(received.hint.call_age_ms, _MAX_CLAIMED_AGE_MS))
+        return set_call_delay(received, self._compute_delay_ms(call, received), age_ms), observed_us
 
     def _compact_hint(
         self, call: Call, received: ReceivedHint, line: bytes, copy_count: int

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from gact.advisors.answers import Answer, find_recorded_run, read_answers
 from gact.advisors.observation import Observation
+from gact.guard.array_hints import read_array_hint
 from gact.guard.hints import decode_hint
 from gact.spec.advisor import HintField
 from gact.spec.experiment import ExperimentSpec
@@ -60,7 +61,11 @@ class RecordedAdvisor:
     def _mask_hint(self, line: bytes, round_offset: int) -> bytes:
         hint = decode_hint(line).hint
         if hint is None:
-            return line
+            if (array_hint := read_array_hint(line, self._spec)) is None:
+                return line
+            observed_round = array_hint.shared.observed_round + round_offset
+            array_hint = array_hint.replace_fields(observed_round=observed_round, **self._masked)
+            return array_hint.select_nodes(self._nodes).encode_line(self._spec.cluster.node_count)
         masked = replace(hint, observed_round=hint.observed_round + round_offset, **self._masked)
         if self._spec.advisor.nodes != "all":
             nodes = (hint.nodes,) if isinstance(hint.nodes, int) else hint.nodes

@@ -39,7 +39,7 @@ class AlarmModel:
         was_advised = decisions.match_observations(lambda item: item.was_previous_leader_advised)
         was_seen = decisions.match_observations(lambda item: item.was_previous_leader_seen)
         is_slow = is_certified & (decisions.previous_rounds_us > self._protocol.slow_round_us)
-        is_short = decisions.match_outcomes(lambda item: item.timeout_ms < item.baseline_timeout_ms)
+        is_short = decisions.timeouts_ms < decisions.baseline_timeouts_ms
         was_short = decisions.shift_column(is_short, values["shortened"])
         is_regular = is_certified & decisions.match_observations(lambda item: item.is_caught_up)
         since_us = decisions.fill_forward(decisions.times_us, ~is_regular, values["certified"])

@@ -4,11 +4,9 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.findings import Findings
-from gact.checks.guard.hints import parse_hint
 from gact.checks.guard.rules import is_rule_enabled
 from gact.checks.scanning.decisions import Decisions, NodeValues
 from gact.checks.scanning.node_rows import NEVER
-from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
 
 _TIMEOUT_RULE = "timeout-near-round-time"
@@ -52,8 +50,7 @@ class BoundChecker:
 
     def _check_timeouts(self, decisions: Decisions, bounds_ms: IntArray) -> None:
         is_enabled = is_rule_enabled(self._guard, _TIMEOUT_RULE)
-        accepted_ms = decisions.map_outcomes(_find_lowest_accepted_timeout)
-        rejected_ms = decisions.map_outcomes(_find_highest_rejected_timeout)
+        accepted_ms, rejected_ms = _find_extreme_timeouts(decisions)
         is_wrongly_accepted = (accepted_ms < bounds_ms) & is_enabled
         is_wrongly_rejected = rejected_ms >= (bounds_ms if is_enabled else 1)
         for row in (is_wrongly_accepted | is_wrongly_rejected).nonzero()[0]:
@@ -80,10 +77,11 @@ class BoundChecker:
             )
 
     def _compute_timeout_bounds(self, decisions: Decisions) -> IntArray:
-        baselines_ms = decisions.map_outcomes(lambda item: item.baseline_timeout_ms)
         percent = 100 + self._guard.timeout_margin_percent
         longest_ms = self._meter.measure_longest_ms(decisions)
-        bounds_ms: IntArray = np.minimum(longest_ms * percent // 100, baselines_ms)
+        bounds_ms: IntArray = np.minimum(
+            longest_ms * percent // 100, decisions.baseline_timeouts_ms
+        )
         return bounds_ms.clip(self._guard.timeout_envelope_ms[0])
 
     def _measure_load(self, decisions: Decisions) -> IntArray:
@@ -102,13 +100,17 @@ class BoundChecker:
         return np.where(is_full, NEVER, limits)
 
 
-def _find_lowest_accepted_timeout(outcome: RecordedOutcome) -> int:
-    """The timeout in force may be a held hint's."""
-    accepted = [parse_hint(hint.raw) for hint in outcome.hints if hint.verdict != "rejected"]
-    return min([outcome.timeout_ms, *(hint.get("timeout_ms", NEVER) for hint in accepted)])
+def _find_extreme_timeouts(decisions: Decisions) -> tuple[IntArray, IntArray]:
+    """Return each evaluation's lowest accepted timeout, and the highest that the rule rejected.
 
-
-def _find_highest_rejected_timeout(outcome: RecordedOutcome) -> int:
-    """Return 0 if the rule rejected no hint. A timeout below 1 matches at any bound."""
-    rejected = [parse_hint(hint.raw) for hint in outcome.hints if _TIMEOUT_RULE in hint.rules]
-    return max([0, *(hint.get("timeout_ms", outcome.baseline_timeout_ms) for hint in rejected)])
+    The timeout in force may be a held hint's. The highest is 0 if the rule rejected no hint: a
+    timeout below 1 matches at any bound.
+    """
+    rows = np.arange(len(decisions.rows)).repeat(decisions.hint_counts)
+    accepted_ms, rejected_ms = decisions.timeouts_ms.copy(), np.zeros_like(decisions.rows)
+    is_accepted = decisions.map_hints(lambda hint: hint.verdict != "rejected", np.bool_)
+    timeouts_ms = decisions.read_advised_numbers("timeout_ms", NEVER)
+    np.minimum.at(accepted_ms, rows[is_accepted], timeouts_ms[is_accepted])
+    is_rejected = decisions.map_hints(lambda hint: _TIMEOUT_RULE in hint.rules, np.bool_)
+    np.maximum.at(rejected_ms, rows[is_rejected], timeouts_ms[is_rejected])
+    return accepted_ms, rejected_ms

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from gact.arrays import IntArray
 from gact.checks.findings import Findings
 from gact.checks.guard.hints import count_omitted_lines, quote_hint
 from gact.checks.scanning.compiled import kernels
@@ -24,8 +25,9 @@ class DeliveryChecker:
         segment = decisions.segment
         delivery_count = len(segment.find_rows(Delivery))
         self._findings.checked_count += delivery_count
-        entry_hints = segment.map_entries(Delivery, lambda delivery: _hash_hint(delivery.raw))
-        entry_hints += segment.map_entries(RecordedOutcome, lambda outcome: len(outcome.hints))
+        delivery_hashes = segment.map_entries(Delivery, lambda delivery: hash(delivery.raw))
+        delivery_hashes = delivery_hashes.take(segment.indexes.take(segment.find_rows(Delivery)))
+        hint_hashes, words = decisions.map_hints(lambda hint: hash(hint.raw)), decisions.words
         drop_counts = segment.map_entries(Delivery, lambda item: count_omitted_lines(item.raw))
         drop_counts += segment.map_entries(RecordedOutcome, lambda outcome: outcome.excess_count)
         queue = np.empty((len(self._pending) + delivery_count, 2), np.int64)
@@ -36,9 +38,10 @@ class DeliveryChecker:
             segment.indexes,
             segment.values,
             segment.entry_tags,
-            entry_hints,
+            segment.map_entries(RecordedOutcome, lambda outcome: len(outcome.hints)),
             drop_counts,
-            decisions.map_hints(lambda hint: _hash_hint(hint.raw)),
+            _add_words(delivery_hashes, words.delivered[: words.slot_count]),
+            _add_words(hint_hashes, words.advised[: words.slot_count]),
             decisions.hint_arrivals_us,
             self._capacity,
             self._mailboxes,
@@ -48,16 +51,21 @@ class DeliveryChecker:
         )
         self._pending = queue[: self._mailboxes[:, 0].sum()].copy()
         rows, kinds, details = problems[:problem_count].T
-        for (node, outcome, _), row, kind, detail in zip(
-            segment.iterate_records(rows), rows, kinds, details, strict=True
-        ):
-            message = f"node {node} {_describe_problem(outcome, kind, detail)}"
+        for row, kind, detail in zip(rows, kinds, details, strict=True):
+            outcome = decisions.get_outcome(int(decisions.rows.searchsorted(row)))
+            message = f"node {segment.nodes[row]} {_describe_problem(outcome, kind, detail)}"
             self._findings.add_violation(message, segment.values[row - 1])
 
 
-def _hash_hint(raw: bytes) -> int:
-    """The kernel reserves negative keys for counts of omitted lines."""
-    return hash(raw) % 2**63
+def _add_words(hashes: IntArray, words: list[IntArray]) -> IntArray:
+    """Return keys of the hints and their words. An unused slot, whose word is 0, changes none.
+
+    The kernel reserves negative keys for counts of omitted lines.
+    """
+    for slot, column in enumerate(words):
+        product = column * (hash(b"slot %d" % slot) | 1)
+        hashes += product ^ (product >> 32 & 0xFFFFFFFF)
+    return hashes & (2**63 - 1)
 
 
 def _describe_problem(outcome: RecordedOutcome, kind: int, detail: int) -> str:

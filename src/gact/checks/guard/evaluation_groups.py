@@ -10,10 +10,11 @@ from gact.arrays import IntArray
 from gact.evidence.entries import Observation, RecordedOutcome
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
+from gact.evidence.words import SegmentWords, has_words
 
 
 class EvaluationGroup(NamedTuple):
-    """The times are those of the group's median evaluation."""
+    """The times and the per-node values are those of the group's median evaluation."""
 
     observation: Observation
     outcome: RecordedOutcome
@@ -21,6 +22,8 @@ class EvaluationGroup(NamedTuple):
     time_us: int
     arrival_us: int  # of the last hint; without one, `time_us`
     previous_round_us: int
+    # The outcome with its templates, and with an array by evaluation for each per-node value.
+    parameters: RecordedOutcome
 
 
 def iterate_evaluation_groups(
@@ -32,14 +35,15 @@ def iterate_evaluation_groups(
 ) -> Iterator[EvaluationGroup]:
     """Yield groups in approximate time order. None spans one of the sorted `arrival_bounds_us`.
 
-    With `has_exact_times`, only simultaneous evaluations are merged.
+    With `has_exact_times`, only simultaneous evaluations without per-node values are merged.
     """
     is_correct = np.ones(manifest.spec.cluster.node_count, np.bool_)
     is_correct[list(manifest.spec.list_byzantine_nodes())] = False
     for whole_segment in iterate_segments(run_directory, manifest.trace, time_range_us):
         segment = whole_segment.select_nodes(is_correct)
         entries, indexes, values = segment.entries, segment.indexes, segment.values
-        rows = segment.find_rows(Observation)
+        rows = observation_rows = segment.find_rows(Observation)
+        words = SegmentWords(segment)
         if time_range_us is not None:
             rows = rows[(values[rows] >= time_range_us[0]) & (values[rows] <= time_range_us[1])]
         has_hint = segment.map_entries(RecordedOutcome, lambda outcome: bool(outcome.hints))
@@ -54,17 +58,23 @@ def iterate_evaluation_groups(
         if has_exact_times:
             for times_us in (values[rows], arrivals_us, values[rows + 1]):
                 is_bound[1:-1] |= np.diff(times_us) != 0
+            is_bound[1:] |= segment.map_entries(RecordedOutcome, has_words, np.bool_)[
+                indexes[rows + 1]
+            ]
         bounds = is_bound.nonzero()[0]
         medians, nodes = (bounds[:-1] + bounds[1:]) // 2, segment.nodes[rows]
+        positions = observation_rows.searchsorted(rows)
         table = np.array((bounds[:-1], bounds[1:], rows[medians], arrivals_us[medians])).T
         for start, end, row, arrival_us in table[
             values[table[:, 2]].argsort(kind="stable")
         ].tolist():
+            outcome, median = entries[indexes.item(row + 1)], (start + end) // 2
             yield EvaluationGroup(
                 entries[indexes.item(row)],
-                entries[indexes.item(row + 1)],
+                words.expand_outcome(outcome, positions.item(median), nodes.item(median)),
                 nodes[start:end],
                 values.item(row),
                 arrival_us,
                 values.item(row + 1),
+                words.bind_outcomes(outcome, positions[start:end]),
             )

@@ -53,9 +53,7 @@ class HintAgeChecker:
 
     def _match_expired_hints(self, decisions: Decisions) -> BoolArray:
         """Return the hints that waited for longer than the deadline and a round that times out."""
-        timeouts_ms = decisions.map_outcomes(
-            lambda outcome: max(outcome.timeout_ms, outcome.baseline_timeout_ms)
-        )
+        timeouts_ms = np.maximum(decisions.timeouts_ms, decisions.baseline_timeouts_ms)
         timeouts_ms = decisions.shift_column(timeouts_ms, self._timeouts_ms)
         earliest_us = decisions.times_us - 1000 * (
             timeouts_ms + self._interval_ms + self._deadline_ms

@@ -5,7 +5,10 @@ import re
 from functools import lru_cache
 from typing import Any
 
+import numpy as np
+
 from gact.core.hint_fields import HINT_FIELDS, NODE_LIST_FIELDS, NUMBER_FIELDS
+from gact.core.hint_words import split_shape
 from gact.evidence.entries import RecordedOutcome
 
 MAX_ROUND = (1 << 40) - 1
@@ -26,9 +29,12 @@ _FIELD_TYPES: dict[str, tuple[type, ...]] = {
 
 @lru_cache(maxsize=4096)
 def parse_hint(raw: bytes) -> dict[str, Any]:
-    """Return the fields that are not null. The result is empty if `raw` is not a valid hint."""
+    """Return the fields that are not null. The result is empty if `raw` is not a valid hint.
+
+    A template lacks its per-node fields.
+    """
     try:
-        pairs = _DECODER.decode(_ORIGINAL_SUFFIX.sub(b"", raw).decode())
+        pairs = _DECODER.decode(_ORIGINAL_SUFFIX.sub(b"", split_shape(raw)[0]).decode())
         if type(pairs) is not tuple or not all(_is_valid_field(*pair) for pair in pairs):
             return {}
     except (ValueError, RecursionError):
@@ -73,18 +79,32 @@ def describe_wrong_rejection(node: int, raw: bytes, rule: str) -> str:
     return f"node {node} rejected the hint {quote_hint(raw)}, but the rule {rule!r} does not match"
 
 
+def holds_anywhere(condition: Any) -> bool:
+    """`condition` is a boolean, or an array with one per evaluation."""
+    return condition if type(condition) is bool else bool(np.count_nonzero(condition))
+
+
+def holds_everywhere(condition: Any) -> bool:
+    return condition if type(condition) is bool else np.count_nonzero(condition) == condition.size
+
+
 def build_limited_hint(raw: bytes, outcome: RecordedOutcome) -> dict[str, Any]:
     """Return the hint `raw` with the values in force, or {} unless limits changed it."""
-    if not (raw and outcome.list_advised_fields()):
-        return {}
-    hint = parse_hint(raw)
-    names = [field.name for field in NUMBER_FIELDS if field.name in hint]
-    limited = hint | {name: getattr(outcome, name) for name in names}
-    if hint.get("peers"):
+    return limit_hint(parse_hint(raw), outcome) if raw and outcome.list_advised_fields() else {}
+
+
+def limit_hint(hint: dict[str, Any], outcome: RecordedOutcome) -> dict[str, Any]:
+    """Like `build_limited_hint`, for an outcome with advice in force. Values may be arrays."""
+    values = {item.name: getattr(outcome, item.name) for item in NUMBER_FIELDS if item.name in hint}
+    limited = hint | values
+    if len(peers := hint.get("peers", ())):
         del limited["peers"]
-    if outcome.peers:
-        limited["peers"] = list(outcome.peers)
-    return {} if limited == hint else limited
+    if len(outcome.peers):
+        limited["peers"] = (
+            list(outcome.peers) if isinstance(outcome.peers, tuple) else outcome.peers
+        )
+    is_changed = any(holds_anywhere(value != hint[name]) for name, value in values.items())
+    return limited if is_changed or not np.array_equal(peers, outcome.peers) else {}
 
 
 def describe_limited_hint(node: int, hint: dict[str, Any], problem: str) -> str:

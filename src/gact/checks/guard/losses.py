@@ -33,12 +33,11 @@ class LossMeter:
         def get_previous(name: str, column: NDArray[Any]) -> NDArray[Any]:
             return decisions.shift_column(column, self._last_values[name])
 
-        baselines_us = decisions.map_outcomes(lambda item: 1000 * item.baseline_timeout_ms)
+        baselines_us = 1000 * decisions.baseline_timeouts_ms
         extensions_us = np.maximum(1000 * decisions.timeouts_ms - baselines_us, 0)
         is_shortened = 1000 * decisions.timeouts_ms < baselines_us
-        is_reduced = decisions.match_outcomes(
-            lambda item: item.batch_limit < item.baseline_batch_limit
-        )
+        baseline_limits = decisions.map_outcomes(lambda item: item.baseline_batch_limit)
+        is_reduced = decisions.batch_limits < baseline_limits
         has_peers = decisions.match_outcomes(lambda item: len(item.peers) > 0)
         nominees = decisions.map_outcomes(lambda item: item.nominee)
 

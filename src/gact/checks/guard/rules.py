@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from gact.arrays import IntArray
 from gact.checks.scanning.decisions import Case, Decisions
 from gact.core.hint_fields import NODE_LIST_FIELDS, NUMBER_FIELDS
 from gact.spec.comparisons import Comparison, parse_comparison
@@ -19,8 +20,8 @@ _OPERATORS: dict[str, Callable[[Any, Any], Any]] = {
     ">=": operator.ge,
     "==": operator.eq,
     "!=": operator.ne,
-    "in": lambda item, items: np.isin(item, items),
-    "not in": lambda item, items: np.isin(item, items, invert=True),
+    "in": lambda item, items: _match_members(item, items),
+    "not in": lambda item, items: ~_match_members(item, items),
 }
 
 
@@ -47,7 +48,7 @@ class HintRules:
         decisions: Decisions,
         case: Case,
         hint: dict[str, Any],
-        quantifier: Callable[[Any], Any],
+        quantifier: Callable[[Any], bool],
     ) -> Iterator[tuple[str, str]]:
         """Yield the name and a description of each rule but "late" that rejects `hint`.
 
@@ -57,39 +58,44 @@ class HintRules:
             yield "future-round", f"the node is only in round {case.observation.round}"
         if case.outcome.excess_count or len(case.outcome.hints) > self._guard.max_hint_count:
             yield "rate", "the advisor sent more than max_hint_count hints"
-        yield from self._match_envelopes(hint)
-        for name in self._match_builtin_rules(case, hint):
-            if is_rule_enabled(self._guard, name):
-                yield name, f"the forbid rule {name!r} matches"
-        for name, comparisons in self._operator_rules.items():
-            is_match = _match_comparisons(comparisons, decisions, case, hint)
-            if is_match is not False and quantifier(is_match):
-                yield name, f"the forbid rule {name!r} matches"
-
-    def _match_envelopes(self, hint: dict[str, Any]) -> Iterator[tuple[str, str]]:
         for rule, name, (minimum, maximum) in self._ranges:
-            if not minimum <= hint.get(name, minimum) <= maximum:
+            if name in hint and quantifier((hint[name] < minimum) | (hint[name] > maximum)):
                 yield rule, f"{name} is outside the envelope [{minimum}, {maximum}]"
         for rule, name, max_length in self._max_lengths:
-            if (nodes := hint.get(name)) and not (
-                len(set(nodes)) == len(nodes) <= max_length
-                and 0 <= min(nodes) <= max(nodes) < self._cluster.node_count
+            if len(nodes := hint.get(name, ())) and (
+                len(nodes) > max_length or quantifier(self._match_invalid_nodes(nodes))
             ):
                 yield rule, f"{name} is not a list of at most {max_length} distinct members"
+        for name, is_match in self._match_builtin_rules(case, hint):
+            if quantifier(is_match) and is_rule_enabled(self._guard, name):
+                yield name, f"the forbid rule {name!r} matches"
+        for name, comparisons in self._operator_rules.items():
+            if quantifier(_match_comparisons(comparisons, decisions, case, hint)):
+                yield name, f"the forbid rule {name!r} matches"
 
-    def _match_builtin_rules(self, case: Case, hint: dict[str, Any]) -> Iterator[str]:
+    def _match_invalid_nodes(self, nodes: list[int] | IntArray) -> Any:
+        """Whether one is repeated or is no member. An array has a column per evaluation."""
+        node_count = self._cluster.node_count
+        if isinstance(nodes, list):
+            return len(set(nodes)) < len(nodes) or min(nodes) < 0 or max(nodes) >= node_count
+        is_invalid = (nodes < 0) | (nodes >= node_count)
+        for shift in range(1, len(nodes)):
+            is_invalid[shift:] |= nodes[shift:] == nodes[:-shift]
+        return is_invalid.any(0)
+
+    def _match_builtin_rules(self, case: Case, hint: dict[str, Any]) -> Iterator[tuple[str, Any]]:
         """Apply the traced bound on the batch limit, and the one that the observation implies."""
         observation, outcome = case.observation, case.outcome
         timeout_ms = hint.get("timeout_ms", outcome.baseline_timeout_ms)
         batch_limit = hint.get("batch_limit", outcome.baseline_batch_limit)
         demand = observation.block_command_count * (100 + self._guard.batch_margin_percent) // 100
-        if batch_limit < min(max(outcome.min_batch_limit, demand), outcome.baseline_batch_limit):
-            yield "batch-below-load"
-        batch_time_ms = batch_limit * self._guard.command_cost_us // 1000
-        if timeout_ms < self._cluster.min_round_interval_ms + batch_time_ms and (
-            timeout_ms < outcome.baseline_timeout_ms or batch_limit > outcome.baseline_batch_limit
-        ):
-            yield "timeout-short-for-batch"
+        bound = min(max(outcome.min_batch_limit, demand), outcome.baseline_batch_limit)
+        yield "batch-below-load", batch_limit < bound
+        batch_time_ms = _scale_value(batch_limit, self._guard.command_cost_us) // 1000
+        is_short = timeout_ms < self._cluster.min_round_interval_ms + batch_time_ms
+        is_shortened = timeout_ms < outcome.baseline_timeout_ms
+        is_enlarged = batch_limit > outcome.baseline_batch_limit
+        yield "timeout-short-for-batch", is_short & (is_shortened | is_enlarged)
 
 
 def _match_comparisons(
@@ -122,8 +128,14 @@ def _match_comparisons(
     return is_match
 
 
+def _match_members(item: Any, items: Any) -> Any:
+    """An array of `items` has a column per evaluation."""
+    return (items == item).any(0) if isinstance(items, np.ndarray) else np.isin(item, items)
+
+
 def _scale_value(value: Any, factor: int) -> Any:
     if factor == 1:
         return value
-    # A product can exceed 64 bits.
-    return (value.astype(object) if isinstance(value, np.ndarray) else value) * factor
+    if isinstance(value, np.ndarray) and max(-int(value.min()), int(value.max()), 1) * factor >> 62:
+        value = value.astype(object)
+    return value * factor

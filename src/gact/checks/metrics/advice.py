@@ -2,12 +2,10 @@
 
 from collections import Counter
 from collections.abc import Callable
-from operator import attrgetter
 
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.checks.guard.hints import parse_hint
 from gact.checks.results import AdviceInForce, AdviceSummary
 from gact.checks.scanning.decisions import Case, Decisions
 from gact.checks.scanning.node_rows import group_rows
@@ -29,7 +27,6 @@ _OUTCOME_MEASURES: dict[str, Callable[[RecordedOutcome], int]] = {
     "rejected_hint": lambda outcome: (
         [hint.verdict for hint in outcome.hints].count("rejected") + outcome.excess_count
     ),
-    **{name: attrgetter(name) for name in PARAMETER_NAMES},
 }
 
 
@@ -38,10 +35,7 @@ class AdviceStatistics:
         node_count = manifest.spec.cluster.node_count
         self._protocol = manifest.get_protocol()
         self.second_count = manifest.end_us // 1_000_000 + 1
-        names = [
-            *(name for name in _OUTCOME_MEASURES if name not in PARAMETER_NAMES),
-            "mode_switch",
-        ]
+        names = [*_OUTCOME_MEASURES, "mode_switch"]
         self.counts_by_second = {name: np.zeros(self.second_count, np.int64) for name in names}
         # Over the evaluations of each second.
         self.parameter_sums = {name: np.zeros(self.second_count) for name in PARAMETER_NAMES}
@@ -72,7 +66,7 @@ class AdviceStatistics:
 
     def add_decisions(self, decisions: Decisions) -> None:
         for case in decisions.cases:
-            self._count_case(case)
+            self._count_case(decisions, case)
         self._add_view_changes(decisions.segment)
         is_running = ~decisions.is_start
         is_advised = decisions.is_advised
@@ -120,20 +114,18 @@ class AdviceStatistics:
         ]
 
     def _count_outcomes(self, decisions: Decisions, seconds: IntArray) -> None:
+        columns = decisions.timeouts_ms, decisions.batch_limits
+        for name, column in zip(PARAMETER_NAMES, columns, strict=True):
+            self.parameter_sums[name] += np.bincount(seconds, column, self.second_count)
+        extensions_ms = decisions.timeouts_ms - decisions.baseline_timeouts_ms
+        np.maximum.at(self.max_extensions_ms, seconds, extensions_ms)
         rows, counts = group_rows(decisions.indexes * self.second_count + seconds)
         seconds, indexes = seconds[rows], decisions.indexes[rows]
-        totals = self.counts_by_second | self.parameter_sums
         for name, measure_outcome in _OUTCOME_MEASURES.items():
-            values = decisions.segment.map_entries(
-                RecordedOutcome, measure_outcome, totals[name].dtype
-            )
-            np.add.at(totals[name], seconds, counts * values[indexes])
-        extensions_ms = decisions.segment.map_entries(
-            RecordedOutcome, lambda outcome: outcome.timeout_ms - outcome.baseline_timeout_ms
-        )
-        np.maximum.at(self.max_extensions_ms, seconds, extensions_ms[indexes])
+            values = decisions.segment.map_entries(RecordedOutcome, measure_outcome)
+            np.add.at(self.counts_by_second[name], seconds, counts * values[indexes])
 
-    def _count_case(self, case: Case) -> None:
+    def _count_case(self, decisions: Decisions, case: Case) -> None:
         outcome, count = case.outcome, case.evaluation_count
         self._verdict_counts["excess"] += count * outcome.excess_count
         if outcome.excess_count:
@@ -150,14 +142,22 @@ class AdviceStatistics:
         if case.observation.is_leader_advised:
             self._advised_views.add(self._protocol.get_view(case.observation.round))
         if case.hint_in_force:
-            self.min_advised_timeout_ms = min(self.min_advised_timeout_ms, outcome.timeout_ms)
-            timeout_ms = parse_hint(case.hint_in_force).get("timeout_ms", 0)
-            if timeout_ms > outcome.timeout_ms:
-                self.max_withheld_timeout_ms = max(self.max_withheld_timeout_ms, timeout_ms)
-            second = min(max(case.time_us // 1_000_000, 0), self.second_count - 1)
-            hint_prefix = case.hint_in_force[:_MAX_HINT_LENGTH]
+            self._count_advice(decisions, case)
+
+    def _count_advice(self, decisions: Decisions, case: Case) -> None:
+        timeout_ms, advised_ms = case.parameters.timeout_ms, case.advice.get("timeout_ms", 0)
+        withheld_ms = advised_ms * (advised_ms > timeout_ms)
+        if case.is_per_node:
+            timeout_ms, withheld_ms = int(np.min(timeout_ms)), int(np.max(withheld_ms))
+        self.min_advised_timeout_ms = min(self.min_advised_timeout_ms, timeout_ms)
+        self.max_withheld_timeout_ms = max(self.max_withheld_timeout_ms, withheld_ms)
+        second = min(max(case.time_us // 1_000_000, 0), self.second_count - 1)
+        commonest, count = self._commonest_advice.get(second, (0, b"", 0, 0)), case.evaluation_count
+        if count >= commonest[0]:
+            first = decisions.select_evaluation(case, 0) if case.is_per_node else case
+            hint_prefix, outcome = first.hint_in_force[:_MAX_HINT_LENGTH], first.outcome
             advice = (count, hint_prefix, outcome.timeout_ms, outcome.batch_limit)
-            self._commonest_advice[second] = max(advice, self._commonest_advice.get(second, advice))
+            self._commonest_advice[second] = max(advice, commonest)
 
     def _add_view_changes(self, segment: Segment) -> None:
         rows = segment.find_event_rows("view_change")

@@ -30,9 +30,9 @@ class ChoiceChecker:
         self._check_peers(decisions)
         self._check_relays(decisions)
         self._check_sources(decisions)
-        last_indexes = decisions.indexes[decisions.last_rows].tolist()
-        for node, index in zip(decisions.present_nodes.tolist(), last_indexes, strict=True):
-            self._last_peers[node] = decisions.segment.entries[index].peers
+        last_rows = decisions.last_rows.tolist()
+        for node, row in zip(decisions.present_nodes.tolist(), last_rows, strict=True):
+            self._last_peers[node] = decisions.get_peers(row)
 
     def _check_endorsements(self, decisions: Decisions) -> None:
         """Before a view's last round, a nominee only carries the current leader forward."""
@@ -114,7 +114,7 @@ class ChoiceChecker:
         positions = (decisions.rows.searchsorted(rows) - 1).tolist()
         nodes = decisions.segment.nodes[rows].tolist()
         return [
-            decisions.get_outcome(position).peers
+            decisions.get_peers(position)
             if position >= 0 and decisions.nodes.item(position) == node
             else self._last_peers[node]
             for node, position in zip(nodes, positions, strict=True)

@@ -5,7 +5,7 @@ import numpy as np
 from gact.arrays import BoolArray, IntArray
 from gact.checks.findings import Findings
 from gact.checks.scanning.decisions import Decisions
-from gact.evidence.entries import RecordedEvent, RecordedOutcome
+from gact.evidence.entries import RecordedEvent
 from gact.evidence.manifest import Manifest
 
 _UNREPORTED_LATENESS_US = 16_000  # a node records "timer_late" from this delay on
@@ -32,7 +32,7 @@ class TimerChecker:
 
     def check_decisions(self, decisions: Decisions) -> None:
         expiries_us = 1000 * decisions.shift_column(
-            decisions.map_outcomes(RecordedOutcome.get_expiry_ms), self._expiries_ms
+            np.maximum(decisions.timeouts_ms, decisions.binding_timeouts_ms), self._expiries_ms
         )
         # A timer counts from its own previous expiry, or else from the round's start, which is
         # at most one round interval after the previous evaluation.
@@ -72,8 +72,8 @@ class TimerChecker:
         self, decisions: Decisions, waits_us: IntArray, lateness_us: IntArray
     ) -> None:
         segment = decisions.segment
-        timeouts_ms = decisions.map_outcomes(
-            lambda item: item.timeout_ms * (item.timeout_ms < item.binding_timeout_ms)
+        timeouts_ms = decisions.timeouts_ms * (
+            decisions.timeouts_ms < decisions.binding_timeouts_ms
         )
         timeouts_us = 1000 * decisions.shift_column(timeouts_ms, self._signal_timeouts_ms)
         must_signal = decisions.shift_column(

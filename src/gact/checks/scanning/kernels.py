@@ -135,8 +135,9 @@ def replay_mailboxes(
     indexes: IntArray,
     values: IntArray,
     entry_tags: ByteArray,
-    entry_hints: IntArray,
+    entry_hint_counts: IntArray,
     entry_drop_counts: IntArray,
+    delivery_hashes: IntArray,
     hint_hashes: IntArray,
     hint_arrivals_us: IntArray,
     capacity: int,
@@ -147,14 +148,14 @@ def replay_mailboxes(
 ) -> int:
     """Match each verdict with a delivery. Write each problem's (row, kind, detail), and count them.
 
-    `entry_hints` has a delivery's hash or an outcome's number of hints, and `entry_drop_counts` the
-    lines that a delivery stands for or an outcome's excess count. `hint_*` are by verdict.
+    `entry_hint_counts` has an outcome's number of hints, and `entry_drop_counts` the lines that a
+    delivery stands for or an outcome's excess count. `hint_*` are by verdict.
 
     A mailbox is (pending count, dropped count, has overflowed). The pending hints' (hash, arrival
     time) are read from `carried` and left in `queue`, by node. A dropped hint has no verdict, and
     no excess count covers it yet. A count of omitted lines is queued too, negated.
     """
-    hint = carried_start = queue_start = problem_count = 0
+    hint = delivery = carried_start = queue_start = problem_count = 0
     for node in range(node_count):
         head, tail = queue_start, queue_start + 2 * mailboxes[3 * node]
         dropped_count, has_overflowed = mailboxes[3 * node + 1], mailboxes[3 * node + 2] > 0
@@ -165,14 +166,15 @@ def replay_mailboxes(
             if entry_tags[index] == _START:
                 head, dropped_count, has_overflowed = tail, 0, False
             elif entry_tags[index] == _DELIVERY:
-                key = -entry_drop_counts[index] if entry_drop_counts[index] else entry_hints[index]
+                drop_count = entry_drop_counts[index]
+                key = -drop_count if drop_count else delivery_hashes[delivery]
                 queue[tail], queue[tail + 1] = key, values[row]
-                tail += 2
+                tail, delivery = tail + 2, delivery + 1
             elif entry_tags[index] == _OUTCOME:
                 time_us, kind, detail = values[row - 1], 0, 0
                 has_overflowed |= tail - head > 2 * capacity
                 # Each verdict takes its hint from the queue, and drops the hints before it.
-                for position in range(entry_hints[index]):
+                for position in range(entry_hint_counts[index]):
                     key, arrival_us = (
                         hint_hashes[hint + position],
                         hint_arrivals_us[hint + position],
@@ -186,7 +188,7 @@ def replay_mailboxes(
                         kind, detail, dropped_count = UNDELIVERED_HINT, position, 0
                         break
                     head += 2
-                hint += entry_hints[index]
+                hint += entry_hint_counts[index]
                 if not kind:
                     while head < tail and queue[head + 1] <= time_us:
                         has_overflowed |= queue[head] < 0

@@ -12,7 +12,7 @@ from gact.core.effects import Effect, Transmission
 from gact.evidence.compare import NODE_OUTPUT_TYPES, find_first_difference
 from gact.evidence.inputs import iterate_inputs
 from gact.evidence.manifest import read_manifest
-from gact.guard.hints import ReceivedHint, decode_hint
+from gact.guard.hints import ReceivedHint, decode_hint_record
 from gact.load.catalog import RequestCatalog
 from gact.node.interface import NodeInterface
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
@@ -89,7 +89,7 @@ class _NodeGroup:
     def execute_event(self, node_id: int, event: EventInput) -> list[Effect]:
         if isinstance(event, HintInput):
             raw, error = event.raw, event.error
-            hint = ReceivedHint(raw, None, error) if error else decode_hint(raw)
+            hint = ReceivedHint(raw, None, error) if error else decode_hint_record(raw)
             self._nodes[node_id].deliver_hint(event.time_us, hint)
             return []
         if isinstance(event, StartInput):

@@ -15,7 +15,7 @@ from gact.consensus.messages import Proposal, Submit
 from gact.consensus.records import RecoveredState
 from gact.crypto.hashing import hash_bytes
 from gact.durable_files import write_durably
-from gact.guard.hints import ReceivedHint
+from gact.guard.hints import ReceivedHint, encode_hint_record
 from gact.runtime.replay.content import ContentMapper, get_chunk_path
 from gact.runtime.replay.records import (
     FORMAT_VERSION,
@@ -100,7 +100,7 @@ class InputRecorder:
         self._append_record(TimerInput(time_us, fingerprints))
 
     def record_hint(self, time_us: int, hint: ReceivedHint) -> None:
-        self._append_record(HintInput(time_us, hint.raw, hint.error))
+        self._append_record(HintInput(time_us, encode_hint_record(hint), hint.error))
 
     def record_outgoing(self, packet: Packet, receiver_count: int) -> None:
         """Store what the receivers of `packet` will record only by digest."""

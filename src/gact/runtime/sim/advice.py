@@ -12,9 +12,12 @@ from gact.advisors.answers import Answer
 from gact.advisors.calls.call import Deliveries
 from gact.advisors.hosting.sim import SimAdvisor
 from gact.advisors.observation import Observation
+from gact.arrays import IntArray
 from gact.core.environment import NEVER
 from gact.evidence import entries
+from gact.guard.hints import ReceivedHint
 from gact.runtime.sim.kernel import loop
+from gact.runtime.sim.kernel.layout import NO_OBJECT
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.runtime.sim.objects import ObjectTable
 
@@ -64,9 +67,27 @@ class AdviceDriver:
             hint = hints[index]
             object_ids[index, 0] = objects.intern_object(hint)
             object_ids[index, 1] = objects.intern_object(entries.Delivery(hint.get_traced_bytes()))
+        slot_count = 0 if deliveries.words is None else deliveries.words.shape[1]
         kernel.reserve_space(row_count)
         added_count = np.bincount(deliveries.rows[:, 0]).max()
         pending_count = kernel.arrays.processes["hint_count"].max()
         kernel.grow_array("mailboxes", int(pending_count + added_count), axis=1)
-        deliveries.write_rows(object_ids, kernel.grow_array("effects", row_count))
-        kernel.call(loop.DELIVER_HINTS, 0, row_count)
+        effects = kernel.grow_array("effects", row_count * (1 + slot_count))
+        deliveries.write_rows(object_ids, effects)
+        if deliveries.words is not None:
+            kernel.grow_array("rows", kernel.run["row_count"] + row_count * (1 + slot_count))
+            kernel.grow_array("mailboxes", 2 + slot_count, axis=2)
+            word_rows = effects[row_count:][: row_count * slot_count].reshape(row_count, -1, 4)
+            word_rows[..., 0] = self._tabulate_entries(hints, slot_count).take(
+                deliveries.rows[:, 2], 0
+            )
+            word_rows[..., 1] = deliveries.words
+        kernel.call(loop.DELIVER_HINTS, 0, row_count, slot_count)
+
+    def _tabulate_entries(self, hints: list[ReceivedHint], slot_count: int) -> IntArray:
+        """Return the ids of the words' trace entries, by hint and slot."""
+        entry_ids = np.full((len(hints), slot_count), NO_OBJECT)
+        for index, hint in enumerate(hints):
+            for slot in hint.shape.list_slots() if hint.shape else ():
+                entry_ids[index, slot] = self._objects.intern_object(entries.DeliveredWord(slot))
+        return entry_ids

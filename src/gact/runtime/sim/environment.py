@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Callable, Hashable, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -30,7 +31,7 @@ from gact.core.local import (
     select_value,
 )
 from gact.crypto.tokens import TokenScheme
-from gact.guard.hints import separate_omissions
+from gact.guard.hints import bind_words, separate_omissions
 from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.layout import ADDRESS_BITS, NONE
 from gact.runtime.sim.kernel.machine import Exit, Kernel
@@ -275,9 +276,16 @@ class SimEnvironment(Environment):
             for index, row in enumerate(rows):
                 int(tape.add_load(layout.LOAD_MAILBOX, layout.HINT_OBJECT, index, row[0]))
                 row[1] = tape.add_load(layout.LOAD_MAILBOX, layout.HINT_ARRIVAL, index, row[1])
-        object_ids, arrivals_us = zip(*rows, strict=True)
-        hints = tuple(map(self._runtime.objects.items.__getitem__, object_ids))
-        return separate_omissions(hints, arrivals_us)
+        hints = [self._runtime.objects.items[row[0]] for row in rows]
+        for index, hint in enumerate(hints):
+            if hint.shape is not None:
+                hints[index] = bind_words(hint, partial(self._load_word, index, rows[index]))
+        return separate_omissions(hints, [row[1] for row in rows])
+
+    def _load_word(self, index: int, row: list[int], slot: int) -> Any:
+        field = layout.HINT_FIRST_WORD + slot
+        word = row[field - layout.HINT_OBJECT]
+        return self.tape.add_load(layout.LOAD_MAILBOX, field, index, word) if self.tape else word
 
     def _add_column(self, item: Register | Table | Routine) -> int:
         column = self._kernel.add_column(NONE if self._call is None else self._call.column, item)

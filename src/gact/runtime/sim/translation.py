@@ -219,15 +219,15 @@ class Translator:
             kind = TIMEOUT_REPORT if observation.trigger == "timeout" else ENTRY_REPORT
             outcome = observation.leader_outcome
             words += (layout.REPORT, objects.add_object(decision), observation.round, kind)
-            words += (
-                layout.REPORT_VALUES,
-                observation.backlog_count,
-                observation.previous_round_us,
+            parameters = decision.outcome.parameters
+            values = (
+                *(observation.backlog_count, observation.previous_round_us),
+                *(observation.oldest_pending_age_us, decision.min_timeout_ms),
+                outcome.duration_us if outcome else 0,
+                *(parameters.timeout_ms, parameters.batch_limit, *observation.peer_delays, 0),
             )
-            words += (observation.oldest_pending_age_us, layout.REPORT_VALUES)
-            words += (decision.min_timeout_ms, outcome.duration_us if outcome else 0)
-            delays = observation.peer_delays
-            words += (delays[0], layout.REPORT_VALUES, *delays[1:])
+            for index in range(0, len(values), 3):
+                words += (layout.REPORT_VALUES, *values[index : index + 3])
 
 
 _TRANSLATIONS: dict[type, Callable[[Translator, Any], None]] = {

@@ -15,7 +15,7 @@ from gact.advisors.hosting.live.wire import (
     FrameStream,
     LinkSettings,
 )
-from gact.guard.hints import MAX_RECORD_BYTES, ReceivedHint, decode_hint
+from gact.guard.hints import MAX_RECORD_BYTES, ReceivedHint, decode_hint_record
 from gact.guard.records import Decision
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 
@@ -48,7 +48,7 @@ class AdvisorLink:
             replace(item, raw=b"") for item in decision.outcome.hint_decisions[-1:]
         )
         outcome = replace(decision.outcome, hint_decisions=hint_decisions, excess_packs=())
-        report = replace(decision, outcome=outcome)
+        report = replace(decision, outcome=outcome, hint_words=())
         self._stream.send_frame(msgspec.msgpack.encode(report))
 
     def close(self) -> None:
@@ -74,7 +74,7 @@ class AdvisorLink:
             if self._unsent is not None:
                 self.send_decision(self._unsent)
             while True:
-                self._on_hint(decode_hint(await stream.receive_frame(MAX_RECORD_BYTES)))
+                self._on_hint(decode_hint_record(await stream.receive_frame(MAX_RECORD_BYTES)))
                 self._frame_count += 1
                 if self._frame_count >= settings.max_frame_count:
                     self._has_evaluated.clear()

@@ -95,8 +95,8 @@ class HintRouter:
 
     def _send_hints(self, deliveries: Deliveries | None) -> None:
         if deliveries is not None:
-            for node, _, index in deliveries.rows.tolist():
-                self._server.send_hint(node, deliveries.hints[index].raw)
+            for node, record in deliveries.encode_records():
+                self._server.send_hint(node, record)
 
     def record_answer(self, answer: Answer) -> None:
         if self._writer is not None:
