@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from gact.advisors.api import Advisor as Advisor
+    from gact.advisors.api import BatchAdvisor as BatchAdvisor
     from gact.advisors.policy import PolicyAdapter as PolicyAdapter
     from gact.advisors.policy import PolicyAdvisor as PolicyAdvisor
     from gact.campaign.plan import load_campaign as load_campaign
@@ -22,6 +23,7 @@ if TYPE_CHECKING:
 _MODULES = {
     "Advisor": "gact.advisors.api",
     "AsyncClient": "gact.client.asynchronous",
+    "BatchAdvisor": "gact.advisors.api",
     "Client": "gact.client.blocking",
     "GactError": "gact.errors",
     "PolicyAdapter": "gact.advisors.policy",

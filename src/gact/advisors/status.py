@@ -19,6 +19,7 @@ from gact.system import read_last_line
 
 STDERR_FILE = "stderr.log"
 SUPERVISOR_NAME = "the advisor's supervisor"
+MODEL_SERVER_NAME = "the model server"
 LOG_REFERENCE = f" (see {ADVISOR_DIRECTORY}/{STDERR_FILE} under advised/ or the cluster directory)"
 _write_lock = threading.Lock()  # live, the thread that waits for answers reports failures too
 
@@ -105,7 +106,7 @@ class StatusTracker:
 
 def reject_host_failure(status: AdvisorStatus) -> None:
     """Raise RunError if advice ended because one of gact's own processes failed."""
-    if status.message.startswith((SUPERVISOR_NAME, HOST_NAME)):
+    if status.message.startswith((SUPERVISOR_NAME, HOST_NAME, MODEL_SERVER_NAME)):
         raise RunError(f"the run is void, because {status.message.replace(LOG_REFERENCE, '')}")
 
 

@@ -10,7 +10,6 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
-from gact.advisors.hosting.trial import get_trial_key
 from gact.campaign.backends.execution import describe_failure
 from gact.campaign.estimates.resources import estimate_run
 from gact.campaign.jobs import Job, JobFailure
@@ -70,7 +69,7 @@ def prepare_advisors(
     copied_jobs, failed_jobs, failures = [], [], {}
     copy_failures: dict[bytes, JobFailure] = {}  # a large copy is attempted only once
     for job in jobs:
-        if (key := get_trial_key(job.spec.advisor)) not in copy_failures:
+        if (key := job.spec.advisor.encode_program()) not in copy_failures:
             try:
                 trial = restored.get(build_trial_key(job.spec), AdvisorTrial())
                 spec = replace(job.spec, advisor=copier.copy_files(job.spec.advisor, directory))

@@ -41,6 +41,8 @@ class AdvisorStatus(Document, kw_only=True):
     response_p50_ms: float | None = None  # an external advisor's wall times
     response_p99_ms: float | None = None
     response_max_ms: float | None = None
+    replica_cpu_s: float = 0  # this run's share of a BatchAdvisor's batches, with their padding
+    is_repeatable: bool | None = None  # False: its answers depend on their batches
 
     @property
     def has_failed(self) -> bool:
@@ -54,6 +56,11 @@ class AdvisorStatus(Document, kw_only=True):
             warnings.append(
                 f"{self.undelivered_count} of the advisor's {self.hint_count} lines reached no "
                 "node's rules: they name none, or exceed twice guard.max_hint_count in one call"
+            )
+        if self.is_repeatable is False:
+            warnings.append(
+                "the advisor is not repeatable: in a trial, equal calls had different answers or "
+                "states. The trace replays, but another run may differ"
             )
         if self.is_sandboxed is False:
             warnings.append(

@@ -35,6 +35,11 @@ ADDED_KEYS = (
     AddedKey("verdict.max_replicate_count", 0, False),
     # After 3562ee88.
     AddedKey("advisor.version", None),
+    AddedKey("advisor.gpu_count", 0),
+    AddedKey("advisor.max_concurrent_run_count", None),
+    AddedKey("advisor.replica_count", None),
+    AddedKey("advisor.max_batch_size", None),
+    AddedKey("advisor.is_repeatable", None),
     AddedKey("network.congestion_control", "none"),
 )
 

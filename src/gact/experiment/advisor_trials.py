@@ -14,8 +14,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.advisors.answers import merge_parts, read_answers
+from gact.advisors.hosting.batching.independence import is_batch_independent
+from gact.advisors.hosting.batching.session import BatchSession
 from gact.advisors.hosting.sim import SimAdvisor, open_sim_advisor
-from gact.advisors.hosting.trial import get_trial_key, open_trial_directory
+from gact.advisors.hosting.trial import open_trial_directory
 from gact.errors import GactError
 from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.layout import ADVISED_DIRECTORY
@@ -27,6 +29,7 @@ from gact.spec.plugins.consent import require_consent
 
 _MAX_CALL_COUNT = 64
 _MIN_CALL_COUNT = 4
+_TESTED_CALL_COUNT = 32
 _TIME_BUDGET_S = 3.0
 
 TrialKey = tuple[bytes, int, int, float]
@@ -36,34 +39,59 @@ class AdvisorTrial(Struct, frozen=True):
     memory_bytes: int = 0
     version: str | None = None
     latency: LatencySpec | None = None  # None unless it was measured
+    # Only a BatchAdvisor has these.
+    batch_size: int | None = None
+    is_repeatable: bool | None = None
+    batch_s: float = 0  # the CPU time of a padded batch
 
 
 def build_trial_key(spec: ExperimentSpec) -> TrialKey:
     """Return a value that is equal for the experiments that share one trial."""
     sizes = spec.cluster.node_count, spec.guard.advice_deadline_ms, _get_material_ms(spec)
-    return get_trial_key(spec.advisor), *sizes
+    return spec.advisor.encode_program(), *sizes
 
 
 def needs_latency(spec: ExperimentSpec, runtime: Runtime) -> bool:
     return spec.advisor.is_external and runtime == "sim" and spec.advisor.latency is None
 
 
-def run_trial(spec: ExperimentSpec, measures_latency: bool) -> AdvisorTrial:
+def run_trial(
+    spec: ExperimentSpec, measures_latency: bool, default_batch_size: int = 1
+) -> AdvisorTrial:
     """Raise GactError if the advisor does not start. A later failure shows in the real runs."""
     require_consent(spec.plugins)
+    batch_size = spec.advisor.max_batch_size or default_batch_size
     spec = replace(spec, advisor=replace(spec.advisor, latency="measured"))
     with open_trial_directory() as directory:
         advisor = open_sim_advisor(spec, build_cluster_config(spec), directory)
         assert advisor is not None and advisor.source.process is not None
-        caller = advisor.source.process
+        session, status = advisor.source.process.session, advisor.source.process.status
         with closing(advisor):
-            status, memory_bytes = caller.status, caller.session.measure_memory_bytes()
-            if measures_latency:
+            trial = AdvisorTrial(session.measure_memory_bytes(), status.version)
+            if isinstance(session, BatchSession):
+                session.samples = []
+            if measures_latency or isinstance(session, BatchSession):
                 _simulate_first_rounds(spec, directory, advisor, status)
+            if isinstance(session, BatchSession):
+                trial = _test_batches(trial, session, status, batch_size)
         answers = merge_parts(read_answers(directory))[: status.call_count]
     times_ms = [answer.latency_us / 1000 for answer in answers]
-    latency = summarize_latency(spec, times_ms) if measures_latency else None
-    return AdvisorTrial(memory_bytes, status.version, latency)
+    return replace(trial, latency=summarize_latency(spec, times_ms) if measures_latency else None)
+
+
+def _test_batches(
+    trial: AdvisorTrial, session: BatchSession, status: AdvisorStatus, batch_size: int
+) -> AdvisorTrial:
+    trial, calls = (
+        replace(trial, batch_size=batch_size),
+        (session.samples or [])[-_TESTED_CALL_COUNT:],
+    )
+    if status.state != "ok" or not calls:
+        return trial
+    is_repeatable, start_s = is_batch_independent(session, calls, batch_size), status.replica_cpu_s
+    if session.is_running:
+        session.compute_batch(calls[:batch_size], batch_size)
+    return replace(trial, is_repeatable=is_repeatable, batch_s=status.replica_cpu_s - start_s)
 
 
 def summarize_latency(spec: ExperimentSpec, times_ms: list[float]) -> LatencySpec:
@@ -90,6 +118,11 @@ def apply_trial(spec: ExperimentSpec, runtime: Runtime, trial: AdvisorTrial) -> 
     advisor = spec.advisor
     if needs_latency(spec, runtime):
         advisor = replace(advisor, latency=trial.latency)
+    if runtime == "sim" and advisor.is_repeatable is None:
+        advisor = replace(advisor, is_repeatable=trial.is_repeatable)
+    if trial.batch_size and advisor.max_batch_size is None:
+        is_timed = runtime == "live" or advisor.latency == "measured"  # it shares no batch
+        advisor = replace(advisor, max_batch_size=1 if is_timed else trial.batch_size)
     if not advisor.is_isolated and advisor.version is None:
         advisor = replace(advisor, version=trial.version)
     return replace(spec, advisor=advisor)
@@ -98,7 +131,9 @@ def apply_trial(spec: ExperimentSpec, runtime: Runtime, trial: AdvisorTrial) -> 
 def complete_advisor(spec: ExperimentSpec, runtime: Runtime) -> ExperimentSpec:
     """Run a trial only if a key needs one."""
     measures_latency = needs_latency(spec, runtime)
-    if measures_latency or not (spec.advisor.is_isolated or spec.advisor.version):
+    advisor = spec.advisor
+    is_untested = runtime == "sim" and advisor.max_batch_size and advisor.is_repeatable is None
+    if measures_latency or is_untested or not (advisor.is_isolated or advisor.version):
         return apply_trial(spec, runtime, run_trial(spec, measures_latency))
     return spec
 
@@ -131,7 +166,8 @@ def restore_trial(
             "results, so its model may have changed",
         )
     latency = stored.latency if advisor.latency is None else None
-    return AdvisorTrial(0, version, latency if isinstance(latency, LatencySpec) else None)
+    latency = latency if isinstance(latency, LatencySpec) else None
+    return AdvisorTrial(0, version, latency, stored.max_batch_size, stored.is_repeatable)
 
 
 def _get_material_ms(spec: ExperimentSpec) -> float:
@@ -147,7 +183,8 @@ def _simulate_first_rounds(
 
     recorder = ArchiveRecorder(directory, spec.cluster.node_count)
     interval_us = build_cluster_config(spec).round_interval_us
-    with closing(recorder), closing(Simulation(spec, directory, recorder, advisor)) as simulation:
+    simulation = Simulation(spec, directory, recorder, advisor)
+    with closing(recorder), closing(simulation.generator):
         end_s = time.monotonic() + _TIME_BUDGET_S
         while simulation.now_us < 1e6 * spec.duration_s and status.state == "ok":
             has_enough = status.call_count >= _MIN_CALL_COUNT and time.monotonic() > end_s

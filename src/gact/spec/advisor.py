@@ -3,7 +3,9 @@
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
+import msgspec
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
 from gact.core.hint_fields import HINT_FIELD_NAMES, NODE_LIST_FIELDS, AnyHintField, NumberField
 from gact.core.structs import Attribute, add_hint_attributes
@@ -75,6 +77,7 @@ _SURROGATES = {code: surrogate for surrogate, code in _PRIVATE_USE_CHARACTERS.it
 _Duration = Annotated[float, Meta(ge=0, le=1e9)]
 _Period = Annotated[float, Meta(ge=0.001, le=1e9)]
 _Integer = Annotated[int, Meta(ge=-(2**62), le=2**62)]
+_Count = Annotated[int, Meta(ge=1, le=4096)]
 _ByteCount = Annotated[int, Meta(ge=1 << 16, le=2**62)]
 _VariableName = Annotated[str, Meta(pattern="^[A-Za-z_][A-Za-z0-9_]*$")]
 
@@ -196,6 +199,13 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     setup_timeout_s: _Period = 30.0
     # Wall time without an answer after which the advisor has hung. None: 30 in sim and 3 live.
     response_timeout_s: _Period | None = None
+    max_concurrent_run_count: _Count | None = None  # in a campaign
+    gpu_count: Annotated[int, Meta(ge=0, le=64)] = 0  # per process
+    # A `gact.BatchAdvisor`. A trial sets the size, to which each batch is padded, and the result
+    # of its test.
+    replica_count: _Count | None = None  # per host; None: as many as full batches need
+    max_batch_size: _Count | None = None
+    is_repeatable: bool | None = None
     sandbox: bool = True
     environment: tuple[_VariableName, ...] = ()  # the variables that the sandbox passes
     allow_network: bool = False
@@ -216,8 +226,17 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             raise ValueError(f'target = {self.target!r}: expected "file.py:ClassName"')
         if self.kind == "command" and not self.argv:
             raise ValueError('kind = "command" needs argv, such as ["./advisor", "--flag"]')
+        if self.kind == "command" and (self.max_batch_size or self.replica_count):
+            raise ValueError(
+                'max_batch_size and replica_count need kind = "python" and a gact.BatchAdvisor'
+            )
         if self.kind == "recorded" and not self.source:
             raise ValueError('kind = "recorded" needs source, the output directory of a run')
+
+    def encode_program(self) -> bytes:
+        """Return a value that is equal for the specifications that start the same processes."""
+        keys = ("seed", "latency", "knows_byzantine", "max_concurrent_run_count", "is_repeatable")
+        return msgspec.json.encode(replace(self, **dict.fromkeys(keys)), order="deterministic")
 
     def iterate_node_sets(self) -> Iterator[tuple[str, str]]:
         """Yield the key and the text of each node set, for validation against the cluster."""

@@ -1,4 +1,5 @@
-"""An advisor that a result names runs outside the sandbox, or with the network, only with consent.
+"""An advisor that a result names runs outside the sandbox, or with the network or a GPU, only with
+consent.
 
 Consent is checked when the file is loaded, so workers need none. A standing cluster's is checked
 when its advisor starts, so its nodes need none.
@@ -45,12 +46,13 @@ def require_advisor_consent(spec: AdvisorSpec, stored: Mapping[str, Any], path: 
     if not _is_unconfined(table) or has_consent(digest := _compute_digest(table, path.parent)):
         grant_disabled_advisor_consent(spec, path.parent)
     elif spec.is_external:
-        key = "allow_network = true" if spec.sandbox else "sandbox = false"
+        key = "allow_network = true" if spec.allow_network else f"gpu_count = {spec.gpu_count}"
+        key = key if spec.sandbox else "sandbox = false"
         raise InputError(
             f"{path} has advisor.{key}, and its advisor was not loaded from your own "
             f"files. Read its settings and the files in {spec.directory}, and set "
             f"{CONSENT_VARIABLE}={digest} to run it; or confine it with "
-            "--set advisor.sandbox=true --set advisor.allow_network=false"
+            "--set advisor.sandbox=true --set advisor.allow_network=false --set advisor.gpu_count=0"
         )
 
 
@@ -60,7 +62,11 @@ def require_cluster_consent(spec: AdvisorSpec, stored: AdvisorSpec, cluster_path
 
 
 def _is_unconfined(table: Mapping[str, Any]) -> bool:
-    return table["sandbox"] is not True or table["allow_network"] is not False
+    return (
+        table["sandbox"] is not True
+        or table["allow_network"] is not False
+        or table["gpu_count"] != 0
+    )
 
 
 def _compute_digest(table: Mapping[str, Any], base_directory: Path) -> str:
@@ -72,5 +78,6 @@ def _compute_digest(table: Mapping[str, Any], base_directory: Path) -> str:
             parts = parts[index:]
             break
     values = [parts, *(table[key] for key in _COVERED_KEYS)]
+    values += filter(None, [table["gpu_count"]])  # stored consents without a GPU stay valid
     text = json.dumps(msgspec.to_builtins(values, str_keys=True), sort_keys=True)
     return hash_fields("advisor", text).hex()

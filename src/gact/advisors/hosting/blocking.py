@@ -8,23 +8,25 @@ failure. A suspension of the host does not count. Live, a thread of the advisor 
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Literal
 
 from gact.advisors.answers import Answer
 from gact.advisors.context import AdvisorContext
+from gact.advisors.hosting.batching.session import BatchSession
 from gact.advisors.hosting.command_session import CommandSession
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.latency import LatencyModel
 from gact.advisors.hosting.line_budget import LineBudget
-from gact.advisors.hosting.messages import Output
+from gact.advisors.hosting.messages import RESPONSE_TIMEOUT_S, Output
+from gact.advisors.hosting.pinned import PinnedAdvisor
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
+from gact.errors import InputError
 from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch, count_available_cores
 
 CallerMode = Literal["sim", "live", "standing"]
-_SIM_TIMEOUT_S = 30.0
 _LIVE_TIMEOUT_S = 3.0
 
 
@@ -47,11 +49,13 @@ class BlockingCaller:
         self._lines: deque[bytes] = deque()  # of the latest output, and not yet in an answer
         self._late_call_id: int | None = None  # of `_lines`
         self._is_waiting = False  # the advisor has not answered the latest call
-        self._has_answered = False
-        is_sim = mode == "sim"
-        timeout_s = spec.response_timeout_s or (_SIM_TIMEOUT_S if is_sim else _LIVE_TIMEOUT_S)
-        process = ExternalAdvisor(spec, context, tracker, 0 if is_sim else count_available_cores())
-        self.session = CommandSession(spec, process, context, tracker, timeout_s)
+        self._has_answered = self._is_closed = False
+        with ExitStack() as resources:
+            pinned = PinnedAdvisor(spec, tracker.directory.parent, resources)
+            pinned.write_packages(tracker.directory)
+            self.in_place_check = pinned.in_place_check
+            self.session = self._open_session(pinned)
+            self._resources = resources.pop_all()
 
     @property
     def has_ended(self) -> bool:
@@ -85,15 +89,47 @@ class BlockingCaller:
 
             def enter_branch() -> None:
                 self._latency = LatencyModel(self._spec, seed)
+                self._is_closed = True  # the resources are the parent's
                 enter_session()
 
             yield enter_branch
 
     def close(self) -> None:
         """Raise InputError if what the advisor reads in place has changed."""
+        if self._is_closed:
+            return
+        self._is_closed = True
         if self._mode != "sim" and self.status.skipped_call_count and not self._has_answered:
             self._tracker.report_failure("unresponsive", "the advisor never answered")
         self.session.close()
+        with self._resources:
+            try:
+                self.in_place_check.require_unchanged()
+            except InputError as error:
+                self.report_change(error)
+                raise
+
+    def report_change(self, error: InputError) -> None:
+        """Stop the calls. This replaces an earlier failure, which the change may have caused."""
+        self.session.interrupt_call()
+        self.status.state = "ok"
+        self._tracker.report_failure("changed", str(error))
+
+    def _open_session(self, pinned: PinnedAdvisor) -> CommandSession | BatchSession:
+        spec, context, tracker, is_sim = (
+            pinned.spec,
+            self._context,
+            self._tracker,
+            self._mode == "sim",
+        )
+        timeout_s = spec.response_timeout_s or (RESPONSE_TIMEOUT_S if is_sim else _LIVE_TIMEOUT_S)
+        core_count = 0 if is_sim else count_available_cores()
+        if spec.max_batch_size is None:
+            process = ExternalAdvisor(pinned, context, tracker, core_count)
+            if not (spec.kind == "python" and process.ready.is_batched):
+                return CommandSession(spec, process, context, tracker, timeout_s)
+            process.close()
+        return BatchSession(pinned, context, tracker, core_count, timeout_s)
 
     def _collect_lines(self, answer: Answer) -> None:
         stopwatch, budget = Stopwatch(), LineBudget(self._context)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting.copies import describe_program
+from gact.advisors.hosting.gpus import list_device_paths
 from gact.advisors.hosting.protocol import SCRATCH_DIRECTORY, Command, SandboxPolicy
 from gact.advisors.hosting.startup.sitecustomize import COUNTER_VARIABLE, SEED_VARIABLE
 from gact.errors import InputError
@@ -69,11 +70,7 @@ def build_command(
     temporary_paths: list[Path] = []
     link_entry = partial(_link_search_entry, create_directory, temporary_paths)
     environment |= _build_search_paths(copy_root, index, environment, link_entry)
-    context = replace(context, options=options)
-    try:
-        encoded_context = msgspec.json.encode(context)
-    except UnicodeEncodeError:  # a path is not UTF-8
-        encoded_context = json.dumps(msgspec.to_builtins(context)).encode()
+    encoded_context = encode_context(replace(context, options=options))
     if len(encoded_context) < _MAX_VARIABLE_BYTES:
         environment[_CONTEXT_VARIABLE] = encoded_context.decode()
     else:
@@ -105,6 +102,13 @@ def build_command(
         max_log_bytes=spec.max_log_bytes,
         policy=policy,
     )
+
+
+def encode_context(context: AdvisorContext) -> bytes:
+    try:
+        return msgspec.json.encode(context)
+    except UnicodeEncodeError:  # a path is not UTF-8
+        return json.dumps(msgspec.to_builtins(context)).encode()
 
 
 def require_separate_output(spec: AdvisorSpec, run_directory: Path) -> None:
@@ -223,6 +227,7 @@ def _build_policy(
         ),
         links=omit_nested(_find_links([*unique_paths, *map(Path, aliases)])),
         allow_network=spec.allow_network,
+        gpu_devices=list_device_paths() if spec.gpu_count else (),
         max_memory_bytes=spec.max_memory_bytes,
         max_scratch_bytes=spec.max_scratch_bytes,
     )

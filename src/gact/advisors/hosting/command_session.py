@@ -36,7 +36,7 @@ class CommandSession:
         tracker: StatusTracker,
         timeout_s: float,
     ) -> None:
-        self.process = process
+        self._process = process
         self.can_branch = spec.kind == "python" and spec.is_isolated and process.ready.can_branch
         self._is_branch = False  # this process is a fork, and the advisor belongs to its parent
         self._own_processes: set[psutil.Process] = set()  # since the first branch
@@ -48,16 +48,16 @@ class CommandSession:
 
     @property
     def is_running(self) -> bool:
-        return self.process.is_running
+        return self._process.is_running
 
     def start_call(self, observation: Observation) -> None:
         self._call_id += 1
         self._calls.append((observation.round, observation.time_us))
-        self.process.send_message(encode_observation(observation, self._call_id) + b"\n")
+        self._process.send_message(encode_observation(observation, self._call_id) + b"\n")
 
     def read_output(self, stopwatch: Stopwatch) -> Output | None:
         """Return None if `stopwatch` exceeds the timeout, or the process has ended."""
-        if (line := self.process.read_line(stopwatch, self._timeout_s)) is None:
+        if (line := self._process.read_line(stopwatch, self._timeout_s)) is None:
             if self.is_running:
                 self._tracker.report_failure("unresponsive", describe_hang(self._timeout_s))
             return None
@@ -78,14 +78,16 @@ class CommandSession:
         return Output(lines, late_call_id=answer.call_id)
 
     def measure_memory_bytes(self) -> int:
-        return self.process.measure_memory_bytes()
+        return self._process.measure_memory_bytes()
+
+    def list_processes(self) -> list[psutil.Process]:
+        return self._process.list_processes()
 
     def interrupt_call(self) -> None:
-        self.process.is_running = False
+        self._process.is_running = False
 
     def close(self) -> None:
-        if not self._is_branch:
-            self.process.close()
+        self._process.close()
 
     @contextmanager
     def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:
@@ -96,9 +98,9 @@ class CommandSession:
         if not self.is_running:
             yield enter_branch
             return
-        self._own_processes = self._own_processes or set(self.process.list_processes())
-        self.process.send_message(worker_branches.START_PREFIX + b"%d\n" % seed)
-        self.process.wait_until_read()
+        self._own_processes = self._own_processes or set(self._process.list_processes())
+        self._process.send_message(worker_branches.START_PREFIX + b"%d\n" % seed)
+        self._process.wait_until_read()
         yield enter_branch
         self._end_branch()
 
@@ -107,11 +109,11 @@ class CommandSession:
         stopwatch, end_s = Stopwatch(), 0.0
         while self.is_running and end_s < self._timeout_s + _BRANCH_END_TIMEOUT_S:
             end_s += _BRANCH_END_TIMEOUT_S
-            self.process.send_message(b"\n" + worker_branches.END_LINE + b"\n")
-            while line := self.process.read_line(stopwatch, end_s):
+            self._process.send_message(b"\n" + worker_branches.END_LINE + b"\n")
+            while line := self._process.read_line(stopwatch, end_s):
                 if line == worker_branches.RESUMED_LINE:
                     return
-            for process in set(self.process.list_processes()) - self._own_processes:
+            for process in set(self._process.list_processes()) - self._own_processes:
                 with suppress(psutil.Error):
                     process.kill()
         raise RunError("the run is void, because its advisor did not resume after a fork")
@@ -119,7 +121,7 @@ class CommandSession:
 
 def describe_hang(timeout_s: float) -> str:
     return (
-        f"the advisor did not answer a call in advisor.response_timeout_s = {timeout_s:g} of wall "
-        'time; expected one flushed line of JSON, {"call_id": <its call_id>, "hints": [...]}, of '
-        f"at most {messages.MAX_LINE_BYTES >> 20} MiB"
+        f"{messages.describe_timeout(timeout_s)}; expected one flushed line of JSON, "
+        f'{{"call_id": <its call_id>, "hints": [...]}}, '
+        f"of at most {messages.MAX_LINE_BYTES >> 20} MiB"
     )

@@ -46,7 +46,7 @@ def confine_supervisor(policy: SandboxPolicy, argv: list[str]) -> list[str]:
     os.chroot(NEW_ROOT)
     os.chdir("/")
     if "landlock" in policy.mechanisms:
-        _restrict_files(["/"], policy.scratch_directory)
+        _restrict_files(["/"], policy)
     # Abstract sockets belong to the network namespace, which `allow_network` shares with the host.
     is_hidden = not exposed_paths and (not policy.allow_network or _scope_abstract_sockets(policy))
     filter_system_calls(policy, are_host_sockets_hidden=is_hidden)
@@ -61,7 +61,7 @@ def confine_advisor(policy: SandboxPolicy) -> None:
         limits[resource.RLIMIT_NPROC] = _MAX_THREAD_COUNT
     else:
         # Landlock also denies access to the memory and files of processes outside its domain.
-        _restrict_files(["/proc", *policy.mounts.values()], policy.scratch_directory)
+        _restrict_files(["/proc", *policy.mounts.values()], policy)
         _drop_capabilities()
         filter_system_calls(policy, are_host_sockets_hidden=False)
         limits[resource.RLIMIT_FSIZE] = policy.max_scratch_bytes
@@ -83,7 +83,7 @@ def _build_root(policy: SandboxPolicy) -> set[str]:
     ]
     for path in ("/proc", SCRATCH_DIRECTORY):
         os.mkdir(NEW_ROOT + path)
-    mounts = policy.mounts | {device: device for device in _DEVICES}
+    mounts = policy.mounts | {device: device for device in (*_DEVICES, *policy.gpu_devices)}
     exposed_paths = set()
     for path, source in mounts.items():
         target = Path(NEW_ROOT + path)
@@ -152,15 +152,15 @@ def _format_read_only_options(path: str) -> str:
     return "ro,nosuid" + "".join(text for flag, text in _LOCKED_OPTIONS.items() if flags & flag)
 
 
-def _restrict_files(readable_paths: Iterable[str], scratch_directory: str) -> None:
+def _restrict_files(readable_paths: Iterable[str], policy: SandboxPolicy) -> None:
     """In namespaces, it covers what a read-only mount does not: mounts below it, and pipes."""
     ctypes.set_errno(0)  # the library takes any earlier error for its own
     ruleset = Ruleset()
     for path in readable_paths:
         access = FSAccess.READ_FILE | FSAccess.EXECUTE
         ruleset.allow(path, rules=access | FSAccess.READ_DIR if os.path.isdir(path) else access)
-    ruleset.allow(*_DEVICES, rules=FSAccess.all_file())
-    ruleset.allow(scratch_directory)
+    ruleset.allow(*_DEVICES, *policy.gpu_devices, rules=FSAccess.all_file())
+    ruleset.allow(policy.scratch_directory)
     ruleset.apply()
 
 

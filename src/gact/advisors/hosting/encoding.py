@@ -1,4 +1,4 @@
-"""Encodes an observation as the JSON line that docs/reference/advice.md describes."""
+"""Encodes an observation as docs/reference/advice.md describes it."""
 
 from collections.abc import Sequence
 from itertools import islice
@@ -10,19 +10,64 @@ from msgspec.structs import asdict
 
 from gact.advisors.calls import report_kernels as fields
 from gact.advisors.observation import NodeReports, Observation
-from gact.crypto.bitmaps import list_nodes
 
 _MODES = np.array(["advised", "baseline"], object)
+_NUMBER_ROWS = {
+    "round": fields.ROUND,
+    "previous_round_us": fields.ROUND_TIME,
+    "backlog_count": fields.BACKLOG,
+    "oldest_pending_age_us": fields.PENDING_AGE,
+    "min_timeout_ms": fields.MIN_TIMEOUT,
+    "min_batch_limit": fields.MIN_BATCH_LIMIT,
+}
 
 
 def encode_observation(observation: Observation, call_id: int) -> bytes:
-    """`nodes` is the last key."""
+    """Return its JSON line, in which `nodes` is the last key."""
+    return _encode_fields(observation, call_id, _tabulate_nodes(observation.nodes))
+
+
+def encode_arrays(observation: Observation, call_id: int) -> tuple[bytes, dict[str, Any]]:
+    """Return the JSON without `nodes`, and each column's bytes, type, shape and coded values.
+
+    The row of a node that has never reported has -1, and the last of the values.
+    """
+    reports = observation.nodes
+    table = np.where(reports.table[fields.ROUND] == fields.ABSENT, -1, reports.table)
+    codes = table[fields.VERDICT]
+    used_codes = np.bincount(codes + 1)[1:].nonzero()[0]
+    indexes = np.where(codes < 0, -1, used_codes.searchsorted(codes)).astype(np.int32)
+    verdicts = [*(reports.decoded[code] for code in used_codes.tolist()), (None, ())]
+    peers, delays_us = reports.decode_peer_delays()
+    pairs = np.stack((peers.T, np.minimum(delays_us.T, 2**31 - 1)), axis=2).astype(np.int32)
+    pairs[(delays_us.T < 0) | (codes < 0)[:, None]] = -1
+    columns = {
+        "node": (np.arange(len(codes)), None),
+        **{name: (table[row], None) for name, row in _NUMBER_ROWS.items()},
+        "mode": (table[fields.IS_BASELINE].astype(np.int8), _MODES.tolist()),
+        "last_verdict": (indexes, [verdict for verdict, _ in verdicts]),
+        "last_rules": (indexes, [list(rules) for _, rules in verdicts]),
+        "peer_delays_us": (pairs, None),
+    }
+    return _encode_fields(observation, call_id, None), {
+        name: (array.tobytes(), array.dtype.str, array.shape, values)
+        for name, (array, values) in columns.items()
+    }
+
+
+def _encode_fields(observation: Observation, call_id: int, nodes: object) -> bytes:
     document = {"call_id": call_id, **asdict(observation)}
-    document["voters"] = list_nodes(observation.voters)
+    document["voters"] = _list_members(observation.voters)
     document["block_session_counts"] = list(observation.block_session_counts)
-    document["live_nodes"] = list_nodes(observation.live_nodes)
-    document["nodes"] = _tabulate_nodes(observation.nodes)
+    document["live_nodes"] = _list_members(observation.live_nodes)
+    document["nodes"] = nodes
     return msgspec.json.encode(document)
+
+
+def _list_members(bitmap: bytes) -> list[int]:
+    bits = np.unpackbits(np.frombuffer(bitmap, np.uint8), bitorder="little")
+    members: list[int] = bits.nonzero()[0].tolist()
+    return members
 
 
 def _tabulate_nodes(reports: NodeReports) -> dict[str, list[Any]]:
@@ -38,13 +83,8 @@ def _tabulate_nodes(reports: NodeReports) -> dict[str, list[Any]]:
             verdicts[index, code] = msgspec.Raw(msgspec.json.encode(reports.decoded[code][index]))
     return {
         "node": nodes.tolist(),
-        "round": table[fields.ROUND].tolist(),
+        **{name: table[row].tolist() for name, row in _NUMBER_ROWS.items()},
         "mode": _MODES[table[fields.IS_BASELINE]].tolist(),
-        "previous_round_us": table[fields.ROUND_TIME].tolist(),
-        "backlog_count": table[fields.BACKLOG].tolist(),
-        "oldest_pending_age_us": table[fields.PENDING_AGE].tolist(),
-        "min_timeout_ms": table[fields.MIN_TIMEOUT].tolist(),
-        "min_batch_limit": table[fields.MIN_BATCH_LIMIT].tolist(),
         "last_verdict": verdicts[0, codes].tolist(),
         "last_rules": verdicts[1, codes].tolist(),
         "peer_delays_us": _list_peer_delays(NodeReports(table, reports.decoded)),

@@ -7,31 +7,25 @@ import termios
 import time
 from codecs import BOM_UTF8
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
 import psutil
 from msgspec.structs import replace
 
 from gact.advisors.context import AdvisorContext
-from gact.advisors.hosting.command import build_command, require_separate_output
-from gact.advisors.hosting.copies import (
-    AdvisorCopier,
-    create_working_copy,
-    describe_program,
-    get_copy_root,
-)
+from gact.advisors.hosting.command import build_command
+from gact.advisors.hosting.copies import create_working_copy
 from gact.advisors.hosting.facilities import select_mechanisms
+from gact.advisors.hosting.gpus import VISIBLE_GPUS_VARIABLE, select_gpus
 from gact.advisors.hosting.messages import MAX_LINE_BYTES, PROTOCOL_EDIT, Ready, decode_ready
+from gact.advisors.hosting.pinned import PinnedAdvisor, create_temporary_directory
 from gact.advisors.hosting.process import AdvisorProcess
 from gact.advisors.hosting.start_failures import describe_start_failure
+from gact.advisors.hosting.worker_calls import REPLICA_VARIABLE
 from gact.advisors.status import STDERR_FILE, AdvisorProtocolError, AdvisorStartError, StatusTracker
 from gact.errors import InputError
-from gact.evidence.advisor_status import PACKAGES_FILE, AdvisorPackages, State
-from gact.evidence.documents import write_document
-from gact.pinning.checks import InPlaceCheck
-from gact.pinning.copies import read_index
-from gact.pinning.packages import list_package_versions
+from gact.evidence.advisor_status import State
 from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
@@ -49,16 +43,18 @@ class ExternalAdvisor:
 
     def __init__(
         self,
-        spec: AdvisorSpec,
+        pinned: PinnedAdvisor,
         context: AdvisorContext,
         tracker: StatusTracker,
         shared_core_count: int = 0,
+        log_path: Path | None = None,
+        replica_index: int | None = None,
     ) -> None:
         """Return when the advisor's setup has finished, or raise GactError."""
+        spec, copy_root = pinned.spec, pinned.root
         self.is_running = True
         self._tracker = tracker
-        self._has_started = False
-        self._is_closed = False
+        self._has_started = self._is_closed = False
         self._next_message = b""  # it waits until the advisor has read the previous one
         self._unsent = memoryview(b"")
         self._output = bytearray()
@@ -66,34 +62,32 @@ class ExternalAdvisor:
         tracker.status.is_sandboxed = spec.sandbox
         mechanisms = tracker.status.sandbox_mechanisms = select_mechanisms() if spec.sandbox else ()
         with ExitStack() as resources:
-
-            def create_directory() -> Path:  # on demand, because a killed run leaves it behind
-                return Path(resources.enter_context(TemporaryDirectory(prefix="gact-advisor-")))
-
-            while (copy_root := get_copy_root(spec)) is None:
-                spec = AdvisorCopier().copy_files(spec, create_directory())
-            index = read_index(copy_root)
-            if index.compute_digest() != spec.digest:  # consent covers only the digest
-                raise InputError(
-                    f"advisor.digest = {spec.digest!r}: {copy_root} holds another advisor; restore "
-                    "it, or start again from the original experiment file"
-                )
-            run_directory = tracker.directory.parent
-            require_separate_output(spec, run_directory)
-            self.in_place_check = InPlaceCheck(describe_program(spec), copy_root, index)
             if not spec.sandbox:  # what it writes must not reach another run
-                shared_root, copy_root = copy_root, tracker.directory.resolve() / "working-copy"
-                spec = resources.enter_context(create_working_copy(spec, shared_root, copy_root))
+                copy_root = tracker.directory.resolve() / "working-copy"
+                spec = resources.enter_context(create_working_copy(spec, pinned.root, copy_root))
+            # A directory is created on demand, because a killed run leaves it behind.
+            create_directory = partial(create_temporary_directory, resources)
             command = build_command(
-                spec, copy_root, index, context, run_directory, create_directory, mechanisms
+                spec,
+                copy_root,
+                pinned.index,
+                context,
+                pinned.run_directory,
+                create_directory,
+                mechanisms,
             )
+            if replica_index is not None:
+                command.environment[REPLICA_VARIABLE.encode()] = b"1"
+            if spec.gpu_count:
+                gpu_ids = select_gpus(spec.gpu_count, replica_index or 0)
+                command.environment[VISIBLE_GPUS_VARIABLE.encode()] = gpu_ids.encode()
             command = replace(command, shared_core_count=shared_core_count)
-            _write_packages(tracker.directory, self.in_place_check.site_directories)
-            self._process = AdvisorProcess(command, tracker.directory / STDERR_FILE)
+            self._process = AdvisorProcess(command, log_path or tracker.directory / STDERR_FILE)
             resources.enter_context(closing(self._process))
             self.ready = self._wait_for_setup(spec)
             self._has_started = True
-            tracker.status.version = _check_version(spec, self.ready)
+            if replica_index is not None or not self.ready.is_batched:  # it has run its setup
+                tracker.status.version = _check_version(spec, self.ready)
             self._resources = resources.pop_all()
 
     def send_message(self, message: bytes) -> None:
@@ -126,6 +120,12 @@ class ExternalAdvisor:
             if line := line.removeprefix(BOM_UTF8).strip():
                 return line
 
+    def read_bytes(self, count: int, stopwatch: Stopwatch, timeout_s: float) -> bytes | None:
+        while len(self._output) < count:
+            if not self._read_output(stopwatch, timeout_s):
+                return None
+        return self._take_bytes(count)
+
     def list_processes(self) -> list[psutil.Process]:
         return self._process.list_descendants()
 
@@ -133,28 +133,12 @@ class ExternalAdvisor:
         return self._process.measure_memory_bytes()
 
     def close(self) -> None:
-        """Close standard input, allow an idle advisor a moment to exit, then kill it.
-
-        Raise InputError if what it reads in place has changed, which invalidates the run.
-        """
-        if self._is_closed:
-            return
-        self._is_closed = True
+        """Close standard input, allow a working advisor a moment to exit, then kill it."""
+        self.is_running = False
         with self._resources:
-            self.is_running = False
-            if self._tracker.status.state == "ok":
+            if self._tracker.status.state == "ok" and not self._is_closed:
                 self._process.wait_for_exit(1)
-            self._process.close()
-            try:
-                self.in_place_check.require_unchanged()
-            except InputError as error:
-                self.report_change(error)
-                raise
-
-    def report_change(self, error: InputError) -> None:
-        """Stop the calls. This replaces an earlier failure, which the change may have caused."""
-        self._tracker.status.state = "ok"
-        self._report_failure("changed", str(error))
+            self._is_closed = True
 
     def _wait_for_setup(self, spec: AdvisorSpec) -> Ready:
         """The lines before the ready line stay in the output, for the first call."""
@@ -245,11 +229,3 @@ def _check_version(spec: AdvisorSpec, ready: Ready) -> str | None:
             "that model, or remove advisor.version and use a new output directory"
         )
     return version
-
-
-def _write_packages(directory: Path, site_directories: list[Path]) -> None:
-    packages = AdvisorPackages(
-        site_directories=list(map(str, site_directories)),
-        versions=list_package_versions(site_directories),
-    )
-    write_document(directory / PACKAGES_FILE, packages)

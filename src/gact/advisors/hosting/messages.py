@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Raw, Struct
 
 MAX_LINE_BYTES = 16 << 20
+RESPONSE_TIMEOUT_S = 30.0
 PROTOCOL_EDIT = (
     'A command advisor must write the line {"ready": true} after its setup, and then answer each '
     'observation with one line, {"call_id": <its call_id>, "hints": [<hint>, ...]}, instead of a '
@@ -18,6 +19,7 @@ class Ready(Struct, frozen=True):
     ready: bool
     version: Any = None
     can_branch: bool = False  # only the Python worker's counts
+    is_batched: bool = False  # likewise
 
 
 class AnswerLine(Struct, frozen=True):
@@ -50,6 +52,10 @@ def decode_answer(line: bytes) -> AnswerLine | None:
         return _ANSWER_DECODER.decode(line)
     except (ValueError, RecursionError):
         return None
+
+
+def describe_timeout(timeout_s: float) -> str:
+    return f"the advisor did not answer in advisor.response_timeout_s = {timeout_s:g} of wall time"
 
 
 def mark_stray_line(line: bytes) -> bytes:

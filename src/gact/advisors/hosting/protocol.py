@@ -19,6 +19,7 @@ class SandboxPolicy(Struct, frozen=True, kw_only=True):
     system_paths: tuple[str, ...]  # the mounts that hold only the system's software
     links: dict[str, str]  # from the path of a symbolic link to its target
     allow_network: bool
+    gpu_devices: tuple[str, ...]
     max_memory_bytes: int
     max_scratch_bytes: int
 

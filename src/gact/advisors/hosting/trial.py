@@ -4,15 +4,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-import msgspec
-from msgspec.structs import replace
-
 from gact.advisors.context import build_context
 from gact.advisors.hosting.blocking import BlockingCaller
 from gact.advisors.status import LOG_REFERENCE, STDERR_FILE, AdvisorStartError, StatusTracker
 from gact.durable_files import open_unsynced_directory
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY
-from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.plugins.consent import require_consent
 
@@ -42,9 +38,3 @@ def open_trial_directory() -> Iterator[Path]:
             quoted = [f"\n  | {repr(line[:300])[1:-1]}" for line in lines[-_QUOTED_LINE_COUNT:]]
             message = str(error).replace(LOG_REFERENCE, "")
             raise AdvisorStartError(message + "".join(quoted if len(quoted) > 1 else ())) from None
-
-
-def get_trial_key(advisor: AdvisorSpec) -> bytes:
-    """Return a value that is equal for the specifications that start the same program."""
-    advisor = replace(advisor, seed=None, latency=None)
-    return msgspec.json.encode(advisor, order="deterministic")

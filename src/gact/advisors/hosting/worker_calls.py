@@ -9,18 +9,24 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, BinaryIO
 
-from gact.advisors.api import Record
+from gact.advisors.api import BatchAdvisor, Record
 from gact.advisors.conversion import decode_context, decode_json, encode_answer, wrap_observation
 from gact.advisors.hosting import worker_branches as branches
 from gact.advisors.hosting.startup.sitecustomize import seed_generators
 
+REPLICA_VARIABLE = "GACT_ADVISOR_REPLICA"
+
 
 def serve_advisor(load_class: Callable[[], Any], source: BinaryIO, output: BinaryIO) -> None:
-    context, descriptors = read_context(), branches.list_descriptors()
+    context, descriptors = _read_context(), branches.list_descriptors()
     seed_generators(context.seed)
-    advisor, is_branch = load_class()(), False
+    advisor_class = load_class()
+    if isinstance(advisor_class, type) and issubclass(advisor_class, BatchAdvisor):
+        _serve_replica(advisor_class, context.options, source, output)
+        return
+    advisor, is_branch = advisor_class(), False
     advisor.setup(context)
-    write_ready(output, advisor, can_branch=branches.can_fork(descriptors))
+    _write_ready(output, advisor, can_branch=branches.can_fork(descriptors))
     for line in source:
         if line.startswith(branches.START_PREFIX):
             seed, can_copy = int(line.split()[1]), branches.can_fork(descriptors)
@@ -32,14 +38,26 @@ def serve_advisor(load_class: Callable[[], Any], source: BinaryIO, output: Binar
             branches.end_branch()
 
 
-def read_context() -> Record:
+def _serve_replica(advisor_class: Any, options: Record, source: BinaryIO, output: BinaryIO) -> None:
+    if REPLICA_VARIABLE not in os.environ:  # it has one run's seed, so the host starts a replica
+        _write_ready(output, None, is_batched=True)
+        return
+    from gact.advisors.hosting.batching.worker import serve_batches
+
+    advisor = advisor_class()
+    advisor.setup(options)
+    _write_ready(output, advisor, is_batched=True)
+    serve_batches(advisor, options, source, output)
+
+
+def _read_context() -> Record:
     return decode_context(
         os.environ.get("GACT_ADVISOR_CONTEXT")
         or Path(os.environ["GACT_ADVISOR_CONTEXT_FILE"]).read_text("utf-8")
     )
 
 
-def write_ready(output: BinaryIO, advisor: object, **abilities: bool) -> None:
+def _write_ready(output: BinaryIO, advisor: object, **abilities: bool) -> None:
     version = getattr(advisor, "version", None)
     version = version if isinstance(version, (str, int, float)) else None
     output.write(json.dumps({"ready": True, "version": version, **abilities}).encode() + b"\n")

@@ -12,7 +12,6 @@ from tempfile import TemporaryDirectory
 
 from msgspec.structs import replace
 
-from gact.advisors.hosting.trial import get_trial_key
 from gact.campaign.backends.backend import LocalBackend
 from gact.campaign.estimates.costs import SIM_CPU_S, count_quantities
 from gact.campaign.estimates.resources import estimate_run
@@ -21,6 +20,7 @@ from gact.campaign.progress import CampaignProgress
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.evidence.manifest import get_versions, read_manifest
+from gact.experiment.advisor_trials import build_trial_key
 from gact.experiment.worker import SIMULATION_FRACTION
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 
@@ -63,7 +63,7 @@ def _estimate_advisor_times_s(
     jobs: Sequence[Job], slowdown: float, worker_count: int
 ) -> dict[str, float]:
     """A pilot of one round gives the advisor's setup time, and a longer one that of its calls."""
-    keys = {job.id: (get_trial_key(job.spec.advisor), job.spec.cluster.node_count) for job in jobs}
+    keys = {job.id: build_trial_key(job.spec) for job in jobs}
     specs = {keys[job.id]: job.spec for job in sorted(jobs, key=lambda job: job.spec.duration_s)}
     pilots = {
         (key, round_count): _shorten_run(spec, round_count)

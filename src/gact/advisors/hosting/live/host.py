@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import psutil
 import uvloop
 
 from gact.advisors.answers import Answer, AnswerWriter
@@ -22,7 +23,6 @@ from gact.advisors.context import AdvisorContext, build_context
 from gact.advisors.hosting.blocking import BlockingCaller
 from gact.advisors.hosting.builtin import create_builtin_advisor
 from gact.advisors.hosting.cpu_limit import demote_autogroups
-from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.live.callers import LiveCaller
 from gact.advisors.hosting.live.launch import AdvisorLaunch
 from gact.advisors.hosting.live.router import HintRouter
@@ -159,10 +159,9 @@ def _create_external_caller(
     resources.callback(caller.close)
     thread = resources.enter_context(ThreadPoolExecutor(1))
     resources.callback(caller.session.interrupt_call)
-    process = caller.session.process
-    resources.callback(asyncio.create_task(_watch_priority(process)).cancel)
+    resources.callback(asyncio.create_task(_watch_priority(caller)).cancel)
     if not launch.is_recorded:
-        resources.callback(asyncio.create_task(_watch_in_place_files(process)).cancel)
+        resources.callback(asyncio.create_task(_watch_in_place_files(caller)).cancel)
 
     async def compute_answer(observation: Observation) -> Answer:
         return await asyncio.wrap_future(thread.submit(caller.compute_answer, observation))
@@ -178,15 +177,18 @@ async def _retry_status_writes(tracker: StatusTracker) -> None:
             tracker.publish_status()
 
 
-async def _watch_priority(advisor: ExternalAdvisor) -> None:
-    processes = advisor.list_processes()
-    while advisor.is_running:
-        if demote_autogroups(processes):
-            processes = advisor.list_processes()
+async def _watch_priority(advisor: BlockingCaller) -> None:
+    processes: list[psutil.Process] = []
+    while not advisor.has_ended:
+        has_exits = not (processes and all(process.is_running() for process in processes))
+        if has_exits or demote_autogroups(processes):  # a replica may have been replaced
+            with suppress(psutil.Error):
+                processes = advisor.session.list_processes()
+                demote_autogroups(processes)
         await asyncio.sleep(_PRIORITY_INTERVAL_S)
 
 
-async def _watch_in_place_files(advisor: ExternalAdvisor) -> None:
+async def _watch_in_place_files(advisor: BlockingCaller) -> None:
     """A standing cluster has no end of the run at which to check them."""
     try:
         while True:

@@ -1,0 +1,1 @@
+"""Serves the calls of concurrent runs from shared replicas of a `gact.BatchAdvisor`."""

@@ -1,0 +1,103 @@
+"""One sandboxed process that holds a model, and is started again after a failure."""
+
+import pickle
+from contextlib import suppress
+from pathlib import Path
+from tempfile import mkdtemp
+
+import msgspec
+from msgspec.structs import replace
+
+from gact.advisors.hosting.batching.messages import BatchResult, Failure, Model, ModelInfo
+from gact.advisors.hosting.batching.worker import Request
+from gact.advisors.hosting.external import ExternalAdvisor
+from gact.advisors.hosting.messages import MAX_LINE_BYTES, RESPONSE_TIMEOUT_S, describe_timeout
+from gact.advisors.hosting.pinned import PinnedAdvisor
+from gact.advisors.status import StatusTracker
+from gact.errors import GactError, InputError
+from gact.system import Stopwatch
+
+_LOG_TAIL_BYTES = 1 << 13
+
+
+class _Header(msgspec.Struct):
+    cpu_s: float
+    sizes: list[int]
+
+
+class Replica:
+    def __init__(self, model: Model, pinned: PinnedAdvisor, index: int, log_path: Path) -> None:
+        self._model, self._pinned, self._index, self._log_path = model, pinned, index, log_path
+        self._timeout_s = model.spec.response_timeout_s or RESPONSE_TIMEOUT_S
+        self._tracker = StatusTracker(model.spec.kind, Path(mkdtemp()))
+        self._process: ExternalAdvisor | None = None
+
+    def start_process(self) -> ModelInfo:
+        """Raise GactError if the setup fails."""
+        self._tracker.status.state = "ok"
+        self._process = process = ExternalAdvisor(
+            self._pinned,
+            replace(self._model.context, seed=0),  # the weights must not depend on the first run
+            self._tracker,
+            self._model.shared_core_count,
+            self._log_path,
+            self._index,
+        )
+        if not process.ready.is_batched:
+            self.stop_process()
+            raise InputError(
+                f"advisor.max_batch_size is set, but advisor.target = {self._model.spec.target!r} "
+                "is no gact.BatchAdvisor"
+            )
+        status = self._tracker.status
+        return ModelInfo(status.version, status.sandbox_mechanisms, process.measure_memory_bytes())
+
+    def compute_batch(self, requests: list[Request], padded_size: int) -> BatchResult | Failure:
+        try:
+            if self._process is None:
+                self.start_process()
+        except GactError as error:
+            return Failure("crashed", str(error), self.read_log_tail())
+        if (result := self._exchange_messages(requests, padded_size)) is not None:
+            return result
+        self._tracker.report_failure("unresponsive", describe_timeout(self._timeout_s))
+        self.stop_process()
+        status = self._tracker.status
+        return Failure(status.state, status.message, self.read_log_tail())
+
+    def interrupt_batch(self) -> None:
+        if (process := self._process) is not None:
+            process.is_running = False
+
+    def stop_process(self) -> None:
+        process, self._process = self._process, None
+        if process is not None:
+            process.close()
+
+    def read_log_tail(self) -> bytes:
+        with suppress(OSError), self._log_path.open("rb") as file:
+            file.seek(max(0, self._log_path.stat().st_size - _LOG_TAIL_BYTES))
+            return file.read()
+        return b""
+
+    def _exchange_messages(self, requests: list[Request], padded_size: int) -> BatchResult | None:
+        process, stopwatch = self._process, Stopwatch()
+        assert process is not None
+        process.send_message(pickle.dumps((padded_size, requests), 5))
+        if (line := process.read_line(stopwatch, self._timeout_s)) is None:
+            return None
+        try:
+            header = msgspec.json.decode(line, type=_Header)
+        except (ValueError, RecursionError):
+            header = _Header(0, [])
+        sizes = header.sizes
+        if len(sizes) != 2 * len(requests) or not 0 <= min(sizes) <= max(sizes) <= MAX_LINE_BYTES:
+            message = f"an answer or a state is invalid, or exceeds {MAX_LINE_BYTES >> 20} MiB"
+            self._tracker.report_failure("crashed", message)
+            return None
+        parts = []
+        for size in sizes:
+            if (part := process.read_bytes(size, stopwatch, self._timeout_s)) is None:
+                return None
+            parts.append(part)
+        return BatchResult(list(zip(parts[::2], parts[1::2], strict=True)), header.cpu_s)

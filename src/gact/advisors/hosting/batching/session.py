@@ -1,0 +1,186 @@
+"""The calls of one run to a `gact.BatchAdvisor`. The run holds the advisor's state as bytes."""
+
+import os
+import select
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from math import inf
+from multiprocessing import AuthenticationError
+from multiprocessing.connection import Connection
+from typing import Any
+
+import psutil
+from msgspec.structs import replace
+
+from gact.advisors.context import AdvisorContext
+from gact.advisors.hosting import messages
+from gact.advisors.hosting.batching.connection import (
+    SILENCE_TIMEOUT_S,
+    ModelServer,
+    connect_to_server,
+    get_shared_server,
+)
+from gact.advisors.hosting.batching.messages import Batch, BatchResult, Failure, Model, ModelInfo
+from gact.advisors.hosting.batching.worker import ADVISE, CREATE, RESEED, Reply, Request
+from gact.advisors.hosting.command import encode_context
+from gact.advisors.hosting.encoding import encode_arrays
+from gact.advisors.hosting.messages import Output
+from gact.advisors.hosting.pinned import PinnedAdvisor
+from gact.advisors.observation import Observation
+from gact.advisors.status import MODEL_SERVER_NAME, STDERR_FILE, AdvisorStartError, StatusTracker
+from gact.system import Stopwatch
+
+_CONNECTION_ATTEMPT_COUNT = 3
+_POLL_INTERVAL_MS = 50
+
+
+class BatchSession:
+    """It uses the host's shared server if there is one, and starts its own if that one is lost."""
+
+    can_branch = True
+
+    def __init__(
+        self,
+        pinned: PinnedAdvisor,
+        context: AdvisorContext,
+        tracker: StatusTracker,
+        shared_core_count: int,
+        timeout_s: float,
+    ) -> None:
+        """`timeout_s` applies only live. Otherwise a call may wait behind those of other runs."""
+        spec = replace(pinned.spec, max_batch_size=pinned.spec.max_batch_size or 1)
+        self.is_running = True
+        self.samples: list[Request] | None = None  # if a list, it collects the calls
+        variables = {name: os.environ[name] for name in spec.environment if name in os.environ}
+        self._model = Model(spec, context, pinned.run_directory, variables, shared_core_count)
+        self._tracker = tracker
+        self._timeout_s = timeout_s if shared_core_count else inf
+        is_timed = shared_core_count or spec.latency == "measured"
+        self._shared_address = None if is_timed else get_shared_server()
+        self._own_server = ModelServer(tracker.directory, is_shared=False)
+        self._connection: Connection | None = None
+        self._info = ModelInfo(None, (), 0)
+        self._call_id, self._round = -1, 0
+        self._request: Request = (CREATE, encode_context(context), b"")
+        with ExitStack() as resources:
+            resources.callback(self.close)
+            if not (replies := self.compute_batch([self._request], 1)):
+                raise AdvisorStartError(f"create_state() failed: {tracker.status.message}")
+            self._state = replies[0][1]
+            resources.pop_all()
+        status = tracker.status
+        status.version, status.sandbox_mechanisms = self._info.version, self._info.mechanisms
+        status.is_sandboxed, status.is_repeatable = spec.sandbox, spec.is_repeatable
+
+    def start_call(self, observation: Observation) -> None:
+        self._call_id, self._round = self._call_id + 1, observation.round
+        self._request = ADVISE, encode_arrays(observation, self._call_id), self._state
+        if self.samples is not None:
+            self.samples.append(self._request)
+
+    def read_output(self, stopwatch: Stopwatch) -> Output | None:
+        """A call that times out leaves the state unchanged."""
+        if not (replies := self.compute_batch([self._request], None, self._timeout_s)):
+            return None
+        line, self._state = replies[0]
+        if (answer := messages.decode_answer(line)) is None:
+            return Output([messages.mark_stray_line(line.replace(b"\n", b" "))], ends_call=True)
+        lines = messages.list_hint_lines(answer, self._round)
+        # Only the host's own records may contain a newline.
+        return Output([line.replace(b"\n", b" ") for line in lines], ends_call=True)
+
+    def compute_batch(
+        self, requests: list[Request], padded_size: int | None, timeout_s: float = inf
+    ) -> list[Reply]:
+        """Report a failure, and then return no reply."""
+        result = self._exchange_messages(Batch(requests, padded_size), timeout_s)
+        if isinstance(result, BatchResult):
+            self._tracker.status.replica_cpu_s += result.cpu_s
+            return result.replies
+        self._disconnect()
+        if result is not None:
+            if self._shared_address is not None:  # its own server writes to this file
+                with (self._tracker.directory / STDERR_FILE).open("ab") as file:
+                    file.write(result.log)
+            self._tracker.report_failure(result.state, result.message)
+            self.is_running &= result.state == "unresponsive"
+        elif self.is_running:
+            self._tracker.report_failure("unresponsive", messages.describe_timeout(timeout_s))
+        return []
+
+    def measure_memory_bytes(self) -> int:
+        return self._info.memory_bytes
+
+    def list_processes(self) -> list[psutil.Process]:
+        process = self._own_server.process
+        return psutil.Process(process.pid).children(recursive=True) if process else []
+
+    def interrupt_call(self) -> None:
+        self.is_running = False
+
+    def close(self) -> None:
+        self.is_running = False
+        self._disconnect()
+        self._own_server.close()
+
+    @contextmanager
+    def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:
+        """The fork has copied the state. It gets a connection of its own to the same server."""
+        address = self._shared_address
+        if self.is_running:
+            address = address or self._own_server.acquire_address()
+
+        def enter_branch() -> None:
+            self._disconnect()
+            self._shared_address = address
+            self._own_server = ModelServer(self._tracker.directory, is_shared=False)
+            request = RESEED, seed, self._state
+            if self.is_running and (replies := self.compute_batch([request], 1)):
+                self._state = replies[0][1]
+
+        yield enter_branch
+
+    def _exchange_messages(self, batch: Batch, timeout_s: float) -> BatchResult | Failure | None:
+        """Return None after the timeout or an interruption. A lost call is repeated."""
+        stopwatch = Stopwatch()
+        for _ in range(_CONNECTION_ATTEMPT_COUNT):
+            try:
+                if self._connection is None:
+                    address = self._shared_address or self._own_server.acquire_address()
+                    self._connection = connect_to_server(address)
+                    info = self._send_message(self._connection, self._model, stopwatch, timeout_s)
+                    if isinstance(info, Exception):
+                        raise info
+                    if info is None:
+                        return None
+                    self._info = info
+                result: BatchResult | Failure | None = self._send_message(
+                    self._connection, batch, stopwatch, timeout_s
+                )
+                return result
+            except (OSError, EOFError, AuthenticationError) as error:
+                cause = repr(error)
+                self._disconnect()
+                self._own_server.close()
+                self._shared_address = None
+        return Failure("crashed", f"{MODEL_SERVER_NAME} failed: {cause}")
+
+    def _send_message(
+        self, connection: Connection, message: object, stopwatch: Stopwatch, timeout_s: float
+    ) -> Any:
+        connection.send(message)
+        poller, silence = select.poll(), Stopwatch()
+        poller.register(connection, select.POLLIN)
+        while self.is_running and stopwatch.read_elapsed_s() <= timeout_s:
+            if poller.poll(_POLL_INTERVAL_MS):
+                if (reply := connection.recv()) is not None:
+                    return reply
+                silence = Stopwatch()
+            elif silence.read_elapsed_s() > SILENCE_TIMEOUT_S:
+                raise TimeoutError(f"no heartbeat for {SILENCE_TIMEOUT_S} s")
+        return None
+
+    def _disconnect(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection is not None:
+            connection.close()
