@@ -29,6 +29,10 @@ Rejecting whole schedules until one stays within f does not work: 1,800 windows 
 almost never pass. Times are therefore drawn one window at a time, starting from the windows as written, and a move is kept
 only if it adds no excess. The excess of the file as written is the user's.
 
+Two rules were missing at first. All faults on the leader counted as one node, so two jittered crashes of the leader overlapped
+in 12 of 40 seeds at n = 4. A rolling fault drew its nodes before its times, and exceeded f beside another fault in 39 of 40.
+Concurrent leader faults now count separately, and each batch draws like any other window.
+
 ## Following the leader
 
 Cutting the window into slices that each target `"leader"` needs no new transition. It restarts a crashed leader at every

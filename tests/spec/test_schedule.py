@@ -18,7 +18,7 @@ def build_spec(seed=1, node_count=31, **tables):
 
 def count_max_faulty(spec):
     schedule = spec.draw_schedule()
-    windows = [(*item.window_s, item.nodes or ("leader",)) for item in schedule.faults]
+    windows = [(*item.window_s, item.nodes or (object(),)) for item in schedule.faults]
     windows += [(item.windows_s[0][0], 1e9, item.nodes) for item in schedule.byzantine]
     return max(
         len({*chain(*(nodes for start_s, end_s, nodes in windows if start_s <= time_s < end_s))})
@@ -85,6 +85,14 @@ def test_probability_selects_that_share_of_the_windows():
         {"faults": [{"nodes": "random:f"}, {"nodes": "0-4", "window_s": [50, 60]}]},
         {"faults": [{"nodes": "random:1", "window_s": [0, 20], "period_s": 1}]},
         {"faults": [{"nodes": "random:9"}, {"nodes": "random:9"}, {"nodes": "leader"}]},
+        {"faults": [{"nodes": "random:8"}, {"nodes": "random:8"}, *[{"nodes": "leader"}] * 2]},
+        {
+            "faults": [
+                {"nodes": "0-8"},
+                {"nodes": "leader", "window_s": [0, 6], "period_s": 10, "start_jitter_s": 10},
+            ]
+        },
+        {"faults": [{"nodes": "f"}, {"nodes": "random:4", "rolling_interval_s": 2}]},
         {
             "faults": [
                 {"nodes": "f", "window_s": [10, 20], "start_jitter_s": 40},
@@ -103,6 +111,20 @@ def test_draws_exceed_f_only_on_request(tables):
     assert max(count_max_faulty(build_spec(seed, **tables)) for seed in SEEDS) <= 10
     allowed = {key: [x | {"may_exceed_f": True} for x in items] for key, items in tables.items()}
     assert max(count_max_faulty(build_spec(seed, **allowed)) for seed in SEEDS) > 10
+
+
+@pytest.mark.parametrize("size", [1, 4])
+def test_rolling_fault_hits_each_drawn_node_once(size):
+    fault = {"nodes": "0-2,random:20", "window_s": [0, 1], "rolling_interval_s": 2}
+    occurrences = build_spec(faults=[fault | {"rolling_node_count": size}]).draw_schedule().faults
+    nodes = [node for item in occurrences for node in item.nodes]
+    assert len(nodes) == len({0, 1, 2, *nodes}) == 23
+    assert {len(item.nodes) for item in occurrences[:-1]} == {size}
+
+
+def test_adjacent_windows_of_the_leader_count_as_one_node():
+    fault = {"nodes": "leader", "window_s": [0, 0.4], "period_s": 0.4, "probability": 1 - 1e-9}
+    assert len(build_spec(node_count=4, faults=[fault]).draw_schedule().faults) == 250
 
 
 def test_fault_on_all_nodes_lifts_no_limit():

@@ -3,6 +3,7 @@
 A draw does not make more than f nodes faulty by chance. See journal/seeded-faults.md.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
@@ -17,6 +18,7 @@ from gact.spec.node_sets import NodeSets
 
 MAX_OCCURRENCE_COUNT = 100_000
 _JITTER_ATTEMPT_COUNT = 32
+_ROUNDING_S = 1e-7  # windows that overlap by less are adjacent
 _Nodes = tuple[int, ...]
 _Window = tuple[float, float]
 
@@ -54,6 +56,7 @@ class _Demand:
     nodes: frozenset[int]
     drawn_count: int  # of further nodes, until they are drawn
     is_leader: bool = False
+    batch_index: int = 0  # of a rolling fault
 
 
 class _Timeline:
@@ -62,32 +65,44 @@ class _Timeline:
     def __init__(self, demands: list[_Demand], windows_s: list[_Window], f: int) -> None:
         self.demands, self._f = demands, f
         self.starts_s, self.ends_s = np.array(windows_s, float).reshape(-1, 2).T.copy()
-        self.is_counted = np.array([_count_faulty([item]) <= f for item in demands], bool)
+        self._is_leader = np.array([item.is_leader for item in demands], bool)
+        counts = np.array([_count_faulty([item]) for item in demands], int)
+        self.is_counted = counts + self._is_leader <= f
 
     def is_restricted(self, index: int) -> bool:
         return bool(self.is_counted[index]) and not self.demands[index].entry.may_exceed_f
 
-    def list_overlapping(self, index: int, shift_s: float = 0) -> list[_Demand]:
-        """Return the other demands that overlap demand `index` once it is shifted."""
-        is_overlapping = self.is_counted & (self.starts_s < self.ends_s[index] + shift_s)
-        is_overlapping &= self.ends_s > self.starts_s[index] + shift_s
+    def find_overlapping(self, index: int, shift_s: float = 0) -> tuple[list[_Demand], int]:
+        """Return the other demands that overlap demand `index` once it is shifted.
+
+        The second result is the most of them that target the leader at once. Each of those may
+        hit another node.
+        """
+        start_s, end_s = self.starts_s[index] + shift_s, self.ends_s[index] + shift_s
+        is_overlapping = self.is_counted & (self.starts_s < end_s - _ROUNDING_S)
+        is_overlapping &= self.ends_s > start_s + _ROUNDING_S
         is_overlapping[index] = False
-        return [self.demands[other] for other in is_overlapping.nonzero()[0].tolist()]
+        others = is_overlapping.nonzero()[0]
+        leaders = others[self._is_leader[others]]
+        ends_s = np.sort(self.ends_s[leaders])
+        ended_counts = ends_s.searchsorted(np.sort(self.starts_s[leaders]) + _ROUNDING_S)
+        leader_count = (np.arange(1, len(leaders) + 1) - ended_counts).max(initial=0)
+        return [self.demands[other] for other in others.tolist()], int(leader_count)
 
     def count_excess(self, index: int, shift_s: float = 0) -> int:
         """Return how many nodes above f the shifted demand adds to those that it overlaps."""
         if not self.is_restricted(index):
             return 0
-        others = self.list_overlapping(index, shift_s)
-        limit = max(self._f, _count_faulty(others))
-        return max(0, _count_faulty([self.demands[index], *others]) - limit)
+        demand, (others, leader_count) = self.demands[index], self.find_overlapping(index, shift_s)
+        limit = max(self._f - leader_count, _count_faulty(others))
+        return max(0, _count_faulty([demand, *others]) + demand.is_leader - limit)
 
 
 def _count_faulty(demands: Sequence[_Demand]) -> int:
-    """Return the fewest nodes that meet `demands`. Drawn nodes can be those of other demands."""
+    """Return the fewest nodes that meet `demands`, without leaders. Drawn nodes can be shared."""
     fixed_count = len(frozenset[int]().union(*(item.nodes for item in demands)))
     sizes = (len(item.nodes) + item.drawn_count for item in demands)
-    return max([fixed_count, *sizes]) + any(item.is_leader for item in demands)
+    return max([fixed_count, *sizes])
 
 
 @lru_cache(maxsize=16)
@@ -192,16 +207,19 @@ def _iterate_demands(
         labels = "faults", index, period_index
         batches = [_Demand(fault, labels, nodes, drawn_count, is_leader)]
         if fault.rolling_interval_s is not None:
-            generator = create_generator(node_sets.seed, *labels, "nodes")
-            ids = draw_nodes(generator, node_sets.node_count, nodes, drawn_count)
-            size = fault.rolling_node_count
-            batches = [
-                _Demand(fault, labels, frozenset(ids[start : start + size]), 0)
-                for start in range(0, len(ids), size)
-            ]
-        for batch_index, demand in enumerate(batches):
-            offset_s = shift_s + batch_index * (fault.rolling_interval_s or 0)
+            batches = list(_iterate_batches(batches[0], fault.rolling_node_count))
+        for demand in batches:
+            offset_s = shift_s + demand.batch_index * (fault.rolling_interval_s or 0)
             yield demand, (fault.window_s[0] + offset_s, fault.window_s[1] + offset_s)
+
+
+def _iterate_batches(demand: _Demand, size: int) -> Iterator[_Demand]:
+    """Split `demand`. Its fixed nodes come first."""
+    ids, node_count = sorted(demand.nodes), len(demand.nodes) + demand.drawn_count
+    for batch_index, start in enumerate(range(0, node_count, size)):
+        nodes = frozenset(ids[start : start + size])
+        drawn_count = min(size, node_count - start) - len(nodes)
+        yield _Demand(demand.entry, demand.labels, nodes, drawn_count, batch_index=batch_index)
 
 
 def _draw_times(timeline: _Timeline, indexes: range, seed: int) -> list[int]:
@@ -246,20 +264,23 @@ def _draw_times(timeline: _Timeline, indexes: range, seed: int) -> list[int]:
 
 def _draw_targets(timeline: _Timeline, indexes: list[int], node_sets: NodeSets) -> None:
     """Draw each demand's nodes. Once f are faulty, further ones come from among those."""
+    earlier_batches: dict[tuple[str | int, ...], set[int]] = defaultdict(set)
     for index in sorted(indexes, key=timeline.starts_s.item):
         demand = timeline.demands[index]
+        hit_nodes = earlier_batches[demand.labels]
         if demand.drawn_count:
-            others = timeline.list_overlapping(index) if timeline.is_restricted(index) else []
+            is_restricted = timeline.is_restricted(index)
+            others, leader_count = timeline.find_overlapping(index) if is_restricted else ([], 0)
             faulty = demand.nodes.union(*(item.nodes for item in others))
-            limit = node_sets.f if timeline.is_restricted(index) else node_sets.node_count
-            max_new_count = limit - len(faulty) - any(item.is_leader for item in others)
-            generator = create_generator(node_sets.seed, *demand.labels, "nodes")
+            limit = node_sets.f if is_restricted else node_sets.node_count
+            name = f"batch {demand.batch_index}" if demand.batch_index else "nodes"
             nodes = draw_nodes(
-                generator,
+                create_generator(node_sets.seed, *demand.labels, name),
                 node_sets.node_count,
-                demand.nodes,
+                demand.nodes | hit_nodes,
                 demand.drawn_count,
                 faulty,
-                max_new_count,
+                limit - len(faulty) - leader_count,
             )
-            demand.nodes, demand.drawn_count = frozenset(nodes), 0
+            demand.nodes, demand.drawn_count = frozenset(nodes) - hit_nodes, 0
+        hit_nodes |= demand.nodes
