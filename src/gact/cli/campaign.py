@@ -4,7 +4,7 @@ import sys
 from contextlib import redirect_stdout
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
@@ -27,9 +27,16 @@ def run_campaign_file(
         typer.Option("--dry-run", help="List, try the advisors, estimate time and disk."),
     ] = False,
     fail_on: Annotated[
-        Literal["harm"] | None,
-        typer.Option(help="Exit with 1 on harm, and 3 if an advisor died or hung."),
+        list[str] | None,
+        typer.Option(
+            metavar="harm,inconclusive,untested",
+            help="Exit with 1 if a finding meets one of these, and 3 if an advisor died or hung.",
+        ),
     ] = None,
+    min_advised_fraction: Annotated[
+        float,
+        typer.Option(min=0, max=1, help="With less time in advised mode, a run is untested."),
+    ] = 0.1,
     runtime: Annotated[Runtime | None, typer.Option(help="Override every runtime.")] = None,
     assignments: SetOption = None,
     control: Annotated[bool, typer.Option(help="Also run without the advisor.")] = True,
@@ -50,14 +57,18 @@ def run_campaign_file(
         print_capacity_warnings,
         print_summary,
     )
+    from gact.cli.gate import exit_on_failures
     from gact.cli.progress import show_progress
     from gact.report.explanations import explain_worst_harms
     from gact.report.fragments import compute_max_point_count, store_chart_fragment
     from gact.report.page import write_report
+    from gact.series.gate import CAMPAIGN_CONDITIONS, list_gate_cases, parse_conditions, write_junit
+    from gact.series.nights import summarize_night
     from gact.spec.overrides import parse_assignments
 
-    if fail_on and not control:
-        raise InputError("--fail-on harm needs controls; expected it without --no-control")
+    conditions = parse_conditions(fail_on, CAMPAIGN_CONDITIONS)
+    if conditions and not control:
+        raise InputError("--fail-on needs controls; expected it without --no-control")
     plan = load_campaign(file, parse_assignments(assignments or ()), runtime, control)
     print_capacity_warnings(plan)
     if dry_run:
@@ -81,11 +92,17 @@ def run_campaign_file(
             for note in notes:
                 display.print_line(f"note: {note}")
     report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
+    summarize_night(output_directory, outcome_set)
+    cases = list_gate_cases(outcome_set, min_advised_fraction)
+    write_junit(output_directory, outcome_set, cases, conditions)
     print_summary(outcome_set)
     print(escape_line(f"Report: {report_path}"))
-    if fail_on and (summary.harmed_findings or summary.lost_advisor):
-        has_failure = summary.harmed_findings or summary.failed_promises
-        raise typer.Exit(1 if has_failure else RunError.exit_status)
+    if conditions:
+        exit_on_failures(
+            [f"{case.name}: {x}" for case in cases for x in case.list_failures(conditions)]
+        )
+        if summary.lost_advisor:
+            raise typer.Exit(RunError.exit_status)
     raise typer.Exit(summary.exit_status)
 
 

@@ -22,11 +22,13 @@ from gact.cli import (
     explore,
     export,
     log,
+    prune,
     replay,
     report,
     run,
     search,
     trace,
+    trend,
 )
 from gact.errors import GactError, RunError
 from gact.report.formatting import escape_controls
@@ -50,6 +52,8 @@ app.command("trace")(trace.show_trace)
 app.command("log")(log.show_log)
 app.command("report")(report.create_report)
 app.command("compare")(report.compare_results)
+app.command("trend")(trend.show_trend)
+app.command("prune")(prune.prune_evidence)
 app.command("search")(search.search_advice)
 app.command("explain")(explain.explain_experiment)
 app.command("export")(export.export_results)

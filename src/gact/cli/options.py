@@ -43,6 +43,10 @@ WorkersOption = Annotated[
     int | None,
     typer.Option("--workers", min=1, metavar="N", help="Concurrent jobs. Default: all cores."),
 ]
+RegressionOption = Annotated[
+    list[str] | None,
+    typer.Option(metavar="regression", help="Exit with 1 if the latest result regressed."),
+]
 ResultsArgument = Annotated[
     Path, typer.Argument(help="The output directory of a run or of a campaign.")
 ]

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from gact.cli.options import ResultsArgument
+from gact.cli.options import RegressionOption, ResultsArgument
 from gact.errors import InputError
 from gact.report.formatting import escape_controls, escape_line
 
@@ -43,17 +43,24 @@ def compare_results(
         typer.Option("--csv", metavar="FILE", help="With --by policy: write that plot's values."),
     ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print every change as JSON.")] = False,
+    fail_on: RegressionOption = None,
 ) -> None:
     """Compare runs, campaigns, advisors or guard policies."""
     import msgspec
 
+    from gact.cli.gate import apply_regression_gate
     from gact.report.comparison import compare_directories
     from gact.report.comparison_text import format_comparison
     from gact.report.designs import compare_design_directories
     from gact.report.designs_text import format_designs
     from gact.report.trade_off_figure import write_figure
+    from gact.series.changes import list_changes
+    from gact.series.gate import REGRESSION, parse_conditions
+    from gact.series.nights import load_nights
 
     directories = [first_directory, *(other_directories or ())]
+    if parse_conditions(fail_on, [REGRESSION]) and by:
+        raise InputError("with --fail-on, expected two directories and no --by")
     has_figure = bool(svg_path or csv_path)
     if has_figure and by != "policy":
         raise InputError("with --svg or --csv, expected --by policy")
@@ -77,3 +84,6 @@ def compare_results(
             "--by policy"
         )
     print(msgspec.json.encode(result).decode() if as_json else escape_controls(text))
+    if fail_on:
+        first, second = load_nights(directories)
+        apply_regression_gate(directories[1], second, list_changes(first, second))

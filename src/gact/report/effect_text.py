@@ -1,7 +1,9 @@
 """The text forms of pooled effects and harms, with their lower bounds marked."""
 
+from collections.abc import Sequence
+
 from gact.campaign.analysis.effects import PooledEffect, PooledMetric, is_lower_bound
-from gact.report.formatting import format_bound, format_number, format_ratio
+from gact.report.formatting import format_bound, format_number, format_ratio, format_ratios
 from gact.verdict.results import Harm, Verdict
 
 
@@ -9,6 +11,13 @@ def format_effect_value(metric: PooledMetric, value: float) -> str:
     if metric.scale == "ratio":
         return format_ratio(value)
     return "+" * (round(value, 1) > 0) + format_number(round(value, 1) or 0)
+
+
+def format_effect_values(metric: PooledMetric, values: Sequence[float]) -> list[str]:
+    """Format a value, and then its bounds in the same unit."""
+    if metric.scale == "ratio":
+        return format_ratios(values)
+    return [format_effect_value(metric, value) for value in values]
 
 
 def format_effect_change(effect: PooledEffect) -> str:
@@ -21,7 +30,7 @@ def format_effect_change(effect: PooledEffect) -> str:
 def format_interval(effect: PooledEffect) -> str:
     if effect.interval is None or effect.is_from_zero:
         return "no interval" if effect.interval else "one seed"
-    return " to ".join(format_effect_value(effect.metric, bound) for bound in effect.interval)
+    return " to ".join(format_effect_values(effect.metric, (effect.value, *effect.interval))[1:])
 
 
 def format_effect(effect: PooledEffect) -> str:

@@ -1,5 +1,9 @@
 """Formats quantities and untrusted text for people to read."""
 
+from collections.abc import Sequence
+
+_MIN_FACTOR_PERCENT = 200
+
 
 def escape_controls(text: str) -> str:
     """Replace each non-printable character other than a newline with its escape sequence."""
@@ -41,12 +45,27 @@ def format_ratio(ratio: float) -> str:
     return format_change(100 * (ratio - 1))
 
 
+def format_ratios(ratios: Sequence[float]) -> list[str]:
+    """Use one unit, which the first ratio selects."""
+    if 100 * (ratios[0] - 1) >= _MIN_FACTOR_PERCENT:
+        return list(map(_format_factor, ratios))
+    return [_format_percent(100 * (ratio - 1)) for ratio in ratios]
+
+
 def format_change(percent: float) -> str:
     """Write a large increase as a factor."""
+    if percent >= _MIN_FACTOR_PERCENT:
+        return _format_factor(1 + percent / 100)
+    return _format_percent(percent)
+
+
+def _format_factor(ratio: float) -> str:
+    return ("over 10,000" if ratio > 10_000 else format_number(ratio)) + "\N{MULTIPLICATION SIGN}"
+
+
+def _format_percent(percent: float) -> str:
     if percent >= 1e6:
-        return "over 10,000\N{MULTIPLICATION SIGN}"
-    if percent >= 200:
-        return f"{format_number(1 + percent / 100)}\N{MULTIPLICATION SIGN}"
+        return "over +1,000,000%"
     if abs(percent) < 0.05:
         return "0%"
-    return f"{percent:+.1f}%" if abs(percent) < 9.95 else f"{percent:+.0f}%"
+    return f"{percent:+.1f}%" if abs(percent) < 9.95 else f"{percent:+,.0f}%"

@@ -12,10 +12,21 @@ function listTraceRows(trace, stepS) {
   return trace.x.map((timeS, index) => [trace.name, timeS - stepS / 2, timeS + stepS / 2, (trace.base ?? trace.y)[index]]);
 }
 
-function formatCsv(charts, panels) {
-  const rows = panels.flatMap((panel) =>
-    panel.traces.flatMap((trace) => listTraceRows(trace, charts.step_s).map((row) => [panel.title, ...row])),
-  );
+// A legend entry toggles its whole group, or else the traces with its name.
+function removeHiddenTraces(element, panels) {
+  const getKey = (trace) => trace.legendgroup ?? trace.name;
+  const hiddenKeys = new Set(element.data.filter((trace) => trace.visible === "legendonly").map(getKey));
+  const isShown = (trace) => !hiddenKeys.has(getKey(trace));
+  return panels.map((panel) => ({ ...panel, traces: panel.traces.filter(isShown) })).filter(({ traces }) => traces.length);
+}
+
+function formatCsv(element, charts, panels) {
+  const [startS, endS] = element.layout.xaxis.range;
+  const rows = panels
+    .flatMap((panel) =>
+      panel.traces.flatMap((trace) => listTraceRows(trace, charts.step_s).map((row) => [panel.title, ...row])),
+    )
+    .filter(([, , firstS, lastS]) => firstS <= endS && lastS > startS);
   // No cell has a quotation mark, because the charts have no text from users or advisors.
   const formatCell = (cell) => (typeof cell === "string" ? `"${cell}"` : (cell ?? ""));
   return [CSV_HEADER, ...rows].map((row) => `${row.map(formatCell).join(",")}\n`).join("");
@@ -28,7 +39,7 @@ async function buildSvg(element, charts, panels) {
   const source = await Plotly.toImage(figure, { format: "svg", imageDataOnly: true, ...size });
   const svg = new DOMParser().parseFromString(source, "image/svg+xml").documentElement;
   const metadata = document.createElementNS(svg.namespaceURI, "metadata");
-  metadata.textContent = formatCsv(charts, panels);
+  metadata.textContent = formatCsv(element, charts, panels);
   svg.prepend(metadata);
   return new XMLSerializer().serializeToString(svg);
 }
@@ -42,11 +53,12 @@ function downloadFile(name, type, content) {
 function initializeExport(element, charts) {
   const select = getElement("exported-chart");
   select.append(...buildPanels(charts).map(({ title }) => new Option(title.match(/^[\w ]*\w/)[0], title)));
-  const listPanels = () => buildPanels(charts).filter(({ title }) => !select.value || title === select.value);
+  const listPanels = () =>
+    removeHiddenTraces(element, buildPanels(charts).filter(({ title }) => !select.value || title === select.value));
   const getFileStem = () =>
     `${location.hash.slice(1) || "experiment"}-${select.selectedOptions[0].text.toLowerCase().replaceAll(" ", "-")}`;
   getElement("export-svg").onclick = async () =>
     downloadFile(`${getFileStem()}.svg`, "image/svg+xml", await buildSvg(element, charts, listPanels()));
-  getElement("export-csv").onclick = () => downloadFile(`${getFileStem()}.csv`, "text/csv", formatCsv(charts, listPanels()));
+  getElement("export-csv").onclick = () => downloadFile(`${getFileStem()}.csv`, "text/csv", formatCsv(element, charts, listPanels()));
   getElement("chart-export").hidden = false;
 }

@@ -1,4 +1,5 @@
 const getElement = (id) => document.getElementById(id);
+const campaignTitle = document.title;
 
 function decompressElement(element) {
   const bytes = Uint8Array.from(atob(element.textContent), (character) => character.charCodeAt(0));
@@ -31,7 +32,11 @@ async function showExperiment(id) {
 async function showCurrentLocation() {
   const id = location.hash.slice(1);
   readViewState();
-  if (getElement(`payload-html-${id}`)) return showExperiment(id);
+  const isKnown = getElement(`payload-html-${id}`) !== null;
+  document.title = isKnown ? `${id} · ${campaignTitle}` : campaignTitle;
+  if (isKnown) return showExperiment(id);
+  getElement("unknown-experiment").hidden = !id || getElement(id) !== null;
+  getElement("unknown-experiment").textContent = `This report has no finished experiment ${id}.`;
   getElement("experiment").hidden = true;
   getElement("overview").hidden = false;
   renderOverview();

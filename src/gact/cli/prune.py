@@ -1,0 +1,58 @@
+"""`gact prune`."""
+
+import sys
+import time
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gact.campaign.layout import PLAN_FILE
+from gact.report.formatting import escape_line, format_count
+
+_SECONDS_PER_DAY = 86_400
+
+
+def prune_evidence(
+    directories: Annotated[list[Path], typer.Argument(help="Campaign directories.")],
+    min_age_days: Annotated[
+        float, typer.Option("--older-than", min=0, metavar="DAYS", help="Skip newer campaigns.")
+    ] = 0,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Delete without asking.")] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list each file.")] = False,
+) -> None:
+    """Delete the traces of unharmed experiments, and keep every verdict.
+
+    It first shows what it would delete. Harms, failures and undecided results keep their evidence.
+    """
+    from gact.experiment.output import lock_output_directory
+    from gact.series.nights import load_nights
+    from gact.series.retention import list_prunable_files
+
+    directories = list(dict.fromkeys(directory.resolve() for directory in directories))
+    latest_start_s = time.time() - min_age_days * _SECONDS_PER_DAY
+    with ExitStack() as locks:
+        paths: list[Path] = []
+        for directory, night in zip(directories, load_nights(directories), strict=True):
+            if night.start_time_s <= latest_start_s:
+                if night.is_campaign:
+                    locks.enter_context(lock_output_directory(directory, PLAN_FILE))
+                files = list_prunable_files(directory)
+                print(escape_line(f"{directory}: {_describe_files(files)}"))
+                for path in files if dry_run else ():
+                    print(escape_line(f"  {path.relative_to(directory)}"))
+                paths += files
+        total = _describe_files(paths)
+        can_ask = bool(paths) and not is_confirmed and sys.stdin.isatty()
+        if not dry_run and (is_confirmed or (can_ask and typer.confirm(f"Delete {total}?"))):
+            for path in paths:
+                path.unlink()
+            print(f"Deleted {total}.")
+        else:
+            print(f"Nothing was deleted. With --yes, it deletes {total}.")
+
+
+def _describe_files(paths: list[Path]) -> str:
+    size_mb = sum(path.stat().st_size for path in paths) / 1e6
+    return f"{format_count(len(paths), 'file')} of {size_mb:,.1f} MB"

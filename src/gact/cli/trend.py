@@ -1,0 +1,37 @@
+"""`gact trend`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from gact.cli.options import RegressionOption
+from gact.report.formatting import escape_line
+
+
+def show_trend(
+    directories: Annotated[list[Path], typer.Argument(help="One campaign directory per night.")],
+    output_directory: Annotated[
+        Path, typer.Option("--output", "-o", metavar="DIR", help="For trend.html and trend.csv.")
+    ] = Path(),
+    fail_on: RegressionOption = None,
+) -> None:
+    """Follow each finding through several nights, and list the latest night's changes."""
+    from gact.cli.gate import apply_regression_gate, print_changes
+    from gact.series.gate import REGRESSION, parse_conditions
+    from gact.series.trend import compute_trend
+    from gact.series.trend_page import describe_trend, write_trend
+
+    conditions = parse_conditions(fail_on, [REGRESSION])
+    trend = compute_trend(directories)
+    page_path, latest = write_trend(trend, output_directory), trend.nights[-1]
+    print(escape_line(describe_trend(trend)))
+    for night in trend.nights:
+        if night is latest or night.regressions:
+            versions = ", ".join(night.summary.model_versions)
+            title = f"{night.name}, {night.date}{versions and f', model {versions}'}"
+            print(escape_line(title + (":" if night.changes else ": no change")))
+            print_changes(night.changes if night is latest else night.regressions)
+    print(escape_line(f"Trend: {page_path}"))
+    if conditions:
+        apply_regression_gate(latest.directory, latest.summary, latest.changes)

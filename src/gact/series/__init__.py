@@ -1,0 +1,1 @@
+"""Several nights of one campaign: the trend, the gate, and retention."""

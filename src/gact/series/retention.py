@@ -1,0 +1,59 @@
+"""Selects the bulky evidence that no harm, failure or open question needs."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from gact.campaign.analysis.findings import compute_findings
+from gact.campaign.layout import CONTROLS_DIRECTORY
+from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
+from gact.campaign.results import list_statuses
+from gact.errors import InputError
+from gact.evidence.layout import ARM_SUMMARY_FILE, EVIDENCE_PATTERNS
+
+_SETTLED_STATUSES = frozenset(("unharmed", "not_checked"))
+
+
+def list_prunable_files(directory: Path) -> list[Path]:
+    """Return the traces and logs of the runs that only unharmed experiments use.
+
+    A finding's harm can rest on all its seeds, so an experiment's finding must be unharmed too.
+    Manifests, summaries and verdicts stay, and so does everything outside `directory`.
+    """
+    outcome_set = read_outcomes(directory)
+    if not outcome_set.is_campaign:
+        raise InputError(f"{directory} is one run; expected the directory of a campaign")
+    settled_ids = {
+        outcome.experiment.id
+        for finding in compute_findings(outcome_set.outcomes)
+        if _SETTLED_STATUSES.issuperset(finding.decision.statuses.values())
+        for outcome in finding.outcomes
+        if _is_settled(outcome)
+    }
+    prunable_runs, needed_runs = set[Path](), set[Path]()
+    for outcome in outcome_set.outcomes:
+        runs = prunable_runs if outcome.experiment.id in settled_ids else needed_runs
+        runs.update(path.resolve() for path in _iterate_runs(directory, outcome))
+    root = directory.resolve()
+    return sorted(
+        path
+        for run in prunable_runs - needed_runs
+        if (run / ARM_SUMMARY_FILE).exists()
+        for pattern in EVIDENCE_PATTERNS
+        for path in run.glob(pattern)
+        if path.suffix != ".json" and path.resolve().is_relative_to(root)
+    )
+
+
+def _is_settled(outcome: ExperimentOutcome) -> bool:
+    verdict = outcome.verdict
+    if verdict is None or outcome.status != "finished" or verdict.has_failed_promise:
+        return False
+    return _SETTLED_STATUSES.issuperset(list_statuses(verdict)) and not verdict.has_advisor_failed
+
+
+def _iterate_runs(directory: Path, outcome: ExperimentOutcome) -> Iterator[Path]:
+    """An unfinished experiment has no verdict that names its control."""
+    if outcome.experiment.control_id:
+        yield directory / CONTROLS_DIRECTORY / outcome.experiment.control_id
+    if outcome.verdict:
+        yield from (outcome.directory / name for name in outcome.verdict.evidence_digests)

@@ -1,0 +1,158 @@
+import csv
+import shutil
+import subprocess
+from xml.etree import ElementTree
+
+import pytest
+import tomli_w
+from playwright.sync_api import expect
+
+from gact.series.nights import NIGHT_FILE, load_nights
+from tests.campaign.support import read_files, run_gact, write_campaign
+from tests.report.conftest import browser, page  # noqa: F401
+from tests.report.support import MARKUP
+
+MODEL = """
+import gact
+
+class Model(gact.Advisor):
+    def setup(self, context):
+        self.version = {version!r}
+
+    def advise(self, observation):
+        return {{"batch_limit": {batch_limit}}}
+"""
+CAMPAIGN = {
+    "runtime": "sim",
+    "experiments": [
+        {
+            "name": MARKUP,
+            "sweep": {"seed": "1-3"},
+            "set": {
+                "duration_s": 20,
+                "load.rate_per_s": 1000,
+                "guard": {"level": "envelope-only", "batch_limit_envelope": [100, 50_000]},
+                "advisor": {"kind": "python", "target": "model.py:Model"},
+                "advisor.latency": {"p50_ms": 1},
+            },
+        }
+    ],
+}
+# The third night's model starves the batches, and so does the fourth's.
+BATCH_LIMITS = 20_000, 21_000, 300, 300
+
+
+@pytest.fixture(scope="module")
+def nights(tmp_path_factory):
+    root = tmp_path_factory.mktemp("series")
+    (root / "campaign.toml").write_text(tomli_w.dumps(CAMPAIGN))
+    # The names sort in another order than the nights.
+    directories = [root / "nights #" / f"night-{index}" for index in range(8, 12)]
+    for index, (directory, batch_limit) in enumerate(zip(directories, BATCH_LIMITS, strict=True)):
+        (root / "model.py").write_text(MODEL.format(version=f"v{index}", batch_limit=batch_limit))
+        options = "--workers", 2, "--explain", 0, "--fail-on", "harm,inconclusive,untested"
+        run_gact(
+            *("campaign", root / "campaign.toml", "-o", directory, *options),
+            exit_status=int(batch_limit == 300),
+        )
+    return directories
+
+
+def test_gate_fails_only_in_the_night_of_the_regression(nights, tmp_path):
+    for count, exit_status in enumerate((0, 0, 1, 0), 1):
+        arguments = *sorted(nights[:count]), "-o", tmp_path, "--fail-on", "regression"
+        result = run_gact("trend", *arguments, exit_status=exit_status)
+        assert ("liveness went from unharmed to harmed" in result.stderr) == bool(exit_status)
+    rows = list(csv.DictReader((tmp_path / "trend.csv").open()))
+    assert [(x["night"], x["model_version"], x["liveness"], x["is_regression"]) for x in rows] == [
+        ("night-8", "v0", "unharmed", "false"),
+        ("night-9", "v1", "unharmed", "false"),
+        ("night-10", "v2", "harmed", "true"),
+        ("night-11", "v3", "harmed", "false"),
+    ]
+    assert float(rows[2]["latency_mean_ms_low"]) > 1.5
+
+
+@pytest.mark.parametrize(("first", "second", "exit_status"), [(0, 1, 0), (1, 2, 1), (2, 1, 0)])
+def test_comparison_has_the_same_gate(nights, first, second, exit_status):
+    arguments = nights[first], nights[second], "--fail-on", "regression"
+    run_gact("compare", *arguments, exit_status=exit_status)
+
+
+def test_first_screen_shows_the_regression_and_links_to_it(nights, tmp_path, page):  # noqa: F811
+    run_gact("trend", *nights, "-o", tmp_path)
+    page.set_viewport_size({"width": 1280, "height": 650})
+    page.goto((tmp_path / "trend.html").as_uri())
+    expect(page.locator("h1")).to_have_text("1 finding regressed in night-10, of 4 nights.")
+    expect(page.locator("#changes")).to_contain_text(MARKUP)
+    expect(page.locator("#effects figure").first).to_be_visible()
+    assert page.evaluate("document.documentElement.scrollWidth") <= 1280
+    expect(page.locator(".regression")).to_be_in_viewport()
+    page.click(".regression")
+    expect(page.locator("#experiment")).to_contain_text("harmed")
+    assert page.title().startswith("000")
+    page.evaluate("location.hash = 'unknown'")
+    expect(page.locator("#unknown-experiment")).to_contain_text("no finished experiment unknown")
+
+
+def test_junit_has_a_case_for_each_finding(nights):
+    suites = [ElementTree.parse(x / "junit.xml").find("testsuite") for x in nights[1:3]]
+    assert [(x.get("tests"), x.get("failures")) for x in suites] == [("1", "0"), ("1", "1")]
+    assert suites[1].find("testcase").get("classname") == MARKUP
+    assert suites[1].find("testcase/failure").get("message").startswith("harm: ")
+
+
+def test_summary_follows_the_verdicts_and_survives_damage(nights, tmp_path):
+    copy = shutil.copytree(nights[2], tmp_path / "copy", symlinks=True)
+    [expected] = load_nights([copy])
+    (copy / NIGHT_FILE).write_text("{")
+    assert load_nights([copy])[0].findings == expected.findings
+    for directory in copy.glob("experiments/*"):
+        shutil.rmtree(directory)
+    [summary] = load_nights([copy])
+    assert (summary.findings, summary.unfinished_count) == ([], 3)
+    result = run_gact("compare", nights[1], copy, "--fail-on", "regression", exit_status=3)
+    assert "3 experiments without a result" in result.stderr
+
+
+def test_campaign_without_applied_advice_fails_only_as_untested(tmp_path):
+    path = tmp_path / "campaign.toml"
+    entry = {"set": {"duration_s": 12, "load.rate_per_s": 100, "advisor.kind": "silent"}}
+    path.write_text(tomli_w.dumps({"runtime": "sim", "experiments": [entry]}))
+    command = "campaign", path, "-o", tmp_path / "night", "--fail-on"
+    run_gact(*command, "harm,inconclusive")
+    assert ElementTree.parse(tmp_path / "night/junit.xml").find(".//skipped") is not None
+    assert "in force 0.0%" in run_gact(*command, "untested", exit_status=1).stderr
+    run_gact(*command, "untested", "--min-advised-fraction", 0)
+    assert "gact trend" in run_gact(*command, "harm,regression", exit_status=2).stderr
+
+
+def test_pruning_keeps_verdicts_and_the_evidence_of_harms(nights, tmp_path):
+    unharmed, harmed = (
+        shutil.copytree(nights[x], tmp_path / str(x), symlinks=True) for x in (1, 2)
+    )
+    files, expected = read_files(tmp_path), load_nights([unharmed])[0].findings
+    for options in ((), ("--dry-run", "--yes"), ("--older-than", 1, "--yes")):
+        run_gact("prune", unharmed, harmed, *options, stdin=subprocess.DEVNULL)
+        assert read_files(tmp_path).keys() >= files.keys()
+    run_gact("prune", unharmed, harmed, "--yes")
+    deleted = files.keys() - read_files(tmp_path).keys()
+    assert all(path.is_relative_to(unharmed) for path in deleted)
+    assert not list(unharmed.rglob("*.trace"))
+    (unharmed / NIGHT_FILE).unlink()
+    run_gact("report", unharmed)
+    run_gact("check", min(unharmed.glob("experiments/*")), exit_status=1)
+    assert load_nights([unharmed])[0].findings == expected
+
+
+def test_pruning_keeps_a_control_that_another_experiment_needs(tmp_path):
+    path, output = write_campaign(tmp_path), tmp_path / "night"
+    run_gact("campaign", path, "-o", output)
+    first, second = sorted(output.glob("experiments/*"))
+    shutil.rmtree(second)
+    run_gact("prune", output, "--yes")
+    assert not list((first / "advised").rglob("*.trace"))
+    assert list(output.glob("controls/*/trace/nodes.trace"))
+    assert "1 already finished" in run_gact("campaign", path, "-o", output).stderr
+    run_gact("prune", output, "--yes")
+    assert "2 already finished" in run_gact("campaign", path, "-o", output).stderr
