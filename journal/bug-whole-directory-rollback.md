@@ -34,11 +34,14 @@ offered snapshot with its committed log. With a proof of a conflict it traces `c
 exits with a message. At first, a snapshot above the log in both round and height replaced it. After four whole hosts returned to copies
 of different times, a put that three of them had acknowledged vanished, and every command exited with 0. Two rules now stop such nodes:
 
-- No session's head recedes along one log, so the snapshot's heads are compared with the committed ones.
-- That proves nothing if the abandoned history is ahead in each session that was used since, which is likely with one busy client. So a node of
+- Along one log, no session's head recedes, and each block takes a round. The snapshot's anchor is compared with the committed block in both.
+- That proves nothing if the abandoned history lost more rounds, and is ahead in each session that was used since. So a node of
   a standing cluster also stops if a fetched snapshot's QC has its own vote, in a round above those that it has voted in since its start. The
   quorum that committed after the restore shares f + 1 nodes with that QC, so the rest cannot commit. This proves a rollback and no conflict,
-  so it is no `commit_conflict`, which would fail `agreement` within f faults. A rolled-back node that has not voted yet still catches up.
+  so it is no `commit_conflict`, which would fail `agreement` within f faults. A rolled-back node that has not voted yet still catches up,
+  so one that this rule has stopped adopts the snapshot if it is merely started again.
+
+On four live hosts, each rule alone stopped the three nodes, and `recover` then kept their put.
 
 **Tests.** `test_rollback_that_a_lagging_node_can_prove_keeps_agreement`, `test_node_that_is_shown_a_forgotten_vote_waits_for_the_last_peer`,
 `test_nodes_with_two_histories_report_the_conflict`, `test_higher_snapshot_of_another_history_does_not_replace_the_log`,

@@ -12,8 +12,12 @@ import msgspec
 import pytest
 
 import gact
+from gact.campaign.plan import read_plan
+from gact.evidence.manifest import read_manifest
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.schema import list_keys, list_types
+from gact.standing.directory import read_settings
+from gact.transport.membership import ClusterDirectory
 from tests.compatibility.opening import export_result, open_case, unpack_release
 from tests.compatibility.specifications import open_specification
 from tests.runtime.sim.runs import build_spec
@@ -46,6 +50,17 @@ def test_stored_specifications_keep_every_value(tmp_path, release):
     assert len(lines) == 200
     for line in lines:
         open_specification(json.loads(line))
+
+
+def test_results_campaigns_and_clusters_keep_the_behavior_of_their_release(tmp_path):
+    unpack_release("3562ee88", tmp_path)
+    specs = [
+        read_manifest(tmp_path / "crash-live/result/advised").spec,
+        read_plan(tmp_path / "harmed-campaign/campaign").experiments[0].spec,
+        read_settings(ClusterDirectory(tmp_path / "002-cluster/cluster")).spec,
+    ]
+    assert ExperimentSpec().network.congestion_control != "none"
+    assert [spec.network.congestion_control for spec in specs] == ["none"] * 3
 
 
 def test_decoding_a_specification_runs_no_validation():

@@ -15,6 +15,7 @@ from pathlib import Path
 
 from gact.experiment.recheck import recheck_experiment
 from tests.campaign.support import run_gact
+from tests.compatibility.opening import export_result
 
 ARCHIVE = Path(__file__).with_name("fixtures") / "hints-c901cd1.tar.xz"
 
@@ -25,6 +26,15 @@ def test_old_run_keeps_its_verdict(tmp_path):
     for name in ("envelope", "fallback", "trace"):
         assert recheck.verdict.promises[name] == recheck.stored.promises[name]
         assert recheck.verdict.promises[name].status == "pass"
+
+
+def test_every_reading_command_opens_the_old_run(tmp_path):
+    shutil.unpack_archive(ARCHIVE, tmp_path)
+    directory = tmp_path / "sim"
+    assert len(run_gact("log", directory, "--format=jsonl").stdout.splitlines()) > 10
+    run_gact("report", directory)
+    run_gact("compare", directory, directory)
+    export_result(directory, tmp_path / "calls.parquet")
 
 
 def test_old_rows_keep_every_value(tmp_path):

@@ -1,10 +1,14 @@
 """Nodes whose data and signing record were rolled back together, so that they look intact."""
 
 import copy
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from gact.consensus.block_tree import contradicts_log
+from gact.state.commands import SessionHead
+from tests.consensus.builders import GENESIS
 from tests.support.scripted_network import ScriptedNetwork
 
 
@@ -46,3 +50,25 @@ def test_higher_snapshot_of_another_history_does_not_replace_the_log(abandoned_c
     assert not network.list_trace_events("snapshot_installed")
     for node in (1, 2, 3):
         assert network.get_replica(node).tree.committed.heads[0].request_digest == later.digest
+
+
+@pytest.mark.parametrize(
+    ("height", "round_number", "head", "is_conflict"),
+    [
+        (20, 30, SessionHead(5, b"a"), False),
+        (20, 30, SessionHead(6, b"b"), False),
+        (20, 30, SessionHead(5, b"b"), True),
+        (20, 30, SessionHead(4, b"b"), True),
+        (20, 29, SessionHead(5, b"a"), True),  # 10 blocks in 9 rounds
+        (10, 21, SessionHead(5, b"a"), True),
+        (5, 15, SessionHead(4, b"b"), False),
+        (5, 15, SessionHead(6, b"b"), True),
+    ],
+)
+def test_snapshot_contradicts_the_log_by_its_round_or_a_head(
+    height, round_number, head, is_conflict
+):
+    header = replace(GENESIS.header, height=10, round=20)
+    tree = Mock(committed=Mock(header=header, heads=(SessionHead(), SessionHead(5, b"a"))))
+    anchor = replace(header, height=height, round=round_number)
+    assert contradicts_log(tree, Mock(anchor=anchor, heads=(SessionHead(), head))) == is_conflict

@@ -1,0 +1,36 @@
+# Earlier releases end at the point of reading
+
+**Problem.** The checkers judged each run by the rules of its own release. That took 11 feature flags, two
+compiled kernels with a second mode, and a copy of the first release's constants. Each new protocol rule would have added a flag,
+and only old archives exercised the other branches.
+
+| Option | Result |
+|---|---|
+| Keep the flags | Every rule exists twice for good. |
+| Judge old runs by today's rules | A correct old run fails rules that its nodes did not have. |
+| Show the stored verdict, and leave judging to the stored source | Chosen. Each result since 0.2.0 has that source, and 0.1.0 is a known commit. |
+
+**Design.** Reading an earlier manifest drops its protocol constants, and the checkers refuse a manifest without them. So a release that changes
+a rule raises the manifest's version, and adds no branch. `gact check` still verifies the digests.
+
+Specifications migrate by one table, whose rows have no version. Every release stores all of its keys, so a missing key was added later.
+A standing cluster skips the rows that would keep a later protection off, such as the sandbox and the cost budgets.
+
+**Cost.** `check --set`, `explain` and the rebuilding of a lost verdict need the old release, for which gact prints the command.
+
+**Wrong guess.** The digests were assumed to catch what the checkers had caught. The first release bound only its trace, and a test that
+exchanged two arms' client records then passed unnoticed, because `durability` had been what failed. For such runs `check` now compares the
+offered and acknowledged counts with the stored verdict. An exchange with equal counts needs the old release's `check`.
+
+## The recovery's tests
+
+The tests of `gact cluster recover` started live clusters only to get disks, and each command started an interpreter. Their nodes now run
+in virtual time with the cluster's keys and write real files, and the commands run in the test's process.
+
+| Live tests of standing clusters, summed wall time | Before | After |
+|---|---|---|
+| `test_cluster_restore.py` | 678 s | 285 s |
+| All of them | 2,511 s | 1,612 s |
+
+Each figure is one run on a shared 32-core host, at a load of 15 to 45. The scripted tests take about a second each. The slowest live test
+takes 82 s, so `make test` distributes these tests singly instead of by file.
