@@ -270,3 +270,43 @@ def test_retry_avoids_the_hosts_that_lacked_the_input_of_another_job():
     for attempt in start_attempts(scheduler):
         scheduler.record_failure(attempt, JobFailure("cause", is_bad_input=True))
     assert [attempt.host.id for attempt in start_attempts(scheduler)] == ["d"]
+
+
+def create_advised_job(job_id, advisor, **estimate):
+    advisor = AdvisorSpec(kind="python", target="model.py:Model", digest="a", **advisor)
+    return replace(create_job(job_id, **estimate), spec=ExperimentSpec(advisor=advisor))
+
+
+@pytest.mark.parametrize(
+    ("advisor", "expected"),
+    [
+        ({"max_concurrent_run_count": 2}, ["a", "b", "other"]),
+        ({"allow_network": True, "latency": "measured"}, ["a", "other"]),
+        ({"allow_network": True}, ["a", "b", "c", "other"]),
+    ],
+)
+def test_run_beyond_its_advisors_limit_waits_and_blocks_no_other_job(advisor, expected):
+    jobs = [create_advised_job(name, advisor, wall_s=9) for name in "abc"]
+    scheduler = create_scheduler([*jobs, create_job("other")])
+    attempts = start_attempts(scheduler)
+    assert [attempt.job.id for attempt in attempts] == expected
+    scheduler.record_success(attempts[0])
+    assert start_jobs(scheduler) == sorted(set("abc") - set(expected))[:1]
+
+
+@pytest.mark.parametrize(("worker_count", "expected_count"), [(None, 16), (2, 8)])
+def test_runs_that_wait_for_batches_share_cores_and_one_copy_of_the_model(
+    worker_count, expected_count
+):
+    estimate = {"core_fraction": 0.25, "shared_memory_bytes": 80}
+    jobs = [create_advised_job(str(seed), {"seed": seed}, **estimate) for seed in range(20)]
+    assert len(start_jobs(create_scheduler(jobs, worker_count=worker_count))) == expected_count
+    jobs[1] = create_advised_job("1", {"options": {"size": 2}}, **estimate)
+    assert start_jobs(create_scheduler(jobs)) == ["0"]
+
+
+def test_run_that_needs_a_gpu_starts_only_on_a_host_with_one():
+    hosts = create_cluster("ab", core_count=2) | {"gpu": HostState(Capacity(2, 100, 1))}
+    jobs = [create_advised_job(name, {"gpu_count": 1}) for name in "xyz"]
+    attempts = start_attempts(create_scheduler(jobs, hosts=hosts))
+    assert [attempt.host.id for attempt in attempts] == ["gpu", "gpu"]

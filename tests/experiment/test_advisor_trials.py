@@ -140,3 +140,31 @@ def test_run_is_refused_if_the_version_changed_since_the_trial(tmp_path, table, 
     table["advisor"] |= {"allow_network": True, "latency": {"p50_ms": 1}, "version": "a"}
     with pytest.raises(InputError, match=r"advisor\.version = 'a', but the advisor reports 'b'"):
         run_experiment(tmp_path, table)
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected_ms"),
+    [
+        ({"seed": 7}, 1),
+        ({"advisor.options.size": 2}, None),
+        ({"cluster.node_count": 5}, None),
+        ({"advisor.options.size": 2, "advisor.latency.p50_ms": 3}, 3),
+    ],
+)
+def test_stored_latency_is_measured_again_for_another_model(
+    tmp_path, table, monkeypatch, overrides, expected_ms
+):
+    run_experiment(tmp_path, table)
+    monkeypatch.setenv("SERVER_TOKEN", "0.11")
+    spec = gact.load_experiment(tmp_path / "run/experiment.toml", overrides)
+    gact.run_experiment(spec, tmp_path / "extension", "sim", control=False)
+    p50_ms = read_advisor(tmp_path / "extension").latency.p50_ms
+    assert p50_ms == expected_ms if expected_ms else p50_ms > 100
+
+
+def test_model_that_is_slower_than_in_its_trial_causes_a_warning(tmp_path, table, monkeypatch):
+    run_experiment(tmp_path, table | {"guard": {"advice_deadline_ms": 200}})
+    monkeypatch.setenv("SERVER_TOKEN", "0.21")
+    spec = gact.load_experiment(tmp_path / "run/experiment.toml")
+    verdict = gact.run_experiment(spec, tmp_path / "extension", "sim", control=False)
+    assert any("exceeded the advice deadline in wall time" in text for text in verdict.warnings)

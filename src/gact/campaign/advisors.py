@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.backends.execution import describe_failure
-from gact.campaign.estimates.resources import estimate_run
-from gact.campaign.jobs import Job, JobFailure
+from gact.campaign.estimates.resources import AdvisorCosts, estimate_run
+from gact.campaign.jobs import Job, JobFailure, compute_default_timeout_s
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY
-from gact.campaign.plan import CampaignPlan
+from gact.campaign.plan import CampaignPlan, PlannedExperiment
 from gact.campaign.resumption import list_used_experiments
 from gact.errors import GactError
 from gact.experiment.advisor_trials import (
@@ -22,6 +22,7 @@ from gact.experiment.advisor_trials import (
     TrialKey,
     apply_trial,
     build_trial_key,
+    may_queue,
     needs_latency,
     read_stored_advisor,
     restore_trial,
@@ -34,6 +35,7 @@ from gact.spec.experiment import ExperimentSpec
 from gact.system import count_available_cores
 
 _MAX_CONCURRENT_TRIAL_COUNT = 4  # each may load a large model
+_MAX_DEFAULT_BATCH_SIZE = 16  # journal/batch-advisor.md has the cost of each size
 
 
 def select_sent_variables(advisor: AdvisorSpec) -> dict[str, str]:
@@ -58,6 +60,7 @@ def restore_trials(plan: CampaignPlan, directory: Path) -> dict[TrialKey, Adviso
 
 
 def prepare_advisors(
+    plan: CampaignPlan,
     jobs: Sequence[Job],
     worker_count: int | None,
     copier: AdvisorCopier,
@@ -79,13 +82,18 @@ def prepare_advisors(
                 copy_failures[key] = describe_failure(error)
         failed_jobs.append(job)
         failures[job.id] = copy_failures[key]
-    copied_jobs, trial_failures = try_advisors(copied_jobs, worker_count, uses_ray)
+    copied_jobs, trial_failures = try_advisors(
+        copied_jobs, worker_count, uses_ray, plan.experiments
+    )
     jobs_by_id = {job.id: job for job in (*copied_jobs, *failed_jobs)}
     return [jobs_by_id[job.id] for job in jobs], failures | trial_failures
 
 
 def try_advisors(
-    jobs: Sequence[Job], worker_count: int | None, uses_ray: bool = False
+    jobs: Sequence[Job],
+    worker_count: int | None,
+    uses_ray: bool = False,
+    experiments: Sequence[PlannedExperiment] = (),
 ) -> tuple[list[Job], dict[str, JobFailure]]:
     """Start each distinct external advisor once per cluster size.
 
@@ -94,14 +102,21 @@ def try_advisors(
     keys = {job.id: build_trial_key(job.spec) for job in jobs if job.spec.advisor.is_external}
     runs = [job for job in jobs if job.kind == "run" and job.id in keys]
     specs = {keys[job.id]: job.spec for job in reversed(runs)}
-    measured_keys = {keys[job.id] for job in runs if needs_latency(job.spec, job.runtime)}
+    measured_keys = {
+        keys[job.id]
+        for job in runs
+        if needs_latency(job.spec, job.runtime) or may_queue(job.spec, job.runtime)
+    }
     count = min(worker_count or count_available_cores(), _MAX_CONCURRENT_TRIAL_COUNT)
     trials, failures = dict[TrialKey, AdvisorTrial](), dict[TrialKey, JobFailure]()
     # A measurement has the host, and any model server, to itself.
     with closing(WorkerPool(1 if measured_keys else count, reuses_workers=True)) as pool:
         tasks = {
             key: pool.submit_task(
-                partial(run_trial, spec, key in measured_keys), retry_count=RETRY_COUNT
+                partial(
+                    run_trial, spec, key in measured_keys, _select_batch_size(experiments, spec)
+                ),
+                retry_count=RETRY_COUNT,
             )
             for key, spec in specs.items()
         }
@@ -119,15 +134,34 @@ def try_advisors(
             advisor = replace(job.spec.advisor, latency="measured")
             return replace(job, spec=replace(job.spec, advisor=advisor))
         trial = trials.get(keys[job.id], AdvisorTrial())
-        job = replace(job, spec=apply_trial(job.spec, job.runtime, trial))
-        if job.kind == "run" and trial.memory_bytes:
-            return replace(job, estimate=estimate_run(job.spec, job.runtime, trial.memory_bytes))
-        return replace(job, advisor_memory_bytes=trial.memory_bytes)
+        return _apply_costs(replace(job, spec=apply_trial(job.spec, job.runtime, trial)), trial)
 
     def has_trial_environment(job: Job) -> bool:
         advisor = job.spec.advisor
         host_names = set(advisor.environment) - select_sent_variables(advisor).keys()
-        return not uses_ray or job.is_local or not host_names
+        return not uses_ray or job.is_local or not (host_names or advisor.gpu_count)
 
     failed_runs = (job for job in runs if keys[job.id] in failures and has_trial_environment(job))
     return list(map(complete_job, jobs)), {job.id: failures[keys[job.id]] for job in failed_runs}
+
+
+def _select_batch_size(experiments: Sequence[PlannedExperiment], spec: ExperimentSpec) -> int:
+    """Return a power of two that the runs can fill. It depends on the plan alone, not on hosts."""
+    model = spec.advisor.target, spec.advisor.options
+    advisors = [item.spec.advisor for item in experiments if item.spec]
+    count = sum(item.is_external and (item.target, item.options) == model for item in advisors)
+    limit = min(count, spec.advisor.max_concurrent_run_count or count, _MAX_DEFAULT_BATCH_SIZE)
+    return 1 << (max(1, limit).bit_length() - 1)
+
+
+def _apply_costs(job: Job, trial: AdvisorTrial) -> Job:
+    """A default timeout grows with the estimate."""
+    lone_ms = trial.latency.p50_ms if trial.latency and may_queue(job.spec, job.runtime) else None
+    costs = AdvisorCosts(trial.memory_bytes, trial.batch_s, lone_ms)
+    estimate = estimate_run(job.spec, job.runtime, costs)
+    job = replace(job, advisor_costs=costs)
+    if job.run_timeout_s == compute_default_timeout_s(estimate_run(job.spec, job.runtime)):
+        job = replace(job, run_timeout_s=compute_default_timeout_s(estimate))
+    return (
+        replace(job, estimate=estimate, timeout_s=job.run_timeout_s) if job.kind == "run" else job
+    )

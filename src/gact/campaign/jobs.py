@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gact.campaign.estimates.resources import (
+    AdvisorCosts,
     Estimate,
     estimate_replay,
     estimate_run,
@@ -47,9 +48,9 @@ class Job(Struct, frozen=True, kw_only=True):
     advisors: tuple[AdvisorSpec, ...] = ()  # of a "forks" job
     # It is pickled, and receives the directory: in an "explain" job, or after a written verdict.
     function: Callable[[Path], object] | None = None
+    advisor_costs: AdvisorCosts = AdvisorCosts()  # a verdict job passes them to its pairs
     # The other fields are those of a verdict job.
     run_timeout_s: float = 0  # of each run of a pair
-    advisor_memory_bytes: int = 0  # in each advised run of a pair
     pair_request: PairRequest | None = None  # its latest one
     pair_directories: dict[str, str] = field(default_factory=dict)  # finished runs, by their link
     replay_id: str | None = None  # until that job ends, this one can only request pairs
@@ -72,7 +73,7 @@ class Job(Struct, frozen=True, kw_only=True):
     def is_repeatable(self) -> bool:
         """Whether a second attempt has no side effect, and gives an equally valid result."""
         advisor = self.spec.advisor
-        is_isolated = not advisor.is_external or (advisor.sandbox and not advisor.allow_network)
+        is_isolated = advisor.is_isolated and advisor.is_repeatable is not False
         is_safe_run = self.runtime == "sim" and is_isolated and advisor.latency != "measured"
         return self.kind != "run" or is_safe_run
 
@@ -130,7 +131,7 @@ def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[
     runs = list_pair_runs(spec, index, request.duration_s)
     for run, directory in zip(runs, directories, strict=True):
         name = f"{Path(directory).name}-{index}{suffix}"
-        estimate = estimate_run(run.spec, verdict_job.runtime, verdict_job.advisor_memory_bytes)
+        estimate = estimate_run(run.spec, verdict_job.runtime, verdict_job.advisor_costs)
         jobs[run.path] = Job(
             id=f"{name}.replicate",
             kind="run",
@@ -140,6 +141,7 @@ def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[
             runtime=verdict_job.runtime,
             estimate=estimate,
             timeout_s=verdict_job.run_timeout_s,
+            advisor_costs=verdict_job.advisor_costs,
         )
     return jobs
 

@@ -80,7 +80,13 @@ def run_campaign(
             try:
                 if jobs:
                     jobs, failures = prepare_advisors(
-                        jobs, worker_count, copier, directory, ray_address is not None, restored
+                        plan,
+                        jobs,
+                        worker_count,
+                        copier,
+                        directory,
+                        ray_address is not None,
+                        restored,
                     )
                     jobs = [_attach_function(job, store_fragment) for job in jobs]
                     scheduler = Scheduler(jobs, plan.retry_count, worker_count)

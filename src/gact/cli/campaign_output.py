@@ -155,7 +155,7 @@ def execute_dry_run(
             rows.append([experiment.id, experiment.runtime, *size, *advice, replay])
     _print_table(rows)
     _print_errors(f"{item.id} is invalid: {item.error}" for item in plan.experiments if item.error)
-    jobs, failures = try_advisors(jobs, worker_count, uses_ray=ray_address is not None)
+    jobs, failures = try_advisors(jobs, worker_count, ray_address is not None, plan.experiments)
     _print_errors(f"{job_id} would fail: {item.message}" for job_id, item in failures.items())
     _print_estimates(plan, jobs, directory, worker_count, ray_address)
     if not all(failure.is_bad_input for failure in failures.values()):

@@ -18,18 +18,22 @@ from gact.advisors.hosting.batching.independence import is_batch_independent
 from gact.advisors.hosting.batching.session import BatchSession
 from gact.advisors.hosting.sim import SimAdvisor, open_sim_advisor
 from gact.advisors.hosting.trial import open_trial_directory
-from gact.errors import GactError
-from gact.evidence.advisor_status import AdvisorStatus
+from gact.crypto.hashing import hash_fields
+from gact.errors import GactError, RunError
+from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
+from gact.evidence.documents import read_document
 from gact.evidence.layout import ADVISED_DIRECTORY
 from gact.evidence.manifest import read_manifest
 from gact.experiment.variables import require_accepted_risk
 from gact.spec.advisor import AdvisorSpec, LatencySpec
 from gact.spec.experiment import ExperimentSpec, Runtime, build_cluster_config
 from gact.spec.plugins.consent import require_consent
+from gact.verdict.summary import load_summary
 
 _MAX_CALL_COUNT = 64
 _MIN_CALL_COUNT = 4
 _TESTED_CALL_COUNT = 32
+_QUEUEING_FACTOR = 1.5
 _TIME_BUDGET_S = 3.0
 
 TrialKey = tuple[bytes, int, int, float]
@@ -52,7 +56,42 @@ def build_trial_key(spec: ExperimentSpec) -> TrialKey:
 
 
 def needs_latency(spec: ExperimentSpec, runtime: Runtime) -> bool:
-    return spec.advisor.is_external and runtime == "sim" and spec.advisor.latency is None
+    """A stored measurement is void for another model, unless the user has edited its values."""
+    latency = spec.advisor.latency
+    if not spec.advisor.is_external or runtime != "sim" or latency == "measured":
+        return False
+    if not isinstance(latency, LatencySpec):
+        return True
+    stored, current = (latency.trial_digest or "").split("-"), _hash_trial(spec, latency).split("-")
+    return stored[0] == current[0] and stored != current
+
+
+def _hash_trial(spec: ExperimentSpec, latency: LatencySpec) -> str:
+    """A version that changes is refused anyway, so only its removal counts."""
+    advisor = replace(spec.advisor, directory=".", version=spec.advisor.version and "pinned")
+    parts = replace(latency, trial_digest=None), build_trial_key(replace(spec, advisor=advisor))
+    return "-".join(hash_fields("trial", part).hex()[:8] for part in parts)
+
+
+def may_queue(spec: ExperimentSpec, runtime: Runtime) -> bool:
+    """Whether a campaign's other runs can lengthen response times that affect this run."""
+    advisor = spec.advisor
+    is_exposed = runtime == "sim" or advisor.get_run_limit(runtime)  # a live run has its own cores
+    return bool(is_exposed) and advisor.is_timed(runtime) and advisor.get_run_limit(runtime) != 1
+
+
+def reject_queued_run(spec: ExperimentSpec, run_directory: Path, lone_ms: float) -> None:
+    """Raise RunError if the calls took much longer than in the trial, unless a promise failed."""
+    status = read_document(run_directory / ADVISOR_DIRECTORY / STATUS_FILE, AdvisorStatus)
+    median_ms = status.response_p50_ms or 0
+    if median_ms > max(_QUEUEING_FACTOR * lone_ms, _get_material_ms(spec)):
+        promises = load_summary(run_directory).promises
+        if all(item.status != "fail" for item in promises.values()):
+            raise RunError(
+                f"the run is void, because the advisor's median response took {median_ms:g} ms "
+                "beside the campaign's other runs, and much less alone; set a lower "
+                "advisor.max_concurrent_run_count, or a modelled advisor.latency"
+            )
 
 
 def run_trial(
@@ -116,15 +155,16 @@ def summarize_latency(spec: ExperimentSpec, times_ms: list[float]) -> LatencySpe
 def apply_trial(spec: ExperimentSpec, runtime: Runtime, trial: AdvisorTrial) -> ExperimentSpec:
     """Set the keys that the user has left unset. The digest identifies an isolated advisor."""
     advisor = spec.advisor
-    if needs_latency(spec, runtime):
-        advisor = replace(advisor, latency=trial.latency)
     if runtime == "sim" and advisor.is_repeatable is None:
         advisor = replace(advisor, is_repeatable=trial.is_repeatable)
     if trial.batch_size and advisor.max_batch_size is None:
-        is_timed = runtime == "live" or advisor.latency == "measured"  # it shares no batch
-        advisor = replace(advisor, max_batch_size=1 if is_timed else trial.batch_size)
+        size = 1 if advisor.is_timed(runtime) else trial.batch_size
+        advisor = replace(advisor, max_batch_size=size)
     if not advisor.is_isolated and advisor.version is None:
         advisor = replace(advisor, version=trial.version)
+    if trial.latency is not None and needs_latency(spec, runtime):
+        digest = _hash_trial(replace(spec, advisor=advisor), trial.latency)
+        advisor = replace(advisor, latency=replace(trial.latency, trial_digest=digest))
     return replace(spec, advisor=advisor)
 
 
@@ -165,8 +205,8 @@ def restore_trial(
             "the advisor has advisor.allow_network and reported no version for the stored "
             "results, so its model may have changed",
         )
-    latency = stored.latency if advisor.latency is None else None
-    latency = latency if isinstance(latency, LatencySpec) else None
+    latency = stored.latency
+    latency = latency if isinstance(latency, LatencySpec) and latency.trial_digest else None
     return AdvisorTrial(0, version, latency, stored.max_batch_size, stored.is_repeatable)
 
 

@@ -94,6 +94,7 @@ class LatencySpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     p50_ms: _Duration = 1.0
     p99_ms: _Duration | None = None
     p999_ms: _Duration | None = None
+    trial_digest: str | None = None  # set by gact: of these values, and of what they measured
 
     def check_values(self) -> None:
         percentiles_ms = self.list_percentiles_ms()
@@ -232,6 +233,16 @@ class AdvisorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
             )
         if self.kind == "recorded" and not self.source:
             raise ValueError('kind = "recorded" needs source, the output directory of a run')
+
+    def is_timed(self, runtime: str) -> bool:
+        """Whether its real response times affect a run. Such a run shares no replica."""
+        return self.is_external and (runtime == "live" or self.latency == "measured")
+
+    def get_run_limit(self, runtime: str) -> int | None:
+        """By default, runs whose times count take turns at a server or a GPU."""
+        has_shared_resource = self.gpu_count or not self.is_isolated
+        default = 1 if has_shared_resource and self.is_timed(runtime) else None
+        return (self.max_concurrent_run_count or default) if self.is_external else None
 
     def encode_program(self) -> bytes:
         """Return a value that is equal for the specifications that start the same processes."""

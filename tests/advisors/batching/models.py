@@ -25,6 +25,7 @@ class Counter(gact.BatchAdvisor):
             state["count"] += 1
             if (state["seed"], state["count"]) == (self.options.get("bad_seed"), 3):
                 exec(self.options.defect, {"os": os, "time": time})
+        time.sleep(self.options.get("delay_s", 0))
         print(os.getpid(), len({state["seed"] for state in states}))
         return [self.build_hint(state, index) for index, state in enumerate(states)], states
 

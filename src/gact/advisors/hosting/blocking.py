@@ -41,6 +41,10 @@ class BlockingCaller:
         """Return when the advisor's setup has finished, or raise GactError."""
         self._spec = spec
         self._is_measured = spec.latency == "measured"
+        # A padded batch, and the wait for it, are no part of the model's response time.
+        self._has_trial_latency = getattr(spec.latency, "trial_digest", None) and (
+            spec.max_batch_size in (None, 1)
+        )
         self._mode = mode
         self._context = context
         self._tracker = tracker
@@ -76,6 +80,9 @@ class BlockingCaller:
         modelled_us = 0 if self._is_measured else self._latency.draw_latency_us()
         real_us = int(duration_s * 1e6) if self._is_measured or self._mode != "sim" else 0
         answer.latency_us = max(modelled_us, real_us)
+        deadline_us = 1000 * self._context.policy.advice_deadline_ms
+        if self._has_trial_latency and answer.latency_us <= deadline_us < duration_s * 1e6:
+            self.status.underrated_call_count += 1
         return answer
 
     @contextmanager

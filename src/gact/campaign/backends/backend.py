@@ -7,10 +7,12 @@ from typing import Any, Protocol
 
 from msgspec.structs import replace
 
+from gact.advisors.hosting.batching.connection import ModelServer
 from gact.campaign.backends.execution import get_job_result, submit_job
 from gact.campaign.backends.staging import create_staging_path, publish_directory
 from gact.campaign.estimates.resources import measure_local_capacity
 from gact.campaign.jobs import Job, JobContext, JobResult
+from gact.campaign.layout import LOGS_DIRECTORY
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
 from gact.runtime.workers.pool import WorkerPool
 
@@ -62,6 +64,7 @@ class LocalBackend:
         )
         self._state = HostState(measure_local_capacity(), is_worker=ray_address is None)
         self._pool = WorkerPool()
+        self._models = ModelServer(directory / LOGS_DIRECTORY)
 
     def list_hosts(self) -> dict[str, HostState]:
         return {LOCAL_HOST_ID: self._state}
@@ -70,10 +73,18 @@ class LocalBackend:
         pass
 
     def start_job(self, job: Job, host_id: str) -> Execution:
-        return _LocalExecution(self._pool, job, self._context)
+        return _LocalExecution(self._pool, job, share_models(self._models, job, self._context))
 
     def close(self) -> None:
         self._pool.close()
+        self._models.close()
+
+
+def share_models(server: ModelServer, job: Job, context: JobContext) -> JobContext:
+    """Return the context in which `job` uses the replicas of this host's `server`."""
+    if job.kind != "run" or job.spec.advisor.is_timed(job.runtime):
+        return context
+    return replace(context, variables=context.variables | server.build_variables(job.spec.advisor))
 
 
 class _LocalExecution:

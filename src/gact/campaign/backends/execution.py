@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
 from gact.errors import GactError, InputError, RunError
 from gact.evidence.manifest import get_versions, read_manifest
+from gact.experiment.advisor_trials import reject_queued_run
 from gact.experiment.worker import RUN_MODULES, execute_checked_run, preload_code
 from gact.runtime.workers.child import send_progress
 from gact.runtime.workers.pool import Task, WorkerPool
@@ -58,6 +59,8 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
         execute_checked_run(
             job.spec, directory, job.runtime, context.ray_address, context.advisor_copy_root
         )
+        if job.advisor_costs.lone_ms is not None and job.spec.advisor.is_external:
+            reject_queued_run(job.spec, directory, job.advisor_costs.lone_ms)
         result = JobResult(trace_digest=read_manifest(directory).trace.digest)
     elif job.kind == "forks":
         from gact.experiment.forks import run_forks

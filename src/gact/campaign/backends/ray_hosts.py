@@ -140,7 +140,10 @@ class AgentMonitor:
     def _refresh_hosts(self) -> None:
         self._hosts = {
             host["NodeID"]: self._hosts.get(host["NodeID"])
-            or RemoteHost(host["NodeID"], Capacity(int(resources["CPU"]), int(resources["memory"])))
+            or RemoteHost(
+                host["NodeID"],
+                Capacity(*(int(resources.get(name, 0)) for name in ("CPU", "memory", "GPU"))),
+            )
             for host in ray.nodes()  # type: ignore[no-untyped-call]
             if host["Alive"] and (resources := host["Resources"]).get("CPU", 0) >= 1
         }

@@ -11,8 +11,10 @@ from typing import Any
 from msgspec.structs import replace
 from nacl.public import PrivateKey
 
+from gact.advisors.hosting.batching.connection import ModelServer
 from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
+from gact.campaign.backends.backend import share_models
 from gact.campaign.backends.execution import get_job_result, submit_job
 from gact.campaign.backends.sealed_variables import unseal_variables
 from gact.campaign.jobs import Job, JobContext, JobResult
@@ -42,6 +44,7 @@ class JobAgent:
         self._directory = TemporaryDirectory(prefix=_DIRECTORY_PREFIX, ignore_cleanup_errors=True)
         self._directory_lock = ExitStack()
         lock_data_directory(Path(self._directory.name), self._directory_lock)
+        self._models = ModelServer(Path(self._directory.name))
         self._tasks: dict[int, Task[JobResult]] = {}
         self._advisor_copies: dict[Any, asyncio.Task[Path]] = {}
         self._private_key = PrivateKey.generate()
@@ -76,6 +79,7 @@ class JobAgent:
                 copy_root = await asyncio.shield(self._advisor_copies[reference])
                 context = replace(context, advisor_copy_root=copy_root)
             await asyncio.to_thread(unpack_entries, inputs, root)
+            context = share_models(self._models, job, context)
             task = self._tasks[key] = submit_job(self._pool, job, context)
             with suppress(Exception):  # it becomes the result's failure
                 await asyncio.shield(asyncio.wrap_future(task.future))
@@ -93,6 +97,7 @@ class JobAgent:
 
     async def close(self) -> None:
         await asyncio.to_thread(self._pool.close)
+        await asyncio.to_thread(self._models.close)
         self._directory.cleanup()
         self._directory_lock.close()
 

@@ -79,6 +79,7 @@ class Forecast:
                     own_s = attempt.elapsed_s / attempt.fraction
                 own_s *= 1 - attempt.fraction
             share = max(1 / slot_count, min(1, job.estimate.core_count / core_count))
+            share *= job.estimate.core_fraction
             work_s += own_s * (1 if job.is_live_run and hosts.is_distributed else share)
             chain_s = max(chain_s, own_s + following_s)
         return max(work_s, chain_s)

@@ -49,7 +49,10 @@ def correct_estimates(jobs: Sequence[Job], worker_count: int) -> list[Job]:
         if wall_s is not None
     ]
     slowdown = median(ratios or [1.0])
-    external_runs = [job for job in runs if job.spec.advisor.is_external]
+    # The estimate of a run with a shared replica has the time of its batches.
+    external_runs = [
+        job for job in runs if job.spec.advisor.is_external and not job.estimate.shared_memory_bytes
+    ]
     advisor_times_s = _estimate_advisor_times_s(external_runs, slowdown, worker_count)
 
     def correct_job(job: Job) -> Job:

@@ -24,12 +24,23 @@ _LIVE_REPLAY_NODES_PER_CORE = 8
 class Capacity(Struct, frozen=True):
     core_count: int
     memory_bytes: int
+    gpu_count: int = 0
+
+
+class AdvisorCosts(Struct, frozen=True):
+    """What an external advisor's trial has measured."""
+
+    memory_bytes: int = 0  # of one process
+    batch_s: float = 0  # of a BatchAdvisor
+    lone_ms: float | None = None  # the median response time, if other runs can lengthen it
 
 
 class Estimate(Struct, frozen=True, kw_only=True):
     wall_s: float
     core_count: int = 1
+    core_fraction: float = 1  # below 1 if it waits for batches that serve other runs too
     memory_bytes: int
+    shared_memory_bytes: int = 0  # of the replicas, which count once per host
     retained_bytes: int = 1_000
     temporary_bytes: int = 0
 
@@ -49,13 +60,33 @@ def can_overlap_runs(spec: ExperimentSpec, runtime: Runtime) -> bool:
     return runtime == "sim" and capacity.core_count >= 2 and has_memory
 
 
-def estimate_run(spec: ExperimentSpec, runtime: Runtime, advisor_memory_bytes: int = 0) -> Estimate:
+def estimate_run(
+    spec: ExperimentSpec, runtime: Runtime, advisor_costs: AdvisorCosts | None = None
+) -> Estimate:
     estimate, data_bytes = _estimate_nodes(spec, runtime), sum(map(len, list_data_urls(spec)))
-    memory_bytes = estimate.memory_bytes + advisor_memory_bytes * spec.advisor.is_external
+    if advisor_costs and spec.advisor.is_external:
+        estimate = _add_advisor(estimate, spec, runtime, advisor_costs)
     return replace(
         estimate,
-        memory_bytes=memory_bytes + _DATA_MEMORY_FACTOR * data_bytes,
+        memory_bytes=estimate.memory_bytes + _DATA_MEMORY_FACTOR * data_bytes,
         retained_bytes=estimate.retained_bytes + ceil(_DATA_COPY_COUNT * data_bytes),
+    )
+
+
+def _add_advisor(
+    estimate: Estimate, spec: ExperimentSpec, runtime: Runtime, advisor_costs: AdvisorCosts
+) -> Estimate:
+    advisor = spec.advisor
+    if advisor.max_batch_size is None or advisor.is_timed(runtime):
+        return replace(estimate, memory_bytes=estimate.memory_bytes + advisor_costs.memory_bytes)
+    round_count = spec.duration_s * 1000 / max(1, spec.cluster.min_round_interval_ms)
+    waiting_s = round_count * advisor_costs.batch_s
+    wall_s = estimate.wall_s + waiting_s
+    return replace(
+        estimate,
+        wall_s=wall_s,
+        core_fraction=(estimate.wall_s + waiting_s / advisor.max_batch_size) / wall_s,
+        shared_memory_bytes=advisor_costs.memory_bytes * (advisor.replica_count or 1),
     )
 
 

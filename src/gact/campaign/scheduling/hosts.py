@@ -1,7 +1,7 @@
 """The hosts of a campaign: what runs on each, how fast it is, and where a job fits."""
 
 from collections.abc import Collection, Iterable, Mapping
-from math import exp, inf
+from math import exp, fsum, inf
 from statistics import median_low
 
 from msgspec import Struct
@@ -41,7 +41,7 @@ class Host:
         self.state = state
         self.attempts: set[Attempt] = set()  # those that occupy its cores
         self.failure_age_s = inf  # finite if its latest attempt failed
-        self.core_count = self.memory_bytes = 0  # in use
+        self._count_usage()
         self._busy_s = self._work_s = 0.0  # recent time, and the estimate of what it achieved
 
     @property
@@ -51,14 +51,12 @@ class Host:
 
     def add_attempt(self, attempt: Attempt) -> None:
         self.attempts.add(attempt)
-        self.core_count += attempt.job.estimate.core_count
-        self.memory_bytes += attempt.job.estimate.memory_bytes
+        self._count_usage()
 
     def remove_attempt(self, attempt: Attempt) -> None:
         if attempt in self.attempts:
             self.attempts.remove(attempt)
-            self.core_count -= attempt.job.estimate.core_count
-            self.memory_bytes -= attempt.job.estimate.memory_bytes
+            self._count_usage()
 
     def record_progress(self, attempt: Attempt, fraction: float, elapsed_s: float) -> None:
         self._work_s += (fraction - attempt.fraction) * attempt.job.estimate.wall_s
@@ -74,7 +72,25 @@ class Host:
 
     def compute_load(self, job: Job) -> float:
         """Return the share of its cores that would be in use with `job`."""
-        return (self.core_count + job.estimate.core_count) / self.state.capacity.core_count
+        return (self.core_count + _count_cores(job)) / self.state.capacity.core_count
+
+    def has_memory(self, job: Job) -> bool:
+        added_bytes = job.estimate.memory_bytes
+        if job.estimate.shared_memory_bytes and _identify_model(job) not in self._model_bytes:
+            added_bytes += job.estimate.shared_memory_bytes
+        return self.memory_bytes + added_bytes <= self.state.capacity.memory_bytes
+
+    def _count_usage(self) -> None:
+        jobs = [attempt.job for attempt in self.attempts]
+        self._model_bytes = {
+            _identify_model(job): job.estimate.shared_memory_bytes
+            for job in jobs
+            if job.estimate.shared_memory_bytes
+        }
+        self.core_count = fsum(map(_count_cores, jobs))
+        self.worker_count = fsum(job.estimate.core_fraction for job in jobs)
+        self.memory_bytes = sum(job.estimate.memory_bytes for job in jobs)
+        self.memory_bytes += sum(self._model_bytes.values())
 
 
 class HostSet:
@@ -107,6 +123,8 @@ class HostSet:
         if job.is_local or not self.is_distributed:
             return [self.by_id[LOCAL_HOST_ID]]
         hosts = [host for host in self.by_id.values() if host.state.is_worker]
+        gpu_count = job.spec.advisor.gpu_count if job.kind == "run" else 0
+        hosts = [host for host in hosts if host.state.capacity.gpu_count >= gpu_count] or hosts
         if failed_host_ids:
             # A defective host fails fast, so it always has a free core, and would take every retry.
             hosts = [host for host in hosts if host.id not in failed_host_ids] or [
@@ -120,10 +138,11 @@ class HostSet:
         """Return the least loaded of `hosts` on which `job` fits now."""
         local_jobs = [attempt.job for attempt in self.by_id[LOCAL_HOST_ID].attempts]
         has_live_run = any(item.is_live_run for item in (job, *local_jobs))
-        running_count = sum(len(host.attempts) for host in self.by_id.values())
+        running_count = sum(host.worker_count for host in self.by_id.values())
         # Under Ray a live run uses every host.
         max_count = 1 if has_live_run and self.is_distributed else self._worker_count or inf
-        if running_count >= max_count or any(_may_share_ports(job, item) for item in local_jobs):
+        is_full = running_count + job.estimate.core_fraction > max_count
+        if is_full or any(_may_share_ports(job, item) for item in local_jobs):
             return None
         # An explicit worker count may oversubscribe one machine, but never with a live run.
         may_oversubscribe = self._worker_count and not has_live_run and not self.is_distributed
@@ -133,13 +152,17 @@ class HostSet:
             for host in hosts
             if allows_slow_host or host not in self._slow_hosts
             if not host.attempts  # alone, a job may exceed the capacity
-            or (
-                host.compute_load(job) <= max_load
-                and host.memory_bytes + job.estimate.memory_bytes
-                <= host.state.capacity.memory_bytes
-            )
+            or (host.compute_load(job) <= max_load and host.has_memory(job))
         )
         return min(fitting, key=lambda host: host.compute_load(job), default=None)
+
+
+def _count_cores(job: Job) -> float:
+    return job.estimate.core_count * job.estimate.core_fraction
+
+
+def _identify_model(job: Job) -> bytes:
+    return job.spec.advisor.encode_program()
 
 
 def _may_share_ports(first: Job, second: Job) -> bool:

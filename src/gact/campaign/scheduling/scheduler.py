@@ -38,7 +38,8 @@ class Scheduler:
     """Within a rank, starts the job with the longest estimated path to the end of the campaign.
 
     A job that does not fit blocks those after it: smaller jobs would starve a live run that needs
-    many cores. Attempts that nothing waits for are preempted to make room.
+    many cores. Attempts that nothing waits for are preempted to make room. A run that waits for
+    its advisor's `max_concurrent_run_count` blocks no other job.
     """
 
     def __init__(self, jobs: Sequence[Job], retry_count: int, worker_count: int | None) -> None:
@@ -54,6 +55,7 @@ class Scheduler:
         self._reserved_disk_bytes = 0
         self._heap: list[_Entry] = []
         self._entries: dict[str, _Entry] = {}  # by job id; the heap's other entries are obsolete
+        self._deferred: list[_Entry] = []  # out of the heap until a limited advisor's run ends
         self._sequence = count()
         self._pair_orders: dict[str, int] = {}  # by job id; pairs with a lower index come first
         self._orders = {key: -length_s for key, length_s in self.graph.path_lengths_s.items()}
@@ -76,9 +78,12 @@ class Scheduler:
         while self._heap:
             entry = self._heap[0]
             if self._entries.get(entry.job_id) is entry:
-                if job := self._get_job(entry.job_id):
+                if (job := self._get_job(entry.job_id)) is None:
+                    del self._entries[entry.job_id]
+                elif self._exceeds_run_limit(job):
+                    self._deferred.append(entry)
+                else:
                     return job
-                del self._entries[entry.job_id]
             heapq.heappop(self._heap)
         return None
 
@@ -177,6 +182,15 @@ class Scheduler:
 
     def _get_job(self, job_id: str) -> Job | None:
         return self.graph.unfinished.get(job_id) or self.graph.speculative.get(job_id)
+
+    def _exceeds_run_limit(self, job: Job) -> bool:
+        """Advisors with the same files count together, since any options may name one server."""
+        if (limit := _get_run_limit(job)) is None:
+            return False
+        runs = [item.job for items in self.attempts.values() for item in items]
+        runs = [run for run in runs if run.kind == "run" and run.spec.advisor.is_external]
+        runs = [run for run in runs if run.spec.advisor.digest == job.spec.advisor.digest]
+        return len(runs) >= min([limit, *filter(None, map(_get_run_limit, runs))])
 
     def _has_retry(self, job_id: str) -> bool:
         return len(self._failed_host_ids.get(job_id, ())) <= self._retry_count
@@ -291,10 +305,16 @@ class Scheduler:
         attempt.host.remove_attempt(attempt)
         self._reserved_disk_bytes -= _get_disk_bytes(attempt.job, attempt.host)
         self.attempts[job_id].remove(attempt)
+        while self._deferred and attempt.job.spec.advisor.is_external:
+            heapq.heappush(self._heap, self._deferred.pop())
         if not self.attempts[job_id]:
             del self.attempts[job_id]
         if self._accepted.get(job_id) is attempt:
             del self._accepted[job_id]
+
+
+def _get_run_limit(job: Job) -> int | None:
+    return job.spec.advisor.get_run_limit(job.runtime) if job.kind == "run" else None
 
 
 def _get_disk_bytes(job: Job, host: Host) -> int:
