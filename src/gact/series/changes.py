@@ -12,7 +12,7 @@ from gact.report.effect_text import format_effect_value
 from gact.series.nights import STATUS_ORDER, NightEffect, NightFinding, NightSummary
 from gact.verdict.confirmation import compute_mean_bounds
 
-FALSE_REGRESSION_PROBABILITY = 0.02  # of one night; it is divided among its tests
+FALSE_REGRESSION_PROBABILITY = 0.01  # of one night; it is divided among its tests
 _FAILED_STATUSES = STATUS_ORDER[:3]
 # The mean of a total is no mean of its seeds' ratios, so a total has no test.
 _TESTED_METRICS = [metric for metric in METRICS if not metric.is_total]
