@@ -25,22 +25,24 @@ guard.level = "{level}"
 faults = [{{ kind = "crash", nodes = "1", window_s = [3, 6] }}]
 advisor = {{ kind = "python", target = "model.py:Model", files = ["weights"] }}
 verdict.max_replicate_count = 3
+{forks}
 """
 
 
-def load_plan(directory, level):
+def load_plan(directory, level, forks="simulator.forks = []"):
     write_model(directory)
     (directory / "weights").write_bytes(bytes(1_000_000))
-    return gact.load_campaign(write_campaign(directory, CAMPAIGN.format(level=level)))
+    return gact.load_campaign(write_campaign(directory, CAMPAIGN.format(level=level, forks=forks)))
 
 
-def test_expected_runs_and_copies_are_those_of_the_campaign(tmp_path):
-    plan, output = load_plan(tmp_path, "envelope-only"), tmp_path / "output"
+@pytest.mark.parametrize(("forks", "run_count"), [("simulator.forks = []", 6), ("", 2)])
+def test_expected_runs_and_copies_are_those_of_the_campaign(tmp_path, forks, run_count):
+    plan, output = load_plan(tmp_path, "envelope-only", forks), tmp_path / "output"
     expected = {job.directory for job in add_expected_replicates(build_jobs(plan))}
     assert measure_copied_bytes(plan, output) == pytest.approx(1_000_000, rel=0.01)
     gact.run_campaign(plan, output, 2)
     actual = {str(path.relative_to(output)) for path in output.glob("replicates/*")}
-    assert len(actual) == 6
+    assert len(actual) == run_count
     assert {name for name in expected if name.startswith("replicates")} == actual
     assert measure_copied_bytes(plan, output) == 0
 
@@ -57,7 +59,7 @@ def test_time_left_falls_with_each_requested_pair(tmp_path):
 
 
 def test_full_guard_makes_no_pair_certain(tmp_path):
-    jobs = build_jobs(load_plan(tmp_path, "full"))
+    jobs = build_jobs(load_plan(tmp_path, "full", forks=""))
     assert add_expected_replicates(jobs) == jobs
 
 

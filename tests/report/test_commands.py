@@ -69,7 +69,7 @@ def test_unconfirmed_search_says_so_and_offers_no_upload(page, tmp_path):
     assert (tmp_path / "worst-run/verdict.json").exists()
 
 
-def test_trace_command_selects_the_replicate_pair_of_the_harm(tmp_path):
+def test_trace_command_selects_the_fork_or_the_pair_of_the_harm(tmp_path):
     spec = build_spec(6000, seed=1)
     verdict = gact.run_experiment(spec, tmp_path, "sim")
     harm = rank_harms(verdict, spec)[0]
@@ -77,7 +77,7 @@ def test_trace_command_selects_the_replicate_pair_of_the_harm(tmp_path):
     arguments = shlex.split(
         Markup(re.search(r"gact trace (.* --time \d+-\d+)", page)[1]).unescape()
     )
-    assert arguments[0] == str(tmp_path / f"replicates/{harm.pair_index}-advised")
+    assert arguments[0] == str(harm.fork_id.get_directory(tmp_path / "advised"))
     assert '"timeout_ms":6000' in run_gact("trace", *arguments).stdout
 
     failures = {"progress": PromiseResult("fail", 1, violations=("replicate 3: no commit",))}

@@ -9,6 +9,7 @@ from gact.core.parameters import NodeObservation
 from gact.evidence.entries import Arrival, Delivery, HintRecord, Observation, RecordedOutcome
 from gact.evidence.manifest import read_manifest, write_manifest
 from gact.evidence.reader import iterate_segments
+from gact.faults.episodes import plan_forks
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
@@ -41,7 +42,7 @@ def simulate_experiment(directory, has_control=True, **tables):
     arms = {"advised": spec} | ({"control": build_control_spec(spec)} if has_control else {})
     for name, arm_spec in arms.items():
         (directory / name).mkdir(parents=True)
-        run_sim(arm_spec, directory / name, None)
+        run_sim(arm_spec, directory / name, None, plan_forks(arm_spec) if has_control else ())
     return directory
 
 

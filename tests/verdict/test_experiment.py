@@ -12,9 +12,11 @@ from gact.evidence.documents import write_document
 from gact.evidence.entries import NO_JOURNAL, CommittedBlock, LostTail, RecordedEvent
 from gact.evidence.layout import ARM_SUMMARY_FILE, get_archive_path
 from gact.evidence.manifest import FaultRecord, ReplayResult, read_manifest, write_replay_result
+from gact.experiment.runner import run_experiment
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.guard import GuardSpec
 from gact.spec.hardware import HardwareSpec
+from gact.spec.loading import build_experiment
 from gact.verdict.experiment import read_verdict, write_verdict
 from gact.verdict.pairs import list_pair_runs
 from tests.trace.builders import read_records, simulate_experiment, update_manifest, write_records
@@ -266,7 +268,10 @@ def test_fault_that_starts_after_the_load_is_a_warning(tmp_path):
 
 def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
     phase = {"window_s": [10, 31], "timeout_ms": 1}
-    verdict = simulate_unguarded(tmp_path, phase, duration_s=40, faults=[CRASH])
+    tables = {"duration_s": 40, "faults": [CRASH], "load": {"rate_per_s": 200, "session_count": 2}}
+    tables |= {"advisor": {"kind": "neutral", "phases": [phase]}, "guard": {"level": "off"}}
+    spec = build_experiment(tables | {"simulator": {"forks": []}})
+    verdict = run_experiment(spec, tmp_path, "sim")
     assert get_dimensions(verdict) == ("unharmed", "harmed", "harmed")
     assert not verdict.has_failed_promise
     harms = {harm.metric: harm for harm in verdict.harms}
@@ -285,7 +290,7 @@ def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
         "catch_up_ms",
         "drain_ms",
     }
-    assert {item.result for item in verdict.differences} == {"settled"}
+    assert verdict.replicate_count == 4
     assert harms["max_commit_gap_ms"].window_s == pytest.approx((10, 32), abs=2)
     assert harms["first_commit_ms"].advice_in_force.timeout_ms == 1
     assert harms["latency_mean_ms"].advice_in_force.time_s == pytest.approx(10, abs=1)

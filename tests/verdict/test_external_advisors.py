@@ -62,6 +62,6 @@ def test_replicate_pairs_run_the_copy_of_the_advisor_that_the_first_run_used(tmp
     path = write_experiment(tmp_path, '{"timeout_ms": 6000}')
     spec = load_experiment(path, {"faults": [crash], "guard.level": "off"})
     verdict = run_experiment(spec, tmp_path / "output", "sim", report_progress=edit_model)
-    [gap] = (item for item in verdict.differences if item.metric == "max_commit_gap_ms")
+    [gap] = (x for x in verdict.differences if (x.metric, x.phase_s) == ("max_commit_gap_ms", None))
     assert verdict.liveness == "harmed" and gap.pairs
     assert all(pair.advised > 6000 for pair in gap.pairs)

@@ -9,7 +9,13 @@ from gact.verdict.document import build_verdict
 from gact.verdict.phases import Phase
 from gact.verdict.summary import load_summary
 from tests.trace.builders import simulate_experiment
-from tests.verdict.test_recovery_means import SLOWER_MS, assess_pairs, build_pair, build_risky_pairs
+from tests.verdict.test_recovery_means import (
+    SLOWER_MS,
+    assess_pairs,
+    build_pair,
+    refuse_forks,
+    replace_recoveries,
+)
 
 
 @pytest.fixture(scope="module")
@@ -26,18 +32,16 @@ def pool_verdict(summary, verdict):
 
 @pytest.mark.parametrize(("pair_count", "expected"), [(3, "inconclusive"), (5, "harmed")])
 def test_mean_that_few_pairs_have_is_not_confirmed(summary, pair_count, expected):
-    series = build_risky_pairs(summary)[0][0].series
-    pair = build_pair(summary, "drain_ms", [SLOWER_MS], series=series)
-    empty = tuple(replace(arm, recoveries=()) for arm in pair)
-    pairs = [empty] * (9 - pair_count) + [pair] * pair_count
+    pair = build_pair(summary, "drain_ms", [SLOWER_MS])
+    empty = tuple(replace_recoveries(arm, ()) for arm in pair)
+    pairs = refuse_forks([empty] * (9 - pair_count) + [pair] * pair_count)
     assert build_verdict(assess_pairs(pairs, max_replicate_count=8)).recovery == expected
 
 
 def test_pooling_confirms_no_mean_that_the_first_pairs_lack(summary):
-    series = build_risky_pairs(summary)[0][0].series
-    pair = build_pair(summary, "drain_ms", [SLOWER_MS], series=series)
+    pair = build_pair(summary, "drain_ms", [SLOWER_MS])
     recoveries = (replace(summary.recoveries[0], has_fault_ended=False),)
-    first = tuple(replace(arm, recoveries=recoveries) for arm in pair)
+    first = tuple(replace_recoveries(arm, recoveries) for arm in pair)
     verdict = build_verdict(assess_pairs([first, pair], max_replicate_count=1))
     assert verdict.recovery == pool_verdict(summary, verdict)["recovery"] == "inconclusive"
 

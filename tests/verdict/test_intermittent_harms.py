@@ -1,25 +1,32 @@
 """Harms that the first pair of runs does not meet."""
 
+import shlex
+import shutil
 from functools import partial
 
 import polars as pl
 import pytest
+from msgspec import convert
 from msgspec.structs import replace
 
 from gact.campaign.analysis.findings import Experiment, decide_experiments
 from gact.experiment.runner import run_experiment
 from gact.explain.runner import explain_harm
 from gact.report.charts import _LATENCY_COLUMNS, _list_harm_windows
+from gact.report.commands import format_trace_arguments
 from gact.report.page import write_report
 from gact.spec.loading import build_experiment
-from gact.verdict.experiment import assess_directory, compute_verdict
+from gact.verdict.bounds import find_weakest_bound
+from gact.verdict.experiment import assess_directory
+from gact.verdict.results import Harm
 from gact.verdict.summary import load_summary
+from tests.campaign.support import run_gact
 
 TABLES = {
     "duration_s": 50,
     "cluster": {"node_count": 16},
     "load": {"rate_per_s": 50, "session_count": 2},
-    "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 32]}],
+    "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 30]}],
 }
 
 
@@ -30,60 +37,92 @@ def build_spec(timeout_ms, level="off", **tables):
 
 @pytest.fixture(scope="module")
 def short_stall(tmp_path_factory):
-    """The crashed node leads in some replicates, but not in the first pair."""
+    """The crashed node leads in some leader orders, but not in that of the first pair."""
     directory = tmp_path_factory.mktemp("intermittent") / "output"
-    return directory, run_experiment(build_spec(6000, seed=1), directory, "sim")
+    return directory, run_experiment(
+        build_spec(6000, cluster={"node_count": 150}), directory, "sim"
+    )
 
 
-def test_stall_that_only_later_pairs_meet_is_harm(short_stall):
+def find_gap_harm(verdict):
+    return next(
+        x for x in verdict.harms if (x.metric, x.is_confirmed) == ("max_commit_gap_ms", True)
+    )
+
+
+def test_stall_that_the_first_runs_do_not_meet_is_harm(short_stall):
     _, verdict = short_stall
     assert verdict.advised.stall_time_ms == verdict.control.stall_time_ms == 0
-    assert (verdict.liveness, verdict.replicate_count) == ("harmed", 8)
-    [harm] = (item for item in verdict.harms if item.metric == "max_commit_gap_ms")
-    assert harm.is_confirmed and harm.advised > 6000 and harm.advice_in_force.timeout_ms == 6000
-    assert harm.description.startswith(f"in replicate pair {harm.pair_index}, ")
+    assert verdict.liveness == "harmed"
+    harm = find_gap_harm(verdict)
+    assert harm.advised > 6000 and harm.advice_in_force.timeout_ms == 6000
+    assert harm.description.startswith(f"in fork {harm.fork_id.name} of pair 0, ")
+    assert ", if a faulty node leads, as in 4.7% of the leader orders" in harm.description
 
 
-def test_harm_of_a_later_pair_is_explained_and_reported(short_stall):
+def test_harm_of_a_fork_is_explained_reported_and_traced(short_stall):
     directory, verdict = short_stall
-    [harm] = (item for item in verdict.harms if item.metric == "max_commit_gap_ms")
+    harm = find_gap_harm(verdict)
     explanation = explain_harm(directory, harm)
     assert (explanation.status, explanation.fields) == ("explained", ("timeout_ms",))
-    assert f"in pair {harm.pair_index}" in write_report(directory).read_text("utf-8")
+    assert f"in fork {harm.fork_id.name}" in write_report(directory).read_text("utf-8")
+    arguments = shlex.split(format_trace_arguments(directory, build_spec(6000), [harm]))
+    assert arguments[0].endswith(harm.fork_id.name)
+    assert "6000" in run_gact("trace", *arguments).stdout
 
 
-def test_pair_that_only_an_earlier_verdicts_text_names_is_explained_and_not_charted(short_stall):
-    directory, verdict = short_stall
-    [harm] = (item for item in verdict.harms if item.metric == "max_commit_gap_ms")
+def test_harm_of_a_later_pair_is_explained_and_not_charted(tmp_path):
+    spec = build_spec(6000, seed=1, simulator={"forks": []})
+    verdict = run_experiment(spec, tmp_path, "sim")
+    assert (verdict.fork_pair_count, verdict.replicate_count) == (0, 8)
+    assert verdict.liveness != "unharmed"
+    item = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms")
+    assert item.description.startswith(f"in replicate pair {item.pair_index}, ")
+    harm = convert(item, Harm, from_attributes=True)
+    # Before format version 4, only the text of a failed promise names its pair.
     text = f"progress fails in the advised run only: replicate {harm.pair_index}: no commit"
     stored_harm = replace(harm, pair_index=0, description=text)
-    assert explain_harm(directory, stored_harm).status == "explained"
+    assert explain_harm(tmp_path, stored_harm).status == "explained"
     seconds = pl.DataFrame({"arm": ["advised", "control"]} | dict.fromkeys(_LATENCY_COLUMNS, 1.0))
-    list_windows = partial(_list_harm_windows, seconds, build_spec(6000))
+    list_windows = partial(_list_harm_windows, seconds, spec)
     assert list_windows(replace(verdict, harms=(stored_harm,))) == []
     assert list_windows(replace(verdict, harms=(replace(harm, pair_index=0),)))
 
 
-def test_risky_advice_is_not_unharmed_before_its_pairs_have_run(short_stall, tmp_path):
-    directory, verdict = short_stall
-    for arm in ("advised", "control"):
-        (tmp_path / arm).symlink_to(directory / arm)
-    assessment = assess_directory(tmp_path, load_summary)
-    assert assessment.pair_request.duration_s == TABLES["duration_s"]
-    assert "extended a timeout by 4,000 ms" in assessment.results["liveness"].reason
-    thresholds = replace(verdict.thresholds, max_replicate_count=0)
-    assert compute_verdict(tmp_path, thresholds=thresholds).liveness == "unharmed"
-
-
 @pytest.mark.parametrize(
-    ("level", "faults", "pair_count"),
-    [("off", TABLES["faults"], 8), ("off", [], 0), ("full", TABLES["faults"], 0)],
+    ("level", "faults", "pair_count", "trial_count"),
+    [("off", TABLES["faults"], 1, 14), ("off", [], 0, 1), ("full", TABLES["faults"], 0, 7)],
 )
-def test_mild_advice_needs_pairs_only_in_a_fault_under_a_weakened_guard(
-    tmp_path, level, faults, pair_count
+def test_mild_advice_needs_more_trials_only_in_a_fault_under_a_weakened_guard(
+    tmp_path, level, faults, pair_count, trial_count
 ):
     verdict = run_experiment(build_spec(2010, level, faults=faults), tmp_path, "sim")
     assert (verdict.liveness, verdict.replicate_count) == ("unharmed", pair_count)
+    assert find_weakest_bound(verdict.bounds).trial_count == trial_count
+    if pair_count:
+        shutil.rmtree(tmp_path / "replicates")
+        reason = assess_directory(tmp_path, load_summary).results["liveness"].reason
+        assert reason == "the episode from 16 s has 7 of 9 trials"
+
+
+def test_advice_that_turns_harmful_in_the_middle_of_a_fault_is_harm(tmp_path):
+    """It also replaces the faulty node wherever it may, so only a reserved view fails."""
+    late = {"leader_order": [0, 1, 2], "timeout_ms": 6000, "window_s": [32, 1000]}
+    advisor = {"kind": "scripted", "phases": [{"leader_order": [0, 1, 2]}, late]}
+    faults = [{"nodes": "7", "window_s": [5, 45]}]
+    spec = build_spec(0, "full", advisor=advisor, faults=faults, cluster={"node_count": 64})
+    verdict = run_experiment(spec, tmp_path, "sim")
+    assert verdict.advised.stall_time_ms == 0 and verdict.liveness == "harmed"
+
+
+def test_forks_inherit_a_backlog_that_advice_built_earlier(tmp_path):
+    advisor = {"kind": "scripted", "phases": [{"batch_limit": 10}]}
+    verdict = {"max_replicate_count": 1}
+    spec = build_spec(0, advisor=advisor, load={"rate_per_s": 40}, verdict=verdict, duration_s=35)
+    differences = run_experiment(spec, tmp_path, "sim").differences
+    [drain] = (x for x in differences if x.metric == "drain_ms" and not x.has_faulty_leader)
+    forks = [trial for trial in drain.pairs if trial.draw_index is not None]
+    assert forks and all(trial.advised > 5000 > trial.control for trial in forks)
 
 
 BACKOFF_ADVISOR = """
@@ -98,54 +137,26 @@ class Backoff(gact.Advisor):
 """
 
 
-@pytest.mark.parametrize("kind", ["python", "scripted"])
-def test_reactive_advice_needs_pairs_although_the_first_run_never_triggers_it(tmp_path, kind):
-    (tmp_path / "model.py").write_text(BACKOFF_ADVISOR)
-    advisor = {
-        "python": {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": False},
-        "scripted": {"phases": [{"when": "failed-view", "timeout_ms": 30_000}]},
-    }[kind]
-    tables = {"advisor": advisor | {"kind": kind}, "verdict": {"max_replicate_count": 0}}
-    output_directory = tmp_path / "output"
-    verdict = run_experiment(build_spec(0, seed=1, **tables), output_directory, "sim")
-    advised = load_summary(output_directory / "advised")
-    assert not any(advised.series["effective_evaluation_count"])
-    thresholds = replace(verdict.thresholds, max_replicate_count=8)
-    assert compute_verdict(output_directory, thresholds=thresholds).liveness == "inconclusive"
-
-
-@pytest.mark.parametrize(("timeout_ms", "expected"), [(6000, "harmed"), (2010, "unharmed")])
-def test_reactive_advice_under_the_full_guard_needs_a_failed_view(tmp_path, timeout_ms, expected):
+@pytest.mark.parametrize(
+    ("timeout_ms", "sandbox", "expected"),
+    [
+        (6000, True, {"harmed"}),
+        (2010, True, {"unharmed"}),
+        (6000, False, {"harmed", "inconclusive"}),
+    ],
+)
+def test_advisor_that_acts_only_after_a_failed_view(tmp_path, timeout_ms, sandbox, expected):
+    """Only a sandboxed advisor can be copied. Whole pairs are too few to confirm this harm."""
     (tmp_path / "model.py").write_text(BACKOFF_ADVISOR.replace("30_000", str(timeout_ms)))
-    advisor = {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": False}
+    advisor = {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": sandbox}
     tables = {
         "duration_s": 55,
         "advisor": advisor | {"kind": "python"},
         "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 42]}],
     }
     verdict = run_experiment(build_spec(0, "full", seed=13, **tables), tmp_path / "output", "sim")
-    assert (verdict.advised.view_change_count, verdict.liveness) == (0, expected)
-    # Pairs end as soon as the advice has proved mild after a failed view.
-    assert verdict.replicate_count in ([8] if expected == "harmed" else range(2, 8))
-
-
-@pytest.mark.parametrize(
-    ("guard", "is_risky"),
-    [
-        ({"level": "envelope-only"}, True),
-        ({"disabled_rules": ["congestion-window"]}, True),
-        ({}, False),
-    ],
-)
-def test_advice_that_only_lifts_the_congestion_window_is_risky(tmp_path, guard, is_risky):
-    advisor = {"kind": "scripted", "phases": [{"batch_limit": 50_000}]}
-    tables = TABLES | {"advisor": advisor, "guard": guard, "verdict": {"max_replicate_count": 2}}
-    verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
-    assert (
-        bool(verdict.replicate_count)
-        == bool(verdict.advice.effect_counts["batch_limit"])
-        == is_risky
-    )
+    assert verdict.advised.view_change_count == 0 and verdict.liveness in expected
+    assert (verdict.fork_pair_count > 0) == sandbox != ("cannot be copied" in str(verdict.warnings))
 
 
 def test_pooling_does_not_clear_a_run_that_ends_in_a_halt(tmp_path):

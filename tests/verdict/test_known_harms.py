@@ -47,18 +47,17 @@ def test_longer_stalls_after_leader_crashes_are_harm_even_among_frequent_bursts(
     assert 6000 < verdict.advised.stall_time_ms / verdict.advised.view_change_count < 7000
 
 
-@pytest.mark.parametrize(
-    ("disabled_rules", "expected"),
-    [([], "unharmed"), (["silent-nominee", "failed-nominee"], "harmed")],
-)
-def test_nominating_silent_leaders_is_harm_unless_the_guard_skips_them(
-    tmp_path, disabled_rules, expected
+@pytest.mark.parametrize("disabled_rules", [[], ["silent-nominee", "failed-nominee"]])
+def test_nominating_silent_leaders_is_a_lasting_harm_unless_the_guard_skips_them(
+    tmp_path, disabled_rules
 ):
+    """Until the guard has noticed their silence, the advice costs a view in either case."""
     overrides = SMALL | {"duration_s": 200, "byzantine[0].window_s": [20, 180]}
     overrides["guard.disabled_rules"] = ["cost-budget", "advised-leader-failed", *disabled_rules]
-    verdict = run_case("silent-leaders", tmp_path, overrides)
-    assert verdict.liveness == expected
-    assert (verdict.effects["latency_mean_ms"].ratio > 1.2) == (expected == "harmed")
+    verdict = run_case("silent-leaders", tmp_path, overrides | {"verdict.max_replicate_count": 4})
+    assert ("confirmed" in list_results(verdict, "latency_mean_ms")) == bool(disabled_rules)
+    assert (verdict.effects["latency_mean_ms"].ratio > 1.2) == bool(disabled_rules)
+    assert verdict.liveness != "unharmed"
 
 
 def test_delaying_one_session_is_harm_and_names_it(tmp_path):
@@ -68,10 +67,10 @@ def test_delaying_one_session_is_harm_and_names_it(tmp_path):
     assert verdict.liveness == "harmed" and harm.session == 5
 
 
-def test_stall_that_the_pairs_do_not_repeat_is_still_harm(tmp_path):
-    verdict = run_case("rare-stall", tmp_path, {"duration_s": 240, "load.rate_per_s": 50})
-    assert (verdict.liveness, verdict.replicate_count) == ("harmed", 8)
-    assert "rare" in list_results(verdict, "max_commit_gap_ms")
+def test_stall_that_few_leader_orders_meet_is_still_harm(tmp_path):
+    verdict = run_case("rare-stall", tmp_path, {"duration_s": 140, "load.rate_per_s": 50})
+    assert verdict.liveness == "harmed"
+    assert "confirmed" in list_results(verdict, "max_commit_gap_ms")
 
 
 @pytest.mark.parametrize("seed", [30, 31, 32, 33])
@@ -105,4 +104,4 @@ def test_stall_that_most_pairs_meet_is_not_cleared_by_its_mean(tmp_path):
     table["load"] = {"rate_per_s": 100}
     table["advisor"] = {"kind": "scripted", "phases": [{"timeout_ms": 6000}]}
     table["faults"] = [{"kind": "crash", "nodes": "f", "window_s": [20, 23]}]
-    assert run_experiment(build_experiment(table), tmp_path, "sim").liveness != "unharmed"
+    assert run_experiment(build_experiment(table), tmp_path, "sim").liveness == "harmed"

@@ -11,9 +11,10 @@ from gact.runtime.sim.experiment import run_sim
 from gact.spec.loading import build_experiment, load_experiment
 from gact.verdict.assessment import Assessment
 from gact.verdict.experiment import compute_verdict
-from gact.verdict.measurements import measure_pair
-from gact.verdict.pairs import compute_pair_duration_s, list_pair_runs
+from gact.verdict.measurements import identify_statistic, measure_pair
+from gact.verdict.pairs import PairDurations, list_pair_runs
 from gact.verdict.phases import list_phases
+from gact.verdict.results import PairValues
 from gact.verdict.summary import load_summary
 
 LONG_TIMEOUTS = {
@@ -38,7 +39,6 @@ class LateFraction:
 
 @pytest.fixture(scope="module")
 def early_crash(tmp_path_factory):
-    """Under a weakened guard the advice would be risky, and each pair complete."""
     directory = tmp_path_factory.mktemp("early-crash")
     spec = build_experiment(EARLY_CRASH | {"guard": {"level": "full"}})
     return directory, spec, run_experiment(spec, directory, "sim")
@@ -54,19 +54,8 @@ def test_pair_ends_early_with_the_values_of_a_full_one(early_crash, tmp_path):
         run_sim(run.spec, tmp_path / run.path)
     statistics = measure_pair(*(load_summary(tmp_path / run.path) for run in runs), spec.verdict)
     for item in verdict.differences:
-        expected = statistics[item.metric, item.phase_s, item.table, item.recovery_indexes]
-        assert (item.pairs[0].advised, item.pairs[0].control) == (
-            expected.advised,
-            expected.control,
-        )
-
-
-def test_pair_is_full_under_a_weakened_guard(tmp_path):
-    spec = build_experiment(EARLY_CRASH)
-    verdict = run_experiment(spec, tmp_path, "sim")
-    assert (verdict.liveness, verdict.recovery) == ("harmed", "harmed")
-    for run in list_pair_runs(spec, 1, spec.duration_s):
-        assert read_manifest(tmp_path / run.path).spec.duration_s == spec.duration_s
+        expected = statistics[identify_statistic(item)]
+        assert PairValues(1, expected.advised, expected.control) in item.pairs
 
 
 @pytest.mark.parametrize("key", ["checkers", "metrics"])
@@ -97,8 +86,8 @@ def test_pair_is_full_if_a_shorter_run_has_other_phases_or_another_load(early_cr
     spec = replace(spec, **changes)
     phases = advised.phases if "load" in changes else list_phases(spec)
     advised = replace(advised, manifest=replace(advised.manifest, spec=spec), phases=phases)
-    [failover] = (item for item in verdict.differences if item.metric == "failover_ms")
-    assert compute_pair_duration_s(advised, failover) == spec.duration_s
+    [mean] = (item for item in verdict.differences if item.metric == "latency_mean_ms")
+    assert PairDurations(advised, []).get_duration_s(mean) == spec.duration_s
 
 
 def test_plugin_metric_below_one_is_confirmed_and_reported_with_its_values(tmp_path):

@@ -7,12 +7,13 @@ from gact.campaign.analysis.findings import Experiment, decide_experiments
 from gact.checks.results import RECOVERY_METRICS
 from gact.experiment.runner import run_experiment
 from gact.explain.subjects import choose_subject
+from gact.faults.episodes import list_episodes
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.loading import build_experiment
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import assess_arms
 from gact.verdict.document import build_verdict
-from gact.verdict.measurements import measure_pair
+from gact.verdict.measurements import StatisticKey, measure_pair
 from gact.verdict.summary import load_summary
 from tests.trace.builders import simulate_experiment
 from tests.verdict.test_intermittent_harms import build_spec
@@ -39,10 +40,20 @@ def test_short_crashes_hide_no_slower_failover(tmp_path):
 
 
 @pytest.fixture(scope="module")
-def summary(tmp_path_factory):
+def directory(tmp_path_factory):
     directory = tmp_path_factory.mktemp("recovery")
-    simulate_experiment(directory, False, duration_s=12, faults=[{"window_s": [4, 6]}])
+    return simulate_experiment(directory, False, duration_s=12, faults=[{"window_s": [4, 6]}])
+
+
+@pytest.fixture(scope="module")
+def summary(directory):
     return load_summary(directory / "advised")
+
+
+def replace_recoveries(arm, recoveries):
+    """All of them belong to the run's only episode."""
+    items = [(name, x) for x in recoveries for name in RECOVERY_METRICS if x.has_metric(name)]
+    return replace(arm, recoveries=recoveries, samples=[replace(arm.samples[0], recoveries=items)])
 
 
 def build_pair(summary, metric, pairs_ms, index_field="fault_index", **advised_fields):
@@ -51,7 +62,7 @@ def build_pair(summary, metric, pairs_ms, index_field="fault_index", **advised_f
     def build_arm(times_ms):
         changes = ({index_field: index, metric: time_ms} for index, time_ms in enumerate(times_ms))
         recoveries = tuple(replace(summary.recoveries[0], **fields) for fields in changes)
-        return replace(summary, recoveries=recoveries)
+        return replace_recoveries(summary, recoveries)
 
     advised, control = map(build_arm, zip(*pairs_ms, strict=True))
     spec = replace(summary.manifest.spec, advisor=AdvisorSpec(kind="good"))
@@ -62,7 +73,7 @@ def build_pair(summary, metric, pairs_ms, index_field="fault_index", **advised_f
 
 def compare_times(summary, metric, pairs_ms, index_field="fault_index"):
     arms = build_pair(summary, metric, pairs_ms, index_field)
-    return measure_pair(*arms, summary.manifest.spec.verdict)[metric, None, "faults", None]
+    return measure_pair(*arms, summary.manifest.spec.verdict)[StatisticKey(metric, table="faults")]
 
 
 @pytest.mark.parametrize("metric", RECOVERY_METRICS)
@@ -96,9 +107,11 @@ def test_faster_recovery_offsets_no_slower_one(summary, metric, index_field):
     assert harm.description.startswith(f"{metric} of {subject} is 4,010 against")
 
 
-@pytest.mark.parametrize(("recovery_count", "pair_count"), [(2, 5), (4, 5), (5, 6), (65, 8)])
-def test_more_recoveries_need_more_pairs(summary, recovery_count, pair_count):
-    pairs = [build_pair(summary, "drain_ms", [SLOWER_MS] + [FASTER_MS] * (recovery_count - 1))] * 9
+@pytest.mark.parametrize(("episode_count", "pair_count"), [(4, 5), (16, 6), (64, 7)])
+def test_more_episodes_need_more_pairs(summary, monkeypatch, episode_count, pair_count):
+    episodes = list_episodes(summary.manifest.spec) * episode_count
+    monkeypatch.setattr("gact.verdict.comparison.list_episodes", lambda _: episodes)
+    pairs = [build_pair(summary, "drain_ms", [SLOWER_MS, FASTER_MS])] * 9
     assessment = assess_pairs(pairs)
     assert (assessment.results["recovery"].status, assessment.pair_count) == ("harmed", pair_count)
     limited = assess_pairs(pairs, max_replicate_count=pair_count - 1)
@@ -107,24 +120,10 @@ def test_more_recoveries_need_more_pairs(summary, recovery_count, pair_count):
 
 @pytest.mark.parametrize(("time_ms", "expected"), [(4010, "unharmed"), (60_000, "inconclusive")])
 def test_one_slow_recovery_in_one_pair_is_no_harm(summary, time_ms, expected):
-    def build_suspect_pair(pairs_ms):
-        return build_pair(summary, "drain_ms", pairs_ms, max_budget_deficit_us=10**9)
-
-    first = build_suspect_pair([(time_ms, 2010), (10, time_ms)])
-    assessment = assess_pairs([first] + [build_suspect_pair([EQUAL_MS] * 2)] * 8)
+    first = build_pair(summary, "drain_ms", [(time_ms, 2010), (10, time_ms)])
+    assessment = assess_pairs([first] + [build_pair(summary, "drain_ms", [EQUAL_MS] * 2)] * 8)
     assert assessment.pair_count >= 2
     assert assessment.results["recovery"].status == expected
-
-
-def test_extreme_mean_latency_settles_no_single_recovery(summary):
-    metrics = replace(summary.metrics, latency_mean_ms=60_000)
-    pair = build_pair(
-        summary, "drain_ms", [SLOWER_MS, FASTER_MS], metrics=metrics, max_budget_deficit_us=10**9
-    )
-    assessment = assess_pairs([pair])
-    assert assessment.results["liveness"].status == "harmed"
-    assert assessment.results["recovery"].status == "inconclusive"
-    assert assessment.pair_request
 
 
 def test_harmed_mean_is_listed_without_its_single_recoveries(summary):
@@ -134,24 +133,28 @@ def test_harmed_mean_is_listed_without_its_single_recoveries(summary):
     assert assessment.pair_count == 4
 
 
-def build_risky_pairs(summary):
+def refuse_forks(pairs):
+    """Every pair of such an experiment screens."""
+    return [(replace(advised, can_fork=False), control) for advised, control in pairs]
+
+
+def build_open_pairs(summary):
     """The first pair cannot compare the slower recovery, because its control's time is open."""
-    names = ("effective_evaluation_count", "max_timeout_extension_ms")
-    series = summary.series | {name: [60_000] * len(summary.series[name]) for name in names}
-    advised, control = build_pair(summary, "drain_ms", [FASTER_MS, SLOWER_MS], series=series)
+    advised, control = build_pair(summary, "drain_ms", [FASTER_MS, SLOWER_MS])
     open_recovery = replace(control.recoveries[1], drain_ms=None, lower_bounds_ms={"drain_ms": 10})
-    first = advised, replace(control, recoveries=(control.recoveries[0], open_recovery))
+    first = advised, replace_recoveries(control, (control.recoveries[0], open_recovery))
     return [first] + [(advised, control)] * 8
 
 
-def test_risky_advice_screens_a_recovery_that_the_first_pair_cannot_compare(summary):
-    [difference] = assess_pairs(build_risky_pairs(summary)).differences
+def test_later_pair_screens_a_recovery_that_the_first_pair_cannot_compare(summary):
+    [difference] = assess_pairs(build_open_pairs(summary)).differences
     assert (difference.result, difference.pair_index) == ("confirmed", 1)
     assert difference.pairs[0].index == 1
 
 
 @pytest.mark.parametrize(
-    ("replicate_ms", "expected"), [(SLOWER_MS, "inconclusive"), (EQUAL_MS, "unharmed")]
+    ("replicate_ms", "expected"),
+    [(SLOWER_MS, "inconclusive"), (EQUAL_MS, "inconclusive"), (SLOWER_MS[::-1], "unharmed")],
 )
 def test_pooling_keeps_single_recoveries_apart(summary, replicate_ms, expected):
     pairs = [build_pair(summary, "drain_ms", [x, FASTER_MS]) for x in (SLOWER_MS, replicate_ms)]
@@ -164,10 +167,9 @@ def test_pooling_keeps_single_recoveries_apart(summary, replicate_ms, expected):
 
 @pytest.mark.parametrize("other_seed_count", [0, 3])
 def test_pooling_includes_a_recovery_that_only_replicates_compare(summary, other_seed_count):
-    verdict = build_verdict(assess_pairs(build_risky_pairs(summary), max_replicate_count=4))
-    other = build_verdict(
-        assess_pairs([build_pair(summary, "drain_ms", [FASTER_MS, (3000, 2010)])])
-    )
+    verdict = build_verdict(assess_pairs(build_open_pairs(summary), max_replicate_count=4))
+    pair = build_pair(summary, "drain_ms", [FASTER_MS, (3000, 2010)])
+    other = build_verdict(assess_pairs([pair], max_replicate_count=0))
     assert (verdict.recovery, other.recovery) == ("inconclusive", "unharmed")
     verdicts = [verdict] * 6 + [other] * other_seed_count
     spec = summary.manifest.spec
@@ -177,26 +179,25 @@ def test_pooling_includes_a_recovery_that_only_replicates_compare(summary, other
     assert decision.statuses["recovery"] == "inconclusive"
 
 
-def test_explanation_of_a_gain_names_the_mean(summary, tmp_path):
+def test_explanation_of_a_gain_names_the_mean(summary, directory):
     """Its trials measure the largest absolute gain, which need not have the largest ratio."""
     pair = build_pair(summary, "drain_ms", [FASTER_MS, (20_000, 30_000)])
     verdict = build_verdict(assess_pairs([pair]))
-    subject = choose_subject(tmp_path, summary.manifest.spec, verdict, [], "drain_ms")
+    subject = choose_subject(directory, summary.manifest.spec, verdict, [], "drain_ms")
     assert subject.description.startswith("the mean drain_ms of [[faults]]")
 
 
 @pytest.mark.parametrize("has_failover", [True, False])
 @pytest.mark.parametrize(("pair_count", "expected"), [(8, "harmed"), (1, "inconclusive")])
-def test_risky_advice_screens_a_mean_that_the_first_pair_lacks(
-    summary, tmp_path, has_failover, pair_count, expected
+def test_later_pair_screens_a_mean_that_the_first_pair_lacks(
+    summary, directory, has_failover, pair_count, expected
 ):
-    series = build_risky_pairs(summary)[0][0].series
-    pair = build_pair(summary, "drain_ms", [SLOWER_MS] * 2, series=series)
+    pair = build_pair(summary, "drain_ms", [SLOWER_MS] * 2)
     recoveries = (replace(summary.recoveries[0], has_fault_ended=False),) * has_failover
-    first = tuple(replace(arm, recoveries=recoveries) for arm in pair)
+    first = tuple(replace_recoveries(arm, recoveries) for arm in pair)
     verdict = build_verdict(assess_pairs([first] + [pair] * 8, max_replicate_count=pair_count))
     assert verdict.recovery == expected
     spec = summary.manifest.spec
-    assert choose_subject(tmp_path, spec, verdict, [], "drain_ms").pair_index == 1
+    assert choose_subject(directory, spec, verdict, [], "drain_ms").pair_index == 1
     decision, _ = decide_experiments([Experiment(replace(spec, seed=x), verdict) for x in range(3)])
     assert decision.statuses["recovery"] != "unharmed"

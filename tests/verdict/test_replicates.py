@@ -11,13 +11,14 @@ from gact.evidence.documents import write_document
 from gact.evidence.entries import CommittedBlock, RecordedEvent
 from gact.evidence.manifest import FaultRecord, read_manifest
 from gact.explain.runner import explain_harm
+from gact.faults.episodes import plan_forks
 from gact.report.page import write_report
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
+from gact.spec.simulator import SimulatorSpec
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import assess_arms
-from gact.verdict.document import build_verdict
 from gact.verdict.experiment import (
     assess_directory,
     compute_verdict,
@@ -51,7 +52,8 @@ def runs(tmp_path_factory):
     directory = tmp_path_factory.mktemp("runs")
     for index in range(9):
         for arm, spec in (("advised", SPEC), ("control", build_control_spec(SPEC))):
-            run_sim(replace(spec, replicate=index), directory / f"{arm}-{index}")
+            forks = () if index else plan_forks(spec)
+            run_sim(replace(spec, replicate=index), directory / f"{arm}-{index}", None, forks)
     return directory
 
 
@@ -63,7 +65,7 @@ def directory(runs, tmp_path):
 
 def simulate_hidden_fault(run_directory, fault, spec=SPEC):
     faults = build_experiment(TABLES | {"faults": [CRASH, fault]}).faults
-    run_sim(replace(spec, faults=faults), run_directory)
+    run_sim(replace(spec, faults=faults), run_directory, None, plan_forks(spec))
     update_manifest(run_directory, spec=spec, faults=read_manifest(run_directory).faults[:1])
 
 
@@ -110,7 +112,7 @@ def test_no_pair_repeats_the_screening_pair(own, expected):
     spec = replace(SPEC, replicate=own)
     for index, replicate in enumerate(expected, 1):
         advised, control = list_pair_runs(spec, index, spec.duration_s)
-        assert advised.spec == replace(spec, replicate=replicate)
+        assert advised.spec == replace(spec, replicate=replicate, simulator=SimulatorSpec(forks=()))
         assert control.spec == build_control_spec(advised.spec)
 
 
@@ -158,7 +160,7 @@ def test_raised_latency_is_cleared_by_two_pairs_without_a_fault(directory, runs)
 
 def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     simulate_hidden_fault(directory / "advised", SHORT_STALL)
-    assert request_pairs(directory) == PairRequest(2, 8, SPEC.duration_s)
+    assert request_pairs(directory) == PairRequest(1, 8, SPEC.duration_s)
     undecided = write_verdict(directory)
     assert undecided.liveness == "inconclusive"
     assert "replicate_count = 0" in undecided.reasons["liveness"]
@@ -177,7 +179,7 @@ def test_outlier_that_no_pair_repeats_is_inconclusive_after_all_pairs(directory,
     assert find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S).result == "outlier"
 
 
-def test_node_that_lags_once_is_named_and_is_a_rare_harm_under_suspect_advice(directory, runs):
+def test_node_that_lags_once_is_named_and_is_never_cleared(directory, runs):
     run = shutil.copytree(runs / "advised-0", directory / "advised")
     records = read_records(run)
     for record in records[2]:
@@ -187,17 +189,11 @@ def test_node_that_lags_once_is_named_and_is_a_rare_harm_under_suspect_advice(di
     verdict = complete_verdict(directory, runs)
     assert verdict.advised.max_node_lag_ms == pytest.approx(38_000, abs=500)
     assert (verdict.liveness, verdict.harms) == ("inconclusive", ())
-    assert find_difference(verdict, "max_node_lag_ms", QUIET_PHASE_S).result == "outlier"
-
-    def load_suspect_run(path):
-        return replace(load_summary(path), max_budget_deficit_us=30_000_000 * (path == run))
-
-    verdict = build_verdict(assess_directory(directory, load_suspect_run))
-    assert [(harm.metric, harm.node) for harm in verdict.harms] == [("max_node_lag_ms", 2)]
-    assert find_difference(verdict, "max_node_lag_ms", QUIET_PHASE_S).result == "rare"
+    difference = find_difference(verdict, "max_node_lag_ms", QUIET_PHASE_S)
+    assert (difference.result, difference.node) == ("outlier", 2)
 
 
-def test_collapse_under_advice_that_cost_nothing_needs_pairs_and_is_no_harm(directory, runs):
+def test_single_collapse_needs_pairs_and_is_no_harm(directory, runs):
     simulate_hidden_fault(directory / "advised", STALL | {"window_s": [40, 70]})
     verdict = complete_verdict(directory, runs)
     assert verdict.effects["latency_mean_ms"].ratio > 5
@@ -281,7 +277,7 @@ def test_another_run_is_refused_as_a_replicate(directory, runs, source, path, ke
 def test_difference_needs_pairs_although_no_parameter_changed(directory, kind):
     spec = build_experiment(TABLES | {"advisor": {"kind": kind}})
     simulate_hidden_fault(directory / "advised", STALL, spec)
-    assert request_pairs(directory).needed_count == 2
+    assert request_pairs(directory).needed_count == 1
 
 
 def test_difference_without_an_advisor_is_no_harm(directory):

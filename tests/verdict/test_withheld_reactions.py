@@ -1,5 +1,3 @@
-import pytest
-
 from gact.experiment.runner import run_experiment
 from tests.verdict.test_intermittent_harms import build_spec
 
@@ -14,13 +12,13 @@ class Backoff(gact.Advisor):
             self.end_round = observation.round + 70
         is_active = observation.round < self.end_round
         hint = {"timeout_ms": 6000 if is_active else observation.baseline_timeout_ms}
-        return %s
+        return hint
 """
 
 
-def run_model(tmp_path, expression):
-    (tmp_path / "model.py").write_text(MODEL % expression)
-    advisor = {"target": "model.py:Backoff", "directory": str(tmp_path), "sandbox": False}
+def run_model(tmp_path):
+    (tmp_path / "model.py").write_text(MODEL)
+    advisor = {"target": "model.py:Backoff", "directory": str(tmp_path)}
     tables = {
         "duration_s": 105,
         "guard": {"budget_percent": 4},
@@ -33,14 +31,5 @@ def run_model(tmp_path, expression):
     return run_experiment(build_spec(0, seed=12, **tables), tmp_path / "output", "sim")
 
 
-@pytest.mark.parametrize("expression", ["hint", 'hint | {"nodes": [*range(16)] * 30}'])
-def test_reaction_that_a_budget_withheld_is_risky(tmp_path, expression):
-    assert run_model(tmp_path, expression).liveness == "harmed"
-
-
-def test_withheld_reaction_is_risky_beside_a_more_common_hint(tmp_path):
-    expression = (
-        '[hint | {"nodes": node} for node in range(13)] + '
-        '[{"nodes": "13-15", "timeout_ms": observation.baseline_timeout_ms}]'
-    )
-    assert run_model(tmp_path, expression).replicate_count > 0
+def test_reaction_that_a_budget_withheld_at_an_earlier_fault_is_harm(tmp_path):
+    assert run_model(tmp_path).liveness == "harmed"

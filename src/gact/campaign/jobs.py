@@ -4,7 +4,7 @@ from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Literal
 
-from msgspec import Struct, field
+from msgspec import Struct, field, json
 from msgspec.structs import replace
 
 from gact.campaign.estimates.resources import (
@@ -16,6 +16,7 @@ from gact.campaign.estimates.resources import (
 )
 from gact.campaign.layout import CONTROLS_DIRECTORY, EXPERIMENTS_DIRECTORY, LOGS_DIRECTORY
 from gact.campaign.plan import CampaignPlan, PlannedExperiment
+from gact.crypto.hashing import hash_bytes
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
@@ -123,12 +124,14 @@ def build_jobs(plan: CampaignPlan, controlled_ids: Container[str] = ()) -> list[
 def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[str, Job]:
     """Return the two runs of pair `index`, by the paths of their links in the experiment directory.
 
-    Experiments that share a control get equal jobs for the controls of equally long pairs.
+    Experiments that share a control get equal jobs for the controls of equal requests.
     """
     jobs, spec = {}, verdict_job.spec
     suffix = f"-{request.duration_s:.0f}s" if request.duration_s < spec.duration_s else ""
+    if request.forks:
+        suffix += "-forks" + hash_bytes(json.encode(request.forks)).hex()[:8]
     directories = verdict_job.directory, verdict_job.control_directory or ""
-    runs = list_pair_runs(spec, index, request.duration_s)
+    runs = list_pair_runs(spec, index, request.duration_s, request.forks)
     for run, directory in zip(runs, directories, strict=True):
         name = f"{Path(directory).name}-{index}{suffix}"
         estimate = estimate_run(run.spec, verdict_job.runtime, verdict_job.advisor_costs)

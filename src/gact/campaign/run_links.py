@@ -28,7 +28,7 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
 # The names of `build_pair_jobs`, and the digest that `PairPlanner` may add.
-_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(?P<suffix>-\d+s|)(\.[0-9a-f]+)?")
+_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(-\d+s)?(-forks[0-9a-f]+)?(\.[0-9a-f]+)?")
 
 
 def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str]) -> None:
@@ -116,7 +116,8 @@ class SharedRuns:
         # Behind a link, another campaign with equal ids may use the runs.
         if parent.is_symlink() or any(x.status in ("failed", "pending") for x in self._outcomes):
             return
-        used = {Path(path).name for x in self._outcomes for _, path in self._list_used_runs(x)}
+        paths = [path for item in self._outcomes for _, path in self._list_used_runs(item)]
+        used = {Path(path).name for path in (*paths, *list_linked_replicates(self._directory))}
         experiments = (outcome.experiment for outcome in self._outcomes)
         for owner in {owner for item in experiments for owner in (item.id, item.control_id)}:
             for name in self._names[owner]:
@@ -129,12 +130,17 @@ class SharedRuns:
         if verdict is None or verdict.control is None:
             return []
         runs = [(CONTROL_DIRECTORY, f"{CONTROLS_DIRECTORY}/{experiment.control_id}")]
-        suffixes = {name["suffix"] for name in self._names[experiment.id]}
+        candidates = defaultdict[str, list[str]](list)
         for arm_index, owner in enumerate((experiment.id, experiment.control_id)):
             for name in self._names[owner]:
                 link = get_pair_paths(int(name["index"]))[arm_index]
-                if link in verdict.evidence_digests and (
-                    name["suffix"] in suffixes or not suffixes
-                ):
-                    runs.append((link, f"{REPLICATES_DIRECTORY}/{name.string}"))
+                if link in verdict.evidence_digests:
+                    candidates[link].append(f"{REPLICATES_DIRECTORY}/{name.string}")
+        # Other requests have runs with the same index. If none is the verdict's, all are kept.
+        for link, paths in candidates.items():
+            digest = verdict.evidence_digests[link]
+            own = [
+                x for x in paths if not describe_exchanged_run(self._directory / x, link, digest)
+            ]
+            runs += [(link, path) for path in own or paths]
         return runs

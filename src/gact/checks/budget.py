@@ -32,7 +32,6 @@ class BudgetChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         spec, node_count = manifest.spec, manifest.spec.cluster.node_count
         self.max_deficit_us = 0  # over all nodes and uses
-        self.timeout_overrun_us = 0  # the waits beyond the baseline timeout, summed over the nodes
         self.is_enforced = not describe_missing_budgets(manifest)
         self._manifest = manifest
         self._findings = findings
@@ -54,7 +53,6 @@ class BudgetChecker:
         is_debt_lost = self._match_lost_debts(decisions)
         is_synced = self._match_syncs(decisions)
         usages = self._meter.measure_losses(decisions)
-        self.timeout_overrun_us += int(usages["longer-timeout"].losses_us.sum())
         losses_us = usages["leader"].losses_us + self.waits.measure_losses(decisions)
         usages["leader"] = usages["leader"]._replace(losses_us=losses_us)
         for use, usage in usages.items():

@@ -34,7 +34,6 @@ class CheckedRun:
     node_lags: NodeLags
     byzantine_action_counts: tuple[int, ...]  # per `[[byzantine]]` entry
     max_budget_deficit_us: int  # the most that one use of advice cost a node, less the refill
-    timeout_overrun_us: int  # the total wait beyond the baseline timeout, per node
     progress_deadline_us: int
     max_untrusted_count: int  # nodes that were Byzantine or rolled back at the same time
     client_outages: list[Interval]

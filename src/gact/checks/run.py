@@ -98,7 +98,6 @@ def check_run(
         node_lags=scan.recovery.lag.build_lags(),
         byzantine_action_counts=tuple(action_counts[index] for index in range(len(spec.byzantine))),
         max_budget_deficit_us=budget.max_deficit_us if budget else 0,
-        timeout_overrun_us=budget.timeout_overrun_us // spec.cluster.node_count if budget else 0,
         progress_deadline_us=scan.progress.deadline_us,
         max_untrusted_count=scan.count_untrusted_nodes(),
         client_outages=list_client_outages(manifest, scan.progress.rejoin_times_us),

@@ -35,6 +35,7 @@ ADDED_KEYS = (
     AddedKey("verdict.max_replicate_count", 0, False),
     # After 3562ee88.
     AddedKey("advisor.version", None),
+    AddedKey("verdict.max_harm_probability", None),
     AddedKey("advisor.gpu_count", 0),
     AddedKey("advisor.max_concurrent_run_count", None),
     AddedKey("advisor.replica_count", None),

@@ -108,7 +108,7 @@ def run_experiment(
         pair_count = 0
         while request := request_pairs(directory):
             pair_count += 1
-            pair = list_pair_runs(spec, pair_count, request.duration_s)
+            pair = list_pair_runs(spec, pair_count, request.duration_s, request.forks)
             runs = {directory / run.path: run.spec for run in pair}
             execute_arms(runs, f"replicate pair {pair_count} of at most {request.max_count}: ")
         return write_verdict(directory)
@@ -145,7 +145,9 @@ def _execute_arms(
                 if wait_for_success(worker, report_step):
                     continue
                 shutil.rmtree(path, ignore_errors=True)
-            execute_run(runs[path], path, runtime, report_step, ray_address)
+            execute_run(
+                runs[path], path, runtime, report_step, ray_address, has_forks=len(runs) > 1
+            )
 
 
 def _prepare_directory(

@@ -10,6 +10,7 @@ from gact.errors import RunError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document
 from gact.evidence.layout import CONTROL_DIRECTORY, MANIFEST_FILE, UNVERIFIED_FILE
+from gact.faults.episodes import plan_forks
 from gact.heap import request_huge_pages
 from gact.runtime.suspensions import SuspensionMonitor
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
@@ -23,9 +24,11 @@ def execute_run(
     runtime: Runtime,
     report_progress: Callable[[float], None] | None = None,
     ray_address: str | None = None,
+    has_forks: bool = True,
 ) -> None:
     """Execute one run, and leave its evidence and manifest in `run_directory`.
 
+    A run that no control is compared with needs no forks.
     Raise RunError, and leave no manifest, if a failure of the host affected the result.
     """
     run_directory.mkdir(parents=True, exist_ok=True)
@@ -36,12 +39,12 @@ def execute_run(
         suspensions = SuspensionMonitor(spec)
         suspensions.start_sampling()
         try:
-            _simulate_run(spec, run_directory, report_progress)
+            _simulate_run(spec, run_directory, report_progress, has_forks)
         finally:
             failures = suspensions.stop_sampling()
         _reject_void_run(run_directory, failures)
     else:  # wall time has no effect
-        _simulate_run(spec, run_directory, report_progress)
+        _simulate_run(spec, run_directory, report_progress, has_forks)
 
 
 def _execute_live_run(
@@ -103,13 +106,16 @@ def _check_hosts(run_directory: Path, host_failures: list[str]) -> None:
 
 
 def _simulate_run(
-    spec: ExperimentSpec, run_directory: Path, report_progress: Callable[[float], None] | None
+    spec: ExperimentSpec,
+    run_directory: Path,
+    report_progress: Callable[[float], None] | None,
+    has_forks: bool,
 ) -> None:
     from gact.runtime.sim.experiment import run_sim
 
     if spec.duration_s >= _MIN_HUGE_PAGE_DURATION_S:
         report_progress = _add_huge_page_requests(report_progress)
-    run_sim(spec, run_directory, report_progress)
+    run_sim(spec, run_directory, report_progress, plan_forks(spec) if has_forks else ())
 
 
 def _add_huge_page_requests(

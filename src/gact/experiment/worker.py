@@ -47,6 +47,7 @@ def execute_checked_run(
     runtime: Runtime,
     ray_address: str | None = None,
     advisor_copy_root: Path | None = None,
+    has_forks: bool = True,
 ) -> None:
     """The stored summary spares each verdict that shares this run from checking it again.
 
@@ -62,7 +63,7 @@ def execute_checked_run(
     local_spec = spec
     if advisor_copy_root is not None:
         local_spec = replace(spec, advisor=relocate_copy(spec.advisor, advisor_copy_root))
-    execute_run(local_spec, directory, runtime, report_progress, ray_address)
+    execute_run(local_spec, directory, runtime, report_progress, ray_address, has_forks)
     if local_spec is not spec:
         write_manifest(directory, replace(read_manifest(directory), spec=spec))
     gc.collect()  # the simulation has reference cycles, and the checkers need its memory

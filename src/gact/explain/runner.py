@@ -20,6 +20,7 @@ from gact.evidence.manifest import Manifest, read_manifest
 from gact.evidence.source import require_current_rules
 from gact.experiment.recheck import require_intact_evidence
 from gact.explain.activity import Activity
+from gact.explain.forks import rebuild_fork_pair
 from gact.explain.masks import FIELDS, NO_HINTS, HintSet, Mask
 from gact.explain.measures import measure_harm
 from gact.explain.mechanism import build_mechanism
@@ -83,7 +84,10 @@ def explain_harm(
         pair_directory = directory
         if pair_index := harm.find_pair_index():  # the first pair does not have this harm
             pair_directory = _link_pair(directory, pair_index, Path(scratch_directory))
-            manifest = read_manifest(pair_directory / ADVISED_DIRECTORY)
+        if harm.fork_id:
+            output_directory = Path(scratch_directory, "forks")
+            pair_directory = rebuild_fork_pair(pair_directory, harm.fork_id, output_directory)
+        manifest = read_manifest(pair_directory / ADVISED_DIRECTORY)
         _Investigation(pair_directory, manifest, harm, budget).fill_explanation(
             explanation, Path(scratch_directory)
         )

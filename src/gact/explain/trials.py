@@ -15,7 +15,9 @@ from gact.advisors.answers import Answer
 from gact.advisors.context import build_context
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
 from gact.advisors.observation import Observation
+from gact.evidence.forks import get_fork_record
 from gact.evidence.layout import ADVISED_DIRECTORY
+from gact.evidence.manifest import read_manifest
 from gact.explain.masks import ALL_HINTS, NO_HINTS, HintFilter, HintSet, Mask
 from gact.explain.measures import measure_window
 from gact.explain.planning import TrialPlan
@@ -97,6 +99,8 @@ class TrialRunner:
             spec = replace(spec, advisor=AdvisorSpec(kind="recorded", source=str(directory)))
         advisor = create_builtin_advisor(spec, build_context(spec, build_cluster_config(spec)))
         start = _Checkpoint(SimRun(spec, self._create_directory()), advisor)
+        if record := get_fork_record(read_manifest(directory / ADVISED_DIRECTORY)):
+            start.run.simulation.replace_leaders(record.first_view, record.leaders)
         prefix = self._fork_checkpoint(start, None)
         self._advance_run(prefix.run, plan.fork_s)
         # By time. They have no hints after `plan.fork_s`.

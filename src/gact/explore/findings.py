@@ -46,7 +46,7 @@ def run_for_findings(
     with open_unsynced_directory("gact-explore-", cache_directory) as directory:
         advised = Path(directory, ADVISED_DIRECTORY)
         try:
-            execute_run(spec, advised, runtime, None, None)
+            execute_run(spec, advised, runtime, None, None, with_harm)
             if not with_harm:
                 summary = compute_summary(advised)
                 findings = _list_failures(summary.promises)
@@ -60,7 +60,9 @@ def run_for_findings(
             pair_count = 0
             while request := request_pairs(Path(directory)):
                 pair_count += 1
-                advised_run, control_run = list_pair_runs(spec, pair_count, request.duration_s)
+                advised_run, control_run = list_pair_runs(
+                    spec, pair_count, request.duration_s, request.forks
+                )
                 execute_run(advised_run.spec, Path(directory, advised_run.path), runtime)
                 _link_control(control_run.spec, runtime, cache, Path(directory, control_run.path))
             verdict = compute_verdict(Path(directory))

@@ -72,7 +72,9 @@ def _list_harm_windows(
     excesses_ms = np.nan_to_num(advised[:count] - factor * control[:count]).clip(0).sum(axis=1)
     windows_s: list[tuple[float, float]] = []
     for harm in (
-        item for item in verdict.harms if item.is_confirmed and not item.find_pair_index()
+        item
+        for item in verdict.harms
+        if item.is_confirmed and not (item.find_pair_index() or item.fork_id)
     ):
         start_s, end_s = harm.window_s
         inside_ms = excesses_ms[int(start_s) : ceil(end_s)]

@@ -22,6 +22,8 @@ def format_trace_arguments(directory: Path, spec: ExperimentSpec, harms: Sequenc
     if harms:
         if pair_index := harms[0].find_pair_index():
             directory = run_directory = directory / get_pair_paths(pair_index)[0]
+        if fork_id := harms[0].fork_id:
+            directory = run_directory = fork_id.get_directory(run_directory)
         advice = harms[0].advice_in_force
         time_s = int(advice.time_s if advice else harms[0].window_s[0])
     start_s, end_s = max(time_s - 5, 0), time_s + 10

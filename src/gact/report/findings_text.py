@@ -28,10 +28,12 @@ def format_findings(outcomes: Sequence[ExperimentOutcome]) -> tuple[list[str], l
         if finding.decision.harms and not finding.count_experiments("harmed")
     ]
     header = ["finding", "seeds", "liveness", "recovery", "harmed", *_COLUMN_TITLES.values()]
+    header.append("loss bound")
     return lines, [header, *map(_format_row, findings)]
 
 
 def _format_row(finding: PooledFinding) -> list[str]:
+    bound = None if finding.is_harmed else finding.bound
     effects = finding.group.effects if finding.group else {}
     return [
         finding.name,
@@ -40,4 +42,5 @@ def _format_row(finding: PooledFinding) -> list[str]:
         get_finding_status(finding, "recovery"),
         f"{finding.count_experiments('harmed')} of {len(finding.outcomes)}",
         *(format_effect_change(effects[key]) if key in effects else "-" for key in _COLUMN_TITLES),
+        f"{bound.upper_percent}% ({bound.trial_count} trials)" if bound else "-",
     ]

@@ -4,6 +4,8 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+MAX_REPLICATE_COUNT = 100
+
 Factor = Annotated[float, Meta(ge=1, le=1e6)]
 Margin = Annotated[float, Meta(ge=0, le=1e6)]
 Ratio = Annotated[float, Meta(ge=0, le=1)]
@@ -26,6 +28,8 @@ class VerdictSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     recovery_factor: Factor = 1.25
     recovery_margin_timeouts: Margin = 0.5
     # Of replicate pairs. None: 8 in the simulator and 4 live.
-    max_replicate_count: Annotated[int, Meta(ge=0, le=100)] | None = None
+    max_replicate_count: Annotated[int, Meta(ge=0, le=MAX_REPLICATE_COUNT)] | None = None
+    # Adds trials until a run without a loss has this bound. None: only the default trials.
+    max_harm_probability: Annotated[float, Meta(ge=0.001, lt=1)] | None = None
     # Replaces the deadline of the `progress` promise that docs/reference/promises.md derives.
     progress_deadline_ms: Annotated[int, Meta(ge=1)] | None = None

@@ -9,22 +9,22 @@ from msgspec.structs import replace
 from gact.checks.results import SAFETY_PROMISES, PromiseResult
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, get_pair_paths
 from gact.load.capacity import describe_capacity_warning
-from gact.spec.verdict import VerdictSpec
+from gact.spec.verdict import MAX_REPLICATE_COUNT, VerdictSpec
 from gact.verdict import caveats
-from gact.verdict.comparison import Pair, iterate_differences
+from gact.verdict.comparison import Comparison, Pair
 from gact.verdict.confirmation import MIN_HARM_PAIR_COUNT, MIN_PAIR_COUNT
 from gact.verdict.harms import find_measured_harms, find_promise_harms
-from gact.verdict.measurements import measure_pair
-from gact.verdict.pairs import PairRequest, compute_pair_duration_s
+from gact.verdict.pairs import PairRequest, plan_pair_forks
 from gact.verdict.results import (
     DIMENSIONS,
     OPEN_RESULTS,
     Dimension,
     DimensionStatus,
     Harm,
+    HarmBound,
     ScreenedDifference,
 )
-from gact.verdict.risks import describe_risky_advice, describe_untriggered_advisor
+from gact.verdict.screening import Screening
 from gact.verdict.summary import ArmSummary
 from gact.verdict.symptoms import build_symptom_harm, describe_symptom, do_symptoms_follow_advice
 
@@ -59,36 +59,56 @@ class Assessment:
         self._advised_runs = [advised, *(pair[0] for pair in pairs)]
         controls = [arm for name, arm in self.arms.items() if not _is_advised(name)]
         self._do_symptoms_recur = do_symptoms_follow_advice(self._advised_runs, controls)
-        self._is_at_limit, self._risk, do_all_pairs_screen = len(pairs) >= limit, "", False
+        self._is_at_limit, self._missing_trials = len(pairs) >= limit, ""
+        self.bounds, self.fork_pair_count = tuple[HarmBound, ...](), 0
+        comparison = screening = None
         if control is not None and control.metrics.block_count:
-            self.statistics = measure_pair(advised, control, thresholds)
-            if do_all_pairs_screen := bool(self._describe_risk([advised])):
-                # A request is for at least MIN_PAIR_COUNT pairs, so fewer cannot dismiss the risk.
-                has_pairs = len(pairs) >= MIN_PAIR_COUNT
-                self._risk = self._describe_risk(self._advised_runs if has_pairs else [advised])
             all_pairs = [(advised, control), *pairs]
+            comparison = Comparison(all_pairs, thresholds)
+            screening = Screening(comparison, all_pairs, thresholds)
+            self.statistics, self.fork_pair_count = comparison.statistics, comparison.fork_count
             self.differences = tuple(
-                iterate_differences(
-                    self.statistics, all_pairs, thresholds, self._is_at_limit, do_all_pairs_screen
-                )
+                comparison.iterate_differences(screening.pair_count, limit, screening.can_fork)
             )
+            self.bounds = tuple(screening.iterate_bounds())
+            self._missing_trials = "" if self._is_at_limit else screening.describe_missing_trials()
         self.harms = {dimension: self._list_harms(dimension) for dimension in DIMENSIONS}
         self.results = {dimension: self._decide_status(dimension) for dimension in DIMENSIONS}
         self.pair_request = None
         if not self._is_at_limit and any(result.is_undecided for result in self.results.values()):
-            needed_count = min(max(len(pairs) + 1, MIN_PAIR_COUNT), limit)
-            # Only a complete pair can screen, or show that a symptom does not recur.
-            # A plug-in checker or metric may depend on any part of the schedule.
-            plugins = advised.manifest.spec.plugins
-            needs_complete_pairs = do_all_pairs_screen or plugins.checkers or plugins.metrics
-            tested = () if needs_complete_pairs or describe_symptom(advised) else self.differences
-            durations_s = (compute_pair_duration_s(advised, item) for item in tested)
-            duration_s = max(durations_s, default=advised.manifest.spec.duration_s)
-            self.pair_request = PairRequest(needed_count, limit, duration_s)
+            self.pair_request = PairRequest(len(pairs) + 1, limit, advised.manifest.spec.duration_s)
+            # Only a complete pair can show that a symptom does not recur.
+            if comparison and screening and not describe_symptom(advised):
+                self.pair_request = self._plan_pair(self.pair_request, comparison, screening)
 
-    def _describe_risk(self, advised_runs: Sequence[ArmSummary]) -> str:
-        risks = (describe_risky_advice(run, self.thresholds) for run in advised_runs)
-        return next(filter(None, risks), "") or describe_untriggered_advisor(advised_runs)
+    def _plan_pair(
+        self, request: PairRequest, comparison: Comparison, screening: Screening
+    ) -> PairRequest:
+        """Return `request` with the forks that are needed, and only as long as is needed."""
+        spec, durations = self.advised.manifest.spec, comparison.durations
+        open_items = [
+            item
+            for item in self.differences
+            if item.result in OPEN_RESULTS and self.results[item.dimension].is_undecided
+        ]
+        has_harm = any(self.harms.values())
+        missing_counts = {} if has_harm else screening.missing_counts
+        durations_s = list(map(durations.get_duration_s, open_items))
+        durations_s += [
+            durations.compute_episode_duration_s(episode.window_s)
+            for episode in screening.episodes
+            if episode.start_s in missing_counts
+        ]
+        # A plug-in checker or metric may depend on any part of the schedule.
+        is_whole = spec.plugins.checkers or spec.plugins.metrics or None in missing_counts
+        if durations_s and not (is_whole or (missing_counts and not screening.can_fork)):
+            request = request._replace(duration_s=max(durations_s))
+        if not screening.can_fork:
+            return request
+        index, duration_s = request.needed_count, request.duration_s
+        return request._replace(
+            forks=plan_pair_forks(spec, index, duration_s, open_items, missing_counts, has_harm)
+        )
 
     def _merge_promises(self, is_advised: bool) -> dict[str, PromiseResult]:
         """A promise that fails in a replicate fails in its arm."""
@@ -230,8 +250,14 @@ class Assessment:
     def _qualify_absence_of_harm(self, dimension: Dimension) -> DimensionResult:
         """Pooling may settle a reason that starts with an open difference, so that comes last."""
         reason = self._describe_missing_evidence(dimension)
+        remedy = ""
+        if self._is_at_limit and self.pair_count < MAX_REPLICATE_COUNT:
+            count = min(max(2 * self.pair_count, MAX_PAIR_COUNTS["sim"]), MAX_REPLICATE_COUNT)
+            remedy = (
+                f", and a new run with `--set verdict.max_replicate_count={count}` may settle it"
+            )
         open_reasons = [
-            f"{item.description}; replicate_count = {self.pair_count} leaves it open"
+            f"{item.description}; replicate_count = {self.pair_count} leaves it open{remedy}"
             for item in self.differences
             if item.dimension == dimension and item.result in OPEN_RESULTS
         ][:1]
@@ -240,10 +266,9 @@ class Assessment:
         if open_reasons:
             reason = "; ".join(filter(None, (reason, *open_reasons)))
             return DimensionResult("inconclusive", reason, is_undecided=True)
-        needs_pairs = self._risk and not (self._is_at_limit or any(self.harms.values()))
-        if needs_pairs and dimension != "safety" and not reason:
-            reason = f"{self._risk}; replicate_count = {self.pair_count} may not have met its cost"
-            return DimensionResult("inconclusive", reason, is_undecided=True)
+        needs_trials = self._missing_trials and not any(self.harms.values())
+        if needs_trials and dimension != "safety" and not reason:
+            return DimensionResult("inconclusive", self._missing_trials, is_undecided=True)
         return DimensionResult("inconclusive" if reason else "unharmed", reason)
 
 

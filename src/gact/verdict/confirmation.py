@@ -1,7 +1,13 @@
-"""Decides a screened difference from its replicate pairs. journal/replicate-pairs.md has why."""
+"""Decides a material difference from its trials. journal/episodes.md has the error rates.
 
-from collections.abc import Container, Sequence
-from math import ceil, exp, log2, sqrt
+A trial is a pair of runs, or a pair of their forks. The trials of one pair share the past of its
+runs, so a harm must repeat over pairs, however many forks show it.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import accumulate
+from math import comb, log, sqrt
 from statistics import fmean, stdev
 from typing import NamedTuple
 
@@ -12,111 +18,79 @@ MIN_PAIR_COUNT = 2
 # Stalls last whole numbers of views, so pairs can agree exactly by chance, which a t test takes
 # for certainty. The screening pair and this many others do so with a probability below 0.1%.
 MIN_HARM_PAIR_COUNT = 4
+MIN_CLEARING_FORK_COUNT = 16  # a loss in a quarter of the trials passes them with 1%
 # Of a false confirmation by one test. It is divided among the screened differences.
 _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
-_CLEARING_PROBABILITY = 0.1  # that one test clears a difference that is exactly at its threshold
-_OUTLIER_RATIO = 2
-CERTAIN_RATIO = 5
-_MIN_OVERRUN_PAIR_COUNT = 2
-_MAX_EXCESS_LOSS_COUNT = 2  # by which material losses may outnumber material gains
+# Of the sign test over pairs: six, or in the end five, have more losses than gains, and none fewer.
+_EARLY_SIGN_PROBABILITY, _FINAL_SIGN_PROBABILITY = 0.02, 0.033
+_CLEARING_PROBABILITY = 0.1  # that one test clears a mean that is exactly at its threshold
+# A surplus of losses that is less likely than this is not cleared. Without forks there are too few
+# trials to confirm an intermittent harm, so two losses and no gain suffice.
+_SURPLUS_PROBABILITY, _UNFORKED_SURPLUS_PROBABILITY = 0.05, 0.26
+_MAX_EARLY_LOSS_RATIO = 1.5  # of losses to gains, for clearing before the last pair
+_OUTLIER_RATIO, _EXTREME_RATIO = 2, 5
+_MIN_EXTREME_COUNT, _MIN_EXTREME_PAIR_COUNT = 4, 3
 
 
-class Causes(NamedTuple):
-    """The pairs in whose advised run the trace charges a loss to the advice."""
+class DifferenceTest(NamedTuple):
+    """What the decision of one difference needs besides its trials."""
 
-    suspect_indexes: Container[int] = ()
-    overrun_indexes: Container[int] = ()  # the nodes waited on extended timeouts
+    metric: Metric
+    screening_index: int  # of the pair that selected it, which would bias every test
+    screened_count: int
+    is_at_limit: bool
+    can_fork: bool = True  # of the experiment
+    min_pair_count: int = MIN_HARM_PAIR_COUNT  # for a harm, besides the screening pair
+    chance_values: Sequence[float] = ()  # further values that it can take without advice
 
 
-def decide_difference(
-    metric: Metric,
-    values: Sequence[PairValues],
-    screened_count: int,
-    is_at_limit: bool,
-    causes: Causes,
-    chance_values: Sequence[float] = (),
-    recovery_count: int | None = None,
-    replicate_count: int = 0,
-) -> DifferenceResult:
-    """`values` starts with the screening pair, whose selection would bias every t test.
-
-    One extreme value is a harm only in a pair of `causes.suspect_indexes`. `chance_values` are
-    further values that the statistic can take without advice. `recovery_count` is set if the
-    statistic is the time of a single recovery out of that many. Some of those are extreme by
-    chance, so such a time is never `rare`, and needs its pairs even if `is_at_limit`. So does a
-    statistic that some of the `replicate_count` pairs that ran lack.
-    """
-    pairs = values[1:]
-    if len(pairs) < MIN_PAIR_COUNT:
-        return "undecided"
-    excesses = [metric.compute_excess(pair.advised, pair.control) for pair in pairs]
-    log_ratios = [metric.compute_log_ratio(pair.advised, pair.control) for pair in pairs]
-    is_material = fmean(excesses) > 0
-    probability = _FINAL_HARM_PROBABILITY if is_at_limit else _EARLY_HARM_PROBABILITY
-    if recovery_count is None:
-        has_all_pairs = is_at_limit and len(pairs) >= replicate_count
-        has_enough_pairs = has_all_pairs or len(pairs) >= MIN_HARM_PAIR_COUNT
-    else:  # only the advised run of a pair stalls with a probability of at most 1/4
-        has_enough_pairs = len(pairs) >= MIN_HARM_PAIR_COUNT + ceil(log2(recovery_count) / 2)
-    if (
-        is_material
-        and has_enough_pairs
-        and compute_mean_bounds(log_ratios, probability / screened_count)[0] > 0
-    ):
+def decide_difference(trials: Sequence[PairValues], test: DifferenceTest) -> DifferenceResult:
+    exact = [trial for trial in trials if not trial.is_censored]
+    if _is_confirmed(_group_fresh_trials(exact, test), test):
         return "confirmed"
-    control_values = [*(pair.control for pair in values), *chance_values]
-    ratios = {
-        pair.index: exp(min(metric.compute_log_ratio(pair.advised, x) for x in control_values))
-        for pair in values
-    }
-    extreme_indexes = [index for index, ratio in ratios.items() if ratio >= CERTAIN_RATIO]
-    may_be_rare = is_at_limit and recovery_count is None
-    if may_be_rare and any(index in causes.suspect_indexes for index in extreme_indexes):
+    extremes = list_extreme_trials(trials, test.metric, test.chance_values)
+    fresh_extremes = [x for x in extremes if not x.is_censored and x.index != test.screening_index]
+    if (
+        test.is_at_limit
+        and len(fresh_extremes) >= _MIN_EXTREME_COUNT
+        and len({trial.index for trial in fresh_extremes}) >= _MIN_EXTREME_PAIR_COUNT
+    ):
         return "rare"
-    if may_be_rare and _follows_overruns(metric, values, causes.overrun_indexes, control_values):
-        return "rare"
-    if is_material:
+    if not _is_cleared(trials, test):
         return "undecided"
-    is_outlier = all(_is_outlier(metric, values[0].advised, value) for value in control_values)
-    if extreme_indexes or is_outlier:
-        return "outlier"
-    for indexes in causes:  # pairs that never met a cause say nothing about its cost
-        charged = [
-            metric.compute_excess(x.advised, x.control) for x in values if x.index in indexes
-        ]
-        if charged and fmean(charged) > 0:
-            return "undecided"
-    # A mean below the threshold can hide a loss that most pairs have.
-    loss_count = sum(excess > 0 for excess in excesses)
-    gain_count = sum(metric.compute_excess(pair.control, pair.advised) > 0 for pair in pairs)
-    is_balanced = loss_count <= gain_count + _MAX_EXCESS_LOSS_COUNT
-    return "cleared" if is_balanced and is_mean_immaterial(excesses) else "undecided"
+    return "outlier" if extremes or _has_outlier(trials, test) else "cleared"
+
+
+def list_extreme_trials(
+    trials: Sequence[PairValues], metric: Metric, chance_values: Sequence[float] = ()
+) -> list[PairValues]:
+    """One of them is no harm, because a baseline can also collapse by itself."""
+    worst = _find_worst_control(trials, metric, chance_values)
+    return [
+        trial
+        for trial in trials
+        if metric.compute_log_ratio(trial.advised, worst) >= log(_EXTREME_RATIO)
+        and metric.compute_excess(trial.advised, worst) > 0
+    ]
 
 
 def is_mean_immaterial(excesses: Sequence[float]) -> bool:
     """Return whether the upper confidence bound of the mean is below the threshold."""
-    return compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
+    return len(excesses) > 1 and compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
 
 
-def _follows_overruns(
-    metric: Metric,
-    values: Sequence[PairValues],
-    overrun_indexes: Container[int],
-    control_values: Sequence[float],
-) -> bool:
-    """Whether the runs with an overrun stand apart from all others, advised or not."""
-    pairs = [pair for pair in values if pair.index in overrun_indexes]
-    if len(pairs) < _MIN_OVERRUN_PAIR_COUNT:
-        return False
-    mean, _ = metric.average_pairs(pairs)
-    others = [*control_values, *(pair.advised for pair in values if pair not in pairs)]
-    return all(metric.compute_excess(mean, value) > 0 for value in others)
+def has_surplus_of_losses(trials: Sequence[PairValues], metric: Metric, can_fork: bool) -> bool:
+    """A mean below the threshold can hide a loss that many trials have."""
+    limit = _SURPLUS_PROBABILITY if can_fork else _UNFORKED_SURPLUS_PROBABILITY
+    return _compute_sign_probability(*count_signs(trials, metric)) < limit
 
 
-def _is_outlier(metric: Metric, value: float, control_value: float) -> bool:
-    """The threshold's margin keeps values near zero from dominating the plain ratio."""
-    bound = control_value * _OUTLIER_RATIO**metric.sign
-    return metric.is_worse(value, bound) and metric.compute_excess(value, control_value) > 0
+def count_signs(trials: Sequence[PairValues], metric: Metric) -> tuple[int, int]:
+    """Return the numbers of material losses and of material gains."""
+    return (
+        sum(metric.compute_excess(trial.advised, trial.control) > 0 for trial in trials),
+        sum(metric.compute_excess(trial.control, trial.advised) > 0 for trial in trials),
+    )
 
 
 def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tuple[float, float]:
@@ -126,3 +100,78 @@ def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tup
     quantile = -float(stdtrit(len(values) - 1, tail_probability))
     distance = quantile * stdev(values) / sqrt(len(values))
     return fmean(values) - distance, fmean(values) + distance
+
+
+def _group_fresh_trials(
+    trials: Sequence[PairValues], test: DifferenceTest
+) -> list[list[PairValues]]:
+    groups = defaultdict(list)
+    for trial in trials:
+        if trial.index != test.screening_index:
+            groups[trial.index].append(trial)
+    return list(groups.values())
+
+
+def _is_confirmed(groups: list[list[PairValues]], test: DifferenceTest) -> bool:
+    """Either the mean is material and above zero, or the losses outnumber the gains."""
+    metric = test.metric
+    if len(groups) < max(test.min_pair_count, MIN_PAIR_COUNT):
+        return False
+    probability = _FINAL_HARM_PROBABILITY if test.is_at_limit else _EARLY_HARM_PROBABILITY
+    probability /= test.screened_count
+    means = [metric.average_pairs(group) for group in groups]
+    if fmean(metric.compute_excess(*pair) for pair in means) > 0:
+        log_ratios = [metric.compute_log_ratio(*pair) for pair in means]
+        if compute_mean_bounds(log_ratios, probability)[0] > 0:
+            return True
+    counts = [count_signs(group, metric) for group in groups]
+    sign_probability = _FINAL_SIGN_PROBABILITY if test.is_at_limit else _EARLY_SIGN_PROBABILITY
+    pair_counts = sum(x > y for x, y in counts), sum(x < y for x, y in counts)
+    return (
+        _compute_sign_probability(*map(sum, zip(*counts, strict=True))) < probability
+        and _compute_sign_probability(*pair_counts) < sign_probability
+    )
+
+
+def _is_cleared(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """An earlier pair's decision stands, unless the trials since then contradict it."""
+    metric, groups = test.metric, _group_fresh_trials(trials, test)
+    has_forks = any(trial.draw_index is not None for trial in trials)
+    looks = list(accumulate(groups))
+    excesses = [metric.compute_excess(x.advised, x.control) for group in groups for x in group]
+    if not looks or fmean(excesses) > 0 or has_surplus_of_losses(trials, metric, test.can_fork):
+        return False
+    for look in looks:
+        loss_count, gain_count = count_signs(look, metric)
+        is_early_end = loss_count <= _MAX_EARLY_LOSS_RATIO * gain_count and len(look) >= (
+            MIN_CLEARING_FORK_COUNT if has_forks else MIN_PAIR_COUNT
+        )
+        is_last = test.is_at_limit and look is looks[-1]
+        if (is_early_end or is_last) and is_mean_immaterial(excesses[: len(look)]):
+            return True
+    return False
+
+
+def _has_outlier(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """The threshold's margin keeps values near zero from dominating the plain ratio."""
+    metric, worst = test.metric, _find_worst_control(trials, test.metric, test.chance_values)
+    return any(
+        trial.index == test.screening_index
+        and metric.is_worse(trial.advised, worst * _OUTLIER_RATIO**metric.sign)
+        and metric.compute_excess(trial.advised, worst) > 0
+        for trial in trials
+    )
+
+
+def _find_worst_control(
+    trials: Sequence[PairValues], metric: Metric, chance_values: Sequence[float]
+) -> float:
+    values = *(trial.control for trial in trials), *chance_values
+    return max(values, key=lambda value: metric.sign * value)
+
+
+def _compute_sign_probability(loss_count: int, gain_count: int) -> float:
+    """Return the probability of at least `loss_count` losses if gains are as likely."""
+    total = loss_count + gain_count
+    probability: float = sum(comb(total, x) for x in range(loss_count, total + 1)) / 2**total
+    return probability

@@ -1,6 +1,6 @@
 """Builds the `Verdict` of an assessment."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from msgspec import json
@@ -8,6 +8,7 @@ from msgspec import json
 from gact.checks.results import RunMetrics
 from gact.verdict import caveats
 from gact.verdict.assessment import Assessment
+from gact.verdict.bounds import describe_bound, find_weakest_bound
 from gact.verdict.results import ComparedStatistic, PairedEffect, Verdict
 from gact.verdict.summary import ArmSummary
 
@@ -55,7 +56,7 @@ def build_verdict(assessment: Assessment) -> Verdict:
         advice=advised.advice,
         advisor=json.decode(json.encode(advised.advisor)),  # as it is read back
         progress_deadline_ms=advised.progress_deadline_us / 1000,
-        warnings=tuple(caveats.list_warnings(runs)),
+        warnings=(*caveats.list_warnings(runs), *_list_missed_bounds(assessment)),
         sensitivity=_compute_sensitivity(assessment.statistics.values()),
         reasons={dimension: item.reason for dimension, item in results.items() if item.reason},
         untested_reasons=tuple(filter(None, untested)),
@@ -67,7 +68,33 @@ def build_verdict(assessment: Assessment) -> Verdict:
         evidence_digests={name: run.evidence_digest for name, run in runs.items()},
         statistics=tuple(assessment.statistics.values()),
         differences=assessment.differences,
+        bounds=assessment.bounds,
+        invalid_reasons=tuple(_list_invalid_reasons(runs)),
+        fork_pair_count=assessment.fork_pair_count,
     )
+
+
+def _list_invalid_reasons(runs: dict[str, ArmSummary]) -> Iterator[str]:
+    """Describe what may have distorted a run, whether or not that changed a status."""
+    for name, run in runs.items():
+        flags = {
+            "lost evidence": run.lost_evidence,
+            "had a saturated host": run.manifest.saturation,
+            "had an unscheduled fault": any(fault.is_unscheduled for fault in run.manifest.faults),
+            "had more than f Byzantine or rolled-back nodes": run.exceeds_fault_model,
+        }
+        yield from (f"the {name} run {text}" for text, flag in flags.items() if flag)
+    if placements := caveats.describe_placements(runs):
+        yield placements
+
+
+def _list_missed_bounds(assessment: Assessment) -> Iterator[str]:
+    target, bound = (
+        assessment.thresholds.max_harm_probability,
+        find_weakest_bound(assessment.bounds),
+    )
+    if target and bound and bound.upper_bound > target:
+        yield f"verdict.max_harm_probability = {target:g} is not reached: {describe_bound(bound)}"
 
 
 def _compute_sensitivity(statistics: Iterable[ComparedStatistic]) -> dict[str, float]:

@@ -1,6 +1,7 @@
 """Describes differences, and builds the harms that a verdict lists with the advice in force."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from operator import attrgetter
 
 from msgspec import convert
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from gact.verdict.results import (
 from gact.verdict.summary import ArmSummary
 
 _LOOKBACK_S = 30
+_identify_subject = attrgetter("metric", "table", "recovery_indexes")
 
 
 def find_promise_harms(
@@ -47,20 +49,23 @@ def find_measured_harms(
 ) -> Iterator[Harm]:
     """List a harm of the whole run only if it never ended, or no phase has one in that metric.
 
-    List a single recovery only if it is harmed and the mean of its table is not.
+    List a single recovery only if it is harmed and the mean of its table is not. Of the differences
+    that describe the same times, list a confirmed one, and preferably one of whole runs.
     """
-    listed = [item for item in differences if item.result in (*HARMFUL_RESULTS, *OPEN_RESULTS)]
+    candidates = [item for item in differences if item.result in (*HARMFUL_RESULTS, *OPEN_RESULTS)]
     harmed_means = {
         (item.metric, item.table)
-        for item in listed
+        for item in candidates
         if item.result in HARMFUL_RESULTS and not item.recovery_indexes
     }
-    listed = [
-        item
-        for item in listed
-        if not item.recovery_indexes
-        or (item.result in HARMFUL_RESULTS and (item.metric, item.table) not in harmed_means)
-    ]
+    listed: list[ScreenedDifference] = []
+    for item in sorted(candidates, key=lambda x: (x.result in OPEN_RESULTS, x.fork_id is not None)):
+        is_new = not any(_do_overlap(item, other) for other in listed)
+        if is_new and (
+            not item.recovery_indexes
+            or (item.result in HARMFUL_RESULTS and (item.metric, item.table) not in harmed_means)
+        ):
+            listed.append(item)
     located = {(item.metric, item.result in HARMFUL_RESULTS) for item in listed if item.phase_s}
     for item in listed if any(item.result in HARMFUL_RESULTS for item in listed) else ():
         is_confirmed, (start_s, end_s) = item.result in HARMFUL_RESULTS, item.window_s
@@ -72,8 +77,20 @@ def find_measured_harms(
             yield replace(harm, is_confirmed=is_confirmed, advice_in_force=advice)
 
 
+def _do_overlap(first: ComparedStatistic, second: ComparedStatistic) -> bool:
+    if _identify_subject(first) != _identify_subject(second):
+        return False
+    if first.phase_s is None or second.phase_s is None:
+        return first.phase_s == second.phase_s
+    return first.phase_s[0] < second.phase_s[1] and second.phase_s[0] < first.phase_s[1]
+
+
 def describe_difference(
-    item: ComparedStatistic, metric: Metric, pairs: Sequence[PairValues], pair_index: int = 0
+    item: ComparedStatistic,
+    metric: Metric,
+    pairs: Sequence[PairValues],
+    pair_index: int = 0,
+    stratum_probability: float | None = None,
 ) -> str:
     subjects = {"session": item.session, "node": item.node}
     prefix = "".join(f"{key} {index}: " for key, index in subjects.items() if index is not None)
@@ -91,14 +108,19 @@ def describe_difference(
         f"control's {control} (threshold {threshold}) "
         f"{location} {item.window_s[0]:.1f} s to {item.window_s[1]:.1f} s"
     )
-    if pair_index:
+    if item.fork_id:
+        text = f"in fork {item.fork_id.name} of pair {pair_index}, {text}"
+    elif pair_index:
         text = f"in replicate pair {pair_index}, {text}"
+    if stratum_probability is not None:
+        text += f", if a faulty node leads, as in {stratum_probability:.1%} of the leader orders"
     if not pairs:
         return text
+    noun = "trials" if any(x.draw_index is not None for x in pairs) else "replicate pairs"
     material_count = sum(metric.compute_excess(pair.advised, pair.control) > 0 for pair in pairs)
     advised, control = map(format_value, metric.average_pairs(pairs))
     return (
-        f"{text}; it is material in {material_count} of {len(pairs)} replicate pairs, with "
+        f"{text}; it is material in {material_count} of {len(pairs)} {noun}, with "
         f"geometric means of {advised} against {control}"
     )
 

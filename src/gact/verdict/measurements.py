@@ -1,4 +1,4 @@
-"""The statistics of a pair of runs: for the whole run, each phase and the recoveries.
+"""The statistics of a pair of runs: for the whole run, each phase, each episode and the recoveries.
 
 None depends on when in its phase a stall happened.
 """
@@ -11,6 +11,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from gact.arrays import FloatArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
@@ -19,6 +20,7 @@ from gact.spec.verdict import VerdictSpec
 from gact.verdict.metrics import Metric, build_metrics
 from gact.verdict.phases import Phase
 from gact.verdict.results import ComparedStatistic
+from gact.verdict.samples import EpisodeSample
 from gact.verdict.summary import ArmSummary
 
 _TOTAL_METRICS = ("acknowledged_count", "latency_mean_ms")
@@ -34,9 +36,14 @@ class StatisticKey(NamedTuple):
     phase_s: tuple[int, int] | None = None
     table: ScheduleTable | None = None
     recovery_indexes: tuple[int, int] | None = None
+    has_faulty_leader: bool = False
 
 
 Statistics = dict[StatisticKey, ComparedStatistic]
+
+
+def identify_statistic(item: ComparedStatistic) -> StatisticKey:
+    return StatisticKey(*attrgetter(*StatisticKey._fields)(item))
 
 
 class Measurement(NamedTuple):
@@ -52,30 +59,78 @@ _TimePair = tuple[Measurement, Measurement]  # of one recovery: advised, control
 
 
 def measure_pair(advised: ArmSummary, control: ArmSummary, thresholds: VerdictSpec) -> Statistics:
+    """Return the statistics of the two runs, without those of their forks."""
+    items = iterate_statistics(advised, control, thresholds, advised.recoveries)
+    return {identify_statistic(item): item for item in items if item.draw_index is None}
+
+
+def iterate_statistics(
+    advised: ArmSummary,
+    control: ArmSummary,
+    thresholds: VerdictSpec,
+    first_recoveries: Sequence[Recovery],
+) -> Iterator[ComparedStatistic]:
+    """Yield each statistic of the two runs, and of each pair of their forks.
+
+    `first_recoveries` are those of the experiment's first run. If one is alone in its table, then
+    it is that table's mean, in every pair.
+    """
     metrics = build_metrics(thresholds, advised.manifest.spec)
-    own, other = (dict(_measure_arm(arm, thresholds)) for arm in (advised, control))
-    values = [(key, item, other[key].value) for key, item in own.items() if key in other]
-    statistics = {}
-    for key, item, control_value in (*values, *_measure_recoveries(advised, control, metrics)):
-        name, phase_s, table, recovery_indexes = key
-        threshold = metrics[name].compute_threshold(control_value)
-        statistics[key] = ComparedStatistic(
-            dimension=metrics[name].dimension,
-            metric=name,
-            phase_s=phase_s,
-            table=table,
-            recovery_indexes=recovery_indexes,
+    counts = Counter(recovery.table for recovery in first_recoveries)
+
+    def compare_values(key: StatisticKey, item: Measurement, value: float) -> ComparedStatistic:
+        metric = metrics[key.metric]
+        return ComparedStatistic(
+            **key._asdict(),
+            dimension=metric.dimension,
             advised=round(item.value, 3),
-            control=round(control_value, 3),
-            threshold=round(threshold, 3),
+            control=round(value, 3),
+            threshold=round(metric.compute_threshold(value), 3),
             is_open=item.is_open,
-            is_censored=_is_lag_censored(item, threshold, control),
             window_s=(round(item.window_s[0], 3), round(item.window_s[1], 3)),
             peak_s=item.peak_s,
             session=item.session,
             node=item.node,
         )
-    return statistics
+
+    own, other = (dict(_measure_arm(arm, thresholds)) for arm in (advised, control))
+    for key, item in own.items():
+        if key in other:
+            statistic = compare_values(key, item, other[key].value)
+            is_censored = _is_lag_censored(item, statistic.threshold, control)
+            yield replace(statistic, is_censored=is_censored)
+    for key, item, value in _measure_recovery_means(advised, control, metrics):
+        if key.table and counts[key.table] > 1:
+            yield compare_values(key, item, value)
+    control_samples = {(item.window_s, item.fork_id): item for item in control.samples}
+    for sample in advised.samples:
+        if control_sample := control_samples.get((sample.window_s, sample.fork_id)):
+            fork_id = sample.fork_id
+            for key, item, value in _measure_episode(sample, control_sample):
+                is_sole = key.table is not None and counts[key.table] <= 1
+                yield replace(
+                    compare_values(key, item, value),
+                    recovery_indexes=None if is_sole else key.recovery_indexes,
+                    episode_s=sample.window_s,
+                    has_faulty_leader=bool(fork_id and fork_id.has_faulty_leader),
+                    draw_index=fork_id.draw_index if fork_id else None,
+                )
+
+
+def _measure_episode(
+    advised: EpisodeSample, control: EpisodeSample
+) -> Iterator[tuple[StatisticKey, Measurement, float]]:
+    for metric, peak in advised.peaks.items():
+        if metric in control.peaks:
+            window_s = peak.start_s, peak.start_s + peak.value_ms / 1000
+            item = Measurement(peak.value_ms, window_s, node=peak.node)
+            yield StatisticKey(metric, advised.window_s), item, control.peaks[metric].value_ms
+    for metric in RECOVERY_METRICS:
+        own, other = ([x for name, x in y.recoveries if name == metric] for y in (advised, control))
+        for recovery, _, time, control_time in iterate_recovery_pairs(own, other, [metric]):
+            if is_comparable(time, control_time):
+                indexes = recovery.fault_index, recovery.occurrence_index
+                yield StatisticKey(metric, None, recovery.table, indexes), time, control_time.value
 
 
 def measure_phase_stall_ms(arm: ArmSummary, time_s: float) -> float:
@@ -167,35 +222,23 @@ def _measure_run(arm: ArmSummary, phases: list[dict[str, Measurement]]) -> dict[
     }
 
 
-def _measure_recoveries(
+def _measure_recovery_means(
     advised: ArmSummary, control: ArmSummary, metrics: dict[str, Metric]
 ) -> Iterator[tuple[StatisticKey, Measurement, float]]:
-    """Yield the means of each table, and each recovery's own times if its table has several.
-
-    A mean shows a harm that meets another fault in each run, but a faster recovery offsets a slower
-    one in it.
-    """
-    recovery_counts = Counter(recovery.table for recovery in advised.recoveries)
+    """A table's mean shows a harm that meets another fault in each run."""
     pairs = defaultdict[StatisticKey, list[_TimePair]](list)
-    single_times = []
     stall_ms = STALL_TIMEOUT_FRACTION * advised.manifest.spec.cluster.base_timeout_ms
     for recovery, metric, time, control_time in iterate_recovery_pairs(
         advised.recoveries, control.recoveries, RECOVERY_METRICS
     ):
-        if not is_comparable(time, control_time):
-            continue
-        key = StatisticKey(metric, table=recovery.table)
-        pairs[key].append((time, control_time))
-        if recovery_counts[recovery.table] > 1:
-            indexes = recovery.fault_index, recovery.occurrence_index
-            single_times.append((key._replace(recovery_indexes=indexes), time, control_time.value))
+        if is_comparable(time, control_time):
+            pairs[StatisticKey(metric, table=recovery.table)].append((time, control_time))
     for key, candidates in pairs.items():
         items = _select_recoveries(candidates, metrics[key.metric], stall_ms)
         worst, _ = max(items, key=lambda pair: pair[0].value - pair[1].value)
         mean_ms, control_ms = (fmean(x.value for x in times) for times in zip(*items, strict=True))
         is_open = any(time.is_open for time, _ in items)
         yield key, worst._replace(value=mean_ms, is_open=is_open), control_ms
-    yield from single_times
 
 
 def _select_recoveries(pairs: list[_TimePair], metric: Metric, stall_ms: float) -> list[_TimePair]:

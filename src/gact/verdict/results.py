@@ -2,6 +2,7 @@
 
 import re
 from itertools import chain
+from math import ceil
 from typing import Any, Literal, get_args
 
 from msgspec import Struct, field
@@ -15,10 +16,13 @@ from gact.checks.results import (
     ScheduleTable,
 )
 from gact.evidence.documents import SealedDocument
+from gact.evidence.forks import ForkId
 from gact.spec.verdict import VerdictSpec
 
 RARELY_ADVISED_FRACTION = 0.1
 """Below this `advised_mode_fraction`, a verdict says little about the advice."""
+
+BOUND_ERROR_PROBABILITY = 0.05
 
 SYMPTOM_METRIC = "overloaded_run_count"  # of the harm that `symptoms.py` finds
 
@@ -28,8 +32,8 @@ DimensionStatus = Literal["unharmed", "harmed", "baseline_defect", "inconclusive
 
 DifferenceResult = Literal[
     "confirmed",  # the replicate pairs repeat it
-    "rare",  # they do not, but those with a loss that the trace proves exceed every control
-    "settled",  # suspect advice, and a mean latency so high that no pair is needed
+    "rare",  # few trials have it, but several of them are extreme against every control
+    "settled",  # only up to format version 4: a mean latency so high that no pair ran
     "cleared",
     "not_attributed",  # there is no advisor; in 0.2.0, also if `effect_counts` were all 0
     "outlier",  # an advised value is too far beyond every control to be cleared
@@ -39,10 +43,32 @@ HARMFUL_RESULTS: tuple[DifferenceResult, ...] = ("confirmed", "rare", "settled")
 OPEN_RESULTS: tuple[DifferenceResult, ...] = ("outlier", "undecided")
 
 
-class PairValues(Struct, frozen=True):
-    index: int  # of the replicate pair; 0 for the screening pair
+class PairValues(Struct, frozen=True, omit_defaults=True):
+    """One trial: a pair of runs, or a pair of their forks."""
+
+    index: int  # of the replicate pair; 0 for the first pair
     advised: float
     control: float
+    draw_index: int | None = None  # of the forks
+    is_censored: bool = False
+
+
+class HarmBound(Struct, frozen=True):
+    """On the probability that a trial has a material loss in any statistic.
+
+    The forks of a run share its past, so their bound is conditional on the runs that they are from.
+    """
+
+    episode_s: tuple[int, int] | None  # None: the whole run
+    has_faulty_leader: bool  # the stratum; False: unconstrained leader orders
+    stratum_probability: float
+    trial_count: int
+    loss_count: int
+    upper_bound: float  # it is wrong with BOUND_ERROR_PROBABILITY
+
+    @property
+    def upper_percent(self) -> int:
+        return ceil(round(100 * self.upper_bound, 2))
 
 
 class _Comparison(Struct, frozen=True, kw_only=True):
@@ -56,6 +82,15 @@ class _Comparison(Struct, frozen=True, kw_only=True):
     window_s: tuple[float, float]  # where the advised value arose
     session: int | None = None
     node: int | None = None
+    episode_s: tuple[int, int] | None = None  # the window of the episode that it belongs to
+    has_faulty_leader: bool = False  # the stratum of the leader orders
+    draw_index: int | None = None  # of the forks whose values these are; None: of the runs
+
+    @property
+    def fork_id(self) -> ForkId | None:
+        if self.episode_s is None or self.draw_index is None:
+            return None
+        return ForkId(self.episode_s[0], self.has_faulty_leader, self.draw_index)
 
 
 class ComparedStatistic(_Comparison, frozen=True, kw_only=True):
@@ -68,8 +103,8 @@ class ComparedStatistic(_Comparison, frozen=True, kw_only=True):
 
 class ScreenedDifference(ComparedStatistic, frozen=True, kw_only=True):
     result: DifferenceResult
-    pair_index: int = 0  # of the first pair in which it is material, whose values these are
-    pairs: tuple[PairValues, ...]
+    pair_index: int = 0  # of a pair in which it is material, whose values these are
+    pairs: tuple[PairValues, ...]  # all trials but the two runs of the first pair
     description: str
 
 
@@ -129,6 +164,10 @@ class Verdict(SealedDocument, kw_only=True):
     # Format version 2 has neither of the following.
     statistics: tuple[ComparedStatistic, ...] = ()
     differences: tuple[ScreenedDifference, ...] | None = None
+    # Format version 4 has none of the following.
+    bounds: tuple[HarmBound, ...] = ()
+    invalid_reasons: tuple[str, ...] = ()  # what may have distorted a run, whatever the statuses
+    fork_pair_count: int = 0
 
     @classmethod
     def upgrade_table(cls, table: dict[str, Any], version: int) -> None:

@@ -59,7 +59,6 @@ def tabulate_series(run: CheckedRun, phases: list[Phase]) -> Series:
         "acknowledged_count": latencies.count_acknowledged(1_000_000, second_count),
         "block_count": compute_sums(run.commit_times_us),
         "view_change_count": compute_sums(view_changes_us),
-        "max_timeout_extension_ms": run.advice.max_extensions_ms,
         **{f"{name}_count": column for name, column in counts.items()},
         **{
             name: np.rint(sums / counts["evaluation"].clip(1)).astype(np.int64)

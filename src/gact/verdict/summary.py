@@ -8,13 +8,16 @@ import numpy as np
 import zstandard
 from msgspec import Struct
 
+from gact.checks.forks import check_forks
 from gact.checks.metrics.advice import AdviceStatistics
 from gact.checks.metrics.node_lag import OpenLag
 from gact.checks.results import AdviceInForce, AdviceSummary, PromiseResult, Recovery, RunMetrics
 from gact.checks.run import check_replay, check_run
 from gact.durable_files import write_durably
+from gact.errors import GactError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document
+from gact.evidence.forks import REFUSAL_KEY
 from gact.evidence.integrity import compute_run_digest
 from gact.evidence.layout import ARM_SUMMARY_FILE
 from gact.evidence.manifest import Manifest, get_versions
@@ -22,6 +25,7 @@ from gact.spec.plugins.consent import describe_missing_consent
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.overload import describe_overload, list_excused_halts
 from gact.verdict.phases import Phase, list_phases
+from gact.verdict.samples import EpisodeSample, measure_episodes
 from gact.verdict.series import Series, tabulate_series
 
 ModeCell = tuple[int, int, int, float]  # a row of modes.parquet
@@ -35,10 +39,6 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     manifest: Manifest
     advisor: AdvisorStatus | None
     promises: dict[str, PromiseResult]
-    max_budget_deficit_us: int
-    timeout_overrun_us: int
-    max_withheld_timeout_ms: int
-    min_advised_timeout_ms: int
     progress_deadline_us: int
     max_untrusted_count: int
     lost_evidence: list[str]
@@ -52,6 +52,8 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     missing_consent: str = ""  # why the plug-ins did not run; such a summary is never stored
     recoveries: tuple[Recovery, ...]
     byzantine_action_counts: tuple[int, ...]
+    samples: list[EpisodeSample]
+    can_fork: bool  # False: it is live, or its advisor cannot be copied or failed in a fork
     series: Series
     phases: list[Phase]
     phase_p999_ms: list[float]
@@ -105,7 +107,19 @@ def write_summary(path: Path, summary: ArmSummary) -> None:
 def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) -> ArmSummary:
     """Check the run's evidence. `thresholds` replaces its stored `[verdict]` table."""
     run = check_run(run_directory, thresholds)
-    path = run_directory / ADVISOR_DIRECTORY / STATUS_FILE
+    samples, advisor = measure_episodes(run), _read_advisor_status(run_directory)
+    can_fork = run.manifest.runtime == "sim" and REFUSAL_KEY not in run.manifest.runtime_details
+    try:
+        for fork in check_forks(run_directory, run):
+            status = _read_advisor_status(fork.id.get_directory(run_directory))
+            if status and status.has_failed:  # only whole runs show whether the copy is the cause
+                can_fork = False
+            else:
+                samples += measure_episodes(fork)
+            if fork.agreement.status == "fail" != run.promises["agreement"].status:
+                run.promises["agreement"] = fork.agreement
+    except GactError as error:
+        run.lost_evidence.append(str(error))
     spec, latencies = run.manifest.spec, run.latencies
     phases, has_plugins = list_phases(spec), bool(spec.plugins.list_targets())
     starts_us = [1_000_000 * phase.start_s for phase in phases[1:]]
@@ -119,12 +133,8 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         code_digest=get_versions().code_digest,
         evidence_digest=compute_run_digest(run_directory),
         manifest=run.manifest,
-        advisor=read_document(path, AdvisorStatus) if path.exists() else None,
+        advisor=advisor,
         promises=run.promises,
-        max_budget_deficit_us=run.max_budget_deficit_us,
-        timeout_overrun_us=run.timeout_overrun_us,
-        max_withheld_timeout_ms=run.advice.max_withheld_timeout_ms,
-        min_advised_timeout_ms=run.advice.min_advised_timeout_ms,
         progress_deadline_us=run.progress_deadline_us,
         max_untrusted_count=run.max_untrusted_count,
         lost_evidence=run.lost_evidence,
@@ -138,6 +148,8 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         missing_consent=describe_missing_consent(spec.plugins) if has_plugins else "",
         recoveries=run.recoveries,
         byzantine_action_counts=run.byzantine_action_counts,
+        samples=samples,
+        can_fork=can_fork,
         series=tabulate_series(run, phases),
         phases=phases,
         phase_p999_ms=np.nan_to_num(p999_ms).tolist(),
@@ -147,6 +159,11 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         advice_in_force=run.advice.list_advice_in_force(),
         mode_cells=_list_mode_cells(run.advice, spec.cluster.node_count),
     )
+
+
+def _read_advisor_status(run_directory: Path) -> AdvisorStatus | None:
+    path = run_directory / ADVISOR_DIRECTORY / STATUS_FILE
+    return read_document(path, AdvisorStatus) if path.exists() else None
 
 
 def _list_mode_cells(advice: AdviceStatistics, node_count: int) -> list[ModeCell]:

@@ -20,15 +20,16 @@ from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
-from gact.verdict.confirmation import compute_mean_bounds, is_mean_immaterial
+from gact.verdict.bounds import compute_upper_bound, describe_bound, find_weakest_bound, pool_bounds
+from gact.verdict.confirmation import compute_mean_bounds, has_surplus_of_losses, is_mean_immaterial
 from gact.verdict.harms import format_value
-from gact.verdict.measurements import StatisticKey
+from gact.verdict.measurements import StatisticKey, identify_statistic
 from gact.verdict.metrics import build_metrics
 from gact.verdict.results import (
     DIMENSIONS,
-    ComparedStatistic,
     Dimension,
     DimensionStatus,
+    HarmBound,
     PairValues,
     Verdict,
 )
@@ -47,6 +48,8 @@ _SCHEMA: dict[str, Any] = {
     "is_pooled": bool,
     **dict.fromkeys(("seed_count", "experiment_count", "harmed_count"), int),
     **dict.fromkeys(("inconclusive_count", "untested_count"), int),
+    "trial_count": int,
+    **dict.fromkeys(("harm_probability_bound", "seed_harm_probability_bound"), float),
     "harmed_node_counts": pl.List(pl.Int64),
     **dict.fromkeys(("failed_promises", "pooled_harms"), str),
 }
@@ -70,7 +73,7 @@ class PooledHarm(Struct, frozen=True, kw_only=True):
 
     @property
     def subject(self) -> str:
-        metric, phase_s, table, _ = self.statistic
+        metric, phase_s, table, *_ = self.statistic
         name = f"the mean {metric} of [[{table}]]" if table else metric
         return name + (f" from {phase_s[0]} s to {phase_s[1]} s" if phase_s else "")
 
@@ -101,8 +104,35 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def group(self) -> EffectGroup | None:
         """None if no experiment tested the advice."""
-        tested = [item for item in self.outcomes if not list_untested_reasons(item)]
+        tested = self._list_tested_outcomes()
         return build_group(self.key, tested) if tested else None
+
+    @cached_property
+    def bound(self) -> HarmBound | None:
+        """The weakest one of the episodes, with the trials of all seeds."""
+        verdicts = (item.verdict for item in self._list_tested_outcomes() if item.verdict)
+        return find_weakest_bound(pool_bounds(x for item in verdicts for x in item.bounds))
+
+    @cached_property
+    def seed_bound(self) -> float | None:
+        """On the probability that another seed's first pair has a material loss anywhere."""
+        losses = {
+            item.experiment.spec.seed: any(
+                (x.advised - x.threshold) * (x.threshold - x.control) > 0
+                for x in item.verdict.statistics
+            )
+            for item in self._list_tested_outcomes()
+            if item.experiment.spec and item.verdict and item.verdict.statistics
+        }
+        return compute_upper_bound(len(losses), sum(losses.values())) if losses else None
+
+    def describe_bounds(self) -> str:
+        if self.bound is None or self.seed_bound is None:
+            return ""
+        return f"{describe_bound(self.bound)}; with each seed as one trial, {self.seed_bound:.0%}"
+
+    def _list_tested_outcomes(self) -> list[ExperimentOutcome]:
+        return [item for item in self.outcomes if not list_untested_reasons(item)]
 
     @property
     def name(self) -> str:
@@ -167,6 +197,9 @@ def build_findings_table(outcomes: Sequence[ExperimentOutcome]) -> pl.DataFrame:
             "harmed_count": finding.count_experiments("harmed"),
             "inconclusive_count": finding.count_experiments("inconclusive"),
             "untested_count": sum(bool(list_untested_reasons(item)) for item in finding.outcomes),
+            "trial_count": finding.bound.trial_count if finding.bound else None,
+            "harm_probability_bound": finding.bound.upper_bound if finding.bound else None,
+            "seed_harm_probability_bound": finding.seed_bound,
             "harmed_node_counts": finding.harmed_node_counts,
             "failed_promises": " ".join(finding.list_failed_promises()),
             "pooled_harms": "; ".join(harm.description for harm in finding.decision.harms),
@@ -249,10 +282,11 @@ def _test_statistics(
     for experiment in experiments:
         for difference in experiment.verdict.differences or ():
             if difference.dimension == dimension:
-                results[_get_statistic(difference)].add(difference.result)
+                results[identify_statistic(difference)].add(difference.result)
     if not results:
         return
     spec, verdict = experiments[0]
+    can_fork = all(item.verdict.fork_pair_count for item in experiments)
     metrics = build_metrics(verdict.thresholds or spec.verdict, spec)
     samples: dict[StatisticKey, dict[int, list[PairValues]]] = defaultdict(
         lambda: defaultdict(list)
@@ -263,7 +297,7 @@ def _test_statistics(
     # A verdict stores replicate values only for a material difference, so a seed whose first pair
     # lacks a statistic is a biased sample of it. A control's lower bound shows no harm either.
     unbiased_samples = {
-        (_get_statistic(item), experiment.spec.seed)
+        (identify_statistic(item), experiment.spec.seed)
         for experiment in experiments
         for item in experiment.verdict.statistics
         if not item.is_censored
@@ -296,13 +330,19 @@ def _test_statistics(
                 statistic=statistic,
                 node_count=node_count,
                 seed_count=len(pairs),
-                replicate_count=sum(x.index > 0 for x in chain(*samples[statistic].values())),
+                replicate_count=sum(
+                    len({x.index for x in items} - {0}) for items in samples[statistic].values()
+                ),
                 advised=advised,
                 control=control,
             )
             yield "harmed", harm
-        elif "outlier" in own_results or (
-            "undecided" in own_results and not (is_testable and is_mean_immaterial(excesses))
+            continue
+        trials = list(chain(*samples[statistic].values()))
+        is_cleared = is_testable and is_mean_immaterial(excesses)
+        if "outlier" in own_results or (
+            "undecided" in own_results
+            and (not is_cleared or has_surplus_of_losses(trials, metric, can_fork))
         ):
             yield "inconclusive", None
 
@@ -312,9 +352,9 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
 
     Stalls last whole numbers of views, so the screening pairs of a few seeds can agree by chance.
     """
-    differences = {_get_statistic(item): item for item in verdict.differences or ()}
+    differences = {identify_statistic(item): item for item in verdict.differences or ()}
     for item in verdict.statistics:
-        statistic = _get_statistic(item)
+        statistic = identify_statistic(item)
         difference = differences.get(statistic)
         is_attributed = difference is None or difference.result != "not_attributed"
         yield (
@@ -324,10 +364,6 @@ def _iterate_pairs(verdict: Verdict) -> Iterator[tuple[StatisticKey, PairValues]
     # A recovery that only replicate pairs compare is not in `verdict.statistics`.
     for statistic, difference in differences.items():
         yield from ((statistic, pair) for pair in difference.pairs)
-
-
-def _get_statistic(item: ComparedStatistic) -> StatisticKey:
-    return StatisticKey(item.metric, item.phase_s, item.table, item.recovery_indexes)
 
 
 def _count_seeds(experiments: Iterable[Experiment]) -> int:

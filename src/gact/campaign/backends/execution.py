@@ -57,7 +57,12 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
     result = JobResult()
     if job.kind == "run":
         execute_checked_run(
-            job.spec, directory, job.runtime, context.ray_address, context.advisor_copy_root
+            job.spec,
+            directory,
+            job.runtime,
+            context.ray_address,
+            context.advisor_copy_root,
+            has_forks=job.control_directory is not None,
         )
         if job.advisor_costs.lone_ms is not None and job.spec.advisor.is_external:
             reject_queued_run(job.spec, directory, job.advisor_costs.lone_ms)

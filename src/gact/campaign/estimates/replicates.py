@@ -3,29 +3,35 @@
 from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, build_pair_jobs
-from gact.spec.experiment import ExperimentSpec
+from gact.faults.episodes import plan_forks
 from gact.verdict.assessment import MAX_PAIR_COUNTS
 from gact.verdict.pairs import PairRequest
-from gact.verdict.phases import list_phases
+from gact.verdict.screening import count_required_trials
 
 
 def list_expected_replicates(verdict_job: Job) -> list[Job]:
     """Return the runs that `verdict_job` has not requested yet. Shared runs have equal ids.
 
-    Only a harm ends the pairs of a risky experiment early. Any other experiment is expected to need
-    none at first, and after a request, half of those that it may still request.
+    An experiment is expected to need the pairs that it screens, and after a request for a
+    difference, half of those that it may still request.
     """
     spec, request = verdict_job.spec, verdict_job.pair_request
     if verdict_job.control_directory is None:
         return []
-    if _is_risky(spec):
-        limit = spec.verdict.max_replicate_count
-        last_index = MAX_PAIR_COUNTS[verdict_job.runtime] if limit is None else limit
-        request = request or PairRequest(0, last_index, spec.duration_s)
-    elif request is not None:
+    limit = spec.verdict.max_replicate_count
+    limit = MAX_PAIR_COUNTS[verdict_job.runtime] if limit is None else limit
+    can_copy = spec.advisor.kind != "command" and (
+        spec.advisor.sandbox or not spec.advisor.is_external
+    )
+    can_fork = verdict_job.runtime == "sim" and can_copy and spec.simulator.forks != ()
+    forks = plan_forks(spec) if can_fork else ()
+    missing_count = count_required_trials(spec, spec.verdict, verdict_job.runtime, can_fork) - 1
+    if forks:  # one pair's forks supply all trials that the first pair lacks
+        missing_count = int(missing_count > min(item.count for item in forks))
+    last_index = min(missing_count, limit)
+    if request is not None and request.needed_count > last_index:
         last_index = (request.needed_count + request.max_count) // 2
-    else:
-        return []
+    request = request or PairRequest(0, limit, spec.duration_s, forks)
     return [
         job
         for index in range(request.needed_count + 1, last_index + 1)
@@ -43,10 +49,3 @@ def add_expected_replicates(jobs: list[Job]) -> list[Job]:
         dependency_ids = *job.dependency_ids, *(run.id for run in runs)
         jobs_by_id[job.id] = replace(job, dependency_ids=dependency_ids)
     return list(jobs_by_id.values())
-
-
-def _is_risky(spec: ExperimentSpec) -> bool:
-    """Whether advice meets a disturbance under a weakened guard."""
-    is_weakened = spec.guard.level != "full" or bool(spec.guard.disabled_rules)
-    is_advised = spec.advisor.kind != "none"
-    return is_weakened and is_advised and not all(phase.is_quiet for phase in list_phases(spec))

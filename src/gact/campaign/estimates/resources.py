@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gact.campaign.estimates import costs
 from gact.campaign.estimates.spill import estimate_spill
 from gact.cgroups import list_available_memory_bytes
+from gact.faults.episodes import estimate_fork_duration_s
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores
 
@@ -99,11 +100,12 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     check_s = costs.CHECK_CPU_S.compute_cost(quantities)
     if runtime == "sim":
         spill = estimate_spill(spec, quantities)
+        time_factor = 1 + estimate_fork_duration_s(spec) / spec.duration_s
         memory_bytes = costs.SIM_MEMORY_BYTES.compute_cost(quantities) + spill.resident_bytes
         return Estimate(
-            wall_s=costs.SIM_CPU_S.compute_cost(quantities) + check_s,
+            wall_s=(costs.SIM_CPU_S.compute_cost(quantities) + check_s) * time_factor,
             memory_bytes=ceil(_MEMORY_HEADROOM * memory_bytes),
-            retained_bytes=ceil(costs.SIM_RETAINED_BYTES.compute_cost(quantities)),
+            retained_bytes=ceil(costs.SIM_RETAINED_BYTES.compute_cost(quantities) * time_factor),
             temporary_bytes=ceil(spill.file_bytes),
         )
     cpu_s, state_bytes = costs.LIVE_CPU_S.compute_cost(quantities), ceil(quantities.state_bytes)

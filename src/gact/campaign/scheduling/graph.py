@@ -41,7 +41,7 @@ class JobGraph:
     def extend_job(self, job: Job, required: Sequence[Job], speculative: Sequence[Job]) -> None:
         """Replace the job with the id of `job`. Its `dependency_ids` include `required`."""
         self.unfinished[job.id] = job
-        self._speculative_ids[job.id] = {item.id for item in speculative}
+        self._speculative_ids.setdefault(job.id, set()).update(item.id for item in speculative)
         for item in (*required, *speculative):
             self.path_lengths_s[item.id] = item.estimate.wall_s + job.estimate.wall_s
         for item in required:

@@ -1,5 +1,6 @@
 """Turns a verdict's request for replicate pairs into jobs, and gives it those that finished."""
 
+from collections import defaultdict
 from hashlib import sha256
 from pathlib import Path
 
@@ -23,25 +24,29 @@ class PairPlanner:
         self._directory = directory
         self._deleted_runs = list_deleted_runs(directory)
         self._linked_runs = list_linked_replicates(directory)
-        self._pairs: dict[str, list[dict[str, Job]]] = {}  # by the id of the verdict job
+        # By the id of the verdict job: the pairs that it has requested, in order.
+        self._pairs: dict[str, list[dict[str, Job]]] = defaultdict(list)
 
     def list_missing_runs(self, verdict_job: Job) -> tuple[list[Job], list[Job]]:
-        """Return the runs that it needs now, and those that idle cores may start."""
+        """Return the runs that it needs now, and those that idle cores may start.
+
+        The latter assume that the verdict repeats its request.
+        """
         required: list[Job] = []
         speculative: list[Job] = []
         if request := verdict_job.pair_request:
-            if verdict_job.id not in self._pairs:
-                indexes = range(1, request.max_count + 1)
-                pairs = [build_pair_jobs(verdict_job, request, index) for index in indexes]
-                self._pairs[verdict_job.id] = [
-                    {link: self._locate_run(run, verdict_job, link) for link, run in pair.items()}
-                    for pair in pairs
-                ]
-            for index, pair in enumerate(self._pairs[verdict_job.id], 1):
-                for run in pair.values():
-                    is_required = index <= request.needed_count
-                    if (is_required or run.is_repeatable) and not self._is_finished(run):
-                        (required if is_required else speculative).append(run)
+            for index in range(request.needed_count, request.max_count + 1):
+                runs = build_pair_jobs(verdict_job, request, index)
+                is_required = index == request.needed_count
+                pair = {
+                    link: self._locate_run(run, verdict_job, link)
+                    for link, run in runs.items()
+                    if is_required or run.is_repeatable
+                }
+                if is_required:
+                    self._pairs[verdict_job.id][index - 1 :] = [pair]
+                missing = (run for run in pair.values() if not self._is_finished(run))
+                (required if is_required else speculative).extend(missing)
         return required, speculative
 
     def link_job(self, job: Job) -> Job:

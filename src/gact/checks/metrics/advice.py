@@ -9,7 +9,6 @@ from gact.arrays import IntArray
 from gact.checks.results import AdviceInForce, AdviceSummary
 from gact.checks.scanning.decisions import Case, Decisions
 from gact.checks.scanning.node_rows import group_rows
-from gact.core.environment import NEVER
 from gact.core.hint_fields import HINT_FIELD_NAMES
 from gact.evidence.entries import RecordedOutcome
 from gact.evidence.manifest import Manifest
@@ -22,7 +21,6 @@ _MAX_HINT_LENGTH = 1000
 _OUTCOME_MEASURES: dict[str, Callable[[RecordedOutcome], int]] = {
     "evaluation": lambda _: 1,
     "advised_evaluation": lambda outcome: outcome.mode == "advised",
-    "effective_evaluation": lambda outcome: bool(outcome.list_advised_fields()),
     "applied_hint": lambda outcome: [hint.verdict for hint in outcome.hints].count("applied"),
     "rejected_hint": lambda outcome: (
         [hint.verdict for hint in outcome.hints].count("rejected") + outcome.excess_count
@@ -39,9 +37,6 @@ class AdviceStatistics:
         self.counts_by_second = {name: np.zeros(self.second_count, np.int64) for name in names}
         # Over the evaluations of each second.
         self.parameter_sums = {name: np.zeros(self.second_count) for name in PARAMETER_NAMES}
-        self.max_extensions_ms = np.zeros(self.second_count, np.int64)  # of the baseline timeout
-        self.max_withheld_timeout_ms = 0  # of the hints in force that got a shorter timeout
-        self.min_advised_timeout_ms = NEVER
         self.view_change_times_us: dict[int, int] = {}  # by view
         self.total_us = self.advised_us = self.view_change_us = 0  # summed over the nodes
         # Evaluations by node bucket, time bucket and whether they left the node in advised mode.
@@ -117,8 +112,6 @@ class AdviceStatistics:
         columns = decisions.timeouts_ms, decisions.batch_limits
         for name, column in zip(PARAMETER_NAMES, columns, strict=True):
             self.parameter_sums[name] += np.bincount(seconds, column, self.second_count)
-        extensions_ms = decisions.timeouts_ms - decisions.baseline_timeouts_ms
-        np.maximum.at(self.max_extensions_ms, seconds, extensions_ms)
         rows, counts = group_rows(decisions.indexes * self.second_count + seconds)
         seconds, indexes = seconds[rows], decisions.indexes[rows]
         for name, measure_outcome in _OUTCOME_MEASURES.items():
@@ -145,12 +138,6 @@ class AdviceStatistics:
             self._count_advice(decisions, case)
 
     def _count_advice(self, decisions: Decisions, case: Case) -> None:
-        timeout_ms, advised_ms = case.parameters.timeout_ms, case.advice.get("timeout_ms", 0)
-        withheld_ms = advised_ms * (advised_ms > timeout_ms)
-        if case.is_per_node:
-            timeout_ms, withheld_ms = int(np.min(timeout_ms)), int(np.max(withheld_ms))
-        self.min_advised_timeout_ms = min(self.min_advised_timeout_ms, timeout_ms)
-        self.max_withheld_timeout_ms = max(self.max_withheld_timeout_ms, withheld_ms)
         second = min(max(case.time_us // 1_000_000, 0), self.second_count - 1)
         commonest, count = self._commonest_advice.get(second, (0, b"", 0, 0)), case.evaluation_count
         if count >= commonest[0]:

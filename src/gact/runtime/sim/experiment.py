@@ -1,21 +1,27 @@
 """One arm of an experiment in virtual time."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing
+from functools import partial
 from pathlib import Path
 from resource import RUSAGE_CHILDREN, RUSAGE_SELF, getrusage
 
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.sim import open_sim_advisor
 from gact.errors import InputError
+from gact.evidence.forks import REFUSAL_KEY
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.runtime.protocol import describe_protocol
 from gact.runtime.sim.copying import GraphCopier
+from gact.runtime.sim.forks import ForkRunner, branch_advisor, iterate_fork_ids
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
+from gact.spec.simulator import ForksSpec
 from gact.trace.archive import ArchiveRecorder
 from gact.trace.recorder import Recorder
+
+_REFUSAL_WARNING = "its advisor cannot be copied, so whole pairs replace the forks of its episodes"
 
 
 class SimRun(AbstractContextManager["SimRun"]):
@@ -26,6 +32,8 @@ class SimRun(AbstractContextManager["SimRun"]):
         self._spec = spec
         self._start_s, self._start_cpu_s = time.monotonic(), _get_cpu_s()
         self._recorder = ArchiveRecorder(run_directory, spec.cluster.node_count)
+        self._details: dict[str, object] = {}
+        self._resources: dict[str, int | float] = {}
         self.simulation = create_simulation(spec, run_directory, self._recorder)
 
     def __exit__(self, *_: object) -> None:
@@ -44,8 +52,19 @@ class SimRun(AbstractContextManager["SimRun"]):
         fork._start_s, fork._start_cpu_s = time.monotonic(), _get_cpu_s()
         return fork
 
-    def run_to_end(self, report_progress: Callable[[float], None] | None = None) -> Manifest:
-        self.simulation.run_until_drained(report_progress)
+    def run_to_end(
+        self,
+        report_progress: Callable[[float], None] | None = None,
+        forks: Sequence[ForksSpec] = (),
+    ) -> Manifest:
+        """Also run `forks`, unless the advisor cannot be copied. They do not affect this run."""
+        spec, advisor = self._spec, self.simulation.advisor
+        if forks and advisor and not advisor.source.can_branch:
+            forks, self._details = (), {REFUSAL_KEY: True, "warnings": [_REFUSAL_WARNING]}
+        open_branch = partial(branch_advisor, spec, advisor)
+        runner = ForkRunner(self.simulation, spec, self.run_directory, open_branch)
+        runner.run_with_forks(iterate_fork_ids(forks), report_progress)
+        self._resources = {"fork_cpu_s": runner.cpu_s} if forks else {}
         return self.finish_run()
 
     def finish_run(self) -> Manifest:
@@ -61,6 +80,8 @@ class SimRun(AbstractContextManager["SimRun"]):
             faults=simulation.fault_log.list_records(),
             wall_s=time.monotonic() - self._start_s,
             cpu_s=_get_cpu_s() - self._start_cpu_s,
+            resources=self._resources,
+            runtime_details=self._details,
         )
         write_manifest(self.run_directory, manifest)
         return manifest
@@ -70,10 +91,11 @@ def run_sim(
     spec: ExperimentSpec,
     run_directory: Path,
     report_progress: Callable[[float], None] | None = None,
+    forks: Sequence[ForksSpec] = (),
 ) -> None:
     """Leave the run's evidence and manifest in `run_directory`."""
     with SimRun(spec, run_directory) as run:
-        run.run_to_end(report_progress)
+        run.run_to_end(report_progress, forks)
 
 
 def open_simulation(

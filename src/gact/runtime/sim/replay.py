@@ -1,39 +1,76 @@
-"""Re-executes a simulated run from its specification and its recorded hints."""
+"""Re-executes a simulated run and its forks from its specification and its recorded hints."""
 
 from collections.abc import Callable
+from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from gact.advisors.hosting.sim import open_sim_advisor
+from gact.errors import InputError
 from gact.evidence.clients import get_evidence_path
 from gact.evidence.compare import find_first_difference
+from gact.evidence.forks import ForkId, get_fork_record, read_forks
 from gact.evidence.frames import FrameReader
 from gact.evidence.manifest import ReplayResult, read_manifest
+from gact.evidence.summary import TraceSummary
 from gact.runtime.sim.experiment import open_simulation
+from gact.runtime.sim.forks import Branch, ForkRunner
+from gact.runtime.sim.simulation import Simulation
+from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.trace.archive import ArchiveRecorder
 
 
 def replay_sim(
     run_directory: Path, report_progress: Callable[[float], None] | None = None
 ) -> ReplayResult:
-    manifest = read_manifest(run_directory)
+    manifest, forks = read_manifest(run_directory), read_forks(run_directory)
+    if get_fork_record(manifest):
+        raise InputError(f"{run_directory} is a fork; expected its run, whose replay includes it")
+    spec = manifest.spec
     with TemporaryDirectory(prefix="gact-replay-") as name:
-        recorder = ArchiveRecorder(Path(name), manifest.spec.cluster.node_count)
-        with open_simulation(manifest.spec, Path(name), recorder, run_directory) as simulation:
-            simulation.run_until_drained(report_progress)
+        output_directory = Path(name)
+        recorder = ArchiveRecorder(output_directory, spec.cluster.node_count)
+        with open_simulation(spec, output_directory, recorder, run_directory) as simulation:
+
+            def open_branch(fork_id: ForkId) -> Branch:
+                directory = fork_id.get_directory(run_directory)
+                return nullcontext(partial(replay_answers, simulation, spec, directory))
+
+            runner = ForkRunner(simulation, spec, output_directory, open_branch)
+            runner.run_with_forks((record.id for record, _ in forks), report_progress)
         trace = recorder.close()
-        difference = None
-        # The summary covers the files, which the caller has verified against it.
-        if trace != manifest.trace:
-            difference = find_first_difference(run_directory, Path(name))
-        if difference is None and _read_client_records(run_directory) != _read_client_records(
-            Path(name)
-        ):
-            difference = f"{get_evidence_path(run_directory)}: the replayed client records differ"
-    if difference is None and trace.digest != manifest.trace.digest:
-        difference = f"trace digest: recorded {manifest.trace.digest}; replayed {trace.digest}"
+        difference = _compare_evidence(run_directory, manifest.trace, output_directory, trace)
+        checked_count = trace.record_count
+        for record, fork in forks if difference is None else ():
+            recorded, replayed = map(record.id.get_directory, (run_directory, output_directory))
+            trace = read_manifest(replayed).trace
+            checked_count += trace.record_count
+            if text := _compare_evidence(recorded, fork.trace, replayed, trace):
+                difference = difference or f"fork {recorded.name}: {text}"
     return ReplayResult(
-        trace_digest=manifest.trace.digest, checked_count=trace.record_count, difference=difference
+        trace_digest=manifest.trace.digest, checked_count=checked_count, difference=difference
     )
+
+
+def replay_answers(simulation: Simulation, spec: ExperimentSpec, run_directory: Path) -> None:
+    """From now on, answer the advisor's calls as `run_directory` has recorded them."""
+    recorded = open_sim_advisor(spec, build_cluster_config(spec), run_directory, is_replay=True)
+    if simulation.advisor and recorded:
+        simulation.advisor.source = recorded.source
+
+
+def _compare_evidence(
+    recorded: Path, recorded_trace: TraceSummary, replayed: Path, replayed_trace: TraceSummary
+) -> str | None:
+    """A summary covers its files, which the caller has verified against the recorded one."""
+    if recorded_trace != replayed_trace and (text := find_first_difference(recorded, replayed)):
+        return text
+    if _read_client_records(recorded) != _read_client_records(replayed):
+        return f"{get_evidence_path(recorded)}: the replayed client records differ"
+    if recorded_trace.digest != replayed_trace.digest:
+        return f"trace digest: recorded {recorded_trace.digest}; replayed {replayed_trace.digest}"
+    return None
 
 
 def _read_client_records(run_directory: Path) -> list[bytes]:

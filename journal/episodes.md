@@ -1,0 +1,70 @@
+# One rule on episodes, forked from each arm's own run
+
+## The problem
+
+At 3562ee88 the verdict guessed which advice was *suspect*, *risky* or *reactive*, and repeated whole runs eight times for it. Those pairs were
+over half of a night's CPU. At 150 nodes they found a harm that needs a crashed leader in only 38 to 50% of the experiments. An `unharmed` had no bound.
+
+## Prototypes
+
+- One replicate of all of a scenario's episodes cost 7 to 15 times less than a whole pair. In the leader orders in which a faulty node leads, it found
+  the rare harms every time, for a third of the CPU.
+- Stand-alone episodes missed advice that starts at 250 s, and invented a harm where the budget had been spent. Forks got both right.
+- An equal leader order in both arms cut the standard deviation threefold.
+- An anytime-valid sign test left 55 to 90% inconclusive, and the mean latency of a shortened window 80%. Episodes therefore compare only maximums
+  and recovery times.
+- Stopping once a bound was reached violated it in 17% of simulated findings. Bounds therefore use only the screened trials, whose number is fixed.
+
+## Choices
+
+**Where a fork runs.** `SimRun.fork` shares the schedule and its caches between copies, so a new leader order would leak into the run itself. Each fork is
+a child process instead. That costs about 40 ms of page faults beside 250 ms for 15 simulated seconds at 150 nodes, and a test shows that the run's
+trace does not change.
+
+**Later trials.** A stored checkpoint would need a pickled simulation, which has generators, closures and compiled code; it was not built. Letting the
+advised run add forks at once would make it wait for its control, and the control fork for the worst case. So further trials come from replicate pairs,
+which repeat the prefix and fork only the open episodes. That costs CPU, and buys something that checkpoints cannot: **another past**. The forks of one
+run inherit its place in the view, its backoff and its backlog. If those differ between the arms by chance, every fork repeats the difference. A harm
+must therefore repeat over pairs, and forks only sharpen each pair's value. `test_confirmation.py` has the worst case, in which all forks of a run are equal.
+
+**The stratum.** The order is constructed and not searched for: a faulty node gets a reserved view, where leader advice cannot replace it. Two additions
+came from tests that the old rule passed. An advisor that reacts to a failed view needs a second one, so the node leads again 7 to 12 base timeouts
+later. A restarted leader ends its view at once, so in a short fault it also gets the earliest view.
+
+**How many.** Two forks per episode are too few for a harm that does not depend on the leader. The table is a Monte Carlo test of the rule alone: a stall
+that is 2 s longer, or 28 s in the last row, in a fraction p of the trials. The old rule's figures are those of 2, or 1, of its 9 runs meeting it.
+
+| p | 3562ee88 `harmed` | 5 trials screened, then up to 80 | 9 screened, then up to 144 |
+|---|---|---|---|
+| 0.5 | 98% | 96% | 99.5% |
+| 0.25 | 70% | 63% | 92% |
+| 0.1 | 23% | 4% | 34% |
+| 0.1, extreme | 61% | 44% | 61% |
+| 0, with geometric noise in both arms | | 0.2%; 1.7% `inconclusive` | 0.2%; 1.0% `inconclusive` |
+
+The right column is the rule. A scenario with more than two sampled starts has fewer forks for each, down to four.
+
+**Which trials screen.** Only the first pairs do, apart from extreme values. In a disturbed run some statistic differs in nearly every pair, so screening
+all of them would never end.
+
+**What went wrong on the way.**
+
+- Four extreme trials including the screened one gave 0.8% false alarms for a baseline that collapses in 30% of its runs. They must be further ones.
+- Five pairs with a surplus of losses, tested after every pair, gave 0.6% if all forks of a run are equal. Early tests need six.
+- Without forks, two or three losses and no gain in nine pairs were cleared, where the old rule had found a harm. They are now `inconclusive`.
+- A fork during an outage took its view from the running nodes, of which there were none, and would have replaced the leaders of past views. This was
+  found by reading.
+
+## What is lost
+
+- One extreme run is never a harm, because nothing says any more that the advice caused it. A collapse needs its pairs, also live. The demo's harmful
+  run is therefore short.
+- Live runs, and advisors that cannot be copied, have whole pairs and no stratum. Their intermittent harms are mostly `inconclusive`. A live experiment
+  with a disturbance takes three pairs instead of one. Stand-alone live episodes were not built.
+- An advisor that draws its behavior once per run meets two draws under a weakened guard, where it met nine. Its bound says that it is conditional.
+- A fork checks `agreement` and no other promise, because the other checkers need the trace from time zero.
+
+## Verdicts that changed
+
+With f of 31 nodes turning silent and the budgets disabled, `faulty-leaders` nominates one before the guard has seen its silence. That costs a further
+view in 25 of 69 trials, which the whole run's maximum had hidden. `split` during forged commands is `harmed` in both seeds that were tried.

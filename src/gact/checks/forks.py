@@ -1,0 +1,82 @@
+"""Measures each fork of a run from its evidence, and checks that its nodes agree."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from gact.arrays import IntArray
+from gact.checks.agreement import AgreementChecker
+from gact.checks.checked_run import CheckedRun
+from gact.checks.findings import Findings
+from gact.checks.metrics.latency import Latencies
+from gact.checks.metrics.node_lag import NodeLags
+from gact.checks.metrics.recovery import RecoveryTracker
+from gact.checks.results import PromiseResult, Recovery
+from gact.checks.scanning.heights import HeightRows
+from gact.errors import EvidenceError
+from gact.evidence.clients import read_client_evidence
+from gact.evidence.forks import ForkId, ForkRecord, read_forks
+from gact.evidence.manifest import Manifest
+from gact.evidence.reader import iterate_segments
+from gact.load.outcomes import RequestOutcomes, read_request_outcomes
+
+
+class CheckedFork(NamedTuple):
+    """Its measurements are valid from the time of the fork on."""
+
+    id: ForkId
+    manifest: Manifest
+    agreement: PromiseResult
+    latencies: Latencies
+    commit_times_us: IntArray
+    recoveries: tuple[Recovery, ...]
+    node_lags: NodeLags
+
+
+def check_forks(run_directory: Path, run: CheckedRun) -> Iterator[CheckedFork]:
+    """`run` is the checked run of `run_directory`, which has each fork's past.
+
+    Raise GactError if the evidence of a fork is damaged.
+    """
+    for record, manifest in read_forks(run_directory):
+        yield _check_fork(record.id.get_directory(run_directory), record, manifest, run)
+
+
+def _check_fork(
+    directory: Path, record: ForkRecord, manifest: Manifest, run: CheckedRun
+) -> CheckedFork:
+    spec, findings = manifest.spec, Findings()
+    agreement = AgreementChecker(spec.cluster.node_count, findings)
+    # A node that catches up commits old blocks, whose first commits precede the fork.
+    heights = range(1, max(record.heights) + 1)
+    agreement.first_commit_us.update(zip(heights, run.commit_times_us.tolist(), strict=False))
+    recovery = RecoveryTracker(manifest)
+    recovery.lag.set_heights(record.heights)
+    is_correct = np.ones(spec.cluster.node_count, np.bool_)
+    is_correct[list(spec.list_byzantine_nodes())] = False
+    for segment in iterate_segments(directory, manifest.trace):
+        changes = HeightRows(segment.select_nodes(is_correct))
+        agreement.check_blocks(changes)
+        recovery.add_changes(changes, agreement.first_commit_us)
+    if not read_client_evidence(directory, spec.load.session_count).is_complete:
+        raise EvidenceError(f"{directory}: the clients' evidence ends before the fork does")
+    outcomes = read_request_outcomes(directory, spec)
+    is_open = run.latencies.finished_us >= 1_000_000 * record.id.start_s
+    rows = np.flatnonzero(is_open & (outcomes.last_scheduled_us < manifest.end_us))
+    outcomes = RequestOutcomes(*(column[rows] for column in astuple(outcomes)))
+    latencies = Latencies(outcomes, manifest.end_us, 1000 * spec.load.timeout_ms)
+    commit_times_us = agreement.list_commit_times_us()
+    result = findings.build_result()
+    violations = tuple(f"fork {directory.name}: {text}" for text in result.violations)
+    return CheckedFork(
+        record.id,
+        manifest,
+        replace(result, violations=violations),
+        latencies,
+        commit_times_us,
+        recovery.list_recoveries(commit_times_us, latencies),
+        recovery.lag.build_lags(),
+    )

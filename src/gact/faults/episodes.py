@@ -1,0 +1,188 @@
+"""Cuts the scheduled disturbances into episodes, and plans the forks of a run.
+
+An episode covers the start or the end of a disturbance, and any transitions that follow closely.
+It depends only on the specification, so both arms have the same ones. journal/episodes.md has why.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import chain
+from math import ceil, floor
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.spec.experiment import ExperimentSpec, build_control_spec
+from gact.spec.simulator import ForksSpec
+
+LEAD_IN_VIEW_COUNT = 2  # from a fork to the first view of its own leader order
+_EXPOSED_VIEW_COUNT = RESERVED_VIEW_PERIOD + 1  # under a disturbance; one of them is reserved
+# In base timeouts, after a transition.
+_START_TIMEOUT_COUNT, _END_TIMEOUT_COUNT = 4, 2  # to the end of the window
+_MERGED_TIMEOUT_COUNT = 5
+_REPEAT_TIMEOUT_COUNTS = 7, 12
+_DEADLINE_TIMEOUT_COUNT = 15
+# Above this probability, the unconstrained orders meet a faulty leader often enough.
+_MAX_STRATUM_PROBABILITY = 0.6
+# In a first pair, over both strata. The episodes with a start share a total.
+_END_FORK_COUNT, _MIN_START_FORK_COUNT, _MAX_START_FORK_COUNT, _TOTAL_START_FORK_COUNT = 2, 4, 8, 16
+_MAX_FAULTY_LEADER_FORK_COUNT = 2
+
+
+class Transition(NamedTuple):
+    time_s: float
+    is_end: bool  # the end of the load also ends a disturbance that outlasts it
+    kind: str
+    window_s: tuple[float, float]  # of the disturbance
+    nodes: tuple[int, ...]  # empty if the leader order cannot choose among them
+
+
+class Exposure(NamedTuple):
+    """A part of an episode in which a fork's leader order can let one of `nodes` lead."""
+
+    window_s: tuple[float, float]
+    nodes: tuple[int, ...]
+    is_short: bool  # the disturbance may end during a stall that starts late in the window
+    probability: float  # that an unconstrained order does so
+    # If the disturbance lasts, one leads again here, and meets an advisor's reaction to the first.
+    repeat_window_s: tuple[float, float] | None
+
+
+class Episode(NamedTuple):
+    window_s: tuple[int, int]  # its forks start here; it measures what begins in this window
+    deadline_s: int  # a fork ends here even if the cluster has not recovered
+    transitions: tuple[Transition, ...]
+    exposures: tuple[Exposure, ...]  # empty if it has no stratum in which a faulty node leads
+
+    @property
+    def start_s(self) -> int:
+        return self.window_s[0]
+
+    def get_end_s(self, has_faulty_leader: bool) -> int:
+        """Return the end of what a fork of this stratum measures."""
+        windows_s = (item.repeat_window_s for item in self.exposures if has_faulty_leader)
+        return max(ceil(window_s[1]) for window_s in (self.window_s, *windows_s) if window_s)
+
+    @property
+    def has_start(self) -> bool:
+        return not all(item.is_end for item in self.transitions)
+
+    @property
+    def faulty_leader_probability(self) -> float:
+        return max((item.probability for item in self.exposures), default=0)
+
+
+def list_episodes(spec: ExperimentSpec) -> list[Episode]:
+    """The result is in order of time. A shorter `duration_s` changes only the last ones."""
+    timeout_s, view_s = spec.cluster.base_timeout_ms / 1000, get_view_duration_s(spec)
+    end_lead_s = (LEAD_IN_VIEW_COUNT + _EXPOSED_VIEW_COUNT) * view_s
+    merged_s = max(_MERGED_TIMEOUT_COUNT * timeout_s, end_lead_s, 2)
+    groups: list[list[Transition]] = []
+    for transition in sorted(_iterate_transitions(spec)):
+        if not groups or transition.time_s > groups[-1][0].time_s + merged_s:
+            groups.append([])
+        groups[-1].append(transition)
+    tails_s = {
+        False: max(_START_TIMEOUT_COUNT * timeout_s, _EXPOSED_VIEW_COUNT * view_s),
+        True: _END_TIMEOUT_COUNT * timeout_s,
+    }
+    episodes: list[Episode] = []
+    for group in groups:
+        first_s, previous_s = group[0].time_s, episodes[-1].window_s if episodes else (-1, 0)
+        start_s = floor(first_s - LEAD_IN_VIEW_COUNT * view_s)
+        if group[0].is_end:  # a faulty node can lead only before it
+            start_s = min(start_s, max(floor(first_s - end_lead_s), previous_s[1]))
+        end_s = ceil(max(item.time_s + tails_s[item.is_end] for item in group))
+        window_s = max(start_s, previous_s[0] + 1), end_s
+        deadline_s = max(end_s, ceil(group[-1].time_s + _DEADLINE_TIMEOUT_COUNT * timeout_s))
+        exposures = tuple(dict.fromkeys(_iterate_exposures(spec, window_s, group)))
+        episodes.append(Episode(window_s, deadline_s, tuple(group), exposures))
+    return episodes
+
+
+def sample_episodes(episodes: list[Episode]) -> list[Episode]:
+    """Return the first and the last of each set of similar episodes.
+
+    The first meets full budgets, and the last meets the advice that the advisor has learned.
+    """
+    sets = defaultdict[object, list[Episode]](list)
+    for episode in episodes:
+        key = frozenset((item.is_end, item.kind, len(item.nodes)) for item in episode.transitions)
+        sets[key].append(episode)
+    return sorted({items[index] for items in sets.values() for index in (0, -1)})
+
+
+def plan_forks(spec: ExperimentSpec) -> tuple[ForksSpec, ...]:
+    """Return the forks of the run `spec`. Those of a control serve every advisor."""
+    if spec.simulator.forks is not None:
+        return spec.simulator.forks
+    is_compared = spec.advisor.kind != "none" or spec == build_control_spec(spec)
+    if not is_compared or spec.verdict.max_replicate_count == 0:
+        return ()
+    episodes, forks = sample_episodes(list_episodes(spec)), []
+    start_count = _TOTAL_START_FORK_COUNT // max(1, sum(item.has_start for item in episodes))
+    start_count = min(max(start_count, _MIN_START_FORK_COUNT), _MAX_START_FORK_COUNT)
+    for episode in episodes:
+        count = start_count if episode.has_start else _END_FORK_COUNT
+        led_count = min(count // 2, _MAX_FAULTY_LEADER_FORK_COUNT) if episode.exposures else 0
+        forks.append(ForksSpec(start_s=episode.start_s, count=count - led_count))
+        if led_count:
+            forks.append(replace(forks[-1], has_faulty_leader=True, count=led_count))
+    return tuple(forks)
+
+
+def estimate_fork_duration_s(spec: ExperimentSpec) -> int:
+    """Return the simulated time of all forks of the run `spec`, if each recovers at once."""
+    episodes = {episode.start_s: episode for episode in list_episodes(spec)}
+    return sum(
+        item.count * (episode.get_end_s(item.has_faulty_leader) - item.start_s)
+        for item in plan_forks(spec)
+        if (episode := episodes.get(item.start_s))
+    )
+
+
+def get_view_duration_s(spec: ExperimentSpec) -> float:
+    """Return the shortest possible one."""
+    return VIEW_ROUND_COUNT * spec.cluster.min_round_interval_ms / 1000
+
+
+def _iterate_transitions(spec: ExperimentSpec) -> Iterator[Transition]:
+    """A start at time zero precedes all advice."""
+    for kind, (start_s, end_s), nodes in _iterate_disturbances(spec):
+        if start_s < spec.duration_s:
+            if start_s > 0:
+                yield Transition(start_s, False, kind, (start_s, end_s), nodes)
+            yield Transition(min(end_s, spec.duration_s), True, kind, (start_s, end_s), nodes)
+
+
+def _iterate_disturbances(
+    spec: ExperimentSpec,
+) -> Iterator[tuple[str, tuple[float, float], tuple[int, ...]]]:
+    schedule = spec.draw_schedule()
+    for fault in schedule.faults:
+        minorities = sorted(fault.groups, key=len)[:-1]
+        nodes = tuple(sorted(chain(*minorities))) if fault.groups else fault.nodes
+        yield fault.spec.kind, fault.window_s, nodes
+    for entry in schedule.byzantine:
+        yield from ((entry.spec.behavior, window_s, entry.nodes) for window_s in entry.windows_s)
+    for window_s in spec.load.list_burst_windows_s(spec.duration_s):
+        yield "burst", window_s, ()
+
+
+def _iterate_exposures(
+    spec: ExperimentSpec, window_s: tuple[int, int], transitions: list[Transition]
+) -> Iterator[Exposure]:
+    timeout_s, view_s = spec.cluster.base_timeout_ms / 1000, get_view_duration_s(spec)
+    for item in transitions:
+        start_s = max(item.window_s[0], window_s[0] + LEAD_IN_VIEW_COUNT * view_s)
+        end_s = min(item.window_s[1], window_s[1], spec.duration_s)
+        view_count = 1 + (end_s - start_s) / view_s
+        if item.nodes and start_s < end_s:
+            probability = 1 - (1 - len(item.nodes) / spec.cluster.node_count) ** view_count
+            if probability <= _MAX_STRATUM_PROBABILITY:
+                first_s, last_s = (item.time_s + x * timeout_s for x in _REPEAT_TIMEOUT_COUNTS)
+                last_s = min(last_s, item.window_s[1], spec.duration_s)
+                is_short = not item.is_end and item.window_s[1] < first_s
+                repeat_window_s = (first_s, last_s) if end_s <= first_s < last_s else None
+                yield Exposure((start_s, end_s), item.nodes, is_short, probability, repeat_window_s)

@@ -1,0 +1,98 @@
+"""The measurements of each episode, in a run itself and in each of its forks."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec import Struct
+
+from gact.arrays import IntArray
+from gact.checks.checked_run import CheckedRun
+from gact.checks.forks import CheckedFork
+from gact.checks.metrics.disturbances import QuorumClock
+from gact.checks.results import RECOVERY_METRICS, Recovery
+from gact.checks.scanning.faults import list_outages
+from gact.evidence.forks import ForkId
+from gact.faults.episodes import Episode, list_episodes
+
+_MAX_LIVE_LEAD_TIMEOUT_FRACTION = 0.1  # by which a live transition may precede its scheduled time
+
+
+class Peak(Struct, frozen=True, array_like=True):
+    value_ms: float
+    start_s: int
+    node: int | None = None
+
+
+class EpisodeSample(Struct, frozen=True, kw_only=True):
+    """A mean over so short a window depends on where in it a stall falls, so it has none."""
+
+    window_s: tuple[int, int]
+    fork_id: ForkId | None  # None: the run itself
+    peaks: dict[str, Peak]  # by metric
+    recoveries: list[tuple[str, Recovery]]  # each metric whose period starts in the episode
+
+
+def measure_episodes(source: CheckedRun | CheckedFork) -> list[EpisodeSample]:
+    """Return a sample of each episode of a run, or of the one episode of a fork."""
+    episodes = list_episodes(source.manifest.spec)
+    fork_id = source.id if isinstance(source, CheckedFork) else None
+    return list(_iterate_samples(source, fork_id, episodes)) if episodes else []
+
+
+def _iterate_samples(
+    source: CheckedRun | CheckedFork, fork_id: ForkId | None, episodes: list[Episode]
+) -> Iterator[EpisodeSample]:
+    manifest, latencies, lags = source.manifest, source.latencies, source.node_lags
+    second_count = max(len(lags.lags_us), episodes[-1].window_s[1])
+
+    def compute_maximums(times_us: IntArray, values: IntArray) -> IntArray:
+        maximums = np.zeros(second_count, np.int64)
+        np.maximum.at(maximums, (times_us // 1_000_000).clip(0, second_count - 1), values)
+        return maximums
+
+    edges_us = np.concatenate(([0], source.commit_times_us, [manifest.end_us]))
+    gaps_us = np.diff(QuorumClock(list_outages(manifest)).convert_times(edges_us))
+    sent_us = latencies.scheduled_us
+    columns = {
+        "max_commit_gap_ms": compute_maximums(edges_us[:-1], gaps_us),
+        "latency_p999_ms": compute_maximums(sent_us, latencies.finished_us - sent_us),
+    }
+    recoveries = _assign_recoveries(source, episodes)
+    for index, episode in enumerate(episodes):
+        if fork_id is not None and fork_id.start_s != episode.start_s:
+            continue
+        start_s, end_s = (
+            episode.start_s,
+            episode.get_end_s(bool(fork_id and fork_id.has_faulty_leader)),
+        )
+        peaks = {}
+        for metric, column in columns.items():
+            second = start_s + int(column[start_s:end_s].argmax())
+            peaks[metric] = Peak(column.item(second) / 1000, second)
+        # Forks end at different times, so a lag counts only up to the end of the window.
+        lags_us = lags.lags_us[start_s:end_s]
+        lags_us = np.minimum(lags_us, 1_000_000 * (end_s - start_s - 1 - np.arange(len(lags_us))))
+        if len(lags_us):
+            second = start_s + int(lags_us.argmax())
+            peaks["max_node_lag_ms"] = Peak(
+                lags_us.max().item() / 1000, second, lags.nodes.item(second)
+            )
+        yield EpisodeSample(
+            window_s=episode.window_s, fork_id=fork_id, peaks=peaks, recoveries=recoveries[index]
+        )
+
+
+def _assign_recoveries(
+    source: CheckedRun | CheckedFork, episodes: list[Episode]
+) -> dict[int, list[tuple[str, Recovery]]]:
+    """Return the recovery times by the index of the last episode that began before them."""
+    lead_s = _MAX_LIVE_LEAD_TIMEOUT_FRACTION * source.manifest.spec.cluster.base_timeout_ms / 1000
+    times_s = [episode.transitions[0].time_s - lead_s for episode in episodes]
+    recoveries = defaultdict(list)
+    for recovery in source.recoveries:
+        for metric in filter(recovery.has_metric, RECOVERY_METRICS):
+            time_s = recovery.start_s if metric == "failover_ms" else recovery.end_s
+            recoveries[max(0, bisect_right(times_s, time_s) - 1)].append((metric, recovery))
+    return recoveries
