@@ -135,7 +135,8 @@ def test_night_has_the_documented_mix():
     assert sum(experiment.is_replayed for experiment in experiments) == 20
     assert {fault.kind for spec in specs for fault in spec.faults} == set(get_args(FaultKind))
     behaviors = {item.behavior for spec in specs for item in spec.byzantine}
-    assert behaviors == set(get_args(Behavior)) - {"stretch-timeout"}  # the benchmark is fixed
+    later_behaviors = {"stretch-timeout", "inconsistent-encoding"}  # the benchmark is fixed
+    assert behaviors == set(get_args(Behavior)) - later_behaviors
 
 
 def test_infinite_sweep_values_have_distinct_labels(tmp_path):

@@ -79,7 +79,7 @@ def test_payload_arrives_although_f_relays_and_all_advised_peers_withhold_it():
 def test_default_fetch_leaves_half_a_round_at_1000_nodes_and_full_load():
     config = build_cluster_config(build_experiment({"cluster": {"node_count": 1000}}))
     header = replace(ScriptedNetwork().shared.validator.genesis.block.header, payload_bytes=550_000)
-    delay_us = RelayTree(config).estimate_delay_us(header.payload_bytes)
+    delay_us = RelayTree(config).estimate_delay_us(header)
     assert delay_us < config.round_interval_us // 2
 
 

@@ -24,7 +24,7 @@ def get_host(node):
 def build_network(**settings):
     """Return a network with 500 kB blocks, and a host that has no leader of the first 3 views."""
     locations = tuple((0, get_host(node)) for node in range(NODE_COUNT))
-    network = ScriptedNetwork(NODE_COUNT, locations=locations, **settings)
+    network = ScriptedNetwork(NODE_COUNT, locations=locations, max_block_bytes=8 << 20, **settings)
     network.set_parameters(batch_limit=2)
     network.run_for(0.1)
     network.submit_requests(*(network.build_request(value=bytes(250_000)) for _ in range(24)))

@@ -21,7 +21,9 @@ from gact.node.step import CorrectLogic
 from gact.spec.guard import GuardSpec
 from gact.spec.schema import convert_table
 
-CONFIG = ClusterConfig(cluster_id=b"test", seed=1, node_count=7, f=2, session_count=1)
+CONFIG = ClusterConfig(
+    cluster_id=b"test", seed=1, node_count=7, f=2, session_count=1, max_block_bytes=8 << 20
+)
 OBSERVATION = NodeObservation(
     node=0,
     time_us=0,

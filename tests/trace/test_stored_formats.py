@@ -26,6 +26,7 @@ from gact.evidence.entries import (
     RequestSpan,
     SelectedSource,
     SentPayload,
+    SentPieces,
     SentProposal,
     SentQuery,
     SentTimeout,
@@ -103,6 +104,7 @@ PEER_WORD = 4096 + 3 + (4096 + 1 << 16)
 VERSION_6_RECORDS = [
     *VERSION_5_RECORDS[:-1],
     [replace(OUTCOME, guard_level="full"), 0],
+    [SentPieces(round=10, roots=(2, 1), parent_voters=b"\7", sent_count=3, attempt=1), 0],
     [Delivery(TEMPLATE), 996_000],
     [DeliveredWord(0), 2600],
     [DeliveredWord(2), PEER_WORD],

@@ -27,6 +27,13 @@ class SaveCheckpoint(Effect, frozen=True):
     sync: bool
 
 
+class ModelledDecoding(Effect, frozen=True):
+    """Asks the simulator for the time that a live node takes to restore `proposal` from pieces."""
+
+    proposal: Proposal
+    has_parity: int  # a local flag
+
+
 class Commit(Effect, frozen=True):
     """A block was committed and executed. Recovery from the log repeats earlier heights."""
 

@@ -5,7 +5,7 @@ from typing import Any
 
 from gact.consensus import chain, leader, messages, pacemaker, rounds, view_change
 from gact.consensus.messages import Certificates, Header, Proposal, SignalCertificate
-from gact.consensus.payloads import dissemination
+from gact.consensus.payloads import dissemination, piece_receiver, piece_sender
 from gact.consensus.payloads import server as payload_server
 from gact.consensus.quorum import shares
 from gact.consensus.quorum.certificates import RoundEntry
@@ -38,6 +38,7 @@ TIMERS: dict[Timer, Callable[[Replica], None]] = {
     pacemaker.SIGNAL_TIMER: pacemaker.send_signal,
     pacemaker.RESEND_TIMER: pacemaker.resend_view_change,
     dissemination.FETCH_TIMER: dissemination.request_payload,
+    piece_receiver.REPAIR_TIMER: piece_receiver.request_pieces,
     payload_server.WAITER_TIMER: payload_server.answer_waiter,
     sync_server.ANSWER_TIMER: sync_server.send_answers,
     sync.DOWNLOAD_TIMER: sync.handle_timer,
@@ -92,6 +93,25 @@ def _handle_proposal(replica: Replica, proposal: Proposal) -> None:
         _accept_proposal(replica, proposal, entry)
         if replica.tree.tip is not previous_tip:
             sync.record_relayed_progress(replica)
+
+
+def _handle_piece(replica: Replica, piece: messages.Piece) -> None:
+    header = piece.header
+    if header.round > replica.pacemaker.header.round:
+        _handle_header(replica, header)
+    if replica.shared.verifier.check_header(header) is None:
+        return
+    if (proposal := piece_receiver.collect_piece(replica, piece)) is None:
+        return
+    if replica.shared.validator.has_matching_payload(proposal):
+        _handle_proposal(replica, proposal)
+    else:
+        dissemination.record_undecodable(replica, header)
+
+
+def _handle_piece_query(replica: Replica, query: messages.PieceQuery) -> None:
+    piece_receiver.handle_query(replica, query)
+    piece_sender.record_query(replica, query)
 
 
 def _handle_payload_response(replica: Replica, response: messages.PayloadResponse) -> None:
@@ -222,6 +242,8 @@ HANDLERS: dict[type, Callable[[Replica, Any], None]] = {
     messages.Accusation: shares.handle_accusation,
     messages.PayloadQuery: payload_server.handle_query,
     messages.PayloadResponse: _handle_payload_response,
+    messages.Piece: _handle_piece,
+    messages.PieceQuery: _handle_piece_query,
     **SYNC_HANDLERS,
     messages.RestartQuery: _handle_restart_query,
     messages.RestartAnswer: _handle_restart_answer,

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from gact.consensus import safety_rules
 from gact.consensus.messages import Proposal, QuorumCertificate, Vote
 from gact.consensus.pacemaker import ROUND_START
+from gact.consensus.payloads.piece_sender import resend_pieces
 from gact.consensus.proposer import build_unsigned_proposal
 from gact.consensus.quorum.accumulator import NO_GROUP, Accumulator
 from gact.consensus.quorum.statements import build_vote_statement
@@ -74,8 +75,7 @@ def handle_timer(replica: Replica) -> Proposal | None:
     replica.effects.append(Persist(record, sync=True))
     environment[_PROPOSAL_TIME] = environment.now_us
     delay_us = 2 * _get_resend_interval_us(replica)
-    sent_bytes = 2 * replica.config.fan_out * header.payload_bytes
-    delay_us += replica.shared.relay_tree.estimate_transfer_us(sent_bytes)
+    delay_us += replica.shared.relay_tree.estimate_path_us(header)
     environment[HEADER_TIMER] = environment.now_us + delay_us
     return block.proposal
 
@@ -87,6 +87,7 @@ def resend_header(replica: Replica) -> None:
         environment[HEADER_TIMER] = NEVER
         return
     replica.effects.append(Broadcast(block.header))
+    resend_pieces(replica, block.proposal)
     environment[HEADER_TIMER] = environment.now_us + _get_resend_interval_us(replica)
 
 

@@ -189,6 +189,24 @@ class PayloadResponse(WireStruct, frozen=True, tag=8):
     proposal: Proposal
 
 
+class Piece(WireStruct, frozen=True, cache_hash=True, dict=True, tag=60):
+    """A part of a striped payload: of the sender's stripe or, from a leader, of the receiver's."""
+
+    header: Header
+    data_count: int  # any this many pieces restore the payload
+    sent_count: int  # in the leader's first attempt
+    attempt: int
+    data: bytes
+    signature: bytes  # the leader's, over all of this and the piece's index
+
+
+class PieceQuery(WireStruct, frozen=True, tag=61):
+    """Asks a node for the piece of its own stripe, or for its whole payload of `round`."""
+
+    round: int
+    is_whole: bool
+
+
 class SyncQuery(WireStruct, frozen=True, tag=9):
     certificates: Certificates
     tip_digest: bytes  # the sender's highest certified block
@@ -370,6 +388,8 @@ PeerMessage = (
     | Accusation
     | PayloadQuery
     | PayloadResponse
+    | Piece
+    | PieceQuery
     | SyncQuery
     | SyncResponse
     | SyncNotice

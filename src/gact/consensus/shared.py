@@ -13,6 +13,7 @@ from gact.consensus import block_tree
 from gact.consensus.blocks import Block, BlockValidator, ExecutedBlock
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
 from gact.consensus.observation import build_shared_observation
+from gact.consensus.payloads.coders import create_piece_coder
 from gact.consensus.payloads.relay_tree import RelayTree
 from gact.consensus.quorum.certificates import RoundEntry, Verifier
 from gact.consensus.records import Checkpoint
@@ -117,6 +118,7 @@ class SharedWork:
         self.relay_tree = RelayTree(config)
         self.validator = CachingValidator(config, scheme)
         self.validator.has_many_nodes = has_many_nodes
+        self.piece_coder = create_piece_coder(scheme.content_hash, config, self.validator)
         genesis_digest = self.validator.genesis.block.digest
         self.genesis_qc = QuorumCertificate(0, genesis_digest, NO_NODE, b"", b"", b"")
         self.verifier = CachingVerifier(config, scheme, self.schedule, self.genesis_qc)

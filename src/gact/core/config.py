@@ -42,8 +42,8 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     leader_delays_us: tuple[int, ...] = ()
     max_run_command_count: int = 1_000
     max_run_bytes: int = 2 << 20
-    max_block_bytes: int = 8 << 20
-    mempool_bytes: int = 32 << 20
+    max_block_bytes: int = 32 << 20
+    mempool_bytes: int = 256 << 20
     snapshot_interval_bytes: int = 12 << 20
     snapshot_interval_block_count: int = 256
     # A payload is fetched after fetch_delay_us plus its time through the tree at this rate.
@@ -51,6 +51,8 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     relay_bytes_per_s: int = 500_000_000
     # The leader sends the payload to every node itself if that takes at most this many bytes.
     direct_broadcast_bytes: int = 2 << 20
+    # A payload of at least this size is striped. None: the declared links decide.
+    min_striped_bytes: int | None = None
     # The declared rate at which one member can send to another: the lower of the two directions.
     egress_bytes_per_s: int = 1_250_000_000
     # The outgoing rate alone, if it is higher: the copies of a broadcast share no incoming link.
@@ -110,6 +112,9 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     def max_request_bytes(self) -> int:
         """The largest request that this member admits, or signs."""
         return min(self.max_admitted_bytes or self.max_run_bytes, self.max_run_bytes)
+
+    def get_link_bytes_per_s(self, node: int) -> int:
+        return self.node_bytes_per_s[node] if self.node_bytes_per_s else self.egress_bytes_per_s
 
     def count_relayed_bytes(self, duration_us: int) -> int:
         """Return the payload that crosses both levels of the relay tree in `duration_us`."""

@@ -272,6 +272,16 @@ class EffectiveWord(Stored, frozen=True, tag=20):
     slot: _Slot
 
 
+class SentPieces(Stored, frozen=True, tag=21):
+    """A leader handed the runtime the pieces of its payload for these roots. Value: 0."""
+
+    round: Integer
+    roots: tuple[Integer, ...]
+    parent_voters: bytes
+    sent_count: Integer  # of the first attempt
+    attempt: Integer
+
+
 Entry = (
     Delivery
     | Arrival
@@ -294,6 +304,7 @@ Entry = (
     | DeliveredWord
     | AdvisedWord
     | EffectiveWord
+    | SentPieces
 )
 WORD_TYPES = DeliveredWord, AdvisedWord, EffectiveWord
 ENTRY_TYPES: tuple[type[Entry], ...] = get_args(Entry)

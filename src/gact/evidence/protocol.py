@@ -38,6 +38,8 @@ class ProtocolConstants(Struct, frozen=True, kw_only=True):
     # The full blocks over which a leader serves the least recently served session first.
     turn_history_block_count: int
     relay_groups: tuple[tuple[int, ...], ...]
+    # The groups of each zone. Member i of a group relays stripe i.
+    stripe_zones: tuple[tuple[tuple[int, ...], ...], ...]
     source_stride: int  # of the rotation through peers
     host_groups: tuple[tuple[int, ...], ...]  # empty unless nodes prefer their host's peers
     busy_command_count: int

@@ -12,7 +12,9 @@ from gact.spec.schema import Table
 
 # Partitions and equivocation reach the most states that matter for safety, so they weigh more.
 _FAULT_KINDS = (*get_args(FaultKind), *["partition"] * 4, *["power_loss"] * 2)
-_BEHAVIORS = (*get_args(Behavior), *["equivocate"] * 6)
+_ENCODER = "inconsistent-encoding"  # drawn with the stripes
+_BEHAVIORS = (*[item for item in get_args(Behavior) if item != _ENCODER], *["equivocate"] * 6)
+_STRIPED_FRACTION = 0.25
 # These shares keep the mean cost of a schedule low.
 _WIDE_FRACTION = 0.15
 _CLIENT_TRAFFIC_FRACTION = 0.1
@@ -33,6 +35,11 @@ def draw_schedule(seed: int, index: int) -> Table:
     node_count, quantile = random.choice([4, 4, 4, 5, 6, 7, 7, 10]), range_random.random()
     if quantile < _LARGE_CLUSTER_FRACTION:
         node_count = draw_log_uniform(range_random, 4, 1000)
+    stripe_random = Random(f"{seed}/{index}/stripes")
+    is_striped = quantile >= _WIDE_FRACTION + _CLIENT_TRAFFIC_FRACTION
+    is_striped &= stripe_random.random() < _STRIPED_FRACTION
+    if is_striped and stripe_random.random() < 0.25:
+        node_count = stripe_random.choice([13, 20, 31, 61])  # these can have several groups
     table = _ScheduleGenerator(random, node_count).draw_experiment(f"explore-{seed}-{index}")
     if quantile < _WIDE_FRACTION + _CLIENT_TRAFFIC_FRACTION:
         _widen_schedule(range_random, table, node_count)
@@ -41,7 +48,16 @@ def draw_schedule(seed: int, index: int) -> Table:
     elif quantile >= 1 - _RESTART_FRACTION:
         draw_faults = range_random.choice([draw_rollbacks, draw_rollbacks, draw_rolling_restart])
         table |= draw_faults(range_random, node_count)
+    if is_striped:
+        _stripe_payloads(stripe_random, table)
     return table
+
+
+def _stripe_payloads(random: Random, table: Table) -> None:
+    """Otherwise only a widened schedule has payloads that are large enough."""
+    table["cluster"] |= {"direct_broadcast_bytes": 0, "min_striped_bytes": random.choice([1, 1500])}
+    if table["byzantine"] and random.random() < 0.3:
+        table["byzantine"].append({"behavior": _ENCODER, "nodes": table["byzantine"][0]["nodes"]})
 
 
 def _add_client_traffic(random: Random, table: Table) -> None:

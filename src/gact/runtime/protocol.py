@@ -49,6 +49,7 @@ def describe_protocol(
         hint_grace_us=policy.hint_grace_us,
         turn_history_block_count=MAX_FULL_BLOCK_COUNT,
         relay_groups=tuple(dict.fromkeys(nodes[start:stop] for nodes, start, stop in groups)),
+        stripe_zones=relay_tree.stripe_layout.zones,
         source_stride=config.source_stride,
         host_groups=tuple(dict.fromkeys(host_groups)),
         busy_command_count=BUSY_COMMAND_COUNT,

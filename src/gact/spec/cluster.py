@@ -17,13 +17,14 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     min_round_interval_ms: _Milliseconds = 400
     base_timeout_ms: _Milliseconds = 2000
     max_run_bytes: Annotated[int, Meta(ge=1024, le=8 << 20)] = 2 << 20
-    max_block_bytes: _Bytes = 8 << 20
-    mempool_bytes: _Bytes = 32 << 20
+    max_block_bytes: _Bytes = 32 << 20
+    mempool_bytes: _Bytes = 256 << 20
     snapshot_interval_bytes: _Bytes = 12 << 20
     snapshot_interval_block_count: Annotated[int, Meta(ge=1, le=1_000_000)] = 256
     fetch_delay_ms: _Milliseconds = 100
     relay_bytes_per_s: Annotated[int, Meta(ge=1, le=10**12)] = 500_000_000
     direct_broadcast_bytes: Annotated[int, Meta(ge=0, le=1 << 40)] = 2 << 20
+    min_striped_bytes: Annotated[int, Meta(ge=1, le=1 << 40)] | None = None  # None: by the links
 
     def check_values(self) -> None:
         if 3 * self.get_f() + 1 > self.node_count:

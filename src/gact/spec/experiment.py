@@ -268,6 +268,7 @@ def build_cluster_config(
         fetch_delay_us=cluster.fetch_delay_ms * 1000,
         relay_bytes_per_s=cluster.relay_bytes_per_s,
         direct_broadcast_bytes=cluster.direct_broadcast_bytes,
+        min_striped_bytes=cluster.min_striped_bytes,
         egress_bytes_per_s=min(rates),
         broadcast_bytes_per_s=broadcast_rate if min(rates) < broadcast_rate else None,
         node_bytes_per_s=tuple(rates[:-1]) if len(set(rates)) > 1 else (),

@@ -35,6 +35,7 @@ Behavior = Literal[
     "timeout-flood",
     "replay-messages",
     "corrupt-sync",
+    "inconsistent-encoding",
 ]
 
 _Seconds = Annotated[float, Meta(ge=0, le=1e9)]

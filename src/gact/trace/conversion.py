@@ -7,7 +7,7 @@ from itertools import starmap
 from msgspec.structs import asdict, replace
 
 from gact.consensus.effects import Commit
-from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
+from gact.consensus.messages import Header, Message, Piece, Proposal, Timeout, Vote
 from gact.consensus.records import LogRecord, RecoveredState, SafetyRecord
 from gact.consensus.schedule import get_entered_round
 from gact.core.config import NO_NODE
@@ -36,6 +36,7 @@ from gact.evidence.entries import (
     RecordedOutcome,
     RequestSpan,
     SentPayload,
+    SentPieces,
     SentProposal,
     SentTimeout,
     SentVote,
@@ -156,15 +157,19 @@ def convert_sent_message(
         return SentVote(message.round, message.block_digest, message.nominee), NO_NODE
     if isinstance(message, Timeout):
         return SentTimeout(message.round), NO_NODE
-    header = message.header if isinstance(message, Proposal) else message
+    header = message.header if isinstance(message, Proposal | Piece) else message
     if isinstance(header, Header):
         return SentProposal(header.round, header.digest), header.proposer
     return None, NO_NODE
 
 
-def convert_sent_payload(relays: tuple[int, ...], proposal: Proposal) -> SentPayload:
-    header = proposal.header
-    return SentPayload(header.round, tuple(map(int, relays)), header.parent_qc.voters)
+def convert_sent_payload(
+    relays: tuple[int, ...], message: Proposal | Piece
+) -> SentPayload | SentPieces:
+    fields = message.header.round, tuple(map(int, relays)), message.header.parent_qc.voters
+    if isinstance(message, Piece):
+        return SentPieces(*fields, message.sent_count, message.attempt)
+    return SentPayload(*fields)
 
 
 def get_granularity_us(trace_event: TraceEvent) -> int:

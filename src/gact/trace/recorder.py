@@ -8,7 +8,7 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.consensus.effects import Commit
-from gact.consensus.messages import Message, Proposal
+from gact.consensus.messages import Message, Piece, Proposal
 from gact.consensus.records import LogRecord, RecoveredState
 from gact.core.config import NO_NODE
 from gact.core.effects import TraceEvent
@@ -84,10 +84,10 @@ class Recorder(ABC):
         self.record_entry(node, entry, 0)
         return True
 
-    def record_payload(self, node: int, relays: tuple[int, ...], proposal: Proposal) -> None:
-        """Call this in the event that multicasts `proposal`, so that it follows its evaluation."""
-        if proposal.header.proposer == node:
-            self.record_entry(node, conversion.convert_sent_payload(relays, proposal), 0)
+    def record_payload(self, node: int, relays: tuple[int, ...], message: Proposal | Piece) -> None:
+        """Call this in the event that multicasts `message`, so that it follows its evaluation."""
+        if message.header.proposer == node:
+            self.record_entry(node, conversion.convert_sent_payload(relays, message), 0)
 
     def record_rows(self, entries: Sequence[Entry], rows: IntArray) -> None:
         """Append rows of (index in `entries` << 32 | node, value), which split no evaluation."""

@@ -12,19 +12,22 @@ import pytest
 from msgspec.structs import replace
 
 from gact.evidence.documents import hash_table
+from gact.evidence.entries import SentPieces
 from gact.evidence.inputs import iterate_inputs
 from gact.evidence.manifest import read_manifest
 from gact.guard.hints import split_original
 from gact.runtime.launcher import host_agent
 from gact.runtime.launcher.experiment import run_live
 from gact.runtime.launcher.node_disks import apply_disk_fault
+from gact.runtime.protocol import describe_protocol
 from gact.runtime.replay.experiment import replay_run
 from gact.runtime.replay.index import decode_record
 from gact.runtime.replay.records import HintInput, StartInput
 from gact.runtime.replay.workers import replay_live
 from gact.storage.signing_file import SigningFile
 from gact.trace.queries import iterate_decision_rows
-from tests.runtime.launcher.runs import build_fast_spec
+from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec
+from tests.trace.builders import read_records
 
 pytestmark = pytest.mark.live
 
@@ -75,6 +78,24 @@ def test_run_with_advice_restarts_and_snapshots_replays(directory):
     assert status == 0, output
     promise = read_replay_promise(directory)
     assert promise["status"] == "pass" and promise["checked_count"] > 100
+
+
+def test_striped_run_with_an_inconsistent_leader_and_a_crashed_relay_replays(tmp_path):
+    cluster = {"node_count": 7, "min_round_interval_ms": 100, "base_timeout_ms": 800}
+    cluster |= {"direct_broadcast_bytes": 0, "min_striped_bytes": 1}
+    ((group,),) = describe_protocol(build_fast_spec(5, cluster=cluster)).stripe_zones
+    spec = build_fast_spec(
+        5,
+        cluster=cluster,
+        byzantine=[{"behavior": "inconsistent-encoding", "nodes": str(group[-1])}],
+        faults=[{"nodes": str(group[0]), "window_s": [1, 4]}],
+    )
+    run_live(spec, tmp_path)
+    assert_promises_pass(tmp_path)
+    entries = [entry for items in read_records(tmp_path).values() for entry, _ in items]
+    assert {0, 1} <= {entry.attempt for entry in entries if isinstance(entry, SentPieces)}
+    event_count, difference = replay_live(tmp_path, 2, None)
+    assert event_count > 1000 and difference is None
 
 
 def test_padded_hints_and_stored_counters_replay_from_small_inputs(tmp_path, monkeypatch):

@@ -10,10 +10,13 @@ from gact.consensus.messages import (
     ChunkResponse,
     Encapsulated,
     PayloadResponse,
+    Piece,
     Proposal,
     Submit,
     SyncResponse,
 )
+from gact.consensus.payloads.coders import split_requests
+from gact.consensus.payloads.piece_sender import PIECE_ORIGINS
 from gact.consensus.records import RecoveredState
 from gact.core.config import ClusterConfig
 from gact.crypto.tokens import TokenScheme
@@ -22,7 +25,7 @@ from gact.runtime.replay.recording import InputRecorder
 from gact.runtime.replay.records import SharedRecord
 from gact.runtime.replay.restoration import InputRestorer, ReplayDifference
 from gact.state.commands import Commands, Request, build_request_statement, hash_payload
-from gact.transport.packets import encode_packet
+from gact.transport.packets import decode_packet, encode_packet
 
 CONFIG = ClusterConfig(cluster_id=bytes(32), seed=1, node_count=4, f=1, session_count=1)
 SCHEME = TokenScheme(1, 4)
@@ -98,6 +101,27 @@ def test_only_the_first_sender_stores_and_syncs_a_payload(tmp_path):
     restorer = cluster.create_restorer()
     assert restorer.restore_message(relayed) == PROPOSAL
     assert restorer.restore_message(fetched) == PayloadResponse(PROPOSAL)
+
+
+@pytest.mark.parametrize("index", [1, 5], ids=["data", "parity"])
+def test_relayed_and_fetched_piece_is_encoded_again_and_not_stored(tmp_path, index):
+    piece = Piece(HEADER, 2, 6, 0, split_requests(REQUESTS, 2, [index])[0], b"signature")
+    PIECE_ORIGINS.store_value(piece, (PROPOSAL, index))
+    cluster, packet = RecordedCluster(tmp_path), encode_packet(piece)
+    cluster.transfer_packet(0, 1, packet)
+    packet = decode_packet(packet.body, packet.digest, packet.is_recorded)
+    relayed = cluster.transfer_packet(1, 2, packet)
+    fetched = cluster.transfer_packet(2, 3, encode_packet(packet.message))
+    assert [node.needs_sync for node in cluster.nodes] == [True, False, False, False]
+    assert sum(map(len, cluster.records)) < VALUE_BYTES and not list(tmp_path.iterdir())
+    restorer = cluster.create_restorer()
+    assert restorer.restore_message(relayed) == restorer.restore_message(fetched) == piece
+
+
+def test_piece_of_no_known_payload_is_stored(tmp_path):
+    cluster, piece = RecordedCluster(tmp_path), Piece(HEADER, 2, 6, 0, b"forged", b"signature")
+    recorded = cluster.transfer_packet(0, 1, encode_packet(piece))
+    assert cluster.create_restorer().restore_message(recorded) == piece
 
 
 def test_recovered_proposal_that_was_never_sent_is_restored(tmp_path):

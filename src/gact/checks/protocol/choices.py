@@ -6,10 +6,18 @@ import numpy as np
 
 from gact.arrays import IntArray
 from gact.checks.findings import Findings
+from gact.checks.protocol.roots import RootChecker
 from gact.checks.protocol.sources import SourceChecker
 from gact.checks.scanning.decisions import NO_NODE, Decisions
 from gact.checks.scanning.node_rows import NodeRows
-from gact.evidence.entries import SelectedSource, SentPayload, SentQuery, SentVote, Start
+from gact.evidence.entries import (
+    SelectedSource,
+    SentPayload,
+    SentPieces,
+    SentQuery,
+    SentVote,
+    Start,
+)
 from gact.evidence.manifest import Manifest
 
 
@@ -22,6 +30,7 @@ class ChoiceChecker:
         self._round_limit = 2**62 // node_count**2
         self._last_peers: list[tuple[int, ...]] = [()] * node_count
         self._sources = SourceChecker(manifest, findings)
+        self._roots = RootChecker(self._protocol, findings)
         self._last_vote_rounds = np.zeros(node_count, np.int64)
         self._nominations = np.zeros(0, np.int64)  # keys that a later vote may still use
 
@@ -29,6 +38,7 @@ class ChoiceChecker:
         self._check_endorsements(decisions)
         self._check_peers(decisions)
         self._check_relays(decisions)
+        self._check_roots(decisions)
         self._check_sources(decisions)
         last_rows = decisions.last_rows.tolist()
         for node, row in zip(decisions.present_nodes.tolist(), last_rows, strict=True):
@@ -90,6 +100,13 @@ class ChoiceChecker:
                     f"node {node} used the relays {sorted(relays)} in round {payload.round}, which "
                     f"are neither the baseline's nor among its traced peers {list(peers)}"
                 )
+
+    def _check_roots(self, decisions: Decisions) -> None:
+        rows = decisions.segment.find_rows(SentPieces)
+        for (node, pieces, _), peers in zip(
+            decisions.segment.iterate_records(rows), self._list_peers(decisions, rows), strict=True
+        ):
+            self._roots.check_record(node, pieces, peers)
 
     def _check_sources(self, decisions: Decisions) -> None:
         segment = decisions.segment

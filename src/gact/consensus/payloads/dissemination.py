@@ -2,6 +2,7 @@
 
 from gact.consensus import sources
 from gact.consensus.messages import Header, PayloadQuery, Proposal
+from gact.consensus.payloads.piece_sender import send_pieces
 from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
 from gact.core.config import NO_NODE
@@ -28,6 +29,9 @@ def send_proposal(replica: Replica, proposal: Proposal) -> None:
     header, relay_tree = proposal.header, replica.shared.relay_tree
     if relay_tree.is_direct(header):
         replica.effects.append(Broadcast(proposal))
+    elif relay_tree.is_striped(header):
+        send_pieces(replica, proposal)
+        replica.effects.append(Broadcast(header))  # last, because each piece has it too
     else:
         peers = sources.read_exact_peers(replica)
         relays = relay_tree.select_relays(header, peers)
@@ -41,7 +45,7 @@ def relay_proposal(replica: Replica, proposal: Proposal) -> None:
     relay_tree = replica.shared.relay_tree
     if entry.high_qc.round < header.round < entry.round:
         return  # its view has failed, and the copies would delay the next one
-    if not relay_tree.is_direct(header):
+    if not relay_tree.is_direct(header) and not relay_tree.is_striped(header):
         forwarded_round = environment[_FORWARDED_ROUND]
         is_relay = flag_less(forwarded_round, header.round)
         is_relay *= 1 - flag_different(environment.sender, header.proposer)
@@ -56,13 +60,23 @@ def expect_payload(replica: Replica, header: Header) -> None:
     replica.awaited_header = header
     environment[_HEADER_ROUND], environment[_HEADER_TIME] = header.round, environment.now_us
     environment[_QUERY_COUNT] = 0
-    delay_us = replica.shared.relay_tree.estimate_delay_us(header.payload_bytes)
+    timeout_us = get_maximum(replica.config.base_timeout_us, environment[TIMEOUT_MS] * 1_000)
+    delay_us = replica.shared.relay_tree.estimate_delay_us(header)
+    if replica.shared.relay_tree.is_striped(header):
+        # Fetches of pieces and the leader's further parity go first: a whole copy costs far more.
+        environment[FETCH_TIMER] = environment.now_us + get_maximum(delay_us, timeout_us // 2)
+        return
     # On a slow network or a busy host, early fetches would only add to the load.
     delay_us = get_maximum(delay_us, environment[_RELAY_DELAY] * 2)
-    timeout_us = get_maximum(replica.config.base_timeout_us, environment[TIMEOUT_MS] * 1_000)
     delay_us = get_minimum(delay_us, timeout_us // 2)
     has_relay = flag_different(environment[_MISSED_VIEW], replica.entry.view)
     environment[FETCH_TIMER] = environment.now_us + has_relay * delay_us
+
+
+def record_undecodable(replica: Replica, header: Header) -> None:
+    """The leader has signed pieces that are not of its payload, so fetch a whole copy at once."""
+    if replica.awaited_header == header:
+        replica.environment[FETCH_TIMER] = replica.environment.now_us
 
 
 def record_relayed(replica: Replica, header: Header) -> None:

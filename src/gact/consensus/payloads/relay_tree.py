@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from itertools import accumulate, groupby
 
 from gact.consensus.messages import Header, Message
+from gact.consensus.payloads.stripe_layout import StripeLayout
+from gact.consensus.payloads.stripe_plans import StripePlanner
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Relay
 from gact.core.local import look_up, read_exact
@@ -18,6 +20,8 @@ class RelayTree:
 
     def __init__(self, config: ClusterConfig) -> None:
         self._config = config
+        self.stripe_layout = StripeLayout(config)
+        self.planner = StripePlanner(config, self.stripe_layout)
         self._nodes = tuple(range(config.node_count))
         self._fan_out = config.fan_out
         self._bytes_per_s = min(config.relay_bytes_per_s, config.egress_bytes_per_s)
@@ -74,10 +78,20 @@ class RelayTree:
         """Whether the payload is small enough for the leader to send it to every node."""
         return header.payload_bytes * self._config.node_count <= self._direct_bytes
 
-    def estimate_delay_us(self, payload_bytes: int) -> int:
+    def is_striped(self, header: Header) -> bool:
+        """Whether a correct leader sends the payload in pieces."""
+        return header.payload_bytes >= self.planner.min_striped_bytes and not self.is_direct(header)
+
+    def estimate_delay_us(self, header: Header) -> int:
         """Return how long after the header a relayed payload is overdue."""
-        sent_bytes = 2 * self._fan_out * payload_bytes
-        return self._config.fetch_delay_us + self.estimate_transfer_us(sent_bytes)
+        return self._config.fetch_delay_us + self.estimate_path_us(header)
+
+    def estimate_path_us(self, header: Header) -> int:
+        """Return the payload's time on all links from the leader to a node, if they are cold."""
+        if self.is_striped(header):
+            return self.planner.estimate_path_us(header.payload_bytes, header.proposer)
+        transfer_us = self.estimate_transfer_us(2 * self._fan_out * header.payload_bytes)
+        return transfer_us + self.planner.estimate_slow_start_us(header.payload_bytes)
 
     def estimate_transfer_us(self, sent_bytes: int) -> int:
         return sent_bytes * 1_000_000 // self._bytes_per_s

@@ -34,6 +34,13 @@ def handle_query(replica: Replica, query: PayloadQuery) -> None:
         environment.store_value(_AWAITED_DIGESTS, sender, _get_prefix(query.block_digest))
 
 
+def send_round_payload(replica: Replica, round_number: int) -> None:
+    """Answer a query that names no digest, if the node holds a block of that round."""
+    blocks = [block for block in replica.tree.blocks if block.round == round_number]
+    if blocks and not replica.restart.has_lost_disk:
+        _send_payload(replica, blocks[0].proposal, replica.environment.sender)
+
+
 def schedule_answers(replica: Replica) -> None:
     """Check each waiter once, because a proposal has arrived."""
     _set_unchecked_count(replica, replica.environment[_WAITER_COUNT])

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import ABSTENTION_GROUP, SIGNAL_GROUP, Header
+from gact.consensus.messages import ABSTENTION_GROUP, SIGNAL_GROUP, Header, Piece
 from gact.core.environment import Signer
 from gact.core.views import get_last_round, get_view
 from gact.crypto.hashing import hash_fields
@@ -53,3 +53,9 @@ def build_poll_statement(cluster_id: bytes, root: bytes, view: int) -> bytes:
 def build_header_statement(cluster_id: bytes, header: Header) -> bytes:
     unsigned = replace(header, signature=b"")
     return b"header" + hash_fields("header", cluster_id, unsigned.get_hashed_value())
+
+
+def build_piece_statement(cluster_id: bytes, piece: Piece, data_digest: bytes) -> bytes:
+    """`data_digest` covers the piece's data and its index."""
+    counts = piece.data_count, piece.sent_count, piece.attempt
+    return b"piece" + hash_fields("piece", cluster_id, piece.header.digest, *counts, data_digest)

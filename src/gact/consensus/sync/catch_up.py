@@ -36,7 +36,7 @@ def update_timer(replica: Replica) -> None:
         relay_tree, header = replica.shared.relay_tree, replica.tree.tip.header
         if relay_tree.has_shared_links:
             header = max(header, replica.pacemaker.header, key=attrgetter("payload_bytes"))
-        delay_us = relay_tree.estimate_delay_us(header.payload_bytes)
+        delay_us = relay_tree.estimate_delay_us(header)
         delay_us = min(delay_us, replica.config.base_timeout_us // 4)
         delay_us += relay_tree.compute_stagger_us(environment.node_id, header)
         environment[DOWNLOAD_TIMER] = environment.now_us + delay_us

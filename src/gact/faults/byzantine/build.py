@@ -20,6 +20,7 @@ _BEHAVIORS: dict[faults.Behavior, type[Behavior]] = {
     "selective-send": omission.SelectiveSender,
     "invalid-signature": forgery.InvalidSigner,
     "forge-command": forgery.CommandForger,
+    "inconsistent-encoding": forgery.InconsistentEncoder,
     "corrupt-sync": forgery.SyncCorrupter,
     "timeout-flood": flooding.TimeoutFlooder,
     "replay-messages": flooding.MessageReplayer,

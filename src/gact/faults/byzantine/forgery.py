@@ -9,7 +9,9 @@ from gact.consensus import messages
 from gact.consensus.block_tree import BlockTree
 from gact.consensus.blocks import BlockValidator, extend_recent_leaders
 from gact.consensus.effects import Resend
-from gact.consensus.messages import Header, Message, Proposal, Timeout, Vote
+from gact.consensus.messages import Header, Message, Piece, Proposal, Timeout, Vote
+from gact.consensus.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
+from gact.consensus.payloads.stripe_plans import StripePlan
 from gact.consensus.quorum.statements import (
     build_attribution,
     build_header_statement,
@@ -17,7 +19,7 @@ from gact.consensus.quorum.statements import (
     build_timeout_statement,
     build_vote_statement,
 )
-from gact.core.effects import Effect, Transmission
+from gact.core.effects import Broadcast, Effect, Multicast, Transmission
 from gact.core.views import get_view
 from gact.faults.byzantine.wrapper import Attack, Behavior
 from gact.state.requests import RequestTable
@@ -50,6 +52,18 @@ def _corrupt_proposal(validator: BlockValidator, proposal: Proposal) -> Proposal
     return Proposal(replace(header, is_full=not header.is_full), ())
 
 
+def _encode_again(
+    behavior: Behavior, attack: Attack, effect: Multicast, proposal: Proposal
+) -> list[Effect]:
+    """Return `effect`, a leader's transmission of pieces, with signed pieces of `proposal`."""
+    piece, shared = effect.message, behavior.logic.shared
+    plan = StripePlan(piece.data_count, piece.sent_count)
+    effects = build_transmissions(
+        shared, attack.environment, proposal, plan, piece.attempt, effect.destinations
+    )
+    return [replace(item, recipients=effect.recipients) for item in effects]
+
+
 class _Forger(Behavior):
     def forge_message(self, attack: Attack, message: Message) -> Message:
         raise NotImplementedError
@@ -68,14 +82,14 @@ class InvalidSigner(_Forger):
     each collector has to detect it again.
     """
 
-    outgoing_types = (Header, Proposal, Vote, Timeout, messages.TimeoutSignal)
+    outgoing_types = (Header, Proposal, Piece, Vote, Timeout, messages.TimeoutSignal)
 
     def forge_message(self, attack: Attack, message: Message) -> Message:
         if isinstance(message, Header):
             return replace(message, signature=_flip_last_bit(message.signature))
-        if isinstance(message, Proposal):
+        if isinstance(message, Proposal | Piece):
             header = replace(message.header, signature=_flip_last_bit(message.header.signature))
-            return Proposal(header, message.requests)
+            return replace(message, header=header)
         cluster_id, signer = self.config.cluster_id, attack.environment.share_signer
         if isinstance(message, Vote):
             statement = build_vote_statement(
@@ -102,7 +116,13 @@ class CommandForger(_Forger):
     After a view change, it tries to displace the last certified block instead.
     """
 
-    outgoing_types = (Header, Proposal, messages.ReadResults)
+    outgoing_types = (Header, Proposal, Piece, messages.ReadResults)
+
+    def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:
+        if isinstance(effect, Multicast) and isinstance(effect.message, Piece):
+            forged = self._forge_block(attack, effect.message.header)
+            return _encode_again(self, attack, effect, forged) if forged else (effect,)
+        return super().rewrite_outgoing(attack, effect)
 
     def forge_message(self, attack: Attack, message: Message) -> Message:
         if isinstance(message, Header):
@@ -112,6 +132,8 @@ class CommandForger(_Forger):
             if message.header.proposer != attack.environment.node_id:
                 return _corrupt_proposal(self.logic.shared.validator, message)
             return self._forge_block(attack, message.header) or message
+        if isinstance(message, Piece):  # a relay cannot sign what it alters
+            return replace(message, signature=_flip_last_bit(message.signature))
         if isinstance(message, messages.ReadResults):
             entries = message.proof.entries
             entries = replace(entries, values=_flip_last_bit(bytes(entries.values)))
@@ -163,6 +185,53 @@ class CommandForger(_Forger):
         requests = _alter_requests(validator, block.proposal, get_view(original.round))
         header = replace(original, **validator.describe_payload(requests, block.head_rows))
         return Proposal(header, validator.content.export_requests(requests))
+
+
+class InconsistentEncoder(Behavior):
+    """As a leader, it stripes every payload, and signs its last piece for other requests too.
+
+    That version goes to a distant root. Each group relays whichever comes first, so only some
+    nodes can decode the payload.
+    """
+
+    def may_rewrite(self, effect: Transmission | Resend) -> bool:
+        """Only a block's leader broadcasts or multicasts these."""
+        return isinstance(effect, Broadcast | Multicast) and isinstance(
+            effect.message, Proposal | Piece
+        )
+
+    def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:
+        if not isinstance(effect, Broadcast | Multicast):
+            return (effect,)
+        if isinstance(effect, Multicast) and isinstance(effect.message, Piece):
+            return self._add_altered_piece(attack, effect)
+        proposal, shared = effect.message, self.logic.shared
+        if not proposal.requests:
+            return (effect,)
+        header, relay_tree = proposal.header, shared.relay_tree
+        plan = relay_tree.planner.select_plan(header.payload_bytes, header.proposer)
+        roots = relay_tree.stripe_layout.list_roots(header.proposer, range(plan.sent_count))
+        effects = build_transmissions(shared, attack.environment, proposal, plan, 0, roots)
+        effects = [replace(item, recipients=effect.recipients) for item in effects]
+        return (
+            *[added for item in effects for added in self._add_altered_piece(attack, item)],
+            Broadcast(header, recipients=effect.recipients),
+        )
+
+    def _add_altered_piece(self, attack: Attack, effect: Multicast) -> Sequence[Effect]:
+        piece, shared = effect.message, self.logic.shared
+        layout, leader = shared.relay_tree.stripe_layout, piece.header.proposer
+        (root,) = layout.list_roots(leader, [piece.sent_count - 1], len(layout.groups) // 2)
+        is_last = any(layout.stripes[item] == layout.stripes[root] for item in effect.destinations)
+        origin = PIECE_ORIGINS.get_value(piece)
+        if not is_last or origin is None or not origin[0].requests:
+            return (effect,)
+        requests = _alter_requests(shared.validator, origin[0], 0)
+        altered = Proposal(piece.header, shared.validator.content.export_requests(requests))
+        return (
+            *_encode_again(self, attack, replace(effect, destinations=(root,)), altered),
+            effect,
+        )
 
 
 class SyncCorrupter(_Forger):

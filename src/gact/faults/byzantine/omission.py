@@ -7,8 +7,16 @@ from msgspec.structs import replace
 
 from gact.consensus.effects import Resend
 from gact.consensus.mempool import submit_row
-from gact.consensus.messages import ChunkResponse, Header, PayloadResponse, Proposal, SyncResponse
+from gact.consensus.messages import (
+    ChunkResponse,
+    Header,
+    PayloadResponse,
+    Piece,
+    Proposal,
+    SyncResponse,
+)
 from gact.consensus.payloads.dissemination import FETCH_TIMER
+from gact.consensus.payloads.piece_receiver import OWN_PIECES
 from gact.consensus.sync.catch_up import DOWNLOAD_TIMER
 from gact.core.effects import Broadcast, Effect, Multicast, Send, Transmission
 from gact.core.environment import NEVER, Timer
@@ -25,7 +33,7 @@ class SilentNode(Behavior):
             return step_inner(event)
         if isinstance(event, Submissions):
             return [self.action]
-        if isinstance(event, Proposal):
+        if isinstance(event, Proposal | Piece):
             parent = attack.replica.tree.find_block(event.header.parent_qc.block_digest)
             event = event.header if parent is None else event
         effects = super().wrap_step(attack, step_inner, event)
@@ -97,11 +105,15 @@ class SelectiveSender(Behavior):
 class PayloadWithholder(Behavior):
     """Votes and sends headers, but gives `targets` (default: all) no payload or snapshot chunk."""
 
-    outgoing_types = (Proposal, PayloadResponse, SyncResponse, ChunkResponse)
+    outgoing_types = (Proposal, Piece, PayloadResponse, SyncResponse, ChunkResponse)
 
     def prepare_behavior(self) -> None:
         self._denied = self.addresses if self.targets is None else frozenset(self.targets)
         self._served = self.addresses - self._denied
+
+    def may_rewrite(self, effect: Transmission | Resend) -> bool:
+        is_piece = isinstance(effect, Resend) and effect.table is OWN_PIECES
+        return is_piece or super().may_rewrite(effect)
 
     def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:
         effects = [restrict_recipients(effect, self._served)] if self._served else []
@@ -128,7 +140,7 @@ class SlowLeader(Behavior):
     def may_rewrite(self, effect: Transmission | Resend) -> bool:
         """Only a block's leader broadcasts or multicasts it."""
         return isinstance(effect, Broadcast | Multicast) and isinstance(
-            effect.message, Header | Proposal
+            effect.message, Header | Proposal | Piece
         )
 
     def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:

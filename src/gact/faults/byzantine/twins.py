@@ -15,6 +15,7 @@ from gact.consensus.messages import (
     Encapsulated,
     Header,
     PeerMessage,
+    Piece,
     PollResult,
     Proposal,
     RestartAnswer,
@@ -229,7 +230,9 @@ class EquivocatingNode(Behavior):
             return [event, *[odd] * len(self._names)]
         elif not isinstance(event, Start | TimerExpiry):
             # With the default groups, each instance gets all correct leaders' blocks.
-            is_shared = not self.spec.groups and isinstance(event, Header | Proposal | Certificates)
+            is_shared = not self.spec.groups and isinstance(
+                event, Header | Proposal | Piece | Certificates
+            )
             sender = attack.environment.sender
             channel = int(look_up(self._shared_channels if is_shared else self._channels, sender))
         if isinstance(event, RestartAnswer | PollResult):

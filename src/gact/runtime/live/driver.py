@@ -13,7 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 
 from gact.consensus.effects import SaveCheckpoint
-from gact.consensus.messages import FetchQuery, Proposal, QuorumCertificate, Vote
+from gact.consensus.messages import FetchQuery, Piece, Proposal, QuorumCertificate, Vote
 from gact.consensus.records import RecoveredState
 from gact.core.effects import Effect, Multicast, TraceEvent, Transmission
 from gact.crypto.bitmaps import has_node
@@ -172,7 +172,7 @@ class NodeDriver:
             if isinstance(effect, Transmission):
                 if packet is None or effect.message is not packet.message:
                     packet = encode_packet(effect.message)
-                if type(effect) is Multicast and type(effect.message) is Proposal:
+                if type(effect) is Multicast and isinstance(effect.message, Proposal | Piece):
                     self._journal.record_payload(self._node_id, effect.destinations, effect.message)
                 destinations = get_destinations(effect)
                 if destinations is None:

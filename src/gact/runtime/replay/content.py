@@ -10,6 +10,7 @@ from gact.consensus.messages import (
     Encapsulated,
     Message,
     PayloadResponse,
+    Piece,
     Proposal,
     Submit,
     SyncResponse,
@@ -31,6 +32,9 @@ class ContentMapper(ABC):
     def map_proposal(self, proposal: Proposal) -> Proposal: ...
 
     @abstractmethod
+    def map_piece(self, piece: Piece) -> Piece: ...
+
+    @abstractmethod
     def map_submit(self, submit: Submit) -> Submit: ...
 
     @abstractmethod
@@ -41,6 +45,8 @@ class ContentMapper(ABC):
         match message:
             case Proposal():
                 return self.map_proposal(message)
+            case Piece():
+                return self.map_piece(message)
             case Submit():
                 return self.map_submit(message)
             case PayloadResponse():

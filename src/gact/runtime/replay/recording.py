@@ -11,8 +11,10 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from gact.consensus.blocks import BlockValidator
-from gact.consensus.messages import Proposal, Submit
+from gact.consensus.messages import Piece, Proposal, Submit
+from gact.consensus.payloads.piece_sender import PIECE_ORIGINS
 from gact.consensus.records import RecoveredState
+from gact.core.record_cache import RecordCache
 from gact.crypto.hashing import hash_bytes
 from gact.durable_files import write_durably
 from gact.guard.hints import ReceivedHint, encode_hint_record
@@ -38,6 +40,7 @@ MAX_UNSHARED_RECEIVER_COUNT = 12
 # A node that sends an older payload than these stores it a second time.
 _KNOWN_PAYLOAD_COUNT = 1024
 _FLUSH_INTERVAL_BYTES = 256 << 10
+_RECORDED_PIECES = RecordCache[bool]("is_recorded")  # a relay sends its piece again when asked
 
 
 class InputRecorder:
@@ -85,6 +88,8 @@ class InputRecorder:
         if packet.is_recorded:
             if type(packet.message) is Proposal:
                 self._remember_payload(hash_payload(packet.message.requests))
+            elif type(packet.message) is Piece:
+                _RECORDED_PIECES.store_value(packet.message, True)
             return packet.digest[:MESSAGE_KEY_BYTES]
         stored, proposals = self._strip_packet(packet)
         for digest in proposals:
@@ -104,12 +109,17 @@ class InputRecorder:
 
     def record_outgoing(self, packet: Packet, receiver_count: int) -> None:
         """Store what the receivers of `packet` will record only by digest."""
+        if type(packet.message) is Piece and _RECORDED_PIECES.get_value(packet.message):
+            packet.is_recorded = True
         if packet.is_recorded:
             return
         stored, proposals = self._strip_packet(packet)
         for digest, proposal in proposals.items():
             self._share_payload(digest, proposal.requests)
-        if receiver_count > MAX_UNSHARED_RECEIVER_COUNT or type(packet.message) is Proposal:
+        if receiver_count > MAX_UNSHARED_RECEIVER_COUNT or type(packet.message) in (
+            Proposal,
+            Piece,
+        ):
             self._append_record(SharedMessage(packet.digest[:MESSAGE_KEY_BYTES], stored))
             packet.is_recorded = self.needs_sync = True
 
@@ -166,6 +176,14 @@ class _ContentRemover(ContentMapper):
         self._digests.append(digest)
         self._proposals[digest] = proposal
         return Proposal(proposal.header, ())
+
+    def map_piece(self, piece: Piece) -> Piece:
+        """Leave the index as `data` if replay can encode the piece again, and otherwise nothing."""
+        if (origin := PIECE_ORIGINS.get_value(piece)) is None:
+            return replace(piece, data=self.map_chunk(piece.data))
+        proposal, index = origin
+        self.map_proposal(proposal)
+        return replace(piece, data=bytes([index]))
 
     def map_submit(self, submit: Submit) -> Submit:
         requests = tuple(

@@ -6,7 +6,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import Message, Proposal, Submit
+from gact.consensus.messages import Message, Piece, Proposal, Submit
+from gact.consensus.payloads.coders import split_requests
 from gact.consensus.records import RecoveredState
 from gact.crypto.hashing import hash_bytes
 from gact.runtime.replay.content import ContentMapper, get_chunk_path
@@ -55,6 +56,12 @@ class InputRestorer(ContentMapper):
 
     def map_proposal(self, proposal: Proposal) -> Proposal:
         return Proposal(proposal.header, self._get_payload(next(self._digests)))
+
+    def map_piece(self, piece: Piece) -> Piece:
+        if not piece.data:
+            return replace(piece, data=self.map_chunk(piece.data))
+        requests = self._get_payload(next(self._digests))
+        return replace(piece, data=split_requests(requests, piece.data_count, piece.data)[0])
 
     def map_submit(self, submit: Submit) -> Submit:
         return replace(submit, requests=self._restore_requests(submit.requests))

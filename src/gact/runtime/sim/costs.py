@@ -67,6 +67,7 @@ class CostModel:
             messages.SignalCertificate: (FRAME_BYTES + qc_bytes, receive_us),
             messages.Certificates: (FRAME_BYTES + qc_bytes, receive_us),
             messages.PayloadQuery: (FRAME_BYTES + 40, receive_us),
+            messages.PieceQuery: (FRAME_BYTES + 8, receive_us),
             messages.RestartQuery: (FRAME_BYTES + 32, receive_us),
             messages.RestartAnswer: (FRAME_BYTES + 32 + qc_bytes, receive_us),
             messages.Redirect: (FRAME_BYTES + qc_bytes, receive_us),
@@ -80,6 +81,8 @@ class CostModel:
             case messages.Proposal():
                 size_bytes = self._header_bytes + message.header.payload_bytes
                 return self._measure_payload(size_bytes, _count_sessions(message.requests))
+            case messages.Piece():  # the receiver's check of its signature is metered
+                return self._measure_payload(self._header_bytes + 80 + len(message.data), 0)
             case messages.Acknowledgement():
                 size_bytes = self._certificate_bytes + len(message.heads) + len(message.paths)
                 return self._measure_payload(self._header_bytes + size_bytes, 0)
@@ -99,6 +102,12 @@ class CostModel:
             case messages.ChunkResponse():
                 return self._measure_payload(FRAME_BYTES + len(message.chunk), 0)
         return self._measure_payload(FRAME_BYTES + len(encode(message)), 0)
+
+    def measure_decoding(self, proposal: messages.Proposal) -> tuple[int, int]:
+        """Return the time to restore a payload from its pieces, and what parity adds to that."""
+        size_bytes, bytes_per_us = proposal.header.payload_bytes, self.payload_rates[1]
+        _, cost_us = self._measure_payload(size_bytes, _count_sessions(proposal.requests))
+        return cost_us, round(size_bytes / bytes_per_us)
 
     def _measure_payload(self, size_bytes: int, signature_count: int) -> tuple[int, int]:
         receive_us, bytes_per_us, verify_us = self.payload_rates

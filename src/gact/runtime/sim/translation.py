@@ -4,11 +4,12 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
-from gact.consensus.effects import Commit, Resend, SaveCheckpoint
+from gact.consensus.effects import Commit, ModelledDecoding, Resend, SaveCheckpoint
 from gact.consensus.messages import (
     ChunkResponse,
     FetchQuery,
     Message,
+    Piece,
     Proposal,
     Reply,
     ShareMessage,
@@ -114,7 +115,7 @@ class Translator:
 
     def _add_multicast(self, effect: effects.Multicast) -> None:
         self._trace_query(effect.message, effect.destinations)
-        if isinstance(effect.message, Proposal):  # a correct relay forwards it with `Relay`
+        if isinstance(effect.message, Proposal | Piece):  # a correct relay forwards it with `Relay`
             entry = conversion.convert_sent_payload(effect.destinations, effect.message)
             self.words += (layout.TRACE, self._objects.intern_object(entry), 0, 0)
         self._select_message(effect)
@@ -197,6 +198,10 @@ class Translator:
         work_us = header.command_count * self._costs.execute_command_ns // 1000
         self.words += (layout.TRACE_TIME, entry_id, 1, 0, layout.WORK, work_us, 0, 0)
 
+    def _add_decoding(self, effect: ModelledDecoding) -> None:
+        cost_us, parity_us = self._costs.measure_decoding(effect.proposal)
+        self.words += (layout.WORK, cost_us + effect.has_parity * parity_us, 0, 0)
+
     def _add_call(self, effect: CallEffects) -> None:
         self.words += (layout.PERFORM_CALL, effect.start, effect.stop, 0)
         self.decision_count += effect.decision_count
@@ -241,6 +246,7 @@ _TRANSLATIONS: dict[type, Callable[[Translator, Any], None]] = {
     effects.MarkRejoined: Translator._add_rejoin,
     SaveCounters: Translator._add_counters,
     Commit: Translator._add_commit,
+    ModelledDecoding: Translator._add_decoding,
     effects.TraceEvent: Translator._add_trace_event,
     effects.SourceSelection: Translator._add_source_selection,
     Decision: Translator._add_decision,

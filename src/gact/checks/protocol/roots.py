@@ -1,0 +1,62 @@
+"""Compares the nodes to which a leader sends pieces with the baseline's roots and its peers."""
+
+from gact.checks.findings import Findings
+from gact.evidence.entries import SentPieces
+from gact.evidence.protocol import ProtocolConstants
+
+_MAX_ATTEMPT = 2
+_ADVISED_ROOT_DIVISOR = 4
+
+
+class RootChecker:
+    def __init__(self, protocol: ProtocolConstants, findings: Findings) -> None:
+        self._findings = findings
+        self._groups = [group for zone in protocol.stripe_zones for group in zone]
+        self._stripe_count = min(map(len, self._groups))
+        self._stripes = {node: index for group in self._groups for index, node in enumerate(group)}
+        self._zones = {
+            node: zone for zone in protocol.stripe_zones for group in zone for node in group
+        }
+        self._advised_roots: dict[int, tuple[int, set[int]]] = {}  # by leader, with its last round
+
+    def check_record(self, leader: int, pieces: SentPieces, peers: tuple[int, ...]) -> None:
+        """A stripe's baseline root gets every piece. Only the first attempt has second roots."""
+        prefix = f"node {leader} sent pieces of round {pieces.round}"
+        stripes = {self._stripes.get(root, self._stripe_count) for root in pieces.roots}
+        if max(stripes, default=0) >= self._stripe_count or not 0 <= pieces.attempt <= _MAX_ATTEMPT:
+            self._findings.add_violation(
+                f"{prefix} to {sorted(pieces.roots)} in attempt {pieces.attempt}, but the protocol "
+                "has no such roots or no such attempt"
+            )
+            return
+        first_index = self._groups.index(self._zones[leader][0])
+        group = self._groups[(first_index + (pieces.attempt == _MAX_ATTEMPT)) % len(self._groups)]
+        baseline_roots = {group[stripe] for stripe in stripes}
+        if skipped_roots := baseline_roots.difference(pieces.roots):
+            self._findings.add_violation(f"{prefix} without the roots {sorted(skipped_roots)}")
+        roots = set(pieces.roots) - baseline_roots
+        if roots and pieces.attempt == 0:
+            voter_bits = int.from_bytes(pieces.parent_voters, "little")
+            roots -= {self._find_first_signer(leader, stripe, voter_bits) for stripe in stripes}
+            advised_roots = {root for root in roots if root in peers and voter_bits >> root & 1}
+            self._count_advised_roots(leader, pieces, advised_roots)
+            roots -= advised_roots
+        if roots:
+            self._findings.add_violation(
+                f"{prefix} to the roots {sorted(roots)}, which are neither the baseline's nor "
+                f"signers among its traced peers {list(peers)}"
+            )
+
+    def _find_first_signer(self, leader: int, stripe: int, voter_bits: int) -> int | None:
+        relays = (group[stripe] for group in self._zones[leader])
+        return next((node for node in relays if voter_bits >> node & 1), None)
+
+    def _count_advised_roots(self, leader: int, pieces: SentPieces, roots: set[int]) -> None:
+        last_round, earlier_roots = self._advised_roots.get(leader, (0, set()))
+        roots = roots | earlier_roots if last_round == pieces.round else roots
+        self._advised_roots[leader] = pieces.round, roots
+        if len(roots) > pieces.sent_count // _ADVISED_ROOT_DIVISOR:
+            self._findings.add_violation(
+                f"node {leader} used the advised roots {sorted(roots)} in round {pieces.round}, "
+                f"more than a quarter of its {pieces.sent_count} stripes"
+            )
