@@ -7,6 +7,7 @@
 from gact.arrays import IntArray
 from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES
 from gact.client.session_row import (
+    AHEAD_COUNT,
     AWAITED_COUNT,
     BACKOFF_US,
     COPY_COUNT,
@@ -33,6 +34,7 @@ from gact.client.session_row import (
     WIDTH,
 )
 from gact.consensus.mempool import submit_row
+from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
 from gact.native.memory import Int64Column
 from gact.state import head_row, request_row, result_row
@@ -99,6 +101,26 @@ def _add_submit(
     submits[submit + submit_row.GROUP] = sessions[session * WIDTH + GROUP]
 
 
+def _fill_submit(requests: IntArray, start: int, stop: int, submits: IntArray, submit: int) -> int:
+    """Give the submit the first requests of that range that fit. Return the index after them."""
+    index, size_bytes = start, 0
+    while index < stop and (
+        index == start or size_bytes + _get_size_bytes(requests, index) <= MAX_SUBMIT_BYTES
+    ):
+        size_bytes, index = size_bytes + _get_size_bytes(requests, index), index + 1
+    submits[submit + submit_row.SIZE_BYTES] = size_bytes
+    submits[submit + submit_row.FIRST_REQUEST] = start
+    submits[submit + submit_row.REQUEST_COUNT] = index - start
+    return index
+
+
+def _occupy_link(
+    sessions: IntArray, row: int, now_us: int, bytes_per_s: int, size_bytes: int
+) -> None:
+    link_us = size_bytes * 1_000_000 // bytes_per_s
+    sessions[row + LINK_FREE_US] = max(sessions[row + LINK_FREE_US], now_us) + link_us
+
+
 def send_requests(
     sessions: IntArray,
     session_count: int,
@@ -110,13 +132,16 @@ def send_requests(
     max_queued_us: int,
     bytes_per_s: int,
     leader: int,
+    next_leader: int,
     view: int,
     submits: IntArray,
     deadline_us: IntArray,
 ) -> int:
-    """Return the number of `submits` to the leader. Lower `deadline_us[0]` to each new timer.
+    """Return the number of `submits`. Lower `deadline_us[0]` to each new timer.
 
     A session sends the requests within UNSOLICITED_BYTES, and offers the rest of LIMIT_BYTES.
+    `next_leader` gets the former too, in full submits only. Its connection is then past slow start
+    when its view begins, and the backlog has already crossed it.
     """
     count = end = awaited_end = 0
     for session in range(session_count):
@@ -142,9 +167,10 @@ def send_requests(
             sessions[row + WAITING_VIEW] = view
             deadline_us[0] = min(deadline_us[0], retry_us)
         sent_stop = index  # a grant may be in transit for the offered requests
+        unsolicited_count = _count_prefix(sessions, row, requests, start, UNSOLICITED_BYTES)
+        unsolicited_stop = min(start + unsolicited_count, stop)
         if sessions[row + OFFERED_COUNT] == sessions[row + SENT_COUNT]:
-            unsolicited_count = _count_prefix(sessions, row, requests, start, UNSOLICITED_BYTES)
-            sent_stop = min(start + unsolicited_count, stop)
+            sent_stop = unsolicited_stop
         while index < sent_stop:
             # Requests that are queued for one leader cannot be withdrawn for the next.
             if sessions[row + LINK_FREE_US] > now_us + max_queued_us:
@@ -152,25 +178,28 @@ def send_requests(
                 deadline_us[0] = min(deadline_us[0], sessions[row + RESUME_US])
                 stop = index
                 break
-            first_index, size_bytes = index, _get_size_bytes(requests, index)
-            index += 1
-            while (
-                index < sent_stop
-                and size_bytes + _get_size_bytes(requests, index) <= MAX_SUBMIT_BYTES
-            ):
-                size_bytes, index = size_bytes + _get_size_bytes(requests, index), index + 1
-            link_us = size_bytes * 1_000_000 // bytes_per_s
-            sessions[row + LINK_FREE_US] = max(sessions[row + LINK_FREE_US], now_us) + link_us
             submit, count = count * submit_row.WIDTH, count + 1
             _add_submit(sessions, session, heads, leader, view, submits, submit)
-            submits[submit + submit_row.SIZE_BYTES] = size_bytes
-            submits[submit + submit_row.FIRST_REQUEST] = first_index
-            submits[submit + submit_row.REQUEST_COUNT] = index - first_index
+            index = _fill_submit(requests, index, sent_stop, submits, submit)
+            _occupy_link(
+                sessions, row, now_us, bytes_per_s, submits[submit + submit_row.SIZE_BYTES]
+            )
         sessions[row + SENT_COUNT], sessions[row + OFFERED_COUNT] = index - start, stop - start
         if index < stop:
             submit, count = count * submit_row.WIDTH, count + 1
             _add_submit(sessions, session, heads, leader, view, submits, submit)
             describe_offer(sessions, session, requests, index, stop, submits, submit)
+        ahead_index = start + sessions[row + AHEAD_COUNT]
+        while next_leader != NO_NODE and sessions[row + LINK_FREE_US] <= now_us + max_queued_us:
+            submit = count * submit_row.WIDTH
+            _add_submit(sessions, session, heads, next_leader, view, submits, submit)
+            ahead_index = _fill_submit(requests, ahead_index, unsolicited_stop, submits, submit)
+            if ahead_index >= unsolicited_stop:  # the submit is not full
+                break
+            _occupy_link(
+                sessions, row, now_us, bytes_per_s, submits[submit + submit_row.SIZE_BYTES]
+            )
+            sessions[row + AHEAD_COUNT], count = ahead_index - start, count + 1
     return count
 
 
@@ -313,6 +342,7 @@ def acknowledge_requests(
                 sessions[row + OPEN_COUNT], sessions[row + IS_HEAD_OWN] = end - start, 1
                 sessions[row + OPEN_BYTES] -= size_bytes
                 sessions[row + SENT_COUNT] = max(sessions[row + SENT_COUNT] - count, 0)
+                sessions[row + AHEAD_COUNT] = max(sessions[row + AHEAD_COUNT] - count, 0)
                 sessions[row + OFFERED_COUNT] = max(sessions[row + OFFERED_COUNT] - count, 0)
                 sessions[row + HAS_UNSENT] |= sessions[row + OFFERED_COUNT] < end - start
                 doubled_bytes = 2 * sessions[row + UNSOLICITED_BYTES]

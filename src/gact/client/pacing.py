@@ -80,3 +80,9 @@ def compute_send_limits(config: ClusterConfig) -> tuple[int, int, int]:
     min_bytes = min(MIN_LIMIT_BYTES // config.session_count, max_bytes)
     link_bytes = config.egress_bytes_per_s * config.round_interval_us // 1_000_000
     return min(max(link_bytes // config.session_count, min_bytes), max_bytes), min_bytes, max_bytes
+
+
+def is_slow_start_costly(config: ClusterConfig) -> bool:
+    """Return whether the three round trips of a full submit on a cold connection delay a block."""
+    has_windows = config.congestion_control != "none"
+    return has_windows and 3 * config.max_round_trip_us > config.round_interval_us // 4

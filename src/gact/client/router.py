@@ -22,6 +22,7 @@ from gact.client.pacing import (
     compute_max_retry_us,
     compute_send_limits,
     compute_unsolicited_bytes,
+    is_slow_start_costly,
 )
 from gact.client.proofs import verify_acknowledgement, verify_read_results
 from gact.client.retry_limiter import RetryLimiter
@@ -42,6 +43,7 @@ from gact.consensus.messages import (
     UploadGrant,
 )
 from gact.consensus.shared import SharedWork
+from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
 from gact.node.inputs import Submissions
 from gact.state import head_row, request_row, result_row
@@ -106,6 +108,7 @@ class Router:
         self._listener = listener
         self._retry_limiter = RetryLimiter(sessions, retry_interval_us)
         self._tracker = LeaderTracker(shared)
+        self._sends_ahead, self._next_leader = is_slow_start_costly(shared.config), NO_NODE
         initial_bytes, *limits = compute_send_limits(shared.config)
         self._min_limit_bytes, self._max_limit_bytes = limits
         sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
@@ -248,11 +251,15 @@ class Router:
 
     def _send_requests(self, now_us: int) -> IntArray:
         sessions, tracker, requests = self._sessions, self._tracker, self._sessions.requests.rows
-        submits = np.empty((len(requests) + len(sessions.awaited), submit_row.WIDTH), np.int64)
+        row_count = 2 * len(requests) + len(sessions.awaited) + 1
+        submits = np.empty((row_count, submit_row.WIDTH), np.int64)
+        if self._sends_ahead and (node := tracker.get_fallback_leader()) != self._next_leader:
+            self._next_leader, sessions.rows[:, session_row.AHEAD_COUNT] = node, 0
+        next_leader = NO_NODE if self._next_leader == tracker.leader else self._next_leader
         deadline_us = np.array([self.deadline_us])
         tables = sessions.rows, len(sessions.rows), sessions.heads, requests, sessions.awaited
         times_us = now_us, now_us + self._retry_interval_us, self._refusal_delay_us
-        link = self._bytes_per_s, tracker.leader, tracker.view
+        link = self._bytes_per_s, tracker.leader, next_leader, tracker.view
         count = kernels.send_requests(*tables, *times_us, *link, submits, deadline_us)
         self.deadline_us, self._has_unsent = deadline_us.item(), False
         return submits[:count]
@@ -273,7 +280,12 @@ class Router:
             ranks = (rows[:, session_row.GROUP] != session_row.NOT_OWNED).cumsum()
             turns = (ranks + 89 * self._tracker.view) % ranks[-1]
             resume_us += rows[:, session_row.BACKOFF_US] * turns // ranks[-1]
-        self._resume_sending(rows, 0, resume_us)
+        # The last request that went ahead goes again, so a leader that has lost them refuses it.
+        held_counts = (rows[:, session_row.AHEAD_COUNT] - 1).clip(0)
+        self._resume_sending(
+            rows, held_counts * (self._tracker.leader == self._next_leader), resume_us
+        )
+        rows[:, session_row.AHEAD_COUNT] = 0
         if self._load.active_count:
             self._advance_result_queries(now_us)
 
@@ -375,7 +387,9 @@ class Router:
         self.deadline_us = max(kernels.find_deadline(rows, len(rows)), earliest_us)
         self._has_unsent = True
 
-    def _resume_sending(self, rows: IntArray, held_count: int, resume_us: int | IntArray) -> None:
+    def _resume_sending(
+        self, rows: IntArray, held_count: int | IntArray, resume_us: int | IntArray
+    ) -> None:
         """Send nothing until `resume_us`, and then every request after the first `held_count`."""
         for column, bound in (
             (session_row.SENT_COUNT, held_count),

@@ -13,6 +13,7 @@
     HAS_NEW_LEADER,  # which does not know of this session yet
     SENT_COUNT,  # of the open requests, to the current leader
     OFFERED_COUNT,  # of the open requests, sent or offered to the current leader
+    AHEAD_COUNT,  # of the open requests, sent to the next leader before its view
     WAITING_VIEW,  # of the last acknowledgement, or of the first request after it
     RESUME_US,  # NEVER unless sending is suspended
     LINK_FREE_US,  # when the submitted requests have left, at the declared bandwidth
@@ -27,7 +28,7 @@
     RESULT_QUERY_COUNT,
     OVERDUE_SEQUENCE,  # the head at the first query for the oldest awaited result
     WIDTH,
-) = range(25)
+) = range(26)
 
 NOT_OWNED = -1
 OUTCOME_WIDTH = 5  # see `OutcomeListener.handle_acknowledgements`
