@@ -125,6 +125,8 @@ Each remedy by itself, and two combinations:
 
 ## The rules at bfa1273
 
+[Striped payloads](striped-payloads.md) have since replaced this tree for large payloads.
+
 The leader sends the header to every node. The payload goes to one relay in each group of about sqrt(n) nodes of a
 region, and from there to the group. Relays rotate by view among the signers of the parent QC. Advised peers relay for at
 most a quarter of the groups, and only if they signed the parent QC too. A payload of at most `direct_broadcast_bytes` / n goes straight to every node.

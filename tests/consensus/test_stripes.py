@@ -261,6 +261,14 @@ def test_no_view_fails_although_f_nodes_and_all_advised_peers_withhold():
     assert not network.list_trace_events("view_change") and not network.has_fork()
 
 
+def test_single_request_goes_in_whole_copies_after_two_views_without_a_commit():
+    network = build_loaded_network()
+    network.drop_messages(lambda *delivery: isinstance(delivery[2], Piece | PayloadResponse))
+    network.run_until_commits(2, timeout_s=7)
+    assert set(network.list_trace_events("view_change")) == {1, 2}
+    assert network.list_committed_headers(0)[1].command_count == 2
+
+
 def test_last_attempt_bypasses_a_group_of_faulty_roots():
     network = build_loaded_network(60, ())
     layout, leader = get_layout(network), network.get_leader(1)

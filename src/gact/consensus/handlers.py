@@ -77,7 +77,7 @@ def _adopt_header(replica: Replica, header: Header, entry: RoundEntry) -> bool:
     return True
 
 
-def _handle_proposal(replica: Replica, proposal: Proposal) -> None:
+def _handle_proposal(replica: Replica, proposal: Proposal, is_decoded: bool = False) -> None:
     header = proposal.header
     is_obsolete = header.round <= replica.tree.committed.round
     if is_obsolete and not sync.has_download(replica):
@@ -87,7 +87,8 @@ def _handle_proposal(replica: Replica, proposal: Proposal) -> None:
         return
     sync.record_proposal(replica, header)
     if not is_obsolete:
-        dissemination.relay_proposal(replica, proposal)
+        if not is_decoded:
+            dissemination.relay_proposal(replica, proposal)
         dissemination.record_relayed(replica, header)
         previous_tip = replica.tree.tip
         _accept_proposal(replica, proposal, entry)
@@ -104,7 +105,7 @@ def _handle_piece(replica: Replica, piece: messages.Piece) -> None:
     if (proposal := piece_receiver.collect_piece(replica, piece)) is None:
         return
     if replica.shared.validator.has_matching_payload(proposal):
-        _handle_proposal(replica, proposal)
+        _handle_proposal(replica, proposal, is_decoded=True)
     else:
         dissemination.record_undecodable(replica, header)
 

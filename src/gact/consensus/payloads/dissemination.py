@@ -10,6 +10,7 @@ from gact.core.effects import Broadcast, Multicast, Relay, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import flag_different, flag_less, get_maximum, get_minimum, select_value
 from gact.core.local_parameters import TIMEOUT_MS
+from gact.core.views import get_view
 
 FETCH_TIMER = Timer("fetch")
 _RETRY_SOURCE_COUNT = 3
@@ -29,7 +30,7 @@ def send_proposal(replica: Replica, proposal: Proposal) -> None:
     header, relay_tree = proposal.header, replica.shared.relay_tree
     if relay_tree.is_direct(header):
         replica.effects.append(Broadcast(proposal))
-    elif relay_tree.is_striped(header):
+    elif relay_tree.is_striped(header) and not (len(proposal.requests) == 1 and _is_stuck(replica)):
         send_pieces(replica, proposal)
         replica.effects.append(Broadcast(header))  # last, because each piece has it too
     else:
@@ -39,13 +40,22 @@ def send_proposal(replica: Replica, proposal: Proposal) -> None:
         replica.effects += (Broadcast(header), Multicast(relays, proposal))
 
 
+def _is_stuck(replica: Replica) -> bool:
+    """Whether two whole views have passed without a commit.
+
+    A block of one request then goes in whole copies, for which the capacity condition promises
+    progress. Pieces can take more round trips when roots are faulty.
+    """
+    return replica.entry.view - get_view(replica.tree.committed.round) > 2
+
+
 def relay_proposal(replica: Replica, proposal: Proposal) -> None:
     """Forward a proposal that came straight from its leader, once per round."""
     environment, header, entry = replica.environment, proposal.header, replica.entry
     relay_tree = replica.shared.relay_tree
     if entry.high_qc.round < header.round < entry.round:
         return  # its view has failed, and the copies would delay the next one
-    if not relay_tree.is_direct(header) and not relay_tree.is_striped(header):
+    if not relay_tree.is_direct(header):
         forwarded_round = environment[_FORWARDED_ROUND]
         is_relay = flag_less(forwarded_round, header.round)
         is_relay *= 1 - flag_different(environment.sender, header.proposer)
@@ -62,7 +72,7 @@ def expect_payload(replica: Replica, header: Header) -> None:
     environment[_QUERY_COUNT] = 0
     timeout_us = get_maximum(replica.config.base_timeout_us, environment[TIMEOUT_MS] * 1_000)
     delay_us = replica.shared.relay_tree.estimate_delay_us(header)
-    if replica.shared.relay_tree.is_striped(header):
+    if replica.shared.relay_tree.is_striped(header) and not _is_stuck(replica):
         # Fetches of pieces and the leader's further parity go first: a whole copy costs far more.
         environment[FETCH_TIMER] = environment.now_us + get_maximum(delay_us, timeout_us // 2)
         return
