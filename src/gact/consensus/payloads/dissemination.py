@@ -2,7 +2,7 @@
 
 from gact.consensus import sources
 from gact.consensus.messages import Header, PayloadQuery, Proposal
-from gact.consensus.payloads.piece_sender import send_pieces
+from gact.consensus.payloads.piece_sender import count_uncommitted_views, send_pieces
 from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
 from gact.core.config import NO_NODE
@@ -10,7 +10,6 @@ from gact.core.effects import Broadcast, Multicast, Relay, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import flag_different, flag_less, get_maximum, get_minimum, select_value
 from gact.core.local_parameters import TIMEOUT_MS
-from gact.core.views import get_view
 
 FETCH_TIMER = Timer("fetch")
 _RETRY_SOURCE_COUNT = 3
@@ -46,7 +45,7 @@ def _is_stuck(replica: Replica) -> bool:
     A block of one request then goes in whole copies, for which the capacity condition promises
     progress. Pieces can take more round trips when roots are faulty.
     """
-    return replica.entry.view - get_view(replica.tree.committed.round) > 2
+    return count_uncommitted_views(replica) >= 2
 
 
 def relay_proposal(replica: Replica, proposal: Proposal) -> None:

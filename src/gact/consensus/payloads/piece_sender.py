@@ -17,12 +17,14 @@ from gact.core.environment import Environment, Register, Table
 from gact.core.local import flag_different, look_up, read_exact
 from gact.core.record_cache import RecordCache
 from gact.core.tcp_model import IDLE_TIMEOUT_US
+from gact.core.views import get_view
 from gact.crypto.bitmaps import has_node
 
 PIECE_ORIGINS = RecordCache[tuple[Proposal, int]]("origin")
 """The proposal and the index of a piece that this process has encoded, for a replay's recording."""
 
 _MAX_ATTEMPT = 2
+_FAULTY_LOSS_FRACTION = 1 / 3
 _ADVISED_ROOT_DIVISOR = 4
 _DATA_COUNT, _SENT_COUNT = Register("sent_data_count"), Register("sent_piece_count")
 _ROUND, _ATTEMPT = Register("striped_round"), Register("piece_attempt")
@@ -36,11 +38,11 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
     environment, header = replica.environment, proposal.header
     is_idle = bool(environment.now_us - environment[piece_receiver.ZONE_SENT_US] > IDLE_TIMEOUT_US)
     environment[piece_receiver.ZONE_SENT_US] = environment.now_us
+    loss_fraction = piece_receiver.read_loss_fraction(environment)
+    if count_uncommitted_views(replica):  # whatever made that view fail may affect the relays too
+        loss_fraction = max(loss_fraction, _FAULTY_LOSS_FRACTION)
     plan = replica.shared.relay_tree.planner.select_plan(
-        header.payload_bytes,
-        header.proposer,
-        piece_receiver.read_loss_fraction(environment),
-        is_idle,
+        header.payload_bytes, header.proposer, loss_fraction, is_idle
     )
     environment[_DATA_COUNT], environment[_SENT_COUNT] = plan
     environment[_ROUND] = header.round
@@ -49,6 +51,11 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
     roots = layout.list_roots(header.proposer, range(plan.sent_count))
     roots += _select_second_roots(replica, header, [layout.stripes[root] for root in roots])
     replica.effects += build_transmissions(replica.shared, environment, proposal, plan, 0, roots)
+
+
+def count_uncommitted_views(replica: Replica) -> int:
+    """Return the number of whole views since that of the last committed block."""
+    return max(replica.entry.view - get_view(replica.tree.committed.round) - 1, 0)
 
 
 def record_query(replica: Replica, query: PieceQuery) -> None:
