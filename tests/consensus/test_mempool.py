@@ -212,3 +212,15 @@ def test_blocks_of_one_request_serve_the_sessions_in_turn(tmp_path):
     sessions = [request.session for request in network.list_committed_requests()]
     assert len(sessions) > 40
     assert all(len(set(sessions[start : start + 8])) == 8 for start in range(32))
+
+
+def test_missing_sequence_is_the_first_that_the_session_does_not_hold():
+    mempool, chains = EMPTY_MEMPOOL, {session: sign_chain(session, 6) for session in (0, 2)}
+    for session, requests in ((2, chains[2][:2]), (0, chains[0][:2]), (0, chains[0][4:])):
+        mempool, refusals = add_requests(mempool, session, requests, acknowledged_sequence=4)
+        assert refusals == []
+    missing = [
+        [mempool.find_missing_sequence(session, known) for known in range(7)]
+        for session in range(3)
+    ]
+    assert missing == [[3, 3, 3, 4, 7, 7, 7], [1, 2, 3, 4, 5, 6, 7], [3, 3, 3, 4, 5, 6, 7]]

@@ -53,7 +53,7 @@ def observe_states(states, first_sequence=1):
     return [
         (state.digests, state.snapshot, list_entries(proof.entries), proof.paths)
         for state in states
-        for proof in state.results.prove_results(np.full(3, first_sequence))
+        for proof in state.results.select_results(np.full(3, first_sequence)).prove_entries()
     ]
 
 
@@ -203,7 +203,7 @@ def test_results_cover_all_requests_of_a_session_and_see_earlier_sessions():
 @pytest.mark.parametrize("content", [EXACT, MODELLED])
 def test_altered_proof_is_refused(content):
     state = execute_all_blocks(content)[-1]
-    (proof,) = state.results.prove_results(np.array([0, 30, 50]))
+    (proof,) = state.results.select_results(np.array([0, 30, 50])).prove_entries()
     entries, count = proof.entries, len(proof.entries.view_rows())
     assert is_valid_proof(state, proof)
     tables = [
@@ -230,7 +230,7 @@ def test_altered_proof_is_refused(content):
 def test_proof_of_several_sessions_holds_each_ones_entries_from_its_own_sequence():
     for state in execute_all_blocks()[10::7]:
         first_sequences = [state.digests.height - 6, 0, 1]
-        (proof,) = state.results.prove_results(np.array(first_sequences))
+        (proof,) = state.results.select_results(np.array(first_sequences)).prove_entries()
         expected = [
             (session, request.sequence)
             for session in (0, 2)

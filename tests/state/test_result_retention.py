@@ -6,6 +6,7 @@ import tracemalloc
 import numpy as np
 import pytest
 
+from gact.core.config import MAX_RESULT_BYTES
 from gact.state.columns import split_values
 from gact.state.machine import create_genesis_state, restore_state
 from tests.state.test_machine import execute_block, execute_blocks, is_valid_proof
@@ -57,7 +58,7 @@ def test_large_results_outlive_their_values_and_the_next_snapshot(content):
     for session in range(SESSION_COUNT):
         assert read_values(state, session, 2) == [b"\1" * (1 << 20)] * 8
         assert read_values(state, session, 4) == [b"\3" * (1 << 20)] * 8
-    proofs = state.results.prove_results(np.full(SESSION_COUNT, 2))
+    proofs = state.results.select_results(np.full(SESSION_COUNT, 2)).prove_entries()
     assert len(proofs) == SESSION_COUNT and all(is_valid_proof(state, item) for item in proofs)
 
 
@@ -86,3 +87,16 @@ def test_restored_state_soon_retains_the_same_results_as_an_executed_one():
         assert states[0].digests == states[1].digests
         are_equal.append(states[0].results.hash_history() == states[1].results.hash_history())
     assert are_equal == [False, False, False, True]
+
+
+def test_large_results_are_described_up_to_the_limit_of_one_proof():
+    """Each get returns 1 MiB and its length, so a proof holds 3 of session 0's 5 entries."""
+    get_count = MAX_RESULT_BYTES // (7 << 19)
+    blocks = [build_put(1), *[build_gets(sequence, 1, get_count) for sequence in range(2, 7)]]
+    blocks.append((build_request(1, 1, [(b"k", None)]), build_request(2, 1, [(b"absent", None)])))
+    state = execute_blocks(create_genesis_state(MODELLED, 4, 1 << 30, 100), blocks)[-1]
+    selection, get_bytes = state.results.select_results(np.ones(4, np.int64)), (1 << 20) + 4
+    extents = [[0, 2, 4, 3 * get_count * get_bytes], [1, 1, 1, get_bytes]]
+    assert selection.list_large_results(get_bytes - 1) == extents
+    assert selection.list_large_results(get_bytes) == extents[:1]
+    assert selection.list_large_results(5 * get_count * get_bytes) == []

@@ -27,5 +27,5 @@ def prove_session(state, session, first_sequence):
     """Return the proof of one session's results from `first_sequence` on, or None."""
     first_sequences = np.zeros(state.results.session_count, np.int64)
     first_sequences[session] = first_sequence
-    (proof,) = state.results.prove_results(first_sequences) or [None]
+    (proof,) = state.results.select_results(first_sequences).prove_entries() or [None]
     return proof

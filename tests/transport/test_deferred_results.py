@@ -54,7 +54,11 @@ def test_any_range_of_a_deferred_body_matches_the_canonical_encoding(seed):
     state = execute_from_genesis(blocks, snapshot_block_count=8)
     assert state.snapshot.height == 8
     selections = [[1, 1, 1], [0, 4, 0], [6, 0, 5], [0, 0, 6]]
-    proofs = [proof for item in selections for proof in state.results.prove_results(np.array(item))]
+    proofs = [
+        proof
+        for item in selections
+        for proof in state.results.select_results(np.array(item)).prove_entries()
+    ]
     packets = [encode_packet(ReadResults(proof, HEADER, QC)) for proof in proofs]
     assert any(has_ranges(packet.body) for packet in packets)
     for packet in packets:

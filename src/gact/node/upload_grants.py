@@ -5,11 +5,9 @@ blocks' worth of requests be in transit, and grants more as they arrive.
 """
 
 from collections.abc import Iterator
-from copy import copy
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import astuple
 
 from gact.arrays import IntArray
 from gact.consensus.mempool import submit_row
@@ -59,6 +57,10 @@ class _Uploads(Struct):
     # Multiplies the limits on grants while slow sessions leave the link idle.
     overcommit_factor: int = 1
 
+    def copy_tables(self) -> "_Uploads":
+        tables = self.offers.copy(), self.grants.copy(), self.demoted_views.copy()
+        return _Uploads(self.last_sequences.copy(), *tables, self.overcommit_factor)
+
 
 _UPLOADS: Slot[_Uploads | None] = Slot("uploads", None)
 
@@ -66,11 +68,13 @@ _UPLOADS: Slot[_Uploads | None] = Slot("uploads", None)
 def answer_offers(
     config: ClusterConfig, replica: ReplicaState, environment: Environment, submits: IntArray
 ) -> list[SessionReply]:
-    """The mempool has admitted the requests of `submits`."""
-    is_selected = submits[:, submit_row.OFFERED_SEQUENCE] | submits[:, submit_row.ENDS_UPLOAD]
-    if not is_selected.any():
-        return []
-    return _update_uploads(config, replica, environment, submits[is_selected > 0].tolist())
+    """One of `submits` offers or ends an upload. The mempool has admitted their requests."""
+    selected = [
+        submit
+        for submit in submits.tolist()
+        if submit[submit_row.OFFERED_SEQUENCE] or submit[submit_row.ENDS_UPLOAD]
+    ]
+    return _update_uploads(config, replica, environment, selected)
 
 
 def renew_grants(
@@ -85,7 +89,7 @@ def _update_uploads(
     config: ClusterConfig, replica: ReplicaState, environment: Environment, submits: list[list[int]]
 ) -> list[SessionReply]:
     stored = environment.load_slot(_UPLOADS) or _Uploads(np.zeros(config.session_count, np.int64))
-    uploads, mempool = _Uploads(*map(copy, astuple(stored))), load_mempool(environment)
+    uploads, mempool = stored.copy_tables(), load_mempool(environment)
     now_us = read_exact(environment.now_us)
     _expire_grants(config, replica, uploads, now_us)
     replies: list[SessionReply] = []

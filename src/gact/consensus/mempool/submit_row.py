@@ -19,3 +19,7 @@
     KNOWN_ACTIVE_COUNT,
     WIDTH,
 ) = range(17)
+
+# Flags of several submits.
+HAS_QUERIES = 1  # one names an overdue result
+HAS_OFFERS = 2  # one offers or ends an upload
