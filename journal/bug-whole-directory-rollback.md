@@ -39,7 +39,10 @@ of different times, a put that three of them had acknowledged vanished, and ever
   a standing cluster also stops if a fetched snapshot's QC has its own vote, in a round above those that it has voted in since its start. The
   quorum that committed after the restore shares f + 1 nodes with that QC, so the rest cannot commit. This proves a rollback and no conflict,
   so it is no `commit_conflict`, which would fail `agreement` within f faults. A rolled-back node that has not voted yet still catches up,
-  so one that this rule has stopped adopts the snapshot if it is merely started again.
+  so the stop is stored in the data directory, and each later start repeats it.
+
+One order remains undetectable. The restored nodes commit, restart, and get the snapshot before their next vote, with no proof in
+its rounds or heads. Their disks then equal those of nodes that were rolled back and have not run.
 
 On four live hosts, each rule alone stopped the three nodes, and `recover` then kept their put.
 

@@ -145,6 +145,13 @@ def test_pruning_keeps_verdicts_and_the_evidence_of_harms(nights, tmp_path):
     assert load_nights([unharmed])[0].findings == expected
 
 
+def test_pruning_keeps_runs_that_no_control_has_cleared(tmp_path):
+    run_gact("campaign", write_campaign(tmp_path), "-o", tmp_path / "night", "--no-control")
+    files = read_files(tmp_path)
+    run_gact("prune", tmp_path / "night", "--yes")
+    assert read_files(tmp_path).keys() >= files.keys()
+
+
 def test_pruning_keeps_a_control_that_another_experiment_needs(tmp_path):
     path, output = write_campaign(tmp_path), tmp_path / "night"
     run_gact("campaign", path, "-o", output)

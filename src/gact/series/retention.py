@@ -48,6 +48,8 @@ def _is_settled(outcome: ExperimentOutcome) -> bool:
     verdict = outcome.verdict
     if verdict is None or outcome.status != "finished" or verdict.has_failed_promise:
         return False
+    if verdict.control is None:  # nothing was compared, and a resumption may add the control
+        return False
     return _SETTLED_STATUSES.issuperset(list_statuses(verdict)) and not verdict.has_advisor_failed
 
 

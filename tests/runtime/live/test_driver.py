@@ -15,6 +15,7 @@ from gact.core.environment import NEVER
 from gact.crypto.bitmaps import build_bitmap
 from gact.faults.conditions import FaultConditions
 from gact.node.interface import NodeStatus
+from gact.runtime.live.conflicts import ConflictError
 from gact.runtime.live.disk import NodeDisk
 from gact.runtime.live.driver import NodeDriver
 from gact.runtime.replay.recording import InputRecorder
@@ -270,6 +271,6 @@ async def test_node_that_voted_below_a_forgotten_vote_stops_before_it_stores_a_s
     await wait_until(lambda: process.list_sent_messages() == votes)
     process.deliver_event([SaveCheckpoint(checkpoint, None, sync=True)])
     assert process.driver.stopped.done() == should_stop != process.disk.perform_effect.called
-    assert not should_stop or "forgot its vote of round 2" in str(
-        process.driver.stopped.exception()
-    )
+    if should_stop:
+        with pytest.raises(ConflictError, match="forgot its vote of round 2"):
+            process.driver.stopped.result()

@@ -17,11 +17,11 @@ from gact.consensus.messages import FetchQuery, Piece, Proposal, QuorumCertifica
 from gact.consensus.records import RecoveredState
 from gact.core.effects import Effect, Multicast, TraceEvent, Transmission
 from gact.crypto.bitmaps import has_node
-from gact.errors import RunError
 from gact.evidence.entries import SentQuery
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
 from gact.node.interface import NodeInterface
+from gact.runtime.live.conflicts import ConflictError
 from gact.runtime.live.disk import DiskEffect, NodeDisk
 from gact.runtime.live.status import ProcessStatus
 from gact.runtime.replay.outputs import record_output
@@ -219,7 +219,7 @@ class NodeDriver:
     def _handle_conflict(self, finding: str) -> None:
         if self._stops_on_conflict:
             self._journal.flush()
-            raise RunError(
+            raise ConflictError(
                 f"node {self._node_id} {finding}: directories were restored from different times, "
                 "or more than f nodes are faulty. If the other nodes commit, replace this node's "
                 "disk to adopt their log; otherwise stop every node and run `gact cluster recover`"
