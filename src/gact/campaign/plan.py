@@ -182,7 +182,7 @@ def load_campaign(
                 _assign_spec(experiment, spec, copier.compute_digest(spec.advisor))
             except InputError as error:
                 experiment.error = str(error)
-            experiment.id = _build_id(len(experiments), experiment)
+            experiment.id = build_experiment_id(len(experiments), experiment)
             experiments.append(experiment)
     _select_replays(experiments, campaign.replay_fraction)
     return CampaignPlan(
@@ -208,20 +208,21 @@ def find_plan_change(
 ) -> str | None:
     """Describe a change that rules out resuming.
 
-    Correcting an invalid experiment does not. Nor does correcting an external advisor, as long as
-    none of `started_ids`, the experiments with results, used its files. None stands for all ids.
+    Adding experiments or correcting an invalid one does not. Nor does correcting an external
+    advisor, as long as none of `started_ids`, the experiments with results, used its files. None
+    stands for all ids.
     """
     if previous.code_digest != current.code_digest:
         return "the code of gact changed"
-    if len(previous.experiments) != len(current.experiments):
+    if len(previous.experiments) > len(current.experiments):
         return (
-            f"the number of experiments changed from {len(previous.experiments)} "
+            f"the number of experiments fell from {len(previous.experiments)} "
             f"to {len(current.experiments)}"
         )
     if started_ids is None:
         started_ids = {item.id for item in previous.experiments}
     used_digests = {item.advisor_digest for item in previous.experiments if item.id in started_ids}
-    for old, new in zip(previous.experiments, current.experiments, strict=True):
+    for old, new in zip(previous.experiments, current.experiments, strict=False):
         if old.spec is None or (old.id, old.input_digest) == (new.id, new.input_digest):
             continue
         is_advisor_correction = (
@@ -265,7 +266,7 @@ def _format_parameter(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
-def _build_id(index: int, experiment: PlannedExperiment) -> str:
+def build_experiment_id(index: int, experiment: PlannedExperiment) -> str:
     words = [experiment.name[:32]]
     for key, text in experiment.parameters.items():
         prefix = {"seed": "seed", "cluster.node_count": "n"}.get(key, "")

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from gact.campaign.advisors import prepare_advisors, restore_trials
 from gact.campaign.backends.backend import Backend, LocalBackend
 from gact.campaign.backends.staging import delete_staged_outputs
+from gact.campaign.extension import align_plan
 from gact.campaign.jobs import Job
 from gact.campaign.layout import (
     LOGS_DIRECTORY,
@@ -27,6 +28,7 @@ from gact.campaign.resumption import (
     list_unused_variable_names,
     require_continuation,
 )
+from gact.campaign.retries import archive_failed_attempts
 from gact.campaign.run_links import SharedRuns
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
@@ -46,19 +48,24 @@ def run_campaign(
     ray_address: str | None = None,
     observer: CampaignObserver | None = None,
     store_fragment: Callable[..., object] | None = None,
+    retry_failed: bool = False,
 ) -> CampaignSummary:
     """Run the jobs of `plan` that `output_directory` has no results for, and write the tables.
 
     After each verdict, its worker calls `store_fragment(directory, spec=spec)`, which is pickled.
+    With `retry_failed`, it repeats the experiments whose advisor died or hung.
     """
     require_worker_count(worker_count)
     directory = Path(output_directory).absolute()
     observer = observer or CampaignObserver()
     marker_file = PLAN_BACKUP_FILE if (directory / PLAN_BACKUP_FILE).exists() else PLAN_FILE
     with lock_output_directory(directory, marker_file):
+        plan = align_plan(plan, directory)
         copier = create_copier(plan, directory)
         plan = refresh_digests(plan, copier, directory)
         require_continuation(plan, directory)
+        if retry_failed:
+            archive_failed_attempts(directory)
         outcomes = read_outcomes(directory).outcomes if is_campaign_directory(directory) else []
         repair = CampaignRepair(directory, outcomes)
         with suppress(OSError):  # the file system may not support symbolic links

@@ -37,6 +37,9 @@ def run_campaign_file(
         float,
         typer.Option(min=0, max=1, help="With less time in advised mode, a run is untested."),
     ] = 0.1,
+    retry_failed: Annotated[
+        bool, typer.Option("--retry-failed", help="Repeat experiments whose advisor died or hung.")
+    ] = False,
     runtime: Annotated[Runtime | None, typer.Option(help="Override every runtime.")] = None,
     assignments: SetOption = None,
     control: Annotated[bool, typer.Option(help="Also run without the advisor.")] = True,
@@ -48,6 +51,7 @@ def run_campaign_file(
 
     It ends by explaining its worst harms, and writing the result tables and the report.
     """
+    from gact.campaign.extension import align_plan
     from gact.campaign.outcomes import read_outcomes
     from gact.campaign.plan import load_campaign
     from gact.campaign.runner import run_campaign
@@ -70,6 +74,7 @@ def run_campaign_file(
     if conditions and not control:
         raise InputError("--fail-on needs controls; expected it without --no-control")
     plan = load_campaign(file, parse_assignments(assignments or ()), runtime, control)
+    plan = align_plan(plan, output_directory) if output_directory else plan
     print_capacity_warnings(plan)
     if dry_run:
         raise typer.Exit(execute_dry_run(plan, output_directory, worker_count, ray_address))
@@ -81,7 +86,13 @@ def run_campaign_file(
             store_chart_fragment, max_point_count=compute_max_point_count(len(plan.experiments))
         )
         summary = run_campaign(
-            plan, output_directory, worker_count, ray_address, observer, store_fragment
+            plan,
+            output_directory,
+            worker_count,
+            ray_address,
+            observer,
+            store_fragment,
+            retry_failed,
         )
     outcome_set = read_outcomes(output_directory)
     if summary.harmed and explanation_count:
