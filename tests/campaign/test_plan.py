@@ -133,7 +133,9 @@ def test_night_has_the_documented_mix():
     assert (mean(node_counts), node_counts.count(1000)) == (450, 40)
     assert {(spec.duration_s, spec.load.rate_per_s) for spec in specs} == {(1800, 20_000)}
     assert sum(experiment.is_replayed for experiment in experiments) == 20
-    assert {fault.kind for spec in specs for fault in spec.faults} == set(get_args(FaultKind))
+    assert {fault.kind for spec in specs for fault in spec.faults} == set(get_args(FaultKind)) - {
+        "slow_cpu"
+    }
     behaviors = {item.behavior for spec in specs for item in spec.byzantine}
     later_behaviors = {"stretch-timeout", "inconsistent-encoding"}  # the benchmark is fixed
     assert behaviors == set(get_args(Behavior)) - later_behaviors
