@@ -54,6 +54,7 @@ def list_rows(spec, run_directory):
 def test_example_passes_every_promise_and_replays_without_its_files(tmp_path, runtime):
     directory = shutil.copytree(EXAMPLE_DIRECTORY, tmp_path / "my lab")
     settings = ["duration_s=12", "cluster.node_count=4", "faults[0].window_s=[9.5, 11]"]
+    settings += ["verdict.max_replicate_count=0"] * (runtime == "live")  # two more pairs otherwise
     options = [part for item in settings for part in ("--set", item)]
     output = tmp_path / "output"
     run_gact("run", directory / "experiment.toml", "--runtime", runtime, "-o", output, *options)
