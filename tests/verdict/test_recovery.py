@@ -16,7 +16,8 @@ def test_ends_of_a_byzantine_window_and_of_each_burst_are_recoveries(tmp_path):
     ]
     load = {"rate_per_s": 200, "session_count": 2, "bursts": bursts}
     guard = {"baseline_batch_limit": 1000}
-    simulate_experiment(tmp_path, load=load, guard=guard, byzantine=[{"window_s": [21, 25]}])
+    tables = {"load": load, "guard": guard, "advisor": {"kind": "neutral"}}
+    simulate_experiment(tmp_path, byzantine=[{"window_s": [21, 25]}], **tables)
     verdict = write_verdict(tmp_path)
     silent, first, second = recoveries = verdict.recoveries["control"]
     assert [(item.table, item.kind, item.end_s) for item in recoveries] == [

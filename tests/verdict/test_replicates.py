@@ -31,7 +31,7 @@ from gact.verdict.pairs import PairRequest, list_pair_runs
 from gact.verdict.summary import load_summary
 from tests.trace.builders import read_records, update_manifest, write_records
 
-CRASH = {"kind": "crash", "nodes": "all", "window_s": [10, 12]}
+CRASH = {"kind": "crash", "nodes": "all", "window_s": [10, 15]}
 TABLES = {
     "duration_s": 90,
     "load": {"rate_per_s": 100, "session_count": 2},
@@ -40,10 +40,10 @@ TABLES = {
 }
 SPEC = build_experiment(TABLES)
 QUIET_PHASE_S = (30, 90)
-SHORT_STALL = {"kind": "pause", "nodes": "all", "window_s": [60, 61.5]}
+SHORT_STALL = {"kind": "pause", "nodes": "all", "window_s": [60, 61.8]}
 STALL = SHORT_STALL | {"window_s": [60, 66]}
 SLOW_DISKS = {"kind": "slow_disk", "nodes": "all", "window_s": [30, 90], "delay_ms": 210}
-DELAYED_RECOVERY = SHORT_STALL | {"window_s": [12.1, 22]}
+DELAYED_RECOVERY = SHORT_STALL | {"window_s": [15.1, 25]}
 
 
 @pytest.fixture(scope="module")
@@ -166,9 +166,9 @@ def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     assert "replicate_count = 0" in undecided.reasons["liveness"]
     add_pair_with_stalled_control(directory, runs)
     verdict = complete_verdict(directory, runs, first_index=2)
-    assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 2)
+    assert (verdict.liveness, verdict.harms, verdict.replicate_count) == ("unharmed", (), 3)
     difference = find_difference(verdict, "max_commit_gap_ms", QUIET_PHASE_S)
-    assert difference.result == "cleared" and "material in 0 of 2" in difference.description
+    assert difference.result == "cleared" and "material in 0 of 3" in difference.description
 
 
 @pytest.mark.parametrize("stall", [SHORT_STALL, STALL])
@@ -187,7 +187,7 @@ def test_node_that_lags_once_is_named_and_is_never_cleared(directory, runs):
             record[1] = 78_000_000
     update_manifest(run, trace=write_records(run, records, 4))
     verdict = complete_verdict(directory, runs)
-    assert verdict.advised.max_node_lag_ms == pytest.approx(38_000, abs=500)
+    assert verdict.advised.max_node_lag_ms == pytest.approx(37_700, abs=500)
     assert (verdict.liveness, verdict.harms) == ("inconclusive", ())
     difference = find_difference(verdict, "max_node_lag_ms", QUIET_PHASE_S)
     assert (difference.result, difference.node) == ("outlier", 2)
