@@ -152,3 +152,13 @@ def test_misuse_is_refused(tmp_path):
     run.run_to_end()
     with pytest.raises(InputError, match="closed"):
         run.fork(tmp_path / "fork")
+
+
+def test_run_that_is_finished_after_its_last_call_has_its_whole_trace(tmp_path):
+    spec = build_spec(duration_s=5, advisor={"kind": "silent"})
+    with SimRun(spec, tmp_path / "stepped") as run:
+        while run.simulation.run_until_call():
+            run.simulation.answer_call([])
+        digest = run.finish_run().trace.digest
+    with SimRun(spec, tmp_path / "whole") as run:
+        assert digest == run.run_to_end().trace.digest

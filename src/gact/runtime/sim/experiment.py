@@ -70,6 +70,7 @@ class SimRun(AbstractContextManager["SimRun"]):
     def finish_run(self) -> Manifest:
         """End the run at the current time: complete the evidence, and write the manifest."""
         simulation = self.simulation
+        simulation.run_until(simulation.now_us)  # `run_until_call` leaves records in the kernel
         simulation.close()
         manifest = Manifest(
             runtime="sim",
