@@ -78,7 +78,6 @@ def describe_run(directory, manifest, observations):
         "metrics": replace(run.metrics, cpu_s=0, wall_s=0),
         "advice": run.advice.build_summary(),
         "sums": {name: sums.tolist() for name, sums in run.advice.parameter_sums.items()},
-        "extremes": (run.advice.min_advised_timeout_ms, run.advice.max_withheld_timeout_ms),
     }
 
 
