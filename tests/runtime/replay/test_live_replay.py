@@ -94,7 +94,7 @@ def test_striped_run_with_an_inconsistent_leader_and_a_crashed_relay_replays(tmp
     assert_promises_pass(tmp_path)
     entries = [entry for items in read_records(tmp_path).values() for entry, _ in items]
     assert {0, 1} <= {entry.attempt for entry in entries if isinstance(entry, SentPieces)}
-    event_count, difference = replay_live(tmp_path, 2, None)
+    event_count, difference = replay_live(tmp_path, 7, None)
     assert event_count > 1000 and difference is None
 
 
