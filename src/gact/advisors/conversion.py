@@ -57,6 +57,18 @@ def _convert_value(value: Any) -> Any:
     return value.tolist() if hasattr(value, "tolist") else repr(value)
 
 
+def _convert_array(value: Any) -> Any:
+    """Encode a NumPy matrix of integers from its flat values, because a list per row is slow."""
+    np = sys.modules.get("numpy")
+    is_matrix = np and type(value) is np.ndarray and value.ndim == 2 and value.size
+    if not (np and is_matrix and value.dtype.kind in "iu"):
+        return _convert_value(value)
+    data = bytearray(msgspec.json.encode(value.ravel().tolist()))
+    codes, width = np.frombuffer(data, np.uint8), value.shape[1]
+    codes[(codes == ord(",")).nonzero()[0][width - 1 :: width]] = ord(";")
+    return msgspec.Raw(b"[%b]" % bytes(data).replace(b";", b"],["))
+
+
 _STRICT_ENCODER = json.JSONEncoder(
     ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_convert_value
 )
@@ -67,7 +79,7 @@ with suppress(ImportError):
     import msgspec
 
     decode_json = msgspec.json.decode
-    _encode_quickly = msgspec.json.Encoder(enc_hook=_convert_value).encode
+    _encode_quickly = msgspec.json.Encoder(enc_hook=_convert_array).encode
 
 
 def _parse_float(text: str) -> float:

@@ -33,14 +33,17 @@ def encode_arrays(observation: Observation, call_id: int) -> tuple[bytes, dict[s
     The row of a node that has never reported has -1, and the last of the values.
     """
     reports = observation.nodes
-    table = np.where(reports.table[fields.ROUND] == fields.ABSENT, -1, reports.table)
+    table, is_absent = reports.table, reports.table[fields.ROUND] == fields.ABSENT
+    if is_absent.any():
+        table = np.where(is_absent, -1, table)
     codes = table[fields.VERDICT]
     used_codes = np.bincount(codes + 1)[1:].nonzero()[0]
     indexes = np.where(codes < 0, -1, used_codes.searchsorted(codes)).astype(np.int32)
     verdicts = [*(reports.decoded[code] for code in used_codes.tolist()), (None, ())]
     peers, delays_us = reports.decode_peer_delays()
-    pairs = np.stack((peers.T, np.minimum(delays_us.T, 2**31 - 1)), axis=2).astype(np.int32)
-    pairs[(delays_us.T < 0) | (codes < 0)[:, None]] = -1
+    pairs = np.empty((*peers.T.shape, 2), np.int32)
+    pairs[..., 0] = np.where(delays_us < 0, -1, peers).T
+    pairs[..., 1] = delays_us.clip(-1, 2**31 - 1).T
     columns = {
         "node": (np.arange(len(codes)), None),
         **{name: (table[row], None) for name, row in _NUMBER_ROWS.items()},

@@ -46,6 +46,7 @@ def _serve_replica(advisor_class: Any, options: Record, source: BinaryIO, output
 
     advisor = advisor_class()
     advisor.setup(options)
+    gc.freeze()  # the model's objects stay, so collections need not scan them
     _write_ready(output, advisor, is_batched=True)
     serve_batches(advisor, options, source, output)
 
