@@ -34,7 +34,11 @@ file = "base.toml"
 set.advisor.kind = "good"
 [[experiments]]
 file = "base.toml"
-set.advisor = { kind = "python", target = "model.py:Model", response_timeout_s = 500 }
+[experiments.set.advisor]
+kind = "python"
+target = "model.py:Model"
+response_timeout_s = 500
+latency = { p50_ms = 1 }  # otherwise a trial would take the call in which it waits
 """
 
 

@@ -102,11 +102,9 @@ def try_advisors(
     keys = {job.id: build_trial_key(job.spec) for job in jobs if job.spec.advisor.is_external}
     runs = [job for job in jobs if job.kind == "run" and job.id in keys]
     specs = {keys[job.id]: job.spec for job in reversed(runs)}
-    measured_keys = {
-        keys[job.id]
-        for job in runs
-        if needs_latency(job.spec, job.runtime) or may_queue(job.spec, job.runtime)
-    }
+    measured_keys = {keys[job.id] for job in runs if needs_latency(job.spec, job.runtime)}
+    if len(runs) > 1:
+        measured_keys |= {keys[job.id] for job in runs if may_queue(job.spec, job.runtime)}
     count = min(worker_count or count_available_cores(), _MAX_CONCURRENT_TRIAL_COUNT)
     trials, failures = dict[TrialKey, AdvisorTrial](), dict[TrialKey, JobFailure]()
     # A measurement has the host, and any model server, to itself.

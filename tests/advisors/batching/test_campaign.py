@@ -28,15 +28,15 @@ class Model(gact.Advisor):
 """
 
 
-def run_campaign(directory, worker_count, duration_s=20, **advisor):
+def run_campaign(directory, worker_count, *arguments, duration_s=20, retry_count=0, **advisor):
     """Return the table of results."""
     keys = create_keys(directory, **{"latency": {"p50_ms": 1}} | advisor)
     settings = {"duration_s": duration_s, "cluster.node_count": 4, "load.rate_per_s": 20}
-    campaign = {"runtime": "sim", "retry_count": 0, "replay_fraction": 0}
+    campaign = {"runtime": "sim", "retry_count": retry_count, "replay_fraction": 0}
     campaign |= {"set": settings | {"advisor": keys}, "experiments": [{"sweep": {"seed": SEEDS}}]}
     (directory / "campaign.toml").write_text(tomli_w.dumps(campaign))
     plan = gact.load_campaign(directory / "campaign.toml", control=False)
-    gact.run_campaign(plan, directory / "output", worker_count)
+    gact.run_campaign(plan, directory / "output", worker_count, *arguments)
     return gact.load_results(directory / "output")
 
 

@@ -172,3 +172,15 @@ def test_standing_host_recovers_from_a_hung_replica(tmp_path):
         host.stop()
     assert frames[0].hint.observed_round > 2
     assert read_status(tmp_path)["state"] == "ok"
+
+
+def test_forks_of_an_episode_call_the_model_and_leave_the_run_unchanged(tmp_path):
+    table = {"duration_s": 40, "cluster": {"node_count": 4}, "load": {"rate_per_s": 20}}
+    table["faults"] = [{"kind": "crash", "nodes": "1", "window_s": [15, 20]}]
+    table["advisor"] = create_keys(tmp_path, latency={"p50_ms": 1})
+    spec = build_experiment(table, "test", tmp_path)
+    forked = gact.run_experiment(spec, tmp_path / "forked", "sim")
+    alone = gact.run_experiment(spec, tmp_path / "alone", "sim", control=False)
+    assert forked.trace_digest == alone.trace_digest
+    statuses = list(map(read_status, tmp_path.glob("forked/advised/forks/*")))
+    assert {status["state"] for status in statuses} == {"ok"}

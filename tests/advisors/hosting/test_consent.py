@@ -45,7 +45,7 @@ def edit_advisor(path, **keys):
     path.write_text(tomli_w.dumps(table))
 
 
-@pytest.mark.parametrize("keys", [{"sandbox": False}, {"allow_network": True}])
+@pytest.mark.parametrize("keys", [{"sandbox": False}, {"allow_network": True}, {"gpu_count": 1}])
 def test_unconfined_advisor_needs_consent_unless_it_is_the_users_own(tmp_path, monkeypatch, keys):
     create_result(tmp_path, options={"b": [1, 2.5], "a": {"c": "d"}}, **keys)
     path = shutil.move(tmp_path / "result", tmp_path / "moved") / "experiment.toml"
@@ -54,7 +54,8 @@ def test_unconfined_advisor_needs_consent_unless_it_is_the_users_own(tmp_path, m
     with pytest.raises(InputError, match=f"advisor.{next(iter(keys))}") as error:
         gact.load_experiment(path, {"seed": 2})
     assert gact.load_experiment(path, {"advisor.kind": "good"})
-    assert gact.load_experiment(path, {"advisor.sandbox": True, "advisor.allow_network": False})
+    confinement = {"advisor.sandbox": True, "advisor.allow_network": False, "advisor.gpu_count": 0}
+    assert gact.load_experiment(path, confinement)
     monkeypatch.setenv(CONSENT_VARIABLE, re.findall(r"=(\w{64})", str(error.value))[0])
     assert gact.load_experiment(path, {"seed": 2})
 
