@@ -65,6 +65,13 @@ def list_padded_hints(hint, index):
     return [text] * (1 if (index + 1) % FLOOD_INTERVAL_COUNT else FLOOD_HINT_COUNT)
 
 
+def format_answer(observation, texts):
+    """An upgrade scenario starts with a release that expects a line per hint and an empty line."""
+    if "call_id" not in observation:
+        return "".join(f"{text}\n" for text in texts)
+    return f'{{"call_id": {observation["call_id"]}, "hints": [{",".join(texts)}]}}'
+
+
 def answer_observations(has_padding):
     node_count = json.loads(os.environ["GACT_ADVISOR_CONTEXT"])["node_count"]
     generator = random.Random(1)
@@ -86,7 +93,7 @@ def answer_observations(has_padding):
             answer = {"hint": hint, "is_for_round_entry": is_entry}
             print(json.dumps(answer), file=sys.stderr, flush=True)
             texts = list_padded_hints(hint, index) if has_padding else [json.dumps(hint)]
-        print(f'{{"call_id": {observation["call_id"]}, "hints": [{",".join(texts)}]}}', flush=True)
+        print(format_answer(observation, texts), flush=True)
 
 
 if __name__ == "__main__":

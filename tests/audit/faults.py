@@ -70,6 +70,12 @@ class FaultInjector:
         self.recoveries.append(("f nodes stopped", *self._wait_for_recovery(running_nodes)))
         self._start_nodes()
 
+    def restart_nodes_in_turn(self):
+        """Each node is killed as soon as the previous one has been started again."""
+        for node in self._correct_nodes * 2:
+            self._kill_nodes([node])
+            self._start_nodes()
+
     def kill_quorum(self):
         self._kill_nodes(self._select_nodes(self._f + 1))
         time.sleep(3)

@@ -255,6 +255,27 @@ FULL_SCENARIOS = (
         )
         for behavior in ("equivocate", "withhold-payload")
     ),
+    Scenario(
+        "rolling-restart",
+        7,
+        "good",
+        ("restart_nodes_in_turn", "kill_leader", "kill_all"),
+    ),
+    Scenario(
+        "striped-payloads",
+        10,
+        "audit",
+        ("kill_leader", "wipe_disks", "pause_leader", "kill_all"),
+        {
+            "cluster": {"direct_broadcast_bytes": 0, "min_striped_bytes": 1},
+            "byzantine": [
+                {"behavior": "inconsistent-encoding", "nodes": "0"},
+                {"behavior": "withhold-payload", "nodes": "1"},
+            ],
+        },
+        rate_per_s=1000,
+        value_bytes=(54, 50_000),
+    ),
     # Above 32 nodes, restarted nodes share a poll instead of asking each peer.
     Scenario(
         "restart-poll",
