@@ -6,8 +6,10 @@ from gact.runtime.sim.kernel import disks, layout, processes, reports
 from gact.runtime.sim.kernel.events import create_event, push_event
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
 from gact.runtime.sim.kernel.links import send_copy
-from gact.runtime.sim.kernel.prefetch import load_register
+from gact.runtime.sim.kernel.prefetch import load_register, prefetch_connection
 from gact.runtime.sim.kernel.resources import charge_cpu, reopen_connection
+
+_PREFETCH_COUNT = 32  # of a range's connections at a time
 
 
 def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, stop: int) -> None:
@@ -50,6 +52,9 @@ def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, s
         elif code in (layout.SEND_TO, layout.SEND_RANGE):
             is_range, offset = code == layout.SEND_RANGE, arrays.objects[first].offset
             for index in range(second, third if is_range else second + 1):
+                if is_range and (index - second) % _PREFETCH_COUNT == 0:
+                    for later in range(index, min(index + _PREFETCH_COUNT, third)):
+                        prefetch_connection(arrays, node, arrays.constants[offset + later], message)
                 destination = arrays.constants[offset + index] if is_range else index
                 if destination not in skipped and (
                     recipients == NONE or arrays.constants[recipients + destination]
