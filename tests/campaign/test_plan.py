@@ -1,3 +1,4 @@
+from collections import Counter
 from pathlib import Path
 from statistics import mean
 from typing import get_args
@@ -181,3 +182,18 @@ def test_swept_empty_table_reveals_no_unswept_option(tmp_path):
     experiments = load_campaign(tmp_path / "c.toml").experiments
     assert [item.error for item in experiments] == [None, None]
     assert "secret" not in str([(item.id, item.parameters) for item in experiments])
+
+
+def test_learned_night_has_the_documented_mix():
+    experiments = load_campaign(EXAMPLES / "learned-night.toml").experiments
+    assert [experiment.error for experiment in experiments] == [None] * 400
+    specs = [experiment.spec for experiment in experiments]
+    assert mean(spec.cluster.node_count for spec in specs) == 450
+    assert {(spec.duration_s, spec.load.rate_per_s) for spec in specs} == {(1800, 20_000)}
+    assert len({experiment.control_id for experiment in experiments}) == 100
+    models = Counter((x.advisor.target, x.advisor.options.get("size", "")) for x in specs)
+    assert sorted(models.values()) == [40, 40, 320]
+    largest = max(specs, key=lambda spec: spec.cluster.node_count)
+    links = Counter(largest.list_address_links()[:1000])
+    assert sorted(links.values()) == [150, 250, 600]
+    assert sum(node.cpu_time_factor == 2 for node in largest.list_node_hardware()) == 200
