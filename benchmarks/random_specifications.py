@@ -61,6 +61,8 @@ WHOLE_VALUES: dict[str, list[Any]] = {
     "round_trip_columns": [["source", "destination", "rtt_ms"]],
     "options": [{"a": [1, {"b": 0.5}]}, {"limit": float("inf")}, {"ü": ""}],
 }
+# They need a GPU, a BatchAdvisor or an advisor that reports the version.
+SKIPPED_KEYS = {("advisor", name) for name in ("gpu_count", "max_batch_size", "version")}
 # Keys that are valid only together.
 GROUPS = [
     {("network", "regions"): ["a,b", "europe"], ("network", "round_trip_ms"): [[0, 30], [50, 1]]},
@@ -115,6 +117,8 @@ class TableGenerator:
     def _fill_struct(self, path: KeyPath, info: Any) -> None:
         for field in info.fields:
             key = (*path, field.encode_name)
+            if key in SKIPPED_KEYS:
+                continue
             options = [
                 t for t in getattr(field.type, "types", [field.type]) if t != inspect.NoneType()
             ]

@@ -28,6 +28,16 @@ online learner starts fresh. A campaign runs one trial per advisor and cluster s
 
 There is no file of measurements. Each advised run's manifest has the completed specification, and a resumption reads it there.
 
+The first version stored the result like a value of the user's. `gact run DIR/experiment.toml --set advisor.options.size=...` then
+simulated a slow model with the fast one's latency. `trial_digest` now ties the values to the advisor and the cluster's size. A model
+that turns slow only later is still missed, so a run warns if calls exceeded the deadline in wall time but not in virtual time.
+
+## Queueing behind other runs
+
+With `"measured"`, 32 workers once queued at one server for 574 ms, no advice was in force, and all verdicts were `unharmed`. Runs
+that use a server or a GPU now take turns by default. Above that limit, a run is void if its median exceeds the trial's by half.
+The tail is not compared, because 64 calls do not determine it.
+
 ## Versions
 
 The same trial reads the advisor's `version`. A sandboxed advisor without a network is identified by its digest, so its version

@@ -21,7 +21,7 @@ punctual command's, so no inference could fix it.
 - Output is read only while a call is open. A line therefore belongs to the call of the next answer in the stream, whenever it
   was written, and a simulation no longer depends on wall time.
 - With that rule, the live host needs no reader of its own. A thread runs the simulator's `BlockingCaller`, and one coroutine
-  serves built-in and external advisors. The live callers shrank from 505 lines to 80, and `activity.py` is gone.
+  serves built-in and external advisors. The live callers shrank from 505 lines to 78, and `activity.py` is gone.
 - A late answer's hints get a `call_age_ms` above the deadline. The guard already rejects those, so neither it nor its checkers
   changed. The log of answers has the earlier call's id, for the export.
 - A stray line gets a prefix. Otherwise an old-style hint would be valid.

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import resource
 import secrets
 import socket
 import struct
@@ -65,6 +66,9 @@ class ModelServer:
         """Return the variables with which another process's runs of `advisor` use this server."""
         if advisor.kind != "python" or advisor.max_batch_size is None:
             return {}
+        # A host may then have hundreds of workers, each with several descriptors in the caller.
+        _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
         name, secret = self.acquire_address()
         return {_SERVER_VARIABLE: f"{name} {secret.decode()}"}
 

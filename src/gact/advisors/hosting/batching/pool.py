@@ -18,7 +18,7 @@ from gact.advisors.status import AdvisorStartError
 from gact.system import count_available_cores
 
 _ATTEMPT_COUNT = 3  # of a call alone, and of a setup
-_CORES_PER_REPLICA = 4
+_CORES_PER_REPLICA = 2
 _MIN_GATHER_S = 0.02
 _ACTIVE_RUN_S = 1.0  # a run that has not called for so long after its answer is not awaited
 _CLOSE_TIMEOUT_S = 3.0
