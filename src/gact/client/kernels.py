@@ -440,3 +440,10 @@ def accept_results(
             sessions[row + RESULT_RETRY_US] = now_us  # an earlier reply was lost
         deadline_us[0] = min(deadline_us[0], sessions[row + RESULT_RETRY_US])
     return count
+
+
+def sum_counts(sessions: IntArray, session_count: int, column: int) -> int:
+    total = 0
+    for session in range(session_count):
+        total += sessions[session * WIDTH + column]
+    return total

@@ -103,7 +103,7 @@ class Sessions:
 
     def get_range(self, session: int, count_column: int) -> slice:
         """Return the session's part of `requests` or `awaited`, whose counts are in that column."""
-        start = int(self.rows[:session, count_column].sum())
+        start = kernels.sum_counts(self.rows, session, count_column)
         return slice(start, start + self.rows.item(session, count_column))
 
     def is_owned(self, session: int) -> bool:

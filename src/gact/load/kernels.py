@@ -38,18 +38,19 @@ def select_ranks(
 
 def select_values(
     draws: UInt32Column,
-    limits: FloatArray,
+    limits: IntArray,
     limit_count: int,
     choices: NDArray[np.uint32],
     values: NDArray[np.uint32],
     count: int,
 ) -> int:
-    """Select the choice whose index is the number of `limits` that a draw's quantile reaches."""
+    """Select the choice whose index is the number of the ascending `limits` that a draw reaches."""
     for index in range(count):
-        choice = 0
-        for limit_index in range(limit_count):
-            choice += limits[limit_index] <= draws[index] / 2.0**32
-        values[index] = choices[choice]
+        values[index] = choices[0]
+    for limit_index in range(limit_count):
+        limit, choice = limits[limit_index], choices[limit_index + 1]
+        for index in range(count):
+            values[index] = choice if draws[index] >= limit else values[index]
     return 0
 
 

@@ -37,14 +37,21 @@ def draw_arrivals(stream: Stream, start: int, count: int) -> IntArray:
     return arrivals
 
 
+def compute_draw_limits(weights: FloatArray) -> IntArray:
+    """Return the least 32-bit draw of each choice but the first."""
+    totals = weights.cumsum()
+    limits: IntArray = np.ceil(totals[:-1] / totals[-1] * 2**32).astype(np.int64)
+    return limits
+
+
 def draw_weighted_values(
-    stream: Stream, choices: NDArray[np.uint32], weights: FloatArray, count: int
+    stream: Stream, choices: NDArray[np.uint32], limits: IntArray, count: int
 ) -> NDArray[np.uint32]:
+    """`limits` are from `compute_draw_limits`."""
     if len(choices) == 1:
         return np.full(count, choices[0], np.uint32)
-    totals, values = weights.cumsum(), np.empty(count, np.uint32)
-    draws = open_stream(stream).digest(4 * count)
-    kernels.select_values(draws, totals / totals[-1], len(totals) - 1, choices, values, count)
+    draws, values = open_stream(stream).digest(4 * count), np.empty(count, np.uint32)
+    kernels.select_values(draws, limits, len(limits), choices, values, count)
     return values
 
 

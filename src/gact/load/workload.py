@@ -65,7 +65,8 @@ class Workload:
         self._profile = RateProfile(load, spec.duration_s)
         sizes = load.list_command_sizes()
         self._value_lengths = np.array([size.size_bytes - KEY_BYTES for size in sizes], np.uint32)
-        self._size_weights = np.array([size.weight for size in sizes], np.float64)
+        weights = np.array([size.weight for size in sizes], np.float64)
+        self._size_limits = sampling.compute_draw_limits(weights)
         # Sized for the largest command, so that request boundaries do not depend on the sizes
         # drawn.
         largest_bytes = max(size.size_bytes for size in sizes) + COMMAND_OVERHEAD_BYTES
@@ -120,7 +121,7 @@ class Workload:
         words = sampling.open_stream(("keys", *labels)).digest(8 * count)
         key_ids = sampling.select_zipf_ranks(words, load.key_count, load.key_zipf_exponent)
         value_lengths = sampling.draw_weighted_values(
-            ("sizes", *labels), self._value_lengths, self._size_weights, count
+            ("sizes", *labels), self._value_lengths, self._size_limits, count
         )
         kernels.select_gets(words, load.read_fraction, value_lengths, count)
         if self._has_value_pool:

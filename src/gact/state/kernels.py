@@ -223,9 +223,9 @@ def copy_results(
 
 
 def export_chunk(
-    entries: IntArray, id_count: int, chunks: Int64Column, output: ByteArray, cursor: IntArray
+    entries: IntArray, id_count: int, chunks: Int64Column, output: bytes, cursor: IntArray
 ) -> int:
-    """Fill `output` with the next chunk of the value column, and return its size.
+    """Fill the new `output` with the next chunk of the value column, and return its size.
 
     `cursor` holds a key id, an offset in its value, and that value's offset in the column. The
     location of each complete value becomes the last of these.

@@ -1,5 +1,7 @@
 """The mutable key-value table. Each value stays where it is: in a snapshot or in a request."""
 
+import ctypes
+
 import numpy as np
 
 from gact.arrays import IntArray
@@ -10,6 +12,11 @@ from gact.state.key_index import KeyIndex
 from gact.state.requests import RequestTable
 from gact.state.snapshots import CHUNK_BYTES, Columns
 from gact.state.value_sources import Reads, ValueChunks, ValueSource, get_address
+
+_allocate_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyBytes_FromStringAndSize", ctypes.pythonapi)
+)
+"""With None, it returns uninitialized `bytes`, which their creator may fill before any use."""
 
 
 class Table:
@@ -54,11 +61,12 @@ class Table:
         """Return one put per key, in the order of their first puts, and release the requests."""
         id_count, rows, addresses = self._index.id_count, self._index.rows, self._chunks.addresses
         lengths = self._index.get_column(key_row.VALUE_LENGTH)[1:].astype("<u4")
-        output = np.empty(min(int(lengths.sum()), CHUNK_BYTES), np.uint8)
-        chunks, cursor = [], np.array([1, 0, 0], np.int64)
+        chunks, cursor, remaining_bytes = [], np.array([1, 0, 0], np.int64), int(lengths.sum())
         while cursor[0] < id_count:
-            if size := kernels.export_chunk(rows, id_count, addresses, output, cursor):
-                chunks.append(output[:size].tobytes())
+            chunk = _allocate_bytes(None, min(remaining_bytes, CHUNK_BYTES))
+            remaining_bytes -= kernels.export_chunk(rows, id_count, addresses, chunk, cursor)
+            if chunk:
+                chunks.append(chunk)
         self._replace_chunks(tuple(chunks))
         key_lengths, keys = self._index.export_keys()
         return Columns(key_lengths, lengths.tobytes(), keys, self._chunks.chunks)
