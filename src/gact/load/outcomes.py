@@ -1,6 +1,7 @@
 """Joins the offered load with the recorded answers: one row for each offered request."""
 
 from collections.abc import Iterator
+from functools import lru_cache
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +10,7 @@ from msgspec.structs import astuple
 
 from gact.arrays import IntArray
 from gact.evidence.clients import SessionEvidence, read_client_evidence
+from gact.load.arrivals import RequestSchedule
 from gact.load.workload import Workload, build_recorded_workload, list_schedules
 from gact.spec.experiment import ExperimentSpec
 
@@ -31,9 +33,9 @@ def _iterate_request_outcomes(
 ) -> Iterator[RequestOutcomes]:
     """Yield the rows of each session in turn, in scheduled order."""
     evidence = read_client_evidence(run_directory, spec.load.session_count)
-    workload = build_recorded_workload(spec, evidence)
+    tables = _list_offered_tables(build_recorded_workload(spec, evidence))
     for session, session_evidence in enumerate(evidence.sessions):
-        offered = _tabulate_offered_requests(workload, session)
+        offered = tables[session]
         row_count = offered.shape[1]
         answers = _tabulate_answers(session_evidence, row_count)
         yield RequestOutcomes(np.full(row_count, session), *offered, *answers)
@@ -44,9 +46,14 @@ def read_request_outcomes(run_directory: Path, spec: ExperimentSpec) -> RequestO
     return RequestOutcomes(*(np.concatenate(column) for column in zip(*parts, strict=True)))
 
 
-def _tabulate_offered_requests(workload: Workload, session: int) -> IntArray:
+@lru_cache(1)  # each fork of a run has the run's workload
+def _list_offered_tables(workload: Workload) -> list[IntArray]:
+    return list(map(_tabulate_offered_requests, list_schedules(workload)))
+
+
+def _tabulate_offered_requests(schedules: list[RequestSchedule]) -> IntArray:
     parts = [np.empty((4, 0), np.int64)]
-    for schedule in list_schedules(workload)[session]:
+    for schedule in schedules:
         starts, stops = schedule.bounds[:-1], schedule.bounds[1:]
         first_indexes = starts + schedule.first_command_index
         times_us = (schedule.first_scheduled_us, schedule.last_scheduled_us)
