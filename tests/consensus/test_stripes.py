@@ -1,8 +1,9 @@
 """Striped payloads, with the real code and real signatures of pieces."""
 
 from collections import Counter
-from itertools import combinations
+from itertools import combinations, product
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from gact.consensus.messages import (
     Proposal,
     Vote,
 )
+from gact.consensus.payloads.piece_receiver import MAX_EXPANSION
 from gact.consensus.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
 from gact.consensus.payloads.relay_tree import RelayTree
 from gact.consensus.payloads.stripe_layout import StripeLayout
@@ -167,6 +169,7 @@ def test_repeated_piece_and_piece_of_another_stripe_do_not_count():
         {"data_count": 0},
         {"data_count": -1},
         {"sent_count": 8},
+        {"data_count": 1, "sent_count": 7},
         {"data_count": 1 << 62, "sent_count": 1 << 62},
         {"attempt": -1},
         {"attempt": 1 << 62},
@@ -181,6 +184,13 @@ def test_signed_piece_with_illegal_fields_is_not_relayed(changes):
     illegal = follower.sign_piece(replace(piece, **changes), 0)
     assert network.deliver(follower.leader, follower.roots[0], illegal) == []
     assert network.deliver(follower.leader, follower.roots[0], piece) != []
+
+
+def test_signed_piece_beyond_the_announced_stripes_is_not_relayed():
+    follower = Follower()
+    network, pieces = follower.network, follower.encode_pieces(plan=(3, 4))
+    assert network.deliver(follower.leader, follower.roots[4], pieces[4]) == []
+    assert network.deliver(follower.leader, follower.roots[3], pieces[3]) != []
 
 
 def test_second_encoding_of_a_round_is_ignored():
@@ -323,6 +333,22 @@ def test_groups_partition_the_nodes_and_each_has_every_stripe(node_count, preset
     layout = StripeLayout(build_config(node_count, preset=preset))
     assert sorted(node for group in layout.groups for node in group) == list(range(node_count))
     assert all(4 <= layout.stripe_count <= len(group) < 60 for group in layout.groups)
+
+
+def test_no_node_is_absent_from_the_genesis_qc():
+    layout = StripeLayout(build_config(150, preset="wan"))
+    np.resize(np.array([7, 0, 7], np.uint8), 150)  # NumPy reuses this array's memory
+    assert not layout.find_absent_nodes(b"").any()
+
+
+@pytest.mark.parametrize("algorithm", ["none", "cubic", "bbr"])
+@pytest.mark.parametrize("node_count", [4, 7, 35, 150, 1000])
+def test_followers_accept_every_plan(node_count, algorithm):
+    relay_tree = RelayTree(build_config(node_count, preset="wan", congestion_control=algorithm))
+    for leader, payload_bytes, ninths in product(range(4), (1, 50_000, 32 << 20), range(6)):
+        data_count, sent_count = relay_tree.planner.select_plan(payload_bytes, leader, ninths / 9)
+        assert 1 <= data_count <= sent_count <= MAX_EXPANSION * data_count
+        assert sent_count < relay_tree.stripe_layout.stripe_count
 
 
 def test_range_of_faulty_ids_fills_no_group_and_no_stripe():

@@ -8,6 +8,7 @@ from gact.advisors.calls.report_kernels import IS_BASELINE
 from gact.advisors.context import AdvisorContext
 from gact.advisors.observation import Observation
 from gact.arrays import BoolArray
+from gact.crypto.bitmaps import unpack_bitmap
 from gact.faults.windows import iterate_single_faults
 from gact.spec.advisor import NodePool, SelectionSpec
 from gact.spec.experiment import ExperimentSpec
@@ -58,7 +59,7 @@ class NodeSelector:
         return tuple(pool[start:] + pool[:start])[:count]
 
     def _mark_pool(self, pool: NodePool, observation: Observation, margin_s: float) -> BoolArray:
-        is_live = self._unpack_bitmap(observation.live_nodes)
+        is_live = unpack_bitmap(observation.live_nodes, self._context.node_count)
         match pool:
             case "all":
                 return np.ones_like(is_live)
@@ -83,14 +84,9 @@ class NodeSelector:
             case "recent-leaders":
                 return self._mark_nodes(observation.recent_leaders)
             case "non-voters":
-                return is_live & ~self._unpack_bitmap(observation.voters)
+                return is_live & ~unpack_bitmap(observation.voters, len(is_live))
 
     def _mark_nodes(self, nodes: Iterable[int]) -> BoolArray:
         marks = np.zeros(self._context.node_count, np.bool_)
         marks[[node for node in nodes if 0 <= node < len(marks)]] = True
         return marks
-
-    def _unpack_bitmap(self, bitmap: bytes) -> BoolArray:
-        node_count = self._context.node_count
-        data = np.frombuffer(bitmap.ljust((node_count + 7) // 8, b"\0"), np.uint8)
-        return np.unpackbits(data, count=node_count, bitorder="little").astype(np.bool_)

@@ -88,7 +88,7 @@ class ExactCoder:
         pieces = environment.load_slot(_PIECES[piece.header.round % OPEN_ROUND_COUNT])
         try:
             return Proposal(piece.header, self._decode_requests(decode_pieces(pieces)))
-        except (DecodeError, RecursionError):
+        except (DecodeError, RecursionError, UnicodeDecodeError):
             return None
 
 

@@ -41,6 +41,7 @@ from gact.crypto.hashing import hash_fields
 REPAIR_TIMER = Timer("piece_repair")
 OWN_PIECES = MessageTable("own_pieces", OPEN_ROUND_COUNT)  # of the node's stripe, by round
 ZONE_SENT_US = Register("zone_sent_us", LONG_AGO)  # when the roots of this zone last had pieces
+MAX_EXPANSION = 6  # of `sent_count` over `data_count`
 
 _PIECE_REPAIR_COUNT, _MAX_REPAIR_COUNT = 2, 8  # the later ones ask for a whole copy
 _MAX_QUERY_COUNT = 8  # per repair
@@ -96,15 +97,13 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
     is_root = 1 - flag_different(environment.sender, header.proposer)
     relay = select_value(is_root, node, environment.sender)
     bit, key = look_up(layout.stripe_bits, relay), _compute_key(piece)
-    bit *= flag_different(bit, layout.stripe_bits[header.proposer])
-    if not bit:
+    sent_bits = _compute_sent_bits(replica, piece)
+    if not bit * (sent_bits // get_maximum(bit, 1) % 2):
         return None
     is_first = bool(environment[collection.key] != key)
-    if (
-        environment[collection.round] >= header.round
-        if is_first
-        else (environment[collection.held_bits] // bit % 2)
-    ):
+    if is_first and environment[collection.round] >= header.round:
+        return None
+    if not is_first and environment[collection.held_bits] // bit % 2:
         return None
     index = layout.get_index(look_up(layout.stripes, relay), header.proposer)
     digest = shared.piece_coder.hash_data(piece.data, index)
@@ -120,7 +119,6 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
         _relay_piece(replica, piece, is_root)
         relay = node
     if piece.attempt:
-        sent_bits = _compute_sent_bits(replica, piece)
         environment[collection.sent_bits] = get_maximum(
             environment[collection.sent_bits], sent_bits
         )
@@ -147,13 +145,16 @@ def _is_open(replica: Replica, round_number: int) -> bool:
 
 
 def _has_legal_fields(piece: Piece, stripe_count: int) -> bool:
-    """A request's encoding is less than twice its `size_bytes`."""
+    """They bound what a faulty leader makes others relay, as a multiple of its payload.
+
+    A request's encoding is less than twice its `size_bytes`.
+    """
+    data_count, max_bytes = piece.data_count, 2 * piece.header.payload_bytes
     return (
-        1 <= piece.data_count <= piece.sent_count < stripe_count
+        1 <= data_count <= piece.sent_count < stripe_count
+        and piece.sent_count <= MAX_EXPANSION * data_count
         and 0 <= piece.attempt < 1 << 8
-        and 0
-        < len(piece.data)
-        <= 2 * piece.header.payload_bytes // piece.data_count + _PADDING_BYTES
+        and 0 < len(piece.data) <= max_bytes // data_count + _PADDING_BYTES
     )
 
 

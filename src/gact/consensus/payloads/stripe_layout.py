@@ -11,11 +11,12 @@ from functools import lru_cache
 from itertools import accumulate, chain, groupby
 
 import numpy as np
-from numpy.typing import NDArray
 
+from gact.arrays import BoolArray
 from gact.consensus.payloads.reed_solomon import MAX_PIECE_COUNT
 from gact.core.config import ClusterConfig
 from gact.core.local import flag_less, look_up
+from gact.crypto.bitmaps import unpack_bitmap
 from gact.crypto.hashing import hash_fields
 
 OPEN_ROUND_COUNT = 4
@@ -109,12 +110,11 @@ class StripeLayout:
         group_index = look_up(self._neighbors, row + attempt % group_count)
         return self._relays, 2 * group_count * stripe + group_index
 
-    def _find_absent_nodes(self, voters: bytes) -> NDArray[np.bool_]:
+    def _find_absent_nodes(self, voters: bytes) -> BoolArray:
         """A QC has only the first votes, so a group with few of them may just be distant."""
-        count = len(self.stripes)
-        bits = np.unpackbits(np.frombuffer(voters, np.uint8), count=count, bitorder="little")
-        is_near = 3 * np.bincount(self._group_array, bits) >= self._group_sizes
-        is_absent: NDArray[np.bool_] = (bits == 0) & is_near[self._group_array]
+        is_signer = unpack_bitmap(voters, len(self.stripes))
+        is_near = 3 * np.bincount(self._group_array, is_signer) >= self._group_sizes
+        is_absent: BoolArray = ~is_signer & is_near[self._group_array]
         return is_absent
 
     def _compute_stops(self, voters: bytes) -> tuple[int, ...]:
