@@ -4,6 +4,8 @@ The goal was half the CPU time of `66a7e1c` for one arm, and 0.6 times its wall 
 at 1,000, which misses it. A shortened night takes 0.52 to 0.70 times, with a median of 0.64: a miss too. The changes and their own gains are in `request-tables.md`,
 `control-steps.md`, `guard-step.md`, `byzantine-steps.md` and `step-overhead.md`.
 
+`wan-round-cost.md` continues this entry.
+
 This file compares whole commits with `66a7e1c`, alternately, three times each, on a 32-core AMD EPYC VM that ran nothing else, with CPython 3.11.7 and compiled kernels
 in the cache. Each pair has seeds of its own, the same for both commits, that nothing was tuned on. The VM's speed varied by 30% between pairs, so ratios are within a pair.
 
