@@ -71,6 +71,9 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
         ([[EQUAL] * 16], "cleared"),
         ([[LOSS, GAIN] + [EQUAL] * 14], "cleared"),
         ([[LOSS] + [EQUAL] * 15], "undecided"),
+        ([[LOSS] + [EQUAL] * 15, [EQUAL] * 16], "cleared"),
+        ([[EQUAL] * 16, [LOSS] * 16], "cleared"),  # one further pair's accident
+        ([[EQUAL] * 16, [LOSS] * 16, [LOSS] + [EQUAL] * 15], "undecided"),
         ([[LOSS] * 64], "undecided"),  # the forks of one pair may have inherited an accident
         ([[LOSS] * 64, [LOSS] * 64, [GAIN] * 16, [GAIN] * 16], "undecided"),
         ([[LOSS] * 3 + [EQUAL] * 13] * 5, "undecided"),

@@ -5,7 +5,7 @@ runs, so a harm must repeat over pairs, however many forks show it.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import accumulate
 from math import comb, log, sqrt
 from statistics import fmean, stdev
@@ -21,13 +21,16 @@ MIN_HARM_PAIR_COUNT = 4
 MIN_CLEARING_FORK_COUNT = 16  # a loss in a quarter of the trials passes them with 1%
 # Of a false confirmation by one test. It is divided among the screened differences.
 _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
-# Of the sign test over pairs: six, or in the end five, have more losses than gains, and none fewer.
-_EARLY_SIGN_PROBABILITY, _FINAL_SIGN_PROBABILITY = 0.02, 0.033
+# Six pairs have more losses than gains, and none has fewer. After the last one five suffice, unless
+# all trials of one lose, as they do if its forks inherited an accident.
+_PAIR_SIGN_PROBABILITY, _FINAL_PAIR_SIGN_PROBABILITY = 0.02, 0.033
 _CLEARING_PROBABILITY = 0.1  # that one test clears a mean that is exactly at its threshold
 # A surplus of losses that is less likely than this is not cleared. Without forks there are too few
 # trials to confirm an intermittent harm, so two losses and no gain suffice.
 _SURPLUS_PROBABILITY, _UNFORKED_SURPLUS_PROBABILITY = 0.05, 0.26
-_MAX_EARLY_LOSS_RATIO = 1.5  # of losses to gains, for clearing before the last pair
+_MIN_SURPLUS_PAIR_COUNT = 3  # with forks; those of fewer pairs may have inherited an accident
+# Before the last pair, a difference is cleared only if its losses are balanced or this rare.
+_MAX_EARLY_LOSS_RATIO, _MAX_EARLY_SURPLUS_FRACTION = 1.5, 0.04
 _OUTLIER_RATIO, _EXTREME_RATIO = 2, 5
 _MIN_EXTREME_COUNT, _MIN_EXTREME_PAIR_COUNT = 4, 3
 
@@ -79,10 +82,24 @@ def is_mean_immaterial(excesses: Sequence[float]) -> bool:
     return len(excesses) > 1 and compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
 
 
-def has_surplus_of_losses(trials: Sequence[PairValues], metric: Metric, can_fork: bool) -> bool:
-    """A mean below the threshold can hide a loss that many trials have."""
-    limit = _SURPLUS_PROBABILITY if can_fork else _UNFORKED_SURPLUS_PROBABILITY
-    return _compute_sign_probability(*count_signs(trials, metric)) < limit
+def has_surplus_of_losses(
+    groups: Iterable[Sequence[PairValues]], metric: Metric, can_fork: bool
+) -> bool:
+    """A mean below the threshold can hide a loss that many trials have. `groups` are by pair."""
+    counts = [count_signs(group, metric) for group in groups]
+    probability = _compute_sign_probability(*map(sum, zip(*counts, strict=True)))
+    if not can_fork:
+        return probability < _UNFORKED_SURPLUS_PROBABILITY
+    pair_count = sum(loss_count > gain_count for loss_count, gain_count in counts)
+    return probability < _SURPLUS_PROBABILITY and pair_count >= _MIN_SURPLUS_PAIR_COUNT
+
+
+def group_trials(trials: Iterable[PairValues]) -> list[list[PairValues]]:
+    """Return the trials of each pair."""
+    groups = defaultdict(list)
+    for trial in trials:
+        groups[trial.index].append(trial)
+    return list(groups.values())
 
 
 def count_signs(trials: Sequence[PairValues], metric: Metric) -> tuple[int, int]:
@@ -105,11 +122,7 @@ def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tup
 def _group_fresh_trials(
     trials: Sequence[PairValues], test: DifferenceTest
 ) -> list[list[PairValues]]:
-    groups = defaultdict(list)
-    for trial in trials:
-        if trial.index != test.screening_index:
-            groups[trial.index].append(trial)
-    return list(groups.values())
+    return group_trials(trial for trial in trials if trial.index != test.screening_index)
 
 
 def _is_confirmed(groups: list[list[PairValues]], test: DifferenceTest) -> bool:
@@ -125,7 +138,10 @@ def _is_confirmed(groups: list[list[PairValues]], test: DifferenceTest) -> bool:
         if compute_mean_bounds(log_ratios, probability)[0] > 0:
             return True
     counts = [count_signs(group, metric) for group in groups]
-    sign_probability = _FINAL_SIGN_PROBABILITY if test.is_at_limit else _EARLY_SIGN_PROBABILITY
+    is_final = test.is_at_limit and all(
+        x < len(y) for (x, _), y in zip(counts, groups, strict=True)
+    )
+    sign_probability = _FINAL_PAIR_SIGN_PROBABILITY if is_final else _PAIR_SIGN_PROBABILITY
     pair_counts = sum(x > y for x, y in counts), sum(x < y for x, y in counts)
     return (
         _compute_sign_probability(*map(sum, zip(*counts, strict=True))) < probability
@@ -139,11 +155,18 @@ def _is_cleared(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     has_forks = any(trial.draw_index is not None for trial in trials)
     looks = list(accumulate(groups))
     excesses = [metric.compute_excess(x.advised, x.control) for group in groups for x in group]
-    if not looks or fmean(excesses) > 0 or has_surplus_of_losses(trials, metric, test.can_fork):
+    if (
+        not looks
+        or fmean(excesses) > 0
+        or has_surplus_of_losses(group_trials(trials), metric, test.can_fork)
+    ):
         return False
     for look in looks:
         loss_count, gain_count = count_signs(look, metric)
-        is_early_end = loss_count <= _MAX_EARLY_LOSS_RATIO * gain_count and len(look) >= (
+        max_loss_count = max(
+            _MAX_EARLY_LOSS_RATIO * gain_count, gain_count + _MAX_EARLY_SURPLUS_FRACTION * len(look)
+        )
+        is_early_end = loss_count <= max_loss_count and len(look) >= (
             MIN_CLEARING_FORK_COUNT if has_forks else MIN_PAIR_COUNT
         )
         is_last = test.is_at_limit and look is looks[-1]

@@ -21,7 +21,12 @@ from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.bounds import compute_upper_bound, describe_bound, find_weakest_bound, pool_bounds
-from gact.verdict.confirmation import compute_mean_bounds, has_surplus_of_losses, is_mean_immaterial
+from gact.verdict.confirmation import (
+    compute_mean_bounds,
+    group_trials,
+    has_surplus_of_losses,
+    is_mean_immaterial,
+)
 from gact.verdict.harms import format_value
 from gact.verdict.measurements import StatisticKey, identify_statistic
 from gact.verdict.metrics import build_metrics
@@ -338,11 +343,11 @@ def _test_statistics(
             )
             yield "harmed", harm
             continue
-        trials = list(chain(*samples[statistic].values()))
+        groups = chain(*map(group_trials, samples[statistic].values()))
         is_cleared = is_testable and is_mean_immaterial(excesses)
         if "outlier" in own_results or (
             "undecided" in own_results
-            and (not is_cleared or has_surplus_of_losses(trials, metric, can_fork))
+            and (not is_cleared or has_surplus_of_losses(groups, metric, can_fork))
         ):
             yield "inconclusive", None
 
