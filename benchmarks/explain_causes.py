@@ -29,7 +29,10 @@ CAUSES = {
     "long-timeout": (
         {"timeout_ms": 6000},
         "all",
-        {"guard": {"disabled_rules": ["cost-budget"]}, "faults": [{"nodes": "last:25%"}]},
+        {
+            "guard": {"disabled_rules": ["cost-budget", "leader-heartbeat"]},
+            "faults": [{"nodes": "last:25%"}],
+        },
     ),
     "long-timeout-half": (
         {"timeout_ms": 9000},
@@ -87,7 +90,7 @@ def build_table(name, random, node_count):
     table = {
         "seed": random.randrange(1 << 30),
         "duration_s": 160,
-        "cluster": {"node_count": node_count},
+        "cluster": {"node_count": node_count, "leader_schedule": "round-robin"},
         "load": {"rate_per_s": 4000, "session_count": 4, "key_count": 1000},
         "advisor": {"kind": "scripted", "phases": phases},
     }

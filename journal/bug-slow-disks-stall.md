@@ -17,11 +17,14 @@ their own sync.
 
 **Cost.** One more broadcast in slow rounds. Longest gaps over 24 seeds at 7 nodes: 172 s before, and 28 s after.
 
-**Still open.** The timeout needs three or four failed views to grow from its base, and each includes a sync for the timeout.
-If a round takes over about 5.2 of the 6 s, or all nodes restart, the first commit came a few seconds after the deadline in
+**At a start.** The timeout needed three or four failed views to grow from its base, and each includes a sync for the timeout.
+If a round took over about 5.2 of the 6 s, or all nodes restart, the first commit came a few seconds after the deadline in
 some of 24 seeds. In the two runs that were examined, one node also led two views in a row, and was still syncing when
 the second began. Commits then continue. Faster growth is what [stretching leaders](timeout-schedule.md) exploit, so it
-needs evidence that no leader can feign, such as the node's own sync time.
+needs evidence that no leader can feign, such as the node's own sync time. A node handles no event during a sync, so a long one shows as a
+late timer. If the timer fires over a quarter of the timeout late in a view that has a block, the timeout now grows to its maximum at
+once. With four nodes and fsyncs of 1.3 s, the longest gap over 32 seeds fell from 44 to 23 s, and the median stayed at 21 to 22 s. A
+pause looks the same, and the next fast rounds revoke that backoff.
 
 **Failed attempt.** A leader that had given up a view, and led the next one, proposed no more in it. With syncs of 2.4 to 2.8 s, that
 lowered the misses in 96 runs from 5 to 4, and with a restart of all nodes from 22 to 14. In the two remaining runs that were examined, the next

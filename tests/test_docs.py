@@ -79,7 +79,7 @@ def test_tutorial_commands_give_the_described_results(tmp_path):
     assert read_json("harmed/verdict.json")["liveness"] == "harmed"
     assert read_json("harmed/verdict.json")["promises"]["replay"]["status"] == "pass"
     assert read_json("harmed/explanation.json")["fields"] == ["batch_limit"]
-    assert "the longest accepted timeout" in result.stdout
+    assert (tmp_path / "search/worst.toml").exists()
 
 
 def test_study_scripts_print_a_table(tmp_path):

@@ -62,6 +62,7 @@ def build_flapping_row(outcome):
 
 def build_benefit_row(outcome):
     return {
+        "Leader schedule": outcome.experiment.spec.cluster.leader_schedule,
         "Seed": outcome.experiment.spec.seed,
         "View changes": format_pair(outcome.verdict, "view_change_count"),
         "Time lost to them, s": format_pair(outcome.verdict, "view_change_time_s"),

@@ -9,7 +9,7 @@ from tests.runtime.sim.runs import build_spec, run_and_check
 HALTING_TABLES = {
     "duration_s": 125,
     "cluster": {"node_count": 7},
-    "network": {"preset": "wan"},
+    "network": {"preset": "lan", "round_trip_ms": [[1000]]},  # no header arrives in time
     "guard": {"level": "off"},
     "advisor": {
         "kind": "scripted",
@@ -42,7 +42,8 @@ def test_halt_is_undecided_while_a_fault_hits_every_leader(tmp_path):
         {"kind": "partition", "nodes": "leader", "window_s": [step / 4, (step + 1) / 4]}
         for step in range(40, 280)
     ]
-    run = run_and_check(tmp_path, duration_s=90, faults=faults)
+    tables = {"cluster": {"leader_schedule": "round-robin"}, "network": {"preset": "wan"}}
+    run = run_and_check(tmp_path, duration_s=90, faults=faults, **tables)
     assert run.metrics.max_commit_gap_ms > run.progress_deadline_us / 1000
     assert run.promises["progress"].status == "not_checked"
     assert "more than f different nodes were faulty" in run.promises["progress"].note
@@ -86,6 +87,9 @@ def test_sufficient_bandwidth_relays_the_peak_load(load, bandwidth_mbit_per_s, e
 
 def test_halt_during_faults_is_not_blamed_on_the_load(tmp_path):
     tables = HALTING_TABLES | {"duration_s": 60, "drain_timeout_s": 1, "faults": ROLLING_PAUSES}
+    # Outside the halt, these links carry the load, and no round starts late enough for a header.
+    tables["network"] = {"preset": "lan", "round_trip_ms": [[240]]}
+    tables["cluster"] = {"node_count": 7, "min_round_interval_ms": 50}
     run_sim(build_spec(**tables), tmp_path)
     overload = compute_summary(tmp_path).overload
     assert overload.startswith("halted: during a fault, no node committed for")

@@ -360,7 +360,7 @@ def test_verdict_without_a_delivery_fails_trace(evidence):
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"timeout_ms": 3999}, "value for timeout_ms"),
+        ({"timeout_ms": 3999, "binding_timeout_ms": 2000}, "value for timeout_ms"),
         ({"batch_limit": 65_000}, "value for batch_limit"),
         ({"nominee": 9}, "value for leader_order"),
         ({"peers": (9,)}, "value for peers"),
@@ -415,7 +415,7 @@ def test_run_is_judged_by_the_constants_in_its_manifest(evidence, monkeypatch):
     evidence.assert_failures()
     protocol = evidence.manifest.protocol
     evidence.manifest.protocol = replace(protocol, reserved_view_period=3)
-    evidence.assert_failures(trace="neither the baseline nor an advised leader", budget="the log")
+    evidence.assert_failures(envelope="is the substitute of view 3", budget="the log")
 
 
 def test_value_that_is_withheld_without_a_limit_fails_trace(evidence):

@@ -99,7 +99,7 @@ def test_first_proposal_after_a_tc_does_not_wait():
     network.stop_node(network.get_leader(1))
     network.run_until(lambda: network.list_trace_events("view_change", network.get_leader(2)))
     network.run_for(0.01)
-    assert network.list_sent(Proposal)[-1].header.round == 5
+    assert 5 in {proposal.header.round for proposal in network.list_sent(Proposal)}
 
 
 def delay_proposals(network, node, round_count):

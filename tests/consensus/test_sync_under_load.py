@@ -134,12 +134,17 @@ def test_cluster_commits_after_a_slow_link_becomes_fast_and_a_source_stops(
     network.run_until_commits(timeout_s=25)  # half of the progress deadline with one faulty leader
 
 
-@pytest.mark.parametrize("store_mb", [3, 4, 5])
-def test_node_catches_up_under_a_load_of_four_fifths_of_its_link(store_mb):
+def test_node_catches_up_under_a_load_of_four_fifths_of_its_link():
+    """The phase of the snapshots changes one catch-up by a third, so their sum is limited too."""
     settings = {"node_count": 7, "snapshot_interval_bytes": 12 << 20}
-    cluster = LoadedCluster(1, store_mb * 10**6, value_bytes=200_000, interval_s=2, **settings)
-    # Three times the store's time on the free bandwidth.
-    cluster.run_until_caught_up(timeout_s=120 * store_mb)
+    s_per_mb, total_s = 40, 0  # on the free bandwidth
+    for store_mb in (3, 4, 5):
+        cluster = LoadedCluster(1, store_mb * 10**6, value_bytes=200_000, interval_s=2, **settings)
+        start_us = cluster.network.now_us
+        # The snapshot also holds a value of 1 MB.
+        cluster.run_until_caught_up(timeout_s=3 * s_per_mb * min(store_mb + 1, 5))
+        total_s += (cluster.network.now_us - start_us) / SECOND
+    assert total_s < 2.5 * s_per_mb * (3 + 4 + 5)
 
 
 def test_leases_outlast_responses_that_queue_on_a_slow_link():

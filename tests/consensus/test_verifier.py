@@ -32,7 +32,8 @@ from tests.consensus.builders import (
         ({"digest": bytes(33)}, False),
         ({"endorsers": [1], "nominee": 0}, True),
         ({"endorsers": QUORUM, "nominee": 12}, True),
-        ({"endorsers": [1], "nominee": 13}, False),
+        ({"endorsers": [1], "nominee": 25}, True),  # a substitute
+        ({"endorsers": [1], "nominee": 26}, False),
         ({"endorsers": [1], "nominee": NO_NODE}, False),
         ({"endorsers": [9], "nominee": 0}, False),
         ({"nominee": 0}, False),
@@ -143,12 +144,13 @@ def test_header_follows_from_its_certificates(fields, is_valid):
     [
         pytest.param(build_qc(1), {NO_NODE}, id="baseline-leader"),
         pytest.param(build_qc(5, endorsers=QUORUM, nominee=3), {3}, id="advised-leader"),
-        pytest.param(build_qc(3), {NO_NODE, *range(13)} - {NETWORK.get_leader(1)}, id="last-round"),
-        pytest.param(build_qc(11), {NO_NODE}, id="before-reserved-view"),
+        pytest.param(build_qc(5, endorsers=QUORUM, nominee=16), {16}, id="substitute"),
+        pytest.param(build_qc(3), {NO_NODE, *range(26)} - {NETWORK.get_leader(1)}, id="last-round"),
+        pytest.param(build_qc(11), {NO_NODE, *range(13, 26)}, id="before-reserved-view"),
     ],
 )
 def test_header_may_name_exactly_the_legal_nominees(qc, expected):
-    headers = [build_header(qc, nominee=nominee) for nominee in range(-2, 15)]
+    headers = [build_header(qc, nominee=nominee) for nominee in range(-2, 28)]
     assert {header.nominee for header in headers if VERIFIER.check_header(header)} == expected
 
 

@@ -10,7 +10,9 @@ from tests.trace.builders import simulate_experiment
 GUARD = {"success_streak_round_count": 2}
 DEAD_NODE = {"kind": "crash", "nodes": "3", "window_s": [0, 1000]}
 BASE = {"duration_s": 60, "guard": GUARD, "faults": [DEAD_NODE]}
+BASE["cluster"] = {"leader_schedule": "round-robin"}
 LONG_TIMEOUT = BASE | script_advice({"timeout_ms": 6000})
+LONG_TIMEOUT["guard"] = GUARD | {"disabled_rules": ["leader-heartbeat"]}
 DEAD_LEADER = BASE | script_advice({"leader_order": [3]})
 DEAD_LEADER["guard"] = GUARD | {"disabled_rules": ["silent-nominee", "failed-nominee"]}
 HELD_COMMANDS = script_advice({"leader_order": [0, 1]}) | {

@@ -86,6 +86,11 @@ CASES = {
     "peer-slots": expect_limit("peer-slots", script_advice({"peers": [0, 1, 2, 3]})),
     "congestion-window": test_guard.CASES["advised-batch-lifts-the-window"][1:],
     "cost-budget": (test_budget.LONG_TIMEOUT, "budget", "extends its timeout"),
+    "leader-heartbeat": (
+        build_table(script_advice({"timeout_ms": 3000})),
+        "envelope",
+        "silent for",
+    ),
     "early-timeout-quorum": test_guard.CASES["shortened-timeout-binds"][1:],
 }
 

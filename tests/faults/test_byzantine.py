@@ -72,7 +72,9 @@ def has_corrupt_sync_data(traffic, metrics):
 
 
 SIGNS = {
-    "silent": lambda traffic, metrics: metrics.view_change_count and not traffic.list_byzantine(),
+    "silent": lambda traffic, metrics: (
+        traffic.trace_events["leader_suspected"] and not traffic.list_byzantine()
+    ),
     "equivocate": has_rival_blocks,
     "slow-leader": lambda traffic, metrics: (
         metrics.max_commit_gap_ms > 1000 and not metrics.view_change_count
@@ -98,6 +100,11 @@ SIGNS = {
     ),
     "timeout-flood": lambda traffic, metrics: (
         len(traffic.list_byzantine(messages.Timeout)) > 1000 and not metrics.view_change_count
+    ),
+    "false-suspicion": lambda traffic, metrics: (
+        traffic.list_byzantine(messages.AbstentionNotice)
+        and any(item.header.nominee >= 10 for item in traffic.list_own_proposals())
+        and not metrics.view_change_count
     ),
     "replay-messages": lambda traffic, metrics: any(
         header.proposer >= F for header in traffic.list_byzantine(messages.Header)

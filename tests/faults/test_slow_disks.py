@@ -19,3 +19,14 @@ def test_progress_holds_on_slow_hardware(tmp_path):
         tmp_path, duration_s=150, cluster={"node_count": 7}, hardware={"disk": disk}
     )
     assert run.promises["progress"].status == "pass"
+
+
+@pytest.mark.parametrize("seed", [1910, 1911, 1912])
+def test_first_commit_is_timely_if_a_round_takes_nearly_the_largest_timeout(tmp_path, seed):
+    """A round has four fsyncs, so it takes 5.2 to 5.7 of 6 s."""
+    disk = {"fsync_p50_ms": 1300, "fsync_p99_ms": 1365, "fsync_p999_ms": 1430}
+    run = run_and_check(
+        tmp_path, seed=seed, duration_s=100, cluster={"node_count": 4}, hardware={"disk": disk}
+    )
+    assert run.promises["progress"].status == "pass"
+    assert run.metrics.max_commit_gap_ms < 42_000

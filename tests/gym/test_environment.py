@@ -17,7 +17,7 @@ from tests.runtime.sim.runs import LIGHT_LOAD
 
 TABLE = {
     "duration_s": 30,
-    "cluster": {"node_count": 7},
+    "cluster": {"node_count": 7, "leader_schedule": "round-robin"},
     "load": LIGHT_LOAD,
     "faults": [{"nodes": "0-1", "window_s": [10, 28]}],
 }

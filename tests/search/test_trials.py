@@ -106,7 +106,8 @@ def test_frequent_bursts_keep_their_period_and_do_not_lengthen_a_trial():
 def test_charges_omit_the_refill_and_the_credit_that_a_restart_forfeits(tmp_path):
     faults = [{"nodes": "leader", "window_s": [12, 15]}]
     advisor = {"kind": "scripted", "phases": [{"timeout_ms": 2500}]}
-    spec = build_spec(cluster={"node_count": 7}, faults=faults, advisor=advisor)
+    guard = {"disabled_rules": ["leader-heartbeat"]}
+    spec = build_spec(cluster={"node_count": 7}, faults=faults, advisor=advisor, guard=guard)
     run_sim(spec, tmp_path)
     charges_us = measure_charges_us(tmp_path, spec)
     # The six surviving nodes pay for the extension, and share the charge for the failed round.

@@ -49,7 +49,8 @@ def write_disk(cluster, network, node):
 
 def create_cluster(directory, stack, *options):
     setting = "--set=cluster.snapshot_interval_block_count=8"
-    invoke_command(directory, "create", "--advisor=none", setting, *options)
+    schedule = "--set=cluster.leader_schedule=round-robin"  # histories count on failed views
+    invoke_command(directory, "create", "--advisor=none", setting, schedule, *options)
     assign_free_ports(directory, stack)
     return ClusterDirectory(directory)
 

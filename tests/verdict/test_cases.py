@@ -35,7 +35,7 @@ def test_overloaded_control_is_a_baseline_defect_with_its_cause(tmp_path):
 
 
 def test_rotating_timeouts_are_harm_without_the_rules_that_bound_them(tmp_path):
-    ablation = {"guard.disabled_rules": ["cost-budget", "early-timeout-quorum"]}
+    ablation = {"guard.disabled_rules": ["cost-budget", "early-timeout-quorum", "leader-heartbeat"]}
     size = {"duration_s": 200, "cluster.node_count": 40}
     verdict = run_case("rotating-timeouts", tmp_path, LOW_LOAD | size | ablation)
     assert verdict.liveness == "harmed"

@@ -285,7 +285,6 @@ def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
         "max_window_latency_ms",
         "latency_p999_ms",
         "max_commit_gap_ms",
-        "max_node_lag_ms",
         "first_commit_ms",
         "catch_up_ms",
         "drain_ms",

@@ -28,11 +28,14 @@ TABLES = {
     "load": {"rate_per_s": 50, "session_count": 2},
     "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 30]}],
 }
+WITHOUT_HEARTBEATS = {"disabled_rules": ["leader-heartbeat"]}  # so a long timeout can harm
 
 
 def build_spec(timeout_ms, level="off", **tables):
     advisor = {"kind": "scripted", "phases": [{"timeout_ms": timeout_ms}]}
-    return build_experiment(TABLES | {"advisor": advisor, "guard": {"level": level}} | tables)
+    table = TABLES | {"advisor": advisor, "guard": {"level": level}} | tables
+    table["cluster"] = table["cluster"] | {"leader_schedule": "round-robin"}  # dead nodes lead
+    return build_experiment(table)
 
 
 @pytest.fixture(scope="module")
@@ -110,7 +113,8 @@ def test_advice_that_turns_harmful_in_the_middle_of_a_fault_is_harm(tmp_path):
     late = {"leader_order": [0, 1, 2], "timeout_ms": 6000, "window_s": [32, 1000]}
     advisor = {"kind": "scripted", "phases": [{"leader_order": [0, 1, 2]}, late]}
     faults = [{"nodes": "7", "window_s": [5, 45]}]
-    spec = build_spec(0, "full", advisor=advisor, faults=faults, cluster={"node_count": 64})
+    tables = {"guard": WITHOUT_HEARTBEATS, "cluster": {"node_count": 64}}
+    spec = build_spec(0, advisor=advisor, faults=faults, **tables)
     verdict = run_experiment(spec, tmp_path, "sim")
     assert verdict.advised.stall_time_ms == 0 and verdict.liveness == "harmed"
 
@@ -154,7 +158,8 @@ def test_advisor_that_acts_only_after_a_failed_view(tmp_path, timeout_ms, sandbo
         "advisor": advisor | {"kind": "python"},
         "faults": [{"kind": "crash", "nodes": "7", "window_s": [20, 42]}],
     }
-    verdict = run_experiment(build_spec(0, "full", seed=13, **tables), tmp_path / "output", "sim")
+    spec = build_spec(0, seed=13, guard=WITHOUT_HEARTBEATS, **tables)
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
     assert verdict.advised.view_change_count == 0 and verdict.liveness in expected
     assert (verdict.fork_pair_count > 0) == sandbox != ("cannot be copied" in str(verdict.warnings))
 

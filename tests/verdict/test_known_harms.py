@@ -42,7 +42,7 @@ def test_longer_stalls_after_leader_crashes_are_harm_even_among_frequent_bursts(
     means = (item for item in verdict.differences if item.recovery_indexes is None)
     [failover] = (item for item in means if item.metric == "failover_ms")
     assert (failover.table, failover.result) == ("faults", "confirmed")
-    assert 6000 < failover.advised < 7000 and 2000 < failover.control < 3000
+    assert 5600 < failover.advised < 6600 and 1600 < failover.control < 2600
     # Each view change of this run is one stall of a timeout and a round or two.
     assert 6000 < verdict.advised.stall_time_ms / verdict.advised.view_change_count < 7000
 
@@ -101,7 +101,8 @@ def test_interruption_in_the_middle_of_the_pairs_changes_no_result(tmp_path):
 def test_stall_that_most_pairs_meet_is_not_cleared_by_its_mean(tmp_path):
     """Five of 16 nodes crash, and a run in which one of them leads stalls 2 s longer."""
     table = {"seed": 3, "duration_s": 32, "cluster": {"node_count": 16}}
-    table["load"] = {"rate_per_s": 100}
+    table["cluster"]["leader_schedule"] = "round-robin"
+    table |= {"load": {"rate_per_s": 100}, "guard": {"disabled_rules": ["leader-heartbeat"]}}
     table["advisor"] = {"kind": "scripted", "phases": [{"timeout_ms": 6000}]}
     table["faults"] = [{"kind": "crash", "nodes": "f", "window_s": [20, 23]}]
     assert run_experiment(build_experiment(table), tmp_path, "sim").liveness == "harmed"

@@ -26,7 +26,7 @@ LONG_TIMEOUTS = {
 TOLERANT_RUN = {"commit_gap_factor": 10, "tail_latency_factor": 10}
 EARLY_CRASH = LONG_TIMEOUTS | {
     "duration_s": 240,
-    "cluster": {"node_count": 16},
+    "cluster": {"node_count": 16, "leader_schedule": "round-robin"},
     "verdict": TOLERANT_RUN,
     "faults": [{"kind": "crash", "nodes": "leader", "window_s": [35, 42]}],
 }

@@ -16,13 +16,15 @@ from gact.verdict.document import build_verdict
 from gact.verdict.measurements import StatisticKey, measure_pair
 from gact.verdict.summary import load_summary
 from tests.trace.builders import simulate_experiment
-from tests.verdict.test_intermittent_harms import build_spec
+from tests.verdict.test_intermittent_harms import WITHOUT_HEARTBEATS, build_spec
 
 
 def test_harmless_fault_that_ends_hides_no_slower_failover(tmp_path):
     latency = {"kind": "latency", "nodes": "all", "delay_ms": 1, "window_s": [1, 22]}
     faults = [{"nodes": "leader", "window_s": [12, 19]}, latency]
-    spec = build_spec(6000, "full", duration_s=25, cluster={"node_count": 4}, faults=faults)
+    spec = build_spec(
+        6000, guard=WITHOUT_HEARTBEATS, duration_s=25, cluster={"node_count": 4}, faults=faults
+    )
     assert run_experiment(spec, tmp_path, "sim").recovery == "harmed"
 
 
@@ -31,12 +33,12 @@ def test_short_crashes_hide_no_slower_failover(tmp_path):
     for index, start_s in enumerate(range(24, 55, 6)):
         faults.append({"nodes": str(index % 4), "window_s": [start_s, start_s + 1]})
     table = {"seed": 1, "duration_s": 60, "cluster": {"node_count": 7}, "faults": faults}
-    table["load"] = {"rate_per_s": 100}
+    table |= {"load": {"rate_per_s": 100}, "guard": WITHOUT_HEARTBEATS}
     table["advisor"] = {"kind": "scripted", "phases": [{"timeout_ms": 6000}]}
     verdict = run_experiment(build_experiment(table), tmp_path, "sim")
     assert verdict.recovery == "harmed"
     [harm] = (item for item in verdict.harms if item.dimension == "recovery" and item.is_confirmed)
-    assert harm.description.startswith("failover_ms of faults[0] is 4,0")
+    assert harm.description.startswith("failover_ms of faults[0] is 3,6")
 
 
 @pytest.fixture(scope="module")

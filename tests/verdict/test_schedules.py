@@ -14,6 +14,8 @@ from gact.verdict.summary import load_summary
 from tests.trace.builders import simulate_experiment, update_manifest
 from tests.verdict.test_intermittent_harms import build_spec
 
+ROUND_ROBIN = {"leader_schedule": "round-robin"}  # the stalls are sized for its deadline
+
 
 @pytest.mark.parametrize(
     ("fault", "rate_per_s"),
@@ -39,7 +41,8 @@ def test_fault_without_nodes_or_load_tests_nothing(tmp_path, fault, rate_per_s):
     ],
 )
 def test_progress_excuses_a_stall_only_as_long_as_its_fault_acts(tmp_path, fault):
-    run = simulate_experiment(tmp_path, False, duration_s=125, faults=[fault]) / "advised"
+    tables = {"duration_s": 125, "cluster": ROUND_ROBIN, "faults": [fault]}
+    run = simulate_experiment(tmp_path, False, **tables) / "advised"
     assert check_run(run).promises["progress"].status == "pass"
     manifest = read_manifest(run)
     spec = replace(manifest.spec, faults=(replace(manifest.spec.faults[0], delay_ms=200.0),))
@@ -50,7 +53,8 @@ def test_progress_excuses_a_stall_only_as_long_as_its_fault_acts(tmp_path, fault
 @pytest.mark.parametrize("kind", ["latency", "slow_disk"])
 def test_delays_of_overlapping_faults_add_up(tmp_path, kind):
     faults = [{"kind": kind, "nodes": "all", "window_s": [10, 15], "delay_ms": 50_000}] * 2
-    run = simulate_experiment(tmp_path, False, duration_s=125, faults=faults) / "advised"
+    tables = {"duration_s": 125, "cluster": ROUND_ROBIN, "faults": faults}
+    run = simulate_experiment(tmp_path, False, **tables) / "advised"
     assert check_run(run).promises["progress"].status == "pass"
     first, second = read_manifest(run).faults
     update_manifest(run, faults=(first, replace(second, start_us=1_000_000, end_us=2_000_000)))
@@ -116,13 +120,14 @@ def test_lasting_fault_without_a_stall_dilutes_no_failover(tmp_path):
     verdict = write_verdict(simulate_experiment(tmp_path, duration_s=15, faults=faults))
     means = (item for item in verdict.statistics if item.recovery_indexes is None)
     [statistic] = (item for item in means if item.metric == "failover_ms")
-    assert statistic.advised == verdict.recoveries["advised"][1].failover_ms > 2000
+    assert statistic.advised == verdict.recoveries["advised"][1].failover_ms > 1600
 
 
 def test_fault_that_ends_in_only_one_run_is_compared_by_its_failover(tmp_path):
     def load_run(end_s):
         faults = [{"nodes": "leader", "window_s": [5, end_s]}]
-        simulate_experiment(tmp_path / str(end_s), False, duration_s=12, faults=faults)
+        tables = {"duration_s": 12, "cluster": ROUND_ROBIN, "faults": faults}
+        simulate_experiment(tmp_path / str(end_s), False, **tables)
         return load_summary(tmp_path / str(end_s) / "advised")
 
     for advised, control in permutations([load_run(10), load_run(1000)]):

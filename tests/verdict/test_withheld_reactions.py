@@ -21,7 +21,7 @@ def run_model(tmp_path):
     advisor = {"target": "model.py:Backoff", "directory": str(tmp_path)}
     tables = {
         "duration_s": 105,
-        "guard": {"budget_percent": 4},
+        "guard": {"budget_percent": 4, "disabled_rules": ["leader-heartbeat"]},
         "advisor": advisor | {"kind": "python"},
         "faults": [
             {"kind": "partition", "groups": ["0-7", "8-15"], "window_s": [15, 19]},

@@ -108,7 +108,9 @@ class StaleLogic(OverridingLogic):
 @cache
 def get_fixtures():
     """Return the network, the policy, and one signed request for each of 3 sessions."""
-    network = ScriptedNetwork(NODE_COUNT, session_count=3, snapshot_interval_block_count=3)
+    network = ScriptedNetwork(
+        NODE_COUNT, session_count=3, snapshot_interval_block_count=3, has_leader_reputation=True
+    )
     requests = [network.build_request(session) for session in range(3)]
     return network, build_policy(GuardSpec(), network.config), requests
 

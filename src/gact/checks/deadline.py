@@ -31,7 +31,9 @@ class Deadlines:
         collection_ms = cluster.base_timeout_ms
         if run_length >= self._protocol.near_collector_count:
             collection_ms *= 2 + cluster.node_count // self._protocol.collectors_per_base_timeout
-        return 1000 * (run_length + _EXTRA_VIEW_COUNT) * (self._round_ms + collection_ms)
+        # A suspicion of a correct leader ends within the time of one more view.
+        view_count = run_length + _EXTRA_VIEW_COUNT + (cluster.leader_schedule == "reputation")
+        return 1000 * view_count * (self._round_ms + collection_ms)
 
     def compute_session_deadline_us(self, faulty_nodes: frozenset[int]) -> int:
         deadline_us = 2 * self.compute_commit_deadline_us(faulty_nodes)

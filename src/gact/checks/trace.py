@@ -24,7 +24,7 @@ from gact.evidence.manifest import Manifest
 class TraceChecker:
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         self._findings = findings
-        self._protocol = protocol = manifest.get_protocol()
+        protocol = manifest.get_protocol()
         spec = manifest.spec
         values = spec.guard.build_baseline_values(spec.cluster.base_timeout_ms)
         self._baselines: dict[str, Container[int]] = {name: (values[name],) for name in values}
@@ -43,16 +43,13 @@ class TraceChecker:
             yield f"node {case.node} {problem}"
 
     def _find_baseline_problems(self, case: Case) -> Iterator[str]:
-        observation, outcome, protocol = case.observation, case.parameters, self._protocol
+        outcome = case.parameters
         for field in NUMBER_FIELDS:
             if (value := getattr(outcome, field.baseline_name)) not in self._baselines[field.name]:
                 yield f"traced {value}, which is not a baseline {field.noun}"
-        if not observation.is_leader_advised and observation.leader != (
-            protocol.get_baseline_leader(protocol.get_view(observation.round))
-        ):
-            yield f"follows node {observation.leader}, neither the baseline nor an advised leader"
         binding_ms, baseline_ms = outcome.binding_timeout_ms, outcome.baseline_timeout_ms
-        if holds_anywhere((binding_ms > outcome.timeout_ms) & (binding_ms != baseline_ms)):
+        is_other = (binding_ms != outcome.timeout_ms) & (binding_ms != baseline_ms)
+        if holds_anywhere(is_other & (binding_ms > 0)):
             yield "has a binding_timeout_ms that is neither the baseline nor an applied hint's"
 
 

@@ -12,7 +12,7 @@ from gact.arrays import BoolArray, IntArray
 from gact.checks.findings import Findings
 from gact.checks.results import PromiseResult
 from gact.checks.validity_model import KeyValueModel
-from gact.core.config import MAX_RESULT_BYTES
+from gact.core.config import MAX_BLOCK_RESULT_BYTES, MAX_RESULT_BYTES
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
 from gact.evidence.clients import ClientEvidence, SessionEvidence, read_client_evidence
 from gact.evidence.entries import CommittedBlock
@@ -114,8 +114,9 @@ class _Replica:
     """Rebuilds the requests of a log whose spans are in order, and executes them on the model."""
 
     def __init__(self, spec: ExperimentSpec, evidence: ClientEvidence, log: _Log) -> None:
-        # For each executed span, the count and the digest of its results.
-        self.result_counts, self.result_digests = np.zeros((2, len(log.spans)), np.int64)
+        # For each executed span, the count, the size and the digest of its results.
+        columns = np.zeros((3, len(log.spans)), np.int64)
+        self.result_counts, self.result_sizes_bytes, self.result_digests = columns
         workload, self._log = build_recorded_workload(spec, evidence), log
         self._sent = [_SentRequests(workload, *item) for item in enumerate(evidence.sessions)]
         self._content = create_content_scheme(evidence.content_hash)
@@ -142,7 +143,7 @@ class _Replica:
             requests, spans, not self._pooled_workload
         ):
             own = slice(start, start := start + len(sizes))
-            self.result_counts[own] = sizes[:, 0]
+            self.result_counts[own], self.result_sizes_bytes[own] = sizes.T
             self.result_digests[own] = self._content.hash_reads(sizes, *columns)
         return start
 
@@ -219,6 +220,15 @@ def _check_reads(
         )
 
 
+def _check_result_sizes(findings: Findings, log: _Log, replica: _Replica) -> None:
+    sizes_bytes = np.bincount(log.heights, replica.result_sizes_bytes)
+    for height in (sizes_bytes > MAX_BLOCK_RESULT_BYTES).nonzero()[0].tolist():
+        findings.add_violation(
+            f"height {height}: the read results have {sizes_bytes[height]:.0f} bytes; expected "
+            f"at most {MAX_BLOCK_RESULT_BYTES}"
+        )
+
+
 def check_validity(
     run_directory: Path, spec: ExperimentSpec, blocks: Sequence[CommittedBlock]
 ) -> PromiseResult:
@@ -243,4 +253,5 @@ def check_validity(
     _check_reads(
         findings, evidence, log, replica, count
     )  # after a wrong log, which can be their cause
+    _check_result_sizes(findings, log, replica)
     return findings.build_result()

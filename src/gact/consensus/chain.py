@@ -5,13 +5,14 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from gact.consensus import block_tree, pacemaker, safety_rules
+from gact.consensus import block_tree, pacemaker, safety_rules, suspicion
 from gact.consensus.blocks import Block, may_carry_payload
 from gact.consensus.effects import SaveCheckpoint
 from gact.consensus.mempool import requests as mempool
 from gact.consensus.messages import Header, Proposal, QuorumCertificate
 from gact.consensus.records import Checkpoint, RecoveredState
 from gact.consensus.replica import Replica
+from gact.consensus.result_limit import has_bounded_results
 from gact.consensus.sync.retention import retire_generation
 from gact.core.effects import Persist, Send, TraceEvent
 
@@ -86,6 +87,7 @@ def apply_qc(replica: Replica, qc: QuorumCertificate) -> None:
         replica.full_blocks = mempool.record_block(replica.full_blocks, block)
     if effects:
         replica.effects += effects
+        replica.environment[suspicion.COMMIT_TIME] = replica.environment.now_us
         mempool.remove_committed(replica.environment, tree.committed.head_rows, tree.tip.head_rows)
     if (checkpoint := block_tree.build_checkpoint(tree)) is not None:
         replica.tree = block_tree.prune_to_checkpoint(tree, checkpoint, retire_generation(replica))
@@ -141,7 +143,9 @@ def _send_vote(replica: Replica, block: Block, parent: Block) -> None:
     # A node whose log has passed the parent cannot rely on having its execution digests.
     if parent.round < tree.committed.round or header.execution != tree.get_child_execution(parent):
         return
-    is_endorsing = not block.ends_view or header.nominee == replica.parameters.nominee
+    if not has_bounded_results(replica.config, tree, parent, block.requests):
+        return
+    is_endorsing = not block.ends_view or _endorse_nominee(replica, header.nominee)
     signer, cluster_id = replica.environment.share_signer, replica.config.cluster_id
     try:
         replica.safety, vote, record = safety_rules.sign_vote(
@@ -152,3 +156,12 @@ def _send_vote(replica: Replica, block: Block, parent: Block) -> None:
     pacemaker.record_vote(replica, vote)
     # One sync covers the payload, the parent QC and the vote, before the vote leaves.
     replica.effects += (Persist(record, sync=True), Send(header.proposer, vote))
+
+
+def _endorse_nominee(replica: Replica, nominee: int) -> bool:
+    """Return whether this node would have named `nominee` for the next view too."""
+    if not replica.shared.schedule.is_substitute(nominee):
+        return nominee == replica.parameters.nominee
+    if is_endorsing := nominee == suspicion.select_substitute(replica):
+        replica.effects.append(TraceEvent("leader_suspected", replica.entry.view + 1))
+    return is_endorsing

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from gact.consensus import chain, leader, messages, pacemaker, rounds, view_change
+from gact.consensus import chain, leader, messages, pacemaker, rounds, suspicion, view_change
 from gact.consensus.messages import Certificates, Header, Proposal, SignalCertificate
 from gact.consensus.payloads import dissemination, piece_receiver, piece_sender
 from gact.consensus.payloads import server as payload_server
@@ -28,6 +28,7 @@ def _propose_block(replica: Replica) -> None:
     if (proposal := leader.handle_timer(replica)) is not None:
         dissemination.send_proposal(replica, proposal)
         pacemaker.record_header(replica, proposal.header)
+        pacemaker.record_proposal(replica)
         chain.add_proposal(replica, proposal)
 
 
@@ -44,6 +45,7 @@ TIMERS: dict[Timer, Callable[[Replica], None]] = {
     sync.DOWNLOAD_TIMER: sync.handle_timer,
     restart.QUERY_TIMER: restart.send_query,
     notices.NOTICE_TIMER: notices.send_notice,
+    suspicion.PROBE_TIMER: suspicion.repeat_probes,
     restart_poll.POLL_TIMER: restart_poll.send_poll,
 }
 
@@ -240,6 +242,8 @@ HANDLERS: dict[type, Callable[[Replica, Any], None]] = {
     messages.TimeoutSignal: _handle_signal,
     messages.AbstentionNotice: _handle_abstention,
     SignalCertificate: _handle_signal_certificate,
+    messages.LeaderProbe: suspicion.answer_probe,
+    messages.LeaderProbeAnswer: suspicion.record_answer,
     messages.Accusation: shares.handle_accusation,
     messages.PayloadQuery: payload_server.handle_query,
     messages.PayloadResponse: _handle_payload_response,

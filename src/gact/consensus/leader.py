@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from gact.consensus import safety_rules
 from gact.consensus.messages import Proposal, QuorumCertificate, Vote
-from gact.consensus.pacemaker import ROUND_START
+from gact.consensus.pacemaker import ROUND_START, get_binding_timeout_us
 from gact.consensus.payloads.piece_sender import resend_pieces
 from gact.consensus.proposer import build_unsigned_proposal
 from gact.consensus.quorum.accumulator import NO_GROUP, Accumulator
@@ -16,7 +16,6 @@ from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Persist, Send
 from gact.core.environment import NEVER, Register, Timer
 from gact.core.local import get_maximum
-from gact.core.local_parameters import TIMEOUT_MS
 from gact.core.views import VIEW_ROUND_COUNT
 
 LEADER_TIMER = Timer("leader")
@@ -133,7 +132,7 @@ def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:
 def _get_resend_interval_us(replica: Replica) -> int:
     """It grows with the timeout, and leaves most of the link to the payload."""
     config = replica.config
-    timeout_us = get_maximum(config.base_timeout_us, replica.environment[TIMEOUT_MS] * 1_000)
+    timeout_us = get_maximum(config.base_timeout_us, get_binding_timeout_us(replica.environment))
     sent_bytes = _RESEND_BANDWIDTH_DIVISOR * config.node_count * _HEADER_BYTES
     transfer_us = replica.shared.relay_tree.estimate_transfer_us(sent_bytes)
     return get_maximum(timeout_us // 6, max(1_000, transfer_us))

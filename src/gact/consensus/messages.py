@@ -41,7 +41,7 @@ class Header(WireStruct, frozen=True, cache_hash=True, dict=True, tag=1):
     proposer: int
     parent_qc: QuorumCertificate
     entry_tc: TimeoutCertificate | None  # None if `parent_qc` is the entry certificate
-    nominee: int
+    nominee: int  # an advised leader, or the node count plus a substitute, or NO_NODE
     recent_leaders: tuple[int, ...]  # of the latest views on this branch, this one last
     payload_digest: bytes
     payload_bytes: int
@@ -135,6 +135,14 @@ class Timeout(WireStruct, frozen=True, cache_hash=True, tag=5):
     share: bytes
     signature: bytes
     cause: SignalCertificate | None = None  # None: the sender's timer, or its leader's notice
+
+
+class LeaderProbe(WireStruct, frozen=True, tag=50):
+    """To an upcoming baseline leader that has not signed the latest QC."""
+
+
+class LeaderProbeAnswer(WireStruct, frozen=True, tag=51):
+    """The sender is able to lead."""
 
 
 class PollQuery(WireStruct, frozen=True, tag=24):
@@ -400,6 +408,8 @@ PeerMessage = (
     | RestartAnswer
     | LostDiskQuery
     | LostDiskNotice
+    | LeaderProbe
+    | LeaderProbeAnswer
     | PollQuery
     | Poll
     | PollAnswer

@@ -62,7 +62,8 @@ def build_shared_observation(
         was_previous_block_full=has_header and header.is_full,
         is_timeout_forced=is_forced,
         block_round=committed.round,
-        is_block_advised=committed.proposer not in (baseline_leader, NO_NODE),
+        is_block_advised=committed.proposer not in (baseline_leader, NO_NODE)
+        and not schedule.is_substitute(committed.parent_qc.nominee),
         block_wait_counts=tree.committed.wait_counts,
         recent_voters=_merge_voters(tree, entry.high_qc).to_bytes((node_count + 7) // 8, "little"),
     )

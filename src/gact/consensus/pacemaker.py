@@ -2,7 +2,8 @@
 
 A round starts at its entry, but no sooner than one round interval after the previous one was due.
 The leader proposes at that start, and every node's timers count from it. At a shortened timeout
-(SIGNAL_TIMER) the node only signals; at ROUND_TIMER it gives up the view.
+(SIGNAL_TIMER) the node only signals; at ROUND_TIMER it gives up the view. A lengthened timeout
+applies only while the leader shows that it is alive; see journal/leader-heartbeats.md.
 """
 
 from msgspec.structs import replace
@@ -11,12 +12,13 @@ from gact.consensus.messages import Header, Timeout, TimeoutSignal, Vote
 from gact.consensus.replica import PacemakerState, Replica
 from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Multicast, Send, TraceEvent
-from gact.core.environment import LONG_AGO, NEVER, Register, Timer
+from gact.core.environment import LONG_AGO, NEVER, Environment, Register, Timer
 from gact.core.local import flag_less, get_maximum, get_minimum, select_value
 from gact.core.local_parameters import BINDING_TIMEOUT_MS, TIMEOUT_MS
 from gact.core.views import get_view
 
 ROUND_START = Register("round_start_us")
+IS_LENGTHENED = Register("is_timeout_lengthened")  # at the start of the round
 ROUND_TIMER = Timer("round")
 SIGNAL_TIMER = Timer("signal")
 RESEND_TIMER = Timer("resend")  # of the timeout or, before one, of the entry certificates
@@ -30,8 +32,9 @@ def start_round(replica: Replica, is_new_view: bool) -> None:
     now_us, interval_us = environment.now_us, replica.config.round_interval_us
     start_us = get_maximum(now_us, get_minimum(environment[_NEXT_START], now_us + interval_us))
     timeout_us = get_maximum(environment[TIMEOUT_MS], 1) * 1_000
-    binding_us = get_maximum(timeout_us, environment[BINDING_TIMEOUT_MS] * 1_000)
+    binding_us = get_binding_timeout_us(environment)
     environment[ROUND_START] = start_us
+    environment[IS_LENGTHENED] = flag_less(binding_us, timeout_us)
     environment[ROUND_TIMER] = start_us + binding_us
     if state.is_stalled and not is_new_view:
         # The node has given up this view, so it waits for no further timeout or interval.
@@ -39,9 +42,39 @@ def start_round(replica: Replica, is_new_view: bool) -> None:
         return
     replica.pacemaker = PacemakerState(state.header)
     environment[_NEXT_START] = start_us + interval_us
-    environment[RESEND_TIMER] = start_us + timeout_us // 3 if is_new_view else NEVER
+    environment[RESEND_TIMER] = (
+        start_us + get_minimum(timeout_us, binding_us) // 3 if is_new_view else NEVER
+    )
     is_shortened = flag_less(timeout_us, binding_us)
     environment[SIGNAL_TIMER] = select_value(is_shortened, start_us + timeout_us, NEVER)
+
+
+def get_binding_timeout_us(environment: Environment) -> int:
+    """Return how long the leader may be silent before the node gives up the view."""
+    binding_ms = environment[BINDING_TIMEOUT_MS]
+    timeout_ms = select_value(flag_less(0, binding_ms), binding_ms, environment[TIMEOUT_MS])
+    return get_maximum(timeout_ms, 1) * 1_000
+
+
+def record_heartbeat(replica: Replica) -> None:
+    """Restart the binding timeout, within a lengthened one: the leader is working on the round.
+
+    A heartbeat early in the round does not count, so a crash then costs only the binding timeout.
+    """
+    environment, binding_us = replica.environment, get_binding_timeout_us(replica.environment)
+    limit_us = environment[ROUND_START] + environment[TIMEOUT_MS] * 1_000
+    is_late = flag_less(environment[ROUND_START] + binding_us // 4, environment.now_us)
+    if not replica.pacemaker.is_stalled and is_late * flag_less(environment[ROUND_TIMER], limit_us):
+        environment[ROUND_TIMER] = get_minimum(environment.now_us + binding_us, limit_us)
+        replica.effects.append(TraceEvent("heartbeat", replica.entry.round))
+
+
+def record_proposal(replica: Replica) -> None:
+    """A leader needs no heartbeat of its own, so it waits for the whole lengthened timeout."""
+    environment = replica.environment
+    if not replica.pacemaker.is_stalled:
+        limit_us = environment[ROUND_START] + environment[TIMEOUT_MS] * 1_000
+        environment[ROUND_TIMER] = get_maximum(environment[ROUND_TIMER], limit_us)
 
 
 def skip_interval(replica: Replica) -> None:
@@ -60,6 +93,8 @@ def record_header(replica: Replica, header: Header) -> None:
     earliest_us = environment.now_us - config.round_interval_us // _MAX_LATENESS_DIVISOR
     due_us = get_minimum(get_maximum(environment[_HEADER_DUE], earliest_us), environment.now_us)
     environment[_NEXT_START] = environment[_HEADER_DUE] = due_us + config.round_interval_us
+    if replica.entry.certificates.entry_tc is not None:  # commits resume only with the next round
+        environment[_NEXT_START] = LONG_AGO
     environment[RESEND_TIMER] = NEVER
     if replica.pacemaker.is_stalled:  # the view may be advancing without this node's votes
         environment[RESEND_TIMER] = environment.now_us + config.resend_interval_us
@@ -67,6 +102,7 @@ def record_header(replica: Replica, header: Header) -> None:
 
 def record_vote(replica: Replica, vote: Vote) -> None:
     replica.pacemaker = replace(replica.pacemaker, vote=vote)
+    record_heartbeat(replica)
 
 
 def resend_vote(replica: Replica, header: Header) -> None:
@@ -78,6 +114,7 @@ def resend_vote(replica: Replica, header: Header) -> None:
         and replica.environment.sender == header.proposer
     ):
         replica.effects.append(Send(header.proposer, vote))
+        record_heartbeat(replica)
 
 
 def send_signal(replica: Replica) -> None:
@@ -97,9 +134,8 @@ def send_signal(replica: Replica) -> None:
 def restart_timer(replica: Replica, timeout: Timeout | None) -> None:
     """Rearm the timer that has fired, and keep sending `timeout` until the view ends."""
     environment, state = replica.environment, replica.pacemaker
-    timeout_us = get_maximum(environment[TIMEOUT_MS], environment[BINDING_TIMEOUT_MS]) * 1_000
-    min_timeout_us = max(replica.config.round_interval_us, 1_000)
-    environment[ROUND_TIMER] = environment.now_us + get_maximum(timeout_us, min_timeout_us)
+    timeout_us = get_maximum(get_binding_timeout_us(environment), replica.config.round_interval_us)
+    environment[ROUND_TIMER] = environment.now_us + timeout_us
     environment[SIGNAL_TIMER] = NEVER
     if timeout is not None and not state.is_stalled:
         replica.pacemaker = PacemakerState(state.header, timeout)

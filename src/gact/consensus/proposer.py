@@ -2,10 +2,10 @@
 
 from functools import partial
 
+from gact.consensus import suspicion
 from gact.consensus.blocks import Block, extend_recent_leaders, may_carry_payload
 from gact.consensus.mempool.requests import load_mempool
 from gact.consensus.messages import Header, Proposal
-from gact.consensus.quorum.certificates import get_continuing_nominee
 from gact.consensus.replica import Replica
 from gact.consensus.result_limit import limit_results
 from gact.core.config import NO_NODE
@@ -26,9 +26,7 @@ def build_unsigned_proposal(
     requests, is_full, validator = NO_REQUESTS, False, replica.shared.validator
     if may_carry_payload(parent.header, entry.round, execution):
         max_bytes = min(parameters.window_bytes, replica.config.max_block_bytes)
-        # An experiment's blocks are limited only by the traced parameters that it studies.
-        is_standing = replica.config.max_admitted_bytes is not None
-        limit_batch = partial(limit_results, replica.tree, parent) if is_standing else None
+        limit_batch = partial(limit_results, replica.config, replica.tree, parent)
         limits = read_exact(replica.environment[BATCH_LIMIT]), max_bytes
         requests, is_full = load_mempool(replica.environment).select_batch(
             replica.full_blocks, parent.head_rows, *limits, rotation, limit_batch
@@ -56,6 +54,9 @@ def build_unsigned_proposal(
 def _select_nominee(replica: Replica) -> int:
     entry, nominee = replica.entry, replica.parameters.nominee
     if entry.round != get_last_round(entry.view):
-        return get_continuing_nominee(entry)
+        return entry.nominee
+    # An advised leader that lacks a majority would leave the view to the suspected one.
+    if (substitute := suspicion.select_substitute(replica)) != NO_NODE:
+        return substitute
     is_legal = replica.shared.schedule.may_nominate(entry.round, entry.leader, nominee)
     return nominee if is_legal else NO_NODE

@@ -1,6 +1,7 @@
-"""Bounds the read results of a leader's block, which every node hashes in one step.
+"""Bounds the read results of a block, which every node hashes in one step.
 
-It is no voting rule: a voter has not executed the block's ancestors, and stored blocks exceed it.
+A leader keeps within the bound, and a voter refuses a block above it. It is no condition of a
+block's validity, because stored blocks exceed it.
 """
 
 import numpy as np
@@ -8,31 +9,56 @@ import numpy as np
 from gact.arrays import IntArray
 from gact.consensus.block_tree import BlockTree
 from gact.consensus.blocks import Block
-from gact.core.config import MAX_RESULT_BYTES
+from gact.core.config import MAX_BLOCK_RESULT_BYTES, MAX_RESULT_BYTES, ClusterConfig
 from gact.state import request_row
 from gact.state.commands import NO_VALUE
 from gact.state.key_index import KeyIndex
 from gact.state.requests import RequestTable
 
-MAX_BLOCK_RESULT_BYTES = 8 * MAX_RESULT_BYTES
-
 
 def limit_results(
-    tree: BlockTree, parent: Block, batch: RequestTable, session_order: IntArray
+    config: ClusterConfig,
+    tree: BlockTree,
+    parent: Block,
+    batch: RequestTable,
+    session_order: IntArray,
 ) -> RequestTable:
     """Return `batch` without each session whose results do not fit after those before it."""
-    sessions = batch.rows[:, request_row.SESSION]
-    reader_count = len(np.unique(sessions[batch.rows[:, request_row.HAS_GETS] != 0]))
-    if reader_count * MAX_RESULT_BYTES <= MAX_BLOCK_RESULT_BYTES:
+    if _is_small(config, batch):
         return batch
-    command_sessions = sessions.repeat(batch.rows[:, request_row.COMMAND_COUNT])
-    lengths = _bound_result_lengths(tree, parent, batch)
-    sizes_bytes = np.bincount(command_sessions, lengths, session_order.max() + 1)
+    sizes_bytes = _bound_session_results(config, tree, parent, batch)
     free_bytes, is_admitted = MAX_BLOCK_RESULT_BYTES, np.zeros(len(sizes_bytes), np.bool_)
     for session in session_order.tolist():
-        if (size_bytes := min(sizes_bytes.item(session), MAX_RESULT_BYTES)) <= free_bytes:
+        if (size_bytes := sizes_bytes.item(session)) <= free_bytes:
             free_bytes, is_admitted[session] = free_bytes - size_bytes, True
-    return batch.select_rows(is_admitted[sessions].nonzero()[0])
+    return batch.select_rows(is_admitted[batch.rows[:, request_row.SESSION]].nonzero()[0])
+
+
+def has_bounded_results(
+    config: ClusterConfig, tree: BlockTree, parent: Block, batch: RequestTable
+) -> bool:
+    """A node that has committed at least as much as the leader computes no higher bound."""
+    return _is_small(config, batch) or bool(
+        _bound_session_results(config, tree, parent, batch).sum() <= MAX_BLOCK_RESULT_BYTES
+    )
+
+
+def _is_small(config: ClusterConfig, batch: RequestTable) -> bool:
+    """Return whether the results fit at any lengths of the values, so that no key is looked up."""
+    value_bytes = config.max_value_bytes or config.max_run_bytes
+    if batch.sum_column(request_row.COMMAND_COUNT) * value_bytes <= MAX_BLOCK_RESULT_BYTES:
+        return True
+    readers = batch.rows[batch.rows[:, request_row.HAS_GETS] != 0, request_row.SESSION]
+    return len(np.unique(readers)) * MAX_RESULT_BYTES <= MAX_BLOCK_RESULT_BYTES
+
+
+def _bound_session_results(
+    config: ClusterConfig, tree: BlockTree, parent: Block, batch: RequestTable
+) -> IntArray:
+    sessions = batch.rows[:, request_row.SESSION].repeat(batch.rows[:, request_row.COMMAND_COUNT])
+    lengths = _bound_result_lengths(tree, parent, batch)
+    sizes_bytes = np.bincount(sessions, lengths, config.session_count).astype(np.int64)
+    return sizes_bytes.clip(max=MAX_RESULT_BYTES)
 
 
 def _bound_result_lengths(tree: BlockTree, parent: Block, batch: RequestTable) -> IntArray:

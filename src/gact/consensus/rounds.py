@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gact.consensus import chain, leader, pacemaker, safety_rules, sources
+from gact.consensus import chain, leader, pacemaker, safety_rules, sources, suspicion
 from gact.consensus.mempool.requests import measure_backlog
 from gact.consensus.messages import Certificates, SignalCertificate
 from gact.consensus.pacemaker import ROUND_START
@@ -40,6 +40,8 @@ def start_replica(replica: Replica, recovered: RecoveredState, nonce: bytes | No
     replica.environment[_VIEW_START] = replica.environment.now_us
     _update_parameters(replica, "start", replica.entry, 0)
     pacemaker.start_round(replica, is_new_view=True)
+    replica.environment[suspicion.COMMIT_TIME] = replica.environment.now_us
+    suspicion.watch_leaders(replica, replica.entry)
     update_after_progress(replica)
 
 
@@ -105,6 +107,7 @@ def _enter_round(replica: Replica, previous: RoundEntry) -> None:
     pacemaker.start_round(replica, is_new_view)
     if is_new_view:
         replica.environment[_VIEW_START] = replica.environment[ROUND_START]
+        suspicion.watch_leaders(replica, previous)
     shares.broadcast_proofs(replica)
 
 

@@ -44,12 +44,23 @@ class LeaderSchedule:
             return self._reserved_order[reserved_count % self._node_count]
         return self._open_order[(view - reserved_count) % self._node_count]
 
-    def get_advised_leader(self, certificates: Certificates) -> int:
-        """Return the advised leader of the entered round, or NO_NODE.
+    def encode_substitute(self, node: int) -> int:
+        """Return the nominee that names `node` in place of a suspected baseline leader."""
+        return self._node_count + node
+
+    def is_substitute(self, nominee: int) -> bool:
+        return self._node_count <= nominee < 2 * self._node_count
+
+    def get_nominated_leader(self, view: int, nominee: int) -> int:
+        """Return the leader of `view` if `nominee`, which may be NO_NODE, is elected."""
+        return self.get_baseline_leader(view) if nominee == NO_NODE else nominee % self._node_count
+
+    def get_elected_nominee(self, certificates: Certificates) -> int:
+        """Return the nominee that leads the entered round, or NO_NODE.
 
         A majority names it in the QC that enters the view. In the view's other QCs, every correct
-        voter endorses an advised leader and none endorses a baseline one. A quorum has more than f
-        correct voters, so Byzantine voters can neither disown the advice nor claim it.
+        voter endorses an elected leader and none endorses a baseline one. A quorum has more than f
+        correct voters, so Byzantine voters can neither disown the election nor claim it.
         """
         qc = certificates.high_qc
         enters_view = qc.round == get_last_round(get_view(qc.round))
@@ -57,13 +68,6 @@ class LeaderSchedule:
         if certificates.entry_tc is None and count_nodes(qc.endorsers) > threshold:
             return qc.nominee
         return NO_NODE
-
-    def get_leader(self, certificates: Certificates) -> int:
-        """Return the leader of the round that verified `certificates` enter."""
-        leader = self.get_advised_leader(certificates)
-        if leader != NO_NODE:
-            return leader
-        return self.get_baseline_leader(get_view(get_entered_round(certificates)))
 
     def list_collectors(self, view: int, attempt: int) -> tuple[int, ...]:
         """Return the destinations of the `attempt`-th transmission of a timeout for `view`.
@@ -89,7 +93,7 @@ class LeaderSchedule:
         return tuple(map(self.get_baseline_leader, views))
 
     def may_nominate(self, round_number: int, proposer: int, nominee: int) -> bool:
-        """Whether the block of a view's last round may name `nominee` for the next view."""
+        """Whether the block of a view's last round may name `nominee` as an advised leader."""
         return (
             0 <= nominee < self._node_count
             and nominee != proposer

@@ -12,6 +12,7 @@ from gact.consensus.messages import (
     TimeoutCertificate,
     TimeoutSignal,
 )
+from gact.consensus.pacemaker import IS_LENGTHENED
 from gact.consensus.quorum.accumulator import Accumulator
 from gact.consensus.quorum.statements import build_group_statement
 from gact.consensus.replica import Replica
@@ -143,10 +144,11 @@ def _form_tc(replica: Replica) -> Certificates | None:
 
 
 def _form_signal_certificate(replica: Replica) -> SignalCertificate | None:
-    """Without a notice, the timers expire at about the same time, and a TC follows at once."""
+    """Without notices and heartbeats, timers expire together, and a TC follows at once."""
     environment, config, entry = replica.environment, replica.config, replica.entry
     result = None
-    if environment[_NOTICE_VIEW] == entry.view and environment[_SIGNALLED_VIEW] != entry.view:
+    may_lack_timeouts = environment[_NOTICE_VIEW] == entry.view or environment[IS_LENGTHENED]
+    if may_lack_timeouts and environment[_SIGNALLED_VIEW] != entry.view:
         signer_count = environment[_SHARES.sender_count] - environment[_SIGNAL_COUNT]
         result = _aggregate_groups(replica, ABSTENTION_GROUP, signer_count, config.blocking_count)
     if not result and environment[_SIGNAL_COUNT] and environment[_SIGNALLED_VIEW] != entry.view:

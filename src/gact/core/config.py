@@ -11,6 +11,9 @@ NO_NODE = -1
 MAX_RESULT_BYTES = 8 << 20
 """Bounds the values of one entry and of one proof: a short get can name a large value."""
 
+MAX_BLOCK_RESULT_BYTES = 8 * MAX_RESULT_BYTES
+"""Bounds the values that the gets of one block return."""
+
 MIN_RELAYED_BYTES = 2 << 10
 """No limit on a request is lower, on any link."""
 
@@ -66,6 +69,9 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     # A standing cluster's nodes refuse a larger request. Blocks are valid up to `max_run_bytes`.
     max_admitted_bytes: int | None = None
     preload: Preload | None = None
+    max_value_bytes: int | None = None  # of an experiment's load; None: up to `max_run_bytes`
+    # Whether the node replaces silent leaders. It follows a substitute that others elect anyway.
+    has_leader_reputation: bool = False
 
     @cached_property
     def fan_out(self) -> int:

@@ -84,6 +84,10 @@ TraceEventKind = Literal[
     "view_change",  # value: the view that ended in a timeout certificate
     "signalled",  # value: the round in which a shortened timeout expired
     "abstained",  # value: a view in which the node tells the others that it signs no vote
+    "leader_silent",  # value: an upcoming baseline leader that has not answered a probe
+    "silence_ended",  # value: that node, which has answered or voted, or whose probes start anew
+    "leader_suspected",  # value: the view whose baseline leader the node signals or votes against
+    "heartbeat",  # value: a round whose timer a late vote or a repeated header has restarted
     "byzantine_action",  # value: the index of the [[byzantine]] entry that changed this event
     "timer_late",  # value: a bound in ms on how long after the deadline this event ran
     "advised_peer",  # value: a relay that the node used because `parameters.peers` has it

@@ -40,3 +40,5 @@ class Facts(Struct, frozen=True, kw_only=True, gc=False):
     longest_round_ms: int
     # For "timeout": other nodes ended the view before half of the baseline timeout had passed.
     is_view_ended_early: bool = False
+    # For a round's first "timeout": the node ran over a quarter of its timeout late.
+    is_timer_late: bool = False

@@ -90,4 +90,6 @@ class Parameters(Struct, frozen=True, gc=False):
     nominee: int  # for the next view, or NO_NODE
     peers: tuple[int, ...]
     window_bytes: int = UNLIMITED_BYTES  # a block of more than one request is at most this large
-    binding_timeout_ms: int = 0  # if above `timeout_ms`, the node only signals until this time
+    # If positive, it ends the view instead of `timeout_ms`. A shorter `timeout_ms` then only causes
+    # a signal, and a longer one limits how far the leader's heartbeats extend the round.
+    binding_timeout_ms: int = 0

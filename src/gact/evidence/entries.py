@@ -90,7 +90,7 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     limits: tuple[str, ...]
     min_timeout_ms: Integer  # UNKNOWN from format version 4 on: the round times determine it
     min_batch_limit: Integer
-    binding_timeout_ms: Integer = 0  # if above `timeout_ms`, the node only signals until then
+    binding_timeout_ms: Integer = 0  # as in `Parameters`
     window_bytes: Integer = NO_WINDOW_BYTES
     baseline_window_bytes: Integer = NO_WINDOW_BYTES
     silent_nodes: tuple[int, ...] = ()  # skipped nominees that had signed no recent QC
@@ -98,7 +98,7 @@ class RecordedOutcome(Stored, frozen=True, tag=3):
     excess_packs: tuple[bytes, ...] = ()  # the text of excess lines; see `packed_lines`
 
     def get_expiry_ms(self) -> int:
-        """Return the time after which the node abandons the view by itself."""
+        """Return the time after which the node abandons the view at the latest."""
         return max(self.timeout_ms, self.binding_timeout_ms)
 
     def get_baseline_value(self, field: AnyHintField) -> object:

@@ -34,6 +34,7 @@ ADDED_KEYS = (
     AddedKey("verdict.mean_latency_factor", 1e6, False),
     AddedKey("verdict.max_replicate_count", 0, False),
     # After 3562ee88.
+    AddedKey("cluster.leader_schedule", "round-robin"),
     AddedKey("advisor.version", None),
     AddedKey("verdict.max_harm_probability", None),
     AddedKey("advisor.gpu_count", 0),

@@ -27,7 +27,7 @@ _ALARMS = (
     "pending-too-old",
 )
 _RULES_BY_USE = {  # other than the envelope
-    "longer timeout": ("cost-budget", "timeout-hold"),
+    "longer timeout": ("cost-budget", "timeout-hold", "leader-heartbeat"),
     "shorter timeout": (
         "timeout-near-round-time",
         "timeout-short-for-batch",

@@ -113,6 +113,7 @@ class _ScheduleGenerator:
             "cluster": {
                 "node_count": len(self._nodes),
                 "base_timeout_ms": random.choice([1000, 1000, 2000]),
+                "leader_schedule": random.choice(["reputation"] * 3 + ["round-robin"]),
                 "snapshot_interval_block_count": random.choice([1, 4, 8, 256]),
                 "direct_broadcast_bytes": random.choice([0, 1 << 20]),
                 "max_run_bytes": 2048,

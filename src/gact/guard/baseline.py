@@ -37,6 +37,7 @@ class ViewProgress(Struct, frozen=True, gc=False):
     expiry_count: int = 0  # of the timer, up to _LONG_VIEW_EXPIRY_COUNT
     is_late: bool = False  # a QC or another expiry has followed the first expiry
     is_ended_early: bool = False  # by other nodes, and nothing has followed
+    was_timer_late: bool = False  # the node's own sync has outlasted an expiry
 
 
 class BaselineState(Struct, frozen=True, gc=False):
@@ -76,6 +77,8 @@ class BuiltinBaseline(Struct, frozen=True):
             max_exponent, step_count = len(self.timeouts_ms) - 1, 1
             if state.view.expiry_count == _LONG_VIEW_EXPIRY_COUNT and facts.failed_view_count > 1:
                 step_count = max_exponent
+            elif state.view.was_timer_late and facts.has_failed_view_block:
+                step_count = delay_exponent = max_exponent  # no leader can feign that
             elif _is_timeout_too_short(state, facts):
                 step_count, delay_exponent = _SLOW_VIEW_STEP_COUNT, max_exponent
             exponent = min(max(exponent + step_count, facts.failed_view_count), max_exponent)
@@ -104,8 +107,13 @@ class BuiltinBaseline(Struct, frozen=True):
     def _advance_view(self, view: ViewProgress, facts: Facts) -> ViewProgress:
         if facts.trigger == "timeout" or view.expiry_count:
             count = min(view.expiry_count + (facts.trigger == "timeout"), _LONG_VIEW_EXPIRY_COUNT)
-            is_late = view.expiry_count > 0
-            return ViewProgress(view.slow_round_count, count, is_late, facts.is_view_ended_early)
+            return replace(
+                view,
+                expiry_count=count,
+                is_late=view.expiry_count > 0,
+                is_ended_early=facts.is_view_ended_early,
+                was_timer_late=view.was_timer_late or facts.is_timer_late,
+            )
         sample = facts.round_sample
         if sample is not None and sample.duration_ms > self.window.fast_round_ms:
             return ViewProgress(view.slow_round_count + 1)

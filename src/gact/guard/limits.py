@@ -126,8 +126,8 @@ class _Limiter(Struct):
             timeout_ms = baseline_ms + allowed_ms
         if timeout_ms == baseline_ms:
             return {}
-        needs_quorum = "early-timeout-quorum" in policy.enabled_rules
-        binding_ms = max(timeout_ms, baseline_ms) if needs_quorum else timeout_ms
+        rule = "early-timeout-quorum" if timeout_ms < baseline_ms else "leader-heartbeat"
+        binding_ms = baseline_ms if rule in policy.enabled_rules else timeout_ms
         return {"timeout_ms": timeout_ms, "binding_timeout_ms": binding_ms}
 
     def limit_batch(self, batch_limit: int) -> dict[str, int]:

@@ -79,6 +79,7 @@ def measure_interval(
     # Outside this range, the backlog does not change the bound on the batch limit.
     backlog_count = get_maximum(observation.backlog_count, 2 * policy.spec.batch_limit_envelope[0])
     backlog_count = get_minimum(backlog_count, 2 * policy.baseline_batch_limit)
+    timer_us = get_maximum(readings.timeout_us, readings.baseline_timeout_us)
     facts = Facts(
         trigger=observation.trigger,
         round=observation.round,
@@ -98,6 +99,8 @@ def measure_interval(
         round_sample=measure_round(policy.window, observation),
         slow_round_ms=coarse.slow_round_ms,
         longest_round_ms=int(longest_ms) if policy.has_plugins else longest_ms,
+        is_timer_late=observation.trigger == "timeout" != usage.trigger
+        and bool(4 * observation.previous_round_us > 5 * timer_us),
         is_view_ended_early=observation.is_timeout_forced
         and bool(2 * observation.previous_round_us < 1000 * usage.baseline_timeout_ms),
     )

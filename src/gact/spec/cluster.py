@@ -1,6 +1,6 @@
 """The `[cluster]` table: the membership and the constants of the protocol."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -16,6 +16,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     f: Annotated[int, Meta(ge=0)] | None = None  # None: the largest that node_count tolerates
     min_round_interval_ms: _Milliseconds = 400
     base_timeout_ms: _Milliseconds = 2000
+    leader_schedule: Literal["reputation", "round-robin"] = "reputation"
     max_run_bytes: Annotated[int, Meta(ge=1024, le=8 << 20)] = 2 << 20
     max_block_bytes: _Bytes = 32 << 20
     mempool_bytes: _Bytes = 256 << 20

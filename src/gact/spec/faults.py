@@ -33,6 +33,7 @@ Behavior = Literal[
     "forge-command",
     "selective-send",
     "timeout-flood",
+    "false-suspicion",
     "replay-messages",
     "corrupt-sync",
     "inconsistent-encoding",

@@ -37,6 +37,7 @@ OptionalRule = Literal[
     "congestion-window",
     "cost-budget",
     "early-timeout-quorum",
+    "leader-heartbeat",
 ]
 """The built-in forbid rules, alarms and limits that level "full" adds to "envelope-only"."""
 FIXED_RULES = (

@@ -203,7 +203,7 @@ def check_compatibility(cluster: ClusterDirectory, spec: ExperimentSpec) -> None
 
 
 def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) -> ClusterDirectory:
-    """Store the constants that follow `[network]` and `[guard]`. No signature depends on them."""
+    """Store the constants that follow changeable settings. No signature depends on them."""
     membership = cluster.membership
     derived = build_cluster_config(spec, host_indexes=list_host_indexes(membership.endpoints))
     config = replace(
@@ -218,6 +218,8 @@ def update_network_constants(cluster: ClusterDirectory, spec: ExperimentSpec) ->
         congestion_control=derived.congestion_control,
         max_initial_window_bytes=derived.max_initial_window_bytes,
         max_admitted_bytes=compute_max_admitted_bytes(spec),
+        max_value_bytes=None,
+        has_leader_reputation=derived.has_leader_reputation,
     )
     if config == cluster.config:
         return cluster
@@ -237,6 +239,7 @@ def check_public_keys(cluster: ClusterDirectory) -> None:
 def _get_fixed_values(spec: ExperimentSpec) -> dict[str, object]:
     return asdict(spec.cluster) | {
         "f": spec.cluster.get_f(),
+        "leader_schedule": None,  # it may change: nodes accept the blocks of both schedules
         "seed": spec.seed,
         "replicate": spec.replicate,
         "session_count": spec.load.session_count,

@@ -26,7 +26,7 @@ from gact.durable_files import write_durably
 from gact.errors import InputError, RunError, VersionError
 from gact.transport.lock_files import open_lock_file
 
-FORMAT_VERSION = 3  # version 1 has no epoch, and version 2 has fewer constants
+FORMAT_VERSION = 4  # version 1 has no epoch, and versions 2 and 3 have fewer constants
 MEMBERSHIP_FILE_NAME = "cluster.json"
 
 # Cached, like the decoded file, so that forked nodes share what their fork server has built.

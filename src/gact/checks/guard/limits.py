@@ -22,6 +22,7 @@ class LimitChecker:
         self._is_timeout_held = np.zeros(node_count, np.int64)
         self._has_window = is_rule_enabled(guard, "congestion-window")
         self._has_signals = is_rule_enabled(guard, "early-timeout-quorum")
+        self._has_heartbeats = is_rule_enabled(guard, "leader-heartbeat")
 
     def check_decisions(self, decisions: Decisions) -> None:
         decisions.check_cases(self._describe_problems, self._findings)
@@ -75,6 +76,12 @@ class LimitChecker:
             yield (
                 f"abandons the view after {expiry_ms} ms without a quorum's signals, "
                 f"but the baseline timeout is {baseline_ms} ms"
+            )
+        is_late = (outcome.timeout_ms > baseline_ms) & (outcome.binding_timeout_ms != baseline_ms)
+        if self._has_heartbeats and holds_anywhere(is_late):
+            yield (
+                f"lets the leader be silent for {outcome.timeout_ms} ms, but the baseline timeout "
+                f"is {baseline_ms} ms"
             )
 
 

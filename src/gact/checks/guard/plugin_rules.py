@@ -49,6 +49,7 @@ class _Inputs(NamedTuple):
     slow_round_ms: int
     longest_round_ms: int
     is_view_ended_early: int
+    is_timer_late: int
 
 
 class _NodeState(NamedTuple):
@@ -70,6 +71,8 @@ class PluginRuleChecker:
         self._initial_state = _NodeState(tuple(rule.initial_state for rule in self._rules.values()))
         self._states = [self._initial_state] * cluster.node_count
         self._baseline_timeouts_ms = np.zeros(cluster.node_count, np.int64)
+        self._timers_ms = np.zeros(cluster.node_count, np.int64)
+        self._is_timeout = np.zeros(cluster.node_count, np.bool_)
         self._meter = RoundTimeMeter(manifest)
         self._fast_round_ms = (
             max(cluster.base_timeout_ms, 5 * cluster.min_round_interval_ms, 4) // 4
@@ -162,6 +165,10 @@ class PluginRuleChecker:
             decisions.map_outcomes(lambda item: item.baseline_timeout_ms),
             self._baseline_timeouts_ms,
         )
+        timers_ms = decisions.shift_column(
+            np.maximum(decisions.timeouts_ms, decisions.baseline_timeouts_ms), self._timers_ms
+        )
+        was_timeout = decisions.shift_column(decisions.is_timeout, self._is_timeout)
         return (
             decisions.observation_indexes,
             decisions.indexes,
@@ -178,6 +185,7 @@ class PluginRuleChecker:
             self._meter.measure_longest_ms(decisions),
             decisions.match_observations(lambda item: item.is_timeout_forced)
             & (2 * decisions.previous_rounds_us < 1000 * baselines_ms),
+            decisions.is_timeout & ~was_timeout & (decisions.previous_rounds_us > 1250 * timers_ms),
         )
 
     def _build_facts(self, observation: Observation, inputs: _Inputs) -> Facts:
@@ -199,6 +207,7 @@ class PluginRuleChecker:
             slow_round_ms=inputs.slow_round_ms,
             longest_round_ms=inputs.longest_round_ms,
             is_view_ended_early=bool(inputs.is_view_ended_early),
+            is_timer_late=bool(inputs.is_timer_late),
         )
 
 

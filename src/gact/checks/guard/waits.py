@@ -118,6 +118,8 @@ class WaitMeter:
             if height <= len(log):
                 header = log[height - 1].header
                 is_advised = header.proposer != get_leader(get_view(header.round))
+                if is_advised and height > 1:  # the parent names the leader, maybe as a substitute
+                    is_advised = log[height - 2].header.nominee < self._spec.cluster.node_count
                 rows = tuple(tuple(row) for row in expected_counts[height - 1].tolist() if any(row))
                 if traced != (expected := [header.round, is_advised, rows]):
                     self._findings.add_violation(

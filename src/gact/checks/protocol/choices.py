@@ -58,7 +58,7 @@ class ChoiceChecker:
         endorsed = segment.map_entries(
             SentVote, lambda vote: NO_NODE if vote.round % period else vote.nominee
         ).take(votes.indexes)
-        rows = (endorsed != NO_NODE).nonzero()[0]
+        rows = ((endorsed != NO_NODE) & (endorsed < count)).nonzero()[0]  # no substitutes
         vote_keys = self._build_keys(votes.nodes[rows], rounds[rows], endorsed[rows])
         for row in rows[np.append(keys, -1)[keys.searchsorted(vote_keys)] != vote_keys]:
             self._findings.add_violation(

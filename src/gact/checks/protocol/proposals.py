@@ -9,6 +9,7 @@ from gact.arrays import IntArray
 from gact.checks.findings import Findings
 from gact.checks.scanning.decisions import NO_NODE, Decisions
 from gact.checks.scanning.node_rows import NodeRows
+from gact.core.config import MAX_BLOCK_RESULT_BYTES, MAX_RESULT_BYTES
 from gact.evidence.entries import BlockHeader, CommittedBlock, LogSync
 from gact.evidence.manifest import Manifest
 from gact.load.outcomes import RequestOutcomes
@@ -59,14 +60,17 @@ class ProposalChecker:
 
         `commit_heights` is by request, or None if the clients' evidence is incomplete.
         """
-        command_bytes = self._protocol.command_overhead_bytes + max(
-            size.size_bytes for size in self._spec.load.list_command_sizes()
-        )
+        load = self._spec.load
+        value_bytes = max(size.size_bytes for size in load.list_command_sizes())
+        command_bytes = self._protocol.command_overhead_bytes + value_bytes
         max_count = int(outcomes.command_count.max(initial=0))
         next_counts = None
         if commit_heights is not None and self._full_headers:
             next_counts = _find_next_request_counts(outcomes, commit_heights, commit_times_us)
         for header in self._full_headers:
+            result_bytes = header.command_count * value_bytes * (load.read_fraction > 0)
+            if result_bytes + MAX_RESULT_BYTES > MAX_BLOCK_RESULT_BYTES:
+                continue  # a further session's results may not have fitted
             count = max_count
             is_committed = header.height <= len(log) and log[header.height - 1].header == header
             if next_counts is not None and is_committed:
@@ -85,6 +89,8 @@ class ProposalChecker:
     def _check_header(self, header: BlockHeader) -> None:
         # Before a view's last round, a nominee only carries the current leader forward.
         nominee = NO_NODE if header.round % self._protocol.view_round_count else header.nominee
+        if nominee // self._spec.cluster.node_count == 1:  # a substitute is no advice
+            nominee = NO_NODE
         if not any(
             header.command_count <= limits.batch_limit
             and (header.request_count <= 1 or header.payload_bytes <= limits.window_bytes)

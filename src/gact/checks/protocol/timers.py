@@ -9,7 +9,7 @@ from gact.evidence.entries import RecordedEvent
 from gact.evidence.manifest import Manifest
 
 _UNREPORTED_LATENESS_US = 16_000  # a node records "timer_late" from this delay on
-_SIGNAL_OFFSET_US = 1 << 50  # makes each recorded time positive
+_TIME_OFFSET_US = 1 << 50  # makes each recorded time positive
 
 
 class TimerChecker:
@@ -23,6 +23,9 @@ class TimerChecker:
         self._drift_ppm = manifest.spec.compute_max_drift_ppm()
         # By node.
         self._expiries_ms = np.zeros(node_count, np.int64)
+        self._binding_timeouts_ms = np.zeros(node_count, np.int64)
+        self._is_leader = np.zeros(node_count, np.bool_)
+        self._heartbeat_times_us = np.zeros(node_count, np.int64)
         self._signal_timeouts_ms = np.zeros(node_count, np.int64)
         self._is_timeout = np.zeros(node_count, np.bool_)
         self._must_signal = np.zeros(node_count, np.bool_)
@@ -31,9 +34,6 @@ class TimerChecker:
         self._signal_times_us = np.zeros(node_count, np.int64)
 
     def check_decisions(self, decisions: Decisions) -> None:
-        expiries_us = 1000 * decisions.shift_column(
-            np.maximum(decisions.timeouts_ms, decisions.binding_timeouts_ms), self._expiries_ms
-        )
         # A timer counts from its own previous expiry, or else from the round's start, which is
         # at most one round interval after the previous evaluation.
         is_rearmed = decisions.shift_column(decisions.is_timeout, self._is_timeout)
@@ -49,15 +49,46 @@ class TimerChecker:
         has_fired = decisions.match_observations(
             lambda item: item.trigger == "timeout" and not item.is_timeout_forced
         )
-        is_late = waits_us - lateness_us > np.maximum(expiries_us, self._interval_us * is_rearmed)
-        for row in (is_late | (has_fired & (waits_us < expiries_us))).nonzero()[0]:
+        earliest_us, latest_us = self._bound_expiries_us(decisions, waits_us)
+        is_late = waits_us - lateness_us > np.maximum(latest_us, self._interval_us * is_rearmed)
+        for row in (is_late | (has_fired & (waits_us < earliest_us))).nonzero()[0]:
+            expiry_us = latest_us[row] if is_late[row] else earliest_us[row]
             event = "fired" if has_fired[row] else "had not fired"
             self._findings.add_violation(
                 f"the timer of node {decisions.nodes[row]} {event} after {waits_us[row] // 1000} "
-                f"ms, but the traced timeout is {expiries_us[row] // 1000} ms",
+                f"ms, but the traced timeout is {expiry_us // 1000} ms",
                 decisions.times_us[row],
             )
         self._check_signals(decisions, waits_us, lateness_us)
+
+    def _bound_expiries_us(
+        self, decisions: Decisions, waits_us: IntArray
+    ) -> tuple[IntArray, IntArray]:
+        """Return the shortest and the longest wait after which the timer may fire.
+
+        A heartbeat restarts the binding timeout, within a longer advised one. A leader needs none.
+        """
+        timeouts_ms, bindings_ms = decisions.timeouts_ms, decisions.binding_timeouts_ms
+        limits_us = 1000 * decisions.shift_column(
+            np.maximum(timeouts_ms, bindings_ms), self._expiries_ms
+        )
+        bindings_us = 1000 * decisions.shift_column(
+            np.where(bindings_ms > 0, bindings_ms, timeouts_ms), self._binding_timeouts_ms
+        )
+        is_leader = decisions.shift_column(decisions.leaders == decisions.nodes, self._is_leader)
+        earliest_us, latest_us = bindings_us, np.where(is_leader, limits_us, bindings_us)
+        times_us = _find_last_times_us(decisions, "heartbeat", self._heartbeat_times_us)
+        rows = times_us.nonzero()[0]
+        times_us = times_us[rows] - _TIME_OFFSET_US
+        due_us = waits_us[rows] - (decisions.times_us[rows] - times_us) + bindings_us[rows]
+        drifts_us = self._bound_drifts_us(times_us)
+        latest_us[rows] = (due_us + drifts_us).clip(latest_us[rows], limits_us[rows])
+        earliest_us[rows] = (due_us - drifts_us).clip(bindings_us[rows], limits_us[rows])
+        return earliest_us, latest_us
+
+    def _bound_drifts_us(self, times_us: IntArray) -> IntArray:
+        """An event has the experiment's time, and an evaluation the node's."""
+        return abs(times_us) * self._drift_ppm // 1_000_000 + 1
 
     def _bound_lateness_us(self, decisions: Decisions) -> IntArray:
         segment = decisions.segment
@@ -71,7 +102,6 @@ class TimerChecker:
     def _check_signals(
         self, decisions: Decisions, waits_us: IntArray, lateness_us: IntArray
     ) -> None:
-        segment = decisions.segment
         timeouts_ms = decisions.timeouts_ms * (
             decisions.timeouts_ms < decisions.binding_timeouts_ms
         )
@@ -79,10 +109,7 @@ class TimerChecker:
         must_signal = decisions.shift_column(
             (timeouts_ms > 0) & self._match_voting_nodes(decisions), self._must_signal
         )
-        rows = segment.find_event_rows("signalled")
-        times_us = decisions.reduce_between(
-            rows, segment.values[rows] + _SIGNAL_OFFSET_US, self._signal_times_us
-        )
+        times_us = _find_last_times_us(decisions, "signalled", self._signal_times_us)
 
         def report_signal(row: int, event: str, wait_us: int) -> None:
             timeout = f"{timeouts_us[row] // 1000} ms" if timeouts_us[row] else "not shortened"
@@ -97,9 +124,8 @@ class TimerChecker:
             report_signal(row, "had not signalled", waits_us[row])
         rows = ((times_us > 0) & (decisions.previous_rounds_us > 0)).nonzero()[0]
         starts_us = decisions.times_us[rows] - decisions.previous_rounds_us[rows]
-        delays_us = times_us[rows] - _SIGNAL_OFFSET_US - starts_us - timeouts_us[rows]
-        # A signal has the experiment's time, and an evaluation the node's.
-        drifts_us = abs(times_us[rows] - _SIGNAL_OFFSET_US) * self._drift_ppm // 1_000_000 + 1
+        delays_us = times_us[rows] - _TIME_OFFSET_US - starts_us - timeouts_us[rows]
+        drifts_us = self._bound_drifts_us(times_us[rows] - _TIME_OFFSET_US)
         is_wrong = (delays_us < -drifts_us) | (delays_us > drifts_us + lateness_us[rows])
         for index in (is_wrong | (timeouts_us[rows] == 0)).nonzero()[0]:
             report_signal(rows[index], "signalled", delays_us[index] + timeouts_us[rows[index]])
@@ -111,3 +137,10 @@ class TimerChecker:
         return (views > timeout_views) & decisions.match_observations(
             lambda item: item.is_caught_up
         )
+
+
+def _find_last_times_us(decisions: Decisions, kind: str, carried_us: IntArray) -> IntArray:
+    """Return _TIME_OFFSET_US plus the time of the last event since the previous row, or 0."""
+    rows = decisions.segment.find_event_rows(kind)
+    times_us = decisions.segment.values[rows] + _TIME_OFFSET_US
+    return decisions.reduce_between(rows, times_us, carried_us)

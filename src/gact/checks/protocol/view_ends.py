@@ -13,7 +13,7 @@ _MAX_ABSTAINED_VIEW_COUNT = 2  # per restart
 
 
 class ViewEndChecker:
-    """A forced timeout needs a quorum of signals, or abstention that rules out a QC."""
+    """A forced timeout needs a quorum of signals, or proof that the view gets no further QC."""
 
     def __init__(self, manifest: Manifest, findings: Findings) -> None:
         cluster = manifest.spec.cluster
@@ -43,12 +43,17 @@ class ViewEndChecker:
                 self._forced_timeouts.setdefault((view, item.leader), (node, time_us))
             else:
                 self._expired_nodes[view].add(node)
-        rows = segment.find_event_rows("signalled")
-        rounds = segment.map_entries(RecordedEvent, lambda item: item.value)[segment.indexes[rows]]
-        for round_number in np.unique(rounds).tolist():
-            nodes = segment.nodes[rows[rounds == round_number]]
-            self._signalling_nodes[self._get_view(round_number)].update(nodes.tolist())
+        views = segment.map_entries(RecordedEvent, self._get_signalled_view)
+        rows = segment.select_rows(views > 0)
+        views = views[segment.indexes[rows]]
+        for view in np.unique(views).tolist():
+            self._signalling_nodes[view].update(segment.nodes[rows[views == view]].tolist())
         self._check_notices(segment)
+
+    def _get_signalled_view(self, event: RecordedEvent) -> int:
+        if event.kind == "signalled":
+            return self._get_view(event.value)
+        return event.value if event.kind == "leader_suspected" else 0
 
     def _check_notices(self, segment: Segment) -> None:
         notice_rows = segment.find_event_rows("abstained")
@@ -89,7 +94,7 @@ class ViewEndChecker:
             abstaining = self._abstaining_nodes[view] | unobserved_nodes
             blocking = abstaining | self._expired_nodes[view]
             ready_count = len(blocking | self._signalling_nodes[view])
-            is_blocked = bool(abstaining) and len(blocking) >= self._blocking_count
+            is_blocked = len(blocking) >= self._blocking_count
             if not (leader in abstaining or is_blocked or ready_count >= self._quorum):
                 self._findings.add_violation(
                     f"node {node} was forced to give up view {view}, in which at most "

@@ -25,6 +25,7 @@ from gact.checks.protocol.elections import ElectionChecker
 from gact.checks.protocol.proposals import ProposalChecker
 from gact.checks.protocol.quorums import QuorumChecker
 from gact.checks.protocol.restarts import RestartChecker
+from gact.checks.protocol.suspicions import SuspicionChecker
 from gact.checks.protocol.syncs import SyncChecker
 from gact.checks.protocol.timers import TimerChecker
 from gact.checks.protocol.view_ends import ViewEndChecker
@@ -80,6 +81,7 @@ class TraceScan:
             self._restarts.check_segment,
             self._elections.check_segment,
             self._view_ends.check_segment,
+            SuspicionChecker(manifest, findings["trace"]).check_segment,
             self.durability.check_segment,
             SyncChecker(SentProposal, node_count, findings["durability"]).check_segment,
             SyncChecker(SentTimeout, node_count, findings["durability"]).check_segment,

@@ -2,6 +2,7 @@
 
 from gact.consensus import sources
 from gact.consensus.messages import Header, PayloadQuery, Proposal
+from gact.consensus.pacemaker import get_binding_timeout_us
 from gact.consensus.payloads.piece_sender import count_uncommitted_views, send_pieces
 from gact.consensus.replica import Replica
 from gact.consensus.sync import catch_up as sync
@@ -9,7 +10,6 @@ from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Multicast, Relay, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import flag_different, flag_less, get_maximum, get_minimum, select_value
-from gact.core.local_parameters import TIMEOUT_MS
 
 FETCH_TIMER = Timer("fetch")
 _RETRY_SOURCE_COUNT = 3
@@ -69,7 +69,7 @@ def expect_payload(replica: Replica, header: Header) -> None:
     replica.awaited_header = header
     environment[_HEADER_ROUND], environment[_HEADER_TIME] = header.round, environment.now_us
     environment[_QUERY_COUNT] = 0
-    timeout_us = get_maximum(replica.config.base_timeout_us, environment[TIMEOUT_MS] * 1_000)
+    timeout_us = get_maximum(replica.config.base_timeout_us, get_binding_timeout_us(environment))
     delay_us = replica.shared.relay_tree.estimate_delay_us(header)
     if replica.shared.relay_tree.is_striped(header) and not _is_stuck(replica):
         # Fetches of pieces and the leader's further parity go first: a whole copy costs far more.

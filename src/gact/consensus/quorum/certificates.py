@@ -37,6 +37,9 @@ class RoundEntry(Struct, frozen=True, cache_hash=True, gc=False):
     round: int
     view: int
     leader: int
+    # The leader as it was elected, or NO_NODE. Each block before the view's last one names it, and
+    # every voter endorses it. So each QC names the next round's leader, whichever votes it has.
+    nominee: int
     is_advised: bool
     high_qc: QuorumCertificate
     failed_view_count: int
@@ -112,10 +115,12 @@ class Verifier:
         if entry is None or (header.round, header.proposer) != (entry.round, entry.leader):
             return None
         if header.round != get_last_round(entry.view):
-            is_nominee_legal = header.nominee == get_continuing_nominee(entry)
+            is_nominee_legal = header.nominee == entry.nominee
         else:
-            is_nominee_legal = header.nominee == NO_NODE or self._schedule.may_nominate(
-                header.round, header.proposer, header.nominee
+            is_nominee_legal = (
+                header.nominee == NO_NODE
+                or self._schedule.is_substitute(header.nominee)
+                or self._schedule.may_nominate(header.round, header.proposer, header.nominee)
             )
         statement = build_header_statement(self._config.cluster_id, header)
         is_valid = (
@@ -129,13 +134,14 @@ class Verifier:
         """Derive the entry of certificates that are verified, or come from the node's own disk."""
         qc = certificates.high_qc
         round_number = get_entered_round(certificates)
-        view = get_view(round_number)
+        view, nominee = get_view(round_number), self._schedule.get_elected_nominee(certificates)
         return RoundEntry(
             certificates=certificates,
             round=round_number,
             view=view,
-            leader=self._schedule.get_leader(certificates),
-            is_advised=self._schedule.get_advised_leader(certificates) != NO_NODE,
+            leader=self._schedule.get_nominated_leader(view, nominee),
+            nominee=nominee,
+            is_advised=nominee != NO_NODE and not self._schedule.is_substitute(nominee),
             high_qc=qc,
             failed_view_count=max(0, view - 1 - get_view(qc.round)),
         )
@@ -148,7 +154,8 @@ class Verifier:
         endorsers = int.from_bytes(qc.endorsers, "little")
         if not self._is_quorum(voters) or endorsers & ~voters:
             return False
-        if not (0 <= qc.nominee < self._config.node_count if endorsers else qc.nominee == NO_NODE):
+        is_node = 0 <= qc.nominee < 2 * self._config.node_count  # advised, or a substitute
+        if not (is_node if endorsers else qc.nominee == NO_NODE):
             return False
         groups = [
             (
@@ -210,12 +217,3 @@ def _has_bounded_fields(header: Header) -> bool:
         and len(header.recent_leaders) <= MAX_RECENT_LEADER_COUNT
         and len(header.signature) <= MAX_SIGNATURE_BYTES
     )
-
-
-def get_continuing_nominee(entry: RoundEntry) -> int:
-    """Return the nominee of a block before the view's last round.
-
-    An advised leader names itself there and every voter endorses it, so that each QC of the view
-    names the next round's leader on its own, whichever votes the leader selects for it.
-    """
-    return entry.leader if entry.is_advised else NO_NODE

@@ -23,6 +23,7 @@ _BEHAVIORS: dict[faults.Behavior, type[Behavior]] = {
     "inconsistent-encoding": forgery.InconsistentEncoder,
     "corrupt-sync": forgery.SyncCorrupter,
     "timeout-flood": flooding.TimeoutFlooder,
+    "false-suspicion": flooding.FalseAccuser,
     "replay-messages": flooding.MessageReplayer,
 }
 

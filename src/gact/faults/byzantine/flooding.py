@@ -3,9 +3,15 @@
 from collections.abc import Sequence
 from typing import get_args
 
+from gact.consensus import suspicion
 from gact.consensus.effects import Resend
-from gact.consensus.messages import PeerMessage, ShareMessage, Timeout
-from gact.consensus.quorum.statements import build_timeout_statement, sign_statement
+from gact.consensus.messages import AbstentionNotice, PeerMessage, ShareMessage, Timeout
+from gact.consensus.quorum.statements import (
+    build_abstention_statement,
+    build_timeout_statement,
+    sign_statement,
+)
+from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Effect, Multicast, Transmission
 from gact.core.environment import NEVER, MessageTable, Register, Timer
 from gact.core.local import get_maximum, look_up
@@ -62,6 +68,33 @@ class TimeoutFlooder(_Flooder):
         if targets is None:
             targets = self.logic.shared.schedule.list_collectors(entry.view, attempt=0)
         return (Multicast(targets, Timeout(last_round, entry.certificates, *signatures)),)
+
+
+class FalseAccuser(_Flooder):
+    """Keeps voting, while it claims to abstain, and suspects each leader outside its entry.
+
+    Its notices and signals go to `targets`; by default, to the current view's collectors.
+    """
+
+    outgoing_types = ()
+
+    def build_flood(self, attack: Attack) -> Sequence[Effect]:
+        environment, entry = attack.environment, attack.replica.entry
+        schedule = self.logic.shared.schedule
+        for view in range(entry.view + 1, entry.view + 1 + suspicion.MAX_SKIPPED_LEADER_COUNT):
+            if (leader := schedule.get_baseline_leader(view)) not in self.nodes:
+                environment.store_value(suspicion.IS_SILENT, leader, 1)
+                environment.store_value(suspicion.SILENCE_STARTS, leader, 1)
+                environment.store_value(suspicion.LAST_PROBE_TIMES, leader, NEVER)
+        if entry.leader in self.nodes:
+            return ()
+        cluster_id, signer = self.config.cluster_id, environment.share_signer
+        signatures = sign_statement(signer, build_abstention_statement(cluster_id, entry.view))
+        targets = self.targets or schedule.list_collectors(entry.view, attempt=0)
+        return (
+            Multicast(targets, sign_signal(signer, cluster_id, entry)),
+            Multicast(targets, AbstentionNotice(entry.view, entry.certificates, *signatures)),
+        )
 
 
 class MessageReplayer(_Flooder):

@@ -1,13 +1,15 @@
 """A leader that makes its view last as long as the other nodes' timeout allows."""
 
+from collections.abc import Sequence
+
 from gact.consensus.leader import HEADER_TIMER, LEADER_TIMER
 from gact.consensus.messages import Vote
-from gact.consensus.pacemaker import ROUND_START
-from gact.core.effects import Effect
-from gact.core.environment import NEVER, Register
+from gact.consensus.pacemaker import ROUND_START, get_binding_timeout_us
+from gact.core.effects import Broadcast, Effect
+from gact.core.environment import NEVER, Environment, Register, Timer
 from gact.core.local import get_maximum
 from gact.core.local_parameters import TIMEOUT_MS
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input
 
@@ -18,12 +20,27 @@ class TimeoutStretcher(Behavior):
     """Proposes `delay_ms` before the followers' timers expire, and ignores its last block's votes.
 
     A follower leaves a round only with the next header, so a view's first proposal is not delayed.
+    If advice has lengthened the timeout, it repeats its last header as a heartbeat.
     """
 
     def prepare_behavior(self) -> None:
         delay_ms = self.spec.delay_ms
         self._margin_us = round(1000 * (_DEFAULT_DELAY_MS if delay_ms is None else delay_ms))
         self._proposal_time = Register("stretched_proposal_us")
+        self.timer = self._heartbeat_timer = Timer("stretched_heartbeat")
+
+    def perform_action(self, attack: Attack) -> Sequence[Effect]:
+        header, environment = attack.replica.pacemaker.header, attack.environment
+        environment[self._heartbeat_timer] = NEVER
+        if get_view(header.round) != attack.replica.entry.view or not self.is_active(attack):
+            return ()
+        self._schedule_heartbeat(environment)
+        return (Broadcast(header),)
+
+    def _schedule_heartbeat(self, environment: Environment) -> None:
+        binding_us = get_binding_timeout_us(environment)
+        if 1000 * environment[TIMEOUT_MS] > binding_us:
+            environment[self._heartbeat_timer] = environment.now_us + binding_us // 3
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
         is_last_vote = isinstance(event, Vote) and event.round % VIEW_ROUND_COUNT == 0
@@ -37,6 +54,7 @@ class TimeoutStretcher(Behavior):
             start_us = environment[ROUND_START] if is_first_round else environment.now_us
             timeout_us = 1000 * environment[TIMEOUT_MS]
             environment[self._proposal_time] = start_us + timeout_us - self._margin_us
+            self._schedule_heartbeat(environment)
             if block.ends_view:
                 environment[HEADER_TIMER] = NEVER  # it does not ask again for votes that it ignores
             effects = [self.action, *effects]

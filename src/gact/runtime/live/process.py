@@ -167,7 +167,7 @@ def _predict_next_leader(schedule: LeaderSchedule, vote: Vote) -> int:
     view = get_view(vote.round)
     if vote.round != get_last_round(view):
         return NO_NODE
-    return schedule.get_baseline_leader(view + 1) if vote.nominee == NO_NODE else vote.nominee
+    return schedule.get_nominated_leader(view + 1, vote.nominee)
 
 
 def _open_trace(

@@ -65,6 +65,8 @@ class CostModel:
             messages.TimeoutSignal: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
             messages.AbstentionNotice: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
             messages.SignalCertificate: (FRAME_BYTES + qc_bytes, receive_us),
+            messages.LeaderProbe: (FRAME_BYTES, receive_us),
+            messages.LeaderProbeAnswer: (FRAME_BYTES, receive_us),
             messages.Certificates: (FRAME_BYTES + qc_bytes, receive_us),
             messages.PayloadQuery: (FRAME_BYTES + 40, receive_us),
             messages.PieceQuery: (FRAME_BYTES + 8, receive_us),

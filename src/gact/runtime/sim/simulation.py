@@ -176,6 +176,7 @@ class Simulation:
         """This also affects the copies of this simulation, which share its schedule."""
         for shared in {logic.shared for logic in self._logics} | {self._shared}:
             shared.schedule.replace_leaders(first_view, leaders)
+        self.steps.code.drop_programs()  # probes and timeouts go to the leaders of later views
 
     def reseed_delays(self, seed: int) -> None:
         streams = self._kernel.arrays.streams
