@@ -128,6 +128,8 @@ def test_fault_that_ends_in_only_one_run_is_compared_by_its_failover(tmp_path):
         faults = [{"nodes": "leader", "window_s": [5, end_s]}]
         tables = {"duration_s": 12, "cluster": ROUND_ROBIN, "faults": faults}
         simulate_experiment(tmp_path / str(end_s), False, **tables)
+        spec = read_manifest(tmp_path / "10/advised").spec  # both arms have one schedule
+        update_manifest(tmp_path / str(end_s) / "advised", spec=spec)
         return load_summary(tmp_path / str(end_s) / "advised")
 
     for advised, control in permutations([load_run(10), load_run(1000)]):
