@@ -51,6 +51,7 @@ The kernel's attempts are compared by its samples per sample of the rest of the 
 
 - Eight times more bytes were expected to dominate the learned night. On a LAN such a control takes 53 CPU-s, which fits the budget. The WAN adds the other 120.
 - Chunks were expected to hash faster right after their export. BLAKE3 runs at its limit of 225 µs per MiB either way.
+- Parsing the kernels' sources for their cache keys looked like a third of the start-up in a sampled profile. A timer gave 0.1 s per process, so it stayed.
 - `py-spy --nonblocking` joins the halves of different stacks. Its callers are usable only in blocking mode.
 
 ## Where the time goes
@@ -68,8 +69,8 @@ These are the steps that Python executed per 400 ms of *Learned*, after the firs
 | The kernel | | | about 4 | | 2 |
 | The trace, the advisor and freeing objects | | | about 4 | | 1 |
 
-The roofline is thus about 7 ms, and 1.5 more for the checks. The interpreter has 62% of all samples, and compiled code 14%. No line of Python has over 2%, so local changes
-are exhausted: the number of steps has to fall.
+The roofline is thus about 7 ms, and 1.5 more for the checks. The interpreter has 62% of all samples, and compiled code 14%. No line of Python has over 2%, so a local change
+gains about 1%: the number of steps has to fall.
 
 - **Nodes fall into classes.** Some enter a round by a header and some by a piece, with or without the previous payload. The guard's state remembers the last round's class,
   so the classes multiply: 10 evaluations a round on a WAN, against 2 on a LAN.
