@@ -13,6 +13,7 @@ import random
 import select
 import struct
 import subprocess
+import sys
 import time
 from contextlib import ExitStack, contextmanager, suppress
 from typing import NamedTuple
@@ -36,6 +37,12 @@ class Host(NamedTuple):
         process = stack.enter_context(subprocess.Popen(self.build_command(*arguments), **options))
         stack.callback(process.kill)
         return process
+
+
+def build_call(module_name, function, *arguments):
+    """Return the command that calls a module's function in a new process."""
+    name = function.__name__
+    return sys.executable, "-c", f"from {module_name} import {name}; {name}{arguments!r}"
 
 
 @contextmanager
