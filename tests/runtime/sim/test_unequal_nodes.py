@@ -82,3 +82,8 @@ def test_nodes_and_advisors_know_the_declared_links_and_processors():
     assert context.node_bandwidths_mbit_per_s == (80, 40, 80, 80, 2500, 2500, 2500)
     assert context.node_ingresses_mbit_per_s == (None, None, None, 16, 16, None, None)
     assert context.node_cpu_time_factors == (1, 1, 1, 1, 2, 2, 2)
+
+
+def test_only_unequal_hardware_has_a_warning_for_live_runs():
+    assert "of 3 nodes" in build_spec(**UNEQUAL).describe_simulated_hardware()
+    assert build_spec(network={"overrides": LINKS[:1]}).describe_simulated_hardware() is None

@@ -1,0 +1,29 @@
+# Unequal nodes
+
+## Problem
+
+All nodes had one link and one processor. A slower link could only be written as a fault, which counts toward f, so an
+experiment with 15% slow nodes could have neither other faults nor a progress deadline.
+
+## Decisions
+
+- **Timers and initial windows use the slowest link.** Every correct node leads and relays in turn, so the promise
+  depends on the slowest. A quantile would give shorter timers, but no promise for the slow nodes' views. The cost is that
+  one slow node also lowers the rate at which the others serve catch-up. `ClusterConfig.node_bytes_per_s` has each rate
+  for rules that can use it.
+- **The CPU factor is a field of the kernel's process record,** so that a fault can change it during a run. Recorded steps
+  hold unscaled times, and all nodes still share them.
+- **A node file refuses a column such as `bandwidth` or `bandwidth_gbit_per_s`.** Skipping it would silently give equal
+  nodes, and reading it would guess a unit.
+
+## The simulator's cost
+
+1,000 nodes on `wan` for 120 s at the default load, with 15% on 300 Mbit/s, 60% on 1 Gbit/s, 25% on 10 Gbit/s, and a
+fifth with a CPU factor of 2.
+
+I expected the second event of each message, at its receiver's link, to dominate. With whole payloads and no TCP window,
+the run took 9.1 s of CPU instead of 4.3 s, but the kernel's part rose by only 0.4 s. Slow leaders made rounds longer
+than 500 ms. The guard tells such rounds apart in steps of 125 ms, so the nodes' states diverged, and Python evaluated
+the guard 14,736 times instead of 1,365 times.
+
+@COST@
