@@ -46,14 +46,16 @@ def build_call(module_name, function, *arguments):
 
 
 @contextmanager
-def create_hosts(round_trip_ms, bandwidth_mbit_per_s, loss_fraction=0.0):
+def create_hosts(round_trip_ms, bandwidths_mbit_per_s, loss_fraction=0.0):
     """Yield one host per row of the matrix. Packets are lost in both directions."""
     hosts = [
         Host(f"gact{os.getpid()}-{index}", ".".join(map(str, (*_NETWORK, index + 1))))
         for index in range(len(round_trip_ms))
     ]
     with ExitStack() as stack:
-        devices = [_create_device(stack, host, bandwidth_mbit_per_s) for host in hosts]
+        devices = [
+            _create_device(stack, *pair) for pair in zip(hosts, bandwidths_mbit_per_s, strict=True)
+        ]
         arguments = devices, round_trip_ms, loss_fraction
         router = multiprocessing.get_context("fork").Process(None, _forward_packets, args=arguments)
         router.start()

@@ -22,6 +22,7 @@ from gact.spec.loading import build_experiment, format_experiment, load_experime
 
 TOLERANCE = 0.25
 _DRAIN_TIMEOUT_S = 60
+_START_DELAY_NS = 25 * 10**9  # a load that starts late would begin with a backlog
 _GACT = sys.executable, "-m", "gact", "cluster"
 
 
@@ -45,7 +46,7 @@ def offer_load(directory):
     directory = Path(directory)
     spec = load_experiment(directory / "experiment.toml")
     stop_us = round(1e6 * (spec.duration_s + _DRAIN_TIMEOUT_S))
-    run_load(spec, directory / "cluster", directory, time.time_ns() + 2 * 10**9, stop_us)
+    run_load(spec, directory / "cluster", directory, time.time_ns() + _START_DELAY_NS, stop_us)
 
 
 def run_live(table, directory):
@@ -54,8 +55,11 @@ def run_live(table, directory):
     regions = spec.list_address_regions()[: spec.cluster.node_count + 1]
     matrix_ms = [[network.round_trip_ms[row][column] for column in regions] for row in regions]
     with ExitStack() as stack:
-        conditions = matrix_ms, network.bandwidth_mbit_per_s, network.loss_fraction
-        *hosts, client = stack.enter_context(create_hosts(*conditions))
+        link_counts = [1] * spec.cluster.node_count + [spec.load.session_count]
+        bandwidths = [count * network.bandwidth_mbit_per_s for count in link_counts]
+        *hosts, client = stack.enter_context(
+            create_hosts(matrix_ms, bandwidths, network.loss_fraction)
+        )
         addresses = [host.address for host in hosts]
         live = {"hosts": addresses, "base_port": 21_000, "emulate_network": False}
         spec_path, cluster = directory / "experiment.toml", directory / "cluster"

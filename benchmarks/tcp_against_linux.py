@@ -124,7 +124,8 @@ def main():
     host_count = 2 * options.pair_count
     matrix_ms = [[options.round_trip_ms] * host_count] * host_count
     print(f"real ms, model ms and their ratio, after idle times of {IDLE_TIMES_S} s")
-    with create_hosts(matrix_ms, options.bandwidth_mbit_per_s, options.loss_fraction) as hosts:
+    bandwidths = [options.bandwidth_mbit_per_s] * host_count
+    with create_hosts(matrix_ms, bandwidths, options.loss_fraction) as hosts:
         cases = product(options.algorithms, options.sizes_bytes)
         results = [compare_case(options, hosts, *case) for case in cases]
     sys.exit(not all(results))
