@@ -1,5 +1,7 @@
 """Reads `network.node_file`: a header, and a row for each node."""
 
+import re
+from difflib import get_close_matches
 from math import isnan
 from typing import Any
 
@@ -23,7 +25,12 @@ _KEYS_BY_WORD = {
     "ingress": "ingress_mbit_per_s",
     "cpu": "cpu_time_factor",
 }
+_KEY_NAMES = ", ".join(NodeTable.__struct_fields__)
 _ID_WORDS = ({"node"}, {"id"}, {"node", "id"})
+_PROPERTY_WORD = re.compile(
+    r"[kmg]i?b(its?|ytes?|ps)?|bps|bits?|bw|(up|down)(link|load)|speed|factor"
+)
+_MEGABYTES = re.compile(r"MB(?!(?i:it))")
 _SYNONYMOUS_WORDS = {"mbps": {"mbit", "s"}, "factor": {"time", "factor"}, "per": set[str]()}
 
 
@@ -47,21 +54,28 @@ def _list_canonical_words(name: str) -> set[str]:
     return {item for word in list_words(name) for item in _SYNONYMOUS_WORDS.get(word, [word])}
 
 
+def _is_property_word(word: str) -> bool:
+    """Whether it is a unit of a rate, a synonym of a property or a misspelling of one."""
+    return bool(_PROPERTY_WORD.fullmatch(word) or get_close_matches(word, _KEYS_BY_WORD, 1, 0.8))
+
+
 def _find_columns(table: Table) -> dict[str, int]:
-    """Skip a column such as `host`, but refuse one that may be a property in another unit."""
+    """Skip a column such as `host`, but refuse one that may be a property under another name."""
     indexes: dict[str, int] = {}
     for index, name in table.names.items():
         words = _list_canonical_words(name)
         key = next((_KEYS_BY_WORD[word] for word in sorted(words) if word in _KEYS_BY_WORD), "")
-        if key and words != _list_canonical_words(key):
+        if not key and any(map(_is_property_word, words)):
+            problem = f"found {name[:40]!r}; expected one of {_KEY_NAMES}, or no such column"
+            raise DataError(problem, table.first.number, index)
+        if key and (words != _list_canonical_words(key) or _MEGABYTES.search(name)):
             problem = f"found {name[:40]!r}; expected the name {key!r}, with values in that unit"
             raise DataError(problem, table.first.number, index)
         key = "node" if words in _ID_WORDS else key
         if key and indexes.setdefault(key, index) != index:
             raise DataError(f"found a second column of {key}", table.first.number, index)
     if not indexes.keys() - {"node"}:
-        names = ", ".join(NodeTable.__struct_fields__)
-        raise DataError(f"expected a header with at least one of {names}", table.first.number)
+        raise DataError(f"expected a header with at least one of {_KEY_NAMES}", table.first.number)
     return indexes
 
 
