@@ -29,7 +29,22 @@ model charged about 50 ms for both, so every latency on `wan` was too low.
 
 `benchmarks/tcp_against_linux.py`, Linux 7.3, 100 ms, 1 Gbit/s. Each cell has the real and the modelled median in ms.
 
-@TABLE@
+| Algorithm, loss | Bytes | Cold | Second, after 0.3 s | Third, after 0.3 s | After 3 s |
+|---|---|---|---|---|---|
+| CUBIC | 32,000 | 153, 150 | 152, 150 | 152, 150 | 152, 150 |
+| | 130,000 | 355, 350 | 153, 151 | 153, 150 | 355, 350 |
+| | 520,000 | 560, 551 | 156, 152 | 154, 152 | 559, 551 |
+| | 2,000,000 | 818, 751 | 188, 159 | 194, 158 | 769, 751 |
+| BBR | 32,000 | 191, 205 | 119, 133 | 105, 95 | 101, 95 |
+| | 130,000 | 396, 372 | 122, 156 | 109, 101 | 106, 95 |
+| | 520,000 | 606, 564 | 123, 156 | 112, 101 | 106, 95 |
+| | 2,000,000 | 806, 758 | 121, 154 | 112, 108 | 108, 108 |
+| CUBIC, 1% | 32,000 | 153, 150 | 152, 150 | 153, 150 | 153, 250 |
+| | 130,000 | 360, 350 | 256, 350 | 356, 450 | 456, 650 |
+| | 1,000,000 | 1,832, 2,950 | 5,304, 5,200 | 5,663, 5,600 | 5,858, 5,700 |
+| BBR, 1% | 32,000 | 197, 205 | 126, 133 | 107, 95 | 104, 95 |
+| | 130,000 | 461, 465 | 184, 247 | 112, 202 | 162, 196 |
+| | 1,000,000 | 938, 941 | 299, 245 | 210, 200 | 192, 196 |
 
 What went wrong on the way:
 
@@ -49,7 +64,26 @@ What went wrong on the way:
 `benchmarks/sim_against_namespaces.py`: 10 nodes with the round trips of `wan`, on 300 Mbit/s. The machine had more
 runnable processes than cores, which slows only the live runs. Mean latency in ms:
 
-@CLUSTER@
+| Commands/s | CUBIC live | CUBIC simulated | BBR live | BBR simulated |
+|---|---|---|---|---|
+| 5,000 for 45 s, before striping | 2,039 | 1,265 | 1,211 | 1,086 |
+| 5,000 for 96 s, before striping | 1,680 | 1,395 | | |
+| 5,000 for 90 s | 1,945 | 1,612 | 1,184 | 1,090 |
+| 20,000 for 60 s, before striping | 13,095 | 1,819 | 1,723 | 1,301 |
+| 20,000 for 90 s | 41,865 | 1,972 | 2,995 | 1,247 |
+| 20,000 for 48 s, with two runnable processes per core | 30,339 | 2,113 | 12,976 | 1,457 |
+| 2,000 for 16 s, then 20,000 for 48 s | 17,621 | 2,181 | 1,765 | 1,335 |
+
+Without congestion control the simulator gives 950 to 1,010 ms in the first five rows. At 20,000 commands/s, real CUBIC
+does not carry the load, and the simulator does not show it. The cause is not isolated:
+
+- The sockets showed slow-start thresholds of 28 to 390 segments, most without a retransmission. That is HyStart, from
+  the senders' own queues or from the busy machine.
+- All sessions shared one link in the first five rows. Their own links' rate did not remove the collapse.
+- The machine's load alone does not explain it: with emulated delays and BBR, the same live cluster had 1,718 ms.
+- A late start of the load was a wrong guess: a lead of 25 s changed nothing in kind.
+
+The next step is to repeat these runs on an idle machine, and then to model HyStart if the collapse remains.
 
 ## Progress
 

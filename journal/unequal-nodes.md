@@ -26,4 +26,12 @@ the run took 9.1 s of CPU instead of 4.3 s, but the kernel's part rose by only 0
 than 500 ms. The guard tells such rounds apart in steps of 125 ms, so the nodes' states diverged, and Python evaluated
 the guard 14,736 times instead of 1,365 times.
 
-@COST@
+Striped payloads keep those rounds short. CPU seconds of three alternating runs, without the checks:
+
+| Algorithm | Equal nodes | Unequal nodes | Ratio of the medians |
+|---|---|---|---|
+| BBR | 10.2, 9.9, 10.4 | 8.2, 8.1, 8.4 | 0.80 |
+| CUBIC | 9.5, 11.4, 10.9 | 12.2, 13.5, 13.1 | 1.21 |
+
+An experiment whose rounds stay slow still pays for the divergence. Keeping the guard's samples in local integers would
+remove it.

@@ -15,7 +15,6 @@ from gact.campaign.estimates.pilots import correct_estimates
 from gact.campaign.estimates.replicates import add_expected_replicates
 from gact.campaign.estimates.resources import (
     estimate_campaign_overhead,
-    list_data_urls,
     measure_local_capacity,
 )
 from gact.campaign.jobs import Job, JobFailure, build_jobs
@@ -186,7 +185,7 @@ def _print_estimates(
     replay_count = sum(job.kind == "replay" for job in jobs)
     core_hours = sum(estimate.wall_s * estimate.core_count for estimate in estimates) / 3600
     specs = [item.spec for item in plan.experiments if item.spec]
-    urls = {url for spec in specs for url in list_data_urls(spec)}
+    urls = {url for spec in specs for url in spec.list_data_urls()}
     copied_bytes = measure_copied_bytes(plan, output_directory)
     overhead = estimate_campaign_overhead(experiment_count, sum(map(len, urls)), copied_bytes)
     wall_s = overhead.wall_s + estimate_wall_s(jobs, hosts, worker_count)

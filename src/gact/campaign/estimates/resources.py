@@ -64,7 +64,7 @@ def can_overlap_runs(spec: ExperimentSpec, runtime: Runtime) -> bool:
 def estimate_run(
     spec: ExperimentSpec, runtime: Runtime, advisor_costs: AdvisorCosts | None = None
 ) -> Estimate:
-    estimate, data_bytes = _estimate_nodes(spec, runtime), sum(map(len, list_data_urls(spec)))
+    estimate, data_bytes = _estimate_nodes(spec, runtime), sum(map(len, spec.list_data_urls()))
     if advisor_costs and spec.advisor.is_external:
         estimate = _add_advisor(estimate, spec, runtime, advisor_costs)
     return replace(
@@ -89,10 +89,6 @@ def _add_advisor(
         core_fraction=(estimate.wall_s + waiting_s / advisor.max_batch_size) / wall_s,
         shared_memory_bytes=advisor_costs.memory_bytes * (advisor.replica_count or 1),
     )
-
-
-def list_data_urls(spec: ExperimentSpec) -> list[str]:
-    return spec.list_data_urls()
 
 
 def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
@@ -136,7 +132,7 @@ def estimate_verdict(spec: ExperimentSpec) -> Estimate:
     return Estimate(
         wall_s=0.35 + spec.duration_s / 10_000,
         memory_bytes=200 * _MEGABYTE,
-        retained_bytes=20_000 + ceil(35 * spec.duration_s) + sum(map(len, list_data_urls(spec))),
+        retained_bytes=20_000 + ceil(35 * spec.duration_s) + sum(map(len, spec.list_data_urls())),
     )
 
 
