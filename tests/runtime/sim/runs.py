@@ -19,6 +19,7 @@ FAULTS = [
     {"kind": "bandwidth", "nodes": "all", "bandwidth_mbit_per_s": 0.1},
     {"kind": "slow_disk", "nodes": "all", "delay_ms": 700},
     {"kind": "full_disk", "nodes": "0-1"},
+    {"kind": "slow_cpu", "nodes": "all", "cpu_time_factor": 200},
 ]
 
 
