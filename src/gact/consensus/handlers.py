@@ -5,8 +5,9 @@ from typing import Any
 
 from gact.consensus import chain, leader, messages, pacemaker, rounds, suspicion, view_change
 from gact.consensus.messages import Certificates, Header, Proposal, SignalCertificate
-from gact.consensus.payloads import dissemination, piece_receiver, piece_sender
+from gact.consensus.payloads import dissemination, piece_receiver, piece_repair, piece_sender
 from gact.consensus.payloads import server as payload_server
+from gact.consensus.payloads.piece_collections import REPAIR_TIMER, is_round_open
 from gact.consensus.quorum import shares
 from gact.consensus.quorum.certificates import RoundEntry
 from gact.consensus.replica import Replica
@@ -39,7 +40,7 @@ TIMERS: dict[Timer, Callable[[Replica], None]] = {
     pacemaker.SIGNAL_TIMER: pacemaker.send_signal,
     pacemaker.RESEND_TIMER: pacemaker.resend_view_change,
     dissemination.FETCH_TIMER: dissemination.request_payload,
-    piece_receiver.REPAIR_TIMER: piece_receiver.request_pieces,
+    REPAIR_TIMER: piece_repair.request_pieces,
     payload_server.WAITER_TIMER: payload_server.answer_waiter,
     sync_server.ANSWER_TIMER: sync_server.send_answers,
     sync.DOWNLOAD_TIMER: sync.handle_timer,
@@ -102,7 +103,7 @@ def _handle_piece(replica: Replica, piece: messages.Piece) -> None:
     header = piece.header
     if header.round > replica.pacemaker.header.round:
         _handle_header(replica, header)
-    if replica.shared.verifier.check_header(header) is None:
+    if not is_round_open(replica, header.round) or not replica.shared.verifier.check_header(header):
         return
     if (proposal := piece_receiver.collect_piece(replica, piece)) is None:
         return
@@ -113,7 +114,7 @@ def _handle_piece(replica: Replica, piece: messages.Piece) -> None:
 
 
 def _handle_piece_query(replica: Replica, query: messages.PieceQuery) -> None:
-    piece_receiver.handle_query(replica, query)
+    piece_repair.handle_query(replica, query)
     piece_sender.record_query(replica, query)
 
 

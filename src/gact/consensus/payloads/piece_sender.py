@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from gact.consensus import sources
 from gact.consensus.messages import Header, Piece, PieceQuery, Proposal
-from gact.consensus.payloads import piece_receiver
+from gact.consensus.payloads import piece_collections
 from gact.consensus.payloads.stripe_plans import StripePlan
 from gact.consensus.quorum.statements import build_piece_statement
 from gact.consensus.replica import Replica
@@ -36,9 +36,11 @@ _HAS_QUERIED, _QUERY_COUNT = (
 
 def send_pieces(replica: Replica, proposal: Proposal) -> None:
     environment, header = replica.environment, proposal.header
-    is_idle = bool(environment.now_us - environment[piece_receiver.ZONE_SENT_US] > IDLE_TIMEOUT_US)
-    environment[piece_receiver.ZONE_SENT_US] = environment.now_us
-    loss_fraction = piece_receiver.read_loss_fraction(environment)
+    is_idle = bool(
+        environment.now_us - environment[piece_collections.ZONE_SENT_US] > IDLE_TIMEOUT_US
+    )
+    environment[piece_collections.ZONE_SENT_US] = environment.now_us
+    loss_fraction = piece_collections.read_loss_fraction(environment)
     if count_uncommitted_views(replica):  # whatever made that view fail may affect the relays too
         loss_fraction = max(loss_fraction, _FAULTY_LOSS_FRACTION)
     plan = replica.shared.relay_tree.planner.select_plan(
@@ -75,7 +77,7 @@ def record_query(replica: Replica, query: PieceQuery) -> None:
         environment.store_value(_HAS_QUERIED, environment.sender, 1)
         environment[_QUERY_COUNT] += 1
         if 2 * environment[_QUERY_COUNT] >= len(group):
-            piece_receiver.record_reported_loss(environment)
+            piece_collections.record_reported_loss(environment)
             resend_pieces(replica, block.proposal)
 
 

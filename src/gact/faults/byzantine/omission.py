@@ -16,7 +16,7 @@ from gact.consensus.messages import (
     SyncResponse,
 )
 from gact.consensus.payloads.dissemination import FETCH_TIMER
-from gact.consensus.payloads.piece_receiver import OWN_PIECES
+from gact.consensus.payloads.piece_collections import OWN_PIECES
 from gact.consensus.sync.catch_up import DOWNLOAD_TIMER
 from gact.core.effects import Broadcast, Effect, Multicast, Send, Transmission
 from gact.core.environment import NEVER, Timer
