@@ -1,12 +1,15 @@
 """Cuts the scheduled disturbances into episodes, and plans the forks of a run.
 
 An episode covers the start or the end of a disturbance, and any transitions that follow closely.
-It depends only on the specification, so both arms have the same ones. journal/episodes.md has why.
+An interior episode lies within a long disturbance of few nodes, and lets one of them lead. Episodes
+depend only on the specification, so both arms have the same ones. journal/episodes.md has why.
 """
 
+from bisect import bisect
 from collections import defaultdict
-from collections.abc import Iterator
-from itertools import chain
+from collections.abc import Callable, Iterator
+from functools import cache
+from itertools import chain, count
 from math import ceil, floor
 from typing import NamedTuple
 
@@ -14,6 +17,7 @@ from msgspec.structs import replace
 
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
 from gact.spec.experiment import ExperimentSpec, build_control_spec
+from gact.spec.faults import ByzantineSpec, FaultSpec
 from gact.spec.simulator import ForksSpec
 
 LEAD_IN_VIEW_COUNT = 2  # from a fork to the first view of its own leader order
@@ -23,6 +27,8 @@ _START_TIMEOUT_COUNT, _END_TIMEOUT_COUNT = 4, 2  # to the end of the window
 _MERGED_TIMEOUT_COUNT = 5
 _REPEAT_TIMEOUT_COUNTS = 7, 12
 _DEADLINE_TIMEOUT_COUNT = 15
+_INTERIOR_PERIOD_TIMEOUT_COUNT = 2 * _REPEAT_TIMEOUT_COUNTS[0]  # a faulty node leads twice in each
+_MAX_SAMPLE_COUNT = 16  # of the interior episodes, and of those that differ only in settings
 # Above this probability, the unconstrained orders meet a faulty leader often enough.
 _MAX_STRATUM_PROBABILITY = 0.6
 # In a first pair, over both strata. The episodes with a start share a total.
@@ -36,6 +42,7 @@ class Transition(NamedTuple):
     kind: str
     window_s: tuple[float, float]  # of the disturbance
     nodes: tuple[int, ...]  # empty if the leader order cannot choose among them
+    settings: str = ""  # equal for two disturbances if they differ only in their start or draws
 
 
 class Exposure(NamedTuple):
@@ -52,7 +59,7 @@ class Exposure(NamedTuple):
 class Episode(NamedTuple):
     window_s: tuple[int, int]  # its forks start here; it measures what begins in this window
     deadline_s: int  # a fork ends here even if the cluster has not recovered
-    transitions: tuple[Transition, ...]
+    transitions: tuple[Transition, ...]  # empty in an interior episode
     exposures: tuple[Exposure, ...]  # empty if it has no stratum in which a faulty node leads
 
     @property
@@ -65,6 +72,11 @@ class Episode(NamedTuple):
         return max(ceil(window_s[1]) for window_s in (self.window_s, *windows_s) if window_s)
 
     @property
+    def is_interior(self) -> bool:
+        """Its only trials are forks in which a faulty node leads. The phases cover the others."""
+        return not self.transitions
+
+    @property
     def has_start(self) -> bool:
         return not all(item.is_end for item in self.transitions)
 
@@ -75,42 +87,103 @@ class Episode(NamedTuple):
 
 def list_episodes(spec: ExperimentSpec) -> list[Episode]:
     """The result is in order of time. A shorter `duration_s` changes only the last ones."""
+    transitions = sorted(_iterate_transitions(spec))
+    episodes = {item.start_s: item for item in _list_transition_episodes(spec, transitions)}
+    for group in _list_interior_groups(spec, transitions):
+        first_s = floor(group[0].time_s - LEAD_IN_VIEW_COUNT * get_view_duration_s(spec))
+        start_s = next(x for x in count(first_s) if x not in episodes)  # it identifies the forks
+        episode = _build_episode(spec, start_s, group)
+        if episode.exposures:
+            episodes[start_s] = episode._replace(transitions=())
+    return sorted(episodes.values())
+
+
+def _list_transition_episodes(spec: ExperimentSpec, transitions: list[Transition]) -> list[Episode]:
     timeout_s, view_s = spec.cluster.base_timeout_ms / 1000, get_view_duration_s(spec)
     end_lead_s = (LEAD_IN_VIEW_COUNT + _EXPOSED_VIEW_COUNT) * view_s
     merged_s = max(_MERGED_TIMEOUT_COUNT * timeout_s, end_lead_s, 2)
     groups: list[list[Transition]] = []
-    for transition in sorted(_iterate_transitions(spec)):
+    for transition in transitions:
         if not groups or transition.time_s > groups[-1][0].time_s + merged_s:
             groups.append([])
         groups[-1].append(transition)
-    tails_s = {
-        False: max(_START_TIMEOUT_COUNT * timeout_s, _EXPOSED_VIEW_COUNT * view_s),
-        True: _END_TIMEOUT_COUNT * timeout_s,
-    }
     episodes: list[Episode] = []
     for group in groups:
         first_s, previous_s = group[0].time_s, episodes[-1].window_s if episodes else (-1, 0)
         start_s = floor(first_s - LEAD_IN_VIEW_COUNT * view_s)
         if group[0].is_end:  # a faulty node can lead only before it
             start_s = min(start_s, max(floor(first_s - end_lead_s), previous_s[1]))
-        end_s = ceil(max(item.time_s + tails_s[item.is_end] for item in group))
-        window_s = max(start_s, previous_s[0] + 1), end_s
-        deadline_s = max(end_s, ceil(group[-1].time_s + _DEADLINE_TIMEOUT_COUNT * timeout_s))
-        exposures = tuple(dict.fromkeys(_iterate_exposures(spec, window_s, group)))
-        episodes.append(Episode(window_s, deadline_s, tuple(group), exposures))
+        episodes.append(_build_episode(spec, max(start_s, previous_s[0] + 1), group))
     return episodes
 
 
+def _list_interior_groups(
+    spec: ExperimentSpec, transitions: list[Transition]
+) -> list[list[Transition]]:
+    """At regular times, treat each kind of disturbance that lasts as if it started there."""
+    timeout_s, tail_s = spec.cluster.base_timeout_ms / 1000, _get_tail_s(spec, is_end=False)
+    period_s = max(_INTERIOR_PERIOD_TIMEOUT_COUNT * timeout_s, 3 * ceil(tail_s))
+    groups = defaultdict[float, dict[str, list[Transition]]](lambda: defaultdict(list))
+    for item in (x for x in transitions if x.is_end and x.nodes):
+        # The episodes of its start and of its end cover the rest.
+        first_s, last_s = item.window_s[0] + tail_s, item.time_s - period_s / 2
+        for index in range(ceil(first_s / period_s), floor(last_s / period_s) + 1):
+            groups[index * period_s][item.kind].append(item)
+
+    def merge_items(time_s: float, items: list[Transition]) -> Transition:
+        window_s = time_s, min(item.window_s[1] for item in items)
+        nodes = tuple(sorted({node for item in items for node in item.nodes}))
+        return Transition(time_s, False, items[0].kind, window_s, nodes)
+
+    return [
+        [merge_items(time_s, items) for _, items in sorted(by_kind.items())]
+        for time_s, by_kind in sorted(groups.items())
+    ]
+
+
+def _build_episode(spec: ExperimentSpec, start_s: int, group: list[Transition]) -> Episode:
+    end_s = ceil(max(item.time_s + _get_tail_s(spec, item.is_end) for item in group))
+    deadline_s = group[-1].time_s + _DEADLINE_TIMEOUT_COUNT * spec.cluster.base_timeout_ms / 1000
+    exposures = tuple(dict.fromkeys(_iterate_exposures(spec, (start_s, end_s), group)))
+    return Episode((start_s, end_s), max(end_s, ceil(deadline_s)), tuple(group), exposures)
+
+
+def _get_tail_s(spec: ExperimentSpec, is_end: bool) -> float:
+    """Return the time from a transition to the end of its episode's window."""
+    timeout_s = spec.cluster.base_timeout_ms / 1000
+    if is_end:
+        return _END_TIMEOUT_COUNT * timeout_s
+    return max(_START_TIMEOUT_COUNT * timeout_s, _EXPOSED_VIEW_COUNT * get_view_duration_s(spec))
+
+
 def sample_episodes(episodes: list[Episode]) -> list[Episode]:
-    """Return the first and the last of each set of similar episodes.
+    """Return the first and the last of each set of similar episodes, and some interior ones.
 
     The first meets full budgets, and the last meets the advice that the advisor has learned.
     """
+    edges = [episode for episode in episodes if not episode.is_interior]
+    return sorted(
+        {
+            *_select_first_and_last(edges, lambda item: (item.kind, len(item.nodes))),
+            *_select_evenly(_select_first_and_last(edges, lambda item: item.settings)),
+            *_select_evenly([episode for episode in episodes if episode.is_interior]),
+        }
+    )
+
+
+def _select_first_and_last(
+    episodes: list[Episode], get_key: Callable[[Transition], object]
+) -> list[Episode]:
     sets = defaultdict[object, list[Episode]](list)
     for episode in episodes:
-        key = frozenset((item.is_end, item.kind, len(item.nodes)) for item in episode.transitions)
+        key = frozenset((item.is_end, get_key(item)) for item in episode.transitions)
         sets[key].append(episode)
     return sorted({items[index] for items in sets.values() for index in (0, -1)})
+
+
+def _select_evenly(episodes: list[Episode]) -> list[Episode]:
+    sample_count = min(len(episodes), _MAX_SAMPLE_COUNT)
+    return [episodes[int((x + 0.5) * len(episodes) / sample_count)] for x in range(sample_count)]
 
 
 def plan_forks(spec: ExperimentSpec) -> tuple[ForksSpec, ...]:
@@ -120,15 +193,19 @@ def plan_forks(spec: ExperimentSpec) -> tuple[ForksSpec, ...]:
     is_compared = spec.advisor.kind != "none" or spec == build_control_spec(spec)
     if not is_compared or spec.verdict.max_replicate_count == 0:
         return ()
-    episodes, forks = sample_episodes(list_episodes(spec)), []
+    episodes, forks = sample_episodes(list_episodes(spec)), list[ForksSpec]()
     start_count = _TOTAL_START_FORK_COUNT // max(1, sum(item.has_start for item in episodes))
     start_count = min(max(start_count, _MIN_START_FORK_COUNT), _MAX_START_FORK_COUNT)
     for episode in episodes:
-        count = start_count if episode.has_start else _END_FORK_COUNT
-        led_count = min(count // 2, _MAX_FAULTY_LEADER_FORK_COUNT) if episode.exposures else 0
-        forks.append(ForksSpec(start_s=episode.start_s, count=count - led_count))
-        if led_count:
-            forks.append(replace(forks[-1], has_faulty_leader=True, count=led_count))
+        total = start_count if episode.has_start else _END_FORK_COUNT
+        led_count = min(total // 2, _MAX_FAULTY_LEADER_FORK_COUNT) if episode.exposures else 0
+        if episode.is_interior:
+            total = led_count = min(len(episode.exposures), _MAX_FAULTY_LEADER_FORK_COUNT)
+        forks += (
+            ForksSpec(start_s=episode.start_s, has_faulty_leader=stratum, count=fork_count)
+            for stratum, fork_count in ((False, total - led_count), (True, led_count))
+            if fork_count
+        )
     return tuple(forks)
 
 
@@ -149,25 +226,33 @@ def get_view_duration_s(spec: ExperimentSpec) -> float:
 
 def _iterate_transitions(spec: ExperimentSpec) -> Iterator[Transition]:
     """A start at time zero precedes all advice."""
-    for kind, (start_s, end_s), nodes in _iterate_disturbances(spec):
+    for kind, (start_s, end_s), nodes, settings in _iterate_disturbances(spec):
         if start_s < spec.duration_s:
+            start = Transition(start_s, False, kind, (start_s, end_s), nodes, settings)
             if start_s > 0:
-                yield Transition(start_s, False, kind, (start_s, end_s), nodes)
-            yield Transition(min(end_s, spec.duration_s), True, kind, (start_s, end_s), nodes)
+                yield start
+            yield start._replace(time_s=min(end_s, spec.duration_s), is_end=True)
 
 
 def _iterate_disturbances(
     spec: ExperimentSpec,
-) -> Iterator[tuple[str, tuple[float, float], tuple[int, ...]]]:
-    schedule = spec.draw_schedule()
+) -> Iterator[tuple[str, tuple[float, float], tuple[int, ...], str]]:
+    schedule, describe_entry = spec.draw_schedule(), cache(_describe_entry)
     for fault in schedule.faults:
         minorities = sorted(fault.groups, key=len)[:-1]
         nodes = tuple(sorted(chain(*minorities))) if fault.groups else fault.nodes
-        yield fault.spec.kind, fault.window_s, nodes
+        yield fault.spec.kind, fault.window_s, nodes, describe_entry(fault.spec)
     for entry in schedule.byzantine:
-        yield from ((entry.spec.behavior, window_s, entry.nodes) for window_s in entry.windows_s)
-    for window_s in spec.load.list_burst_windows_s(spec.duration_s):
-        yield "burst", window_s, ()
+        for window_s in entry.windows_s:
+            yield entry.spec.behavior, window_s, entry.nodes, describe_entry(entry.spec)
+    times_s, multipliers = spec.load.list_rate_segments(spec.duration_s)
+    for start_s, end_s in spec.load.list_burst_windows_s(spec.duration_s):
+        multiplier = multipliers[bisect(times_s, start_s, hi=len(multipliers)) - 1]
+        yield "burst", (start_s, end_s), (), f"{multiplier} for {end_s - start_s:.3f} s"
+
+
+def _describe_entry(entry: FaultSpec | ByzantineSpec) -> str:
+    return repr(replace(entry, window_s=(0, round(entry.window_s[1] - entry.window_s[0], 3))))
 
 
 def _iterate_exposures(

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 
 from gact.checks.results import RECOVERY_METRICS
-from gact.faults.episodes import list_episodes
+from gact.faults.episodes import list_episodes, sample_episodes
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.confirmation import (
     MIN_HARM_PAIR_COUNT,
@@ -105,13 +105,17 @@ class Comparison:
         probabilities: dict[object, float] = {
             x.window_s: x.faulty_leader_probability for x in self.episodes
         }
+        interior_windows_s = {x.window_s for x in sample_episodes(self.episodes) if x.is_interior}
+        edge_count = sum(not episode.is_interior for episode in self.episodes)
         for key, (screening_index, values, chance_values) in screened.items():
             # A whole run is the best example, because it needs no fork to be repeated.
             losses = [trial for trial in self.trials[key] if trial.is_loss]
             example = min(losses, key=lambda trial: trial.item.draw_index is not None)
             is_episode, metric = example.item.episode_s is not None, self._metrics[key.metric]
             # Each further pair divides the probability of an agreement by chance by at least 4.
-            added_count = int(log2(len(self.episodes)) / 2) if is_episode else 0
+            is_interior = example.item.episode_s in interior_windows_s
+            episode_count = len(interior_windows_s) if is_interior else edge_count
+            added_count = int(log2(episode_count) / 2) if is_episode else 0
             test = DifferenceTest(
                 metric,
                 screening_index,

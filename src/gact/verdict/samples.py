@@ -36,8 +36,12 @@ class EpisodeSample(Struct, frozen=True, kw_only=True):
 
 def measure_episodes(source: CheckedRun | CheckedFork) -> list[EpisodeSample]:
     """Return a sample of each episode of a run, or of the one episode of a fork."""
-    episodes = list_episodes(source.manifest.spec)
     fork_id = source.id if isinstance(source, CheckedFork) else None
+    episodes = [
+        episode
+        for episode in list_episodes(source.manifest.spec)
+        if not episode.is_interior or (fork_id and fork_id.start_s == episode.start_s)
+    ]
     return list(_iterate_samples(source, fork_id, episodes)) if episodes else []
 
 
@@ -45,7 +49,7 @@ def _iterate_samples(
     source: CheckedRun | CheckedFork, fork_id: ForkId | None, episodes: list[Episode]
 ) -> Iterator[EpisodeSample]:
     manifest, latencies, lags = source.manifest, source.latencies, source.node_lags
-    second_count = max(len(lags.lags_us), episodes[-1].window_s[1])
+    second_count = max(len(lags.lags_us), *(episode.window_s[1] for episode in episodes))
 
     def compute_maximums(times_us: IntArray, values: IntArray) -> IntArray:
         maximums = np.zeros(second_count, np.int64)
@@ -89,10 +93,12 @@ def _assign_recoveries(
 ) -> dict[int, list[tuple[str, Recovery]]]:
     """Return the recovery times by the index of the last episode that began before them."""
     lead_s = _MAX_LIVE_LEAD_TIMEOUT_FRACTION * source.manifest.spec.cluster.base_timeout_ms / 1000
-    times_s = [episode.transitions[0].time_s - lead_s for episode in episodes]
+    indexes = [index for index, episode in enumerate(episodes) if not episode.is_interior]
+    times_s = [episodes[index].transitions[0].time_s - lead_s for index in indexes]
     recoveries = defaultdict(list)
     for recovery in source.recoveries:
         for metric in filter(recovery.has_metric, RECOVERY_METRICS):
             time_s = recovery.start_s if metric == "failover_ms" else recovery.end_s
-            recoveries[max(0, bisect_right(times_s, time_s) - 1)].append((metric, recovery))
+            index = indexes[max(0, bisect_right(times_s, time_s) - 1)]
+            recoveries[index].append((metric, recovery))
     return recoveries

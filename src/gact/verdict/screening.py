@@ -58,7 +58,7 @@ class Screening:
         self._losses = self._tabulate_losses()
         self.pair_count, self.missing_counts = 1, dict[int | None, int]()
         # Without an episode, only whole pairs are trials.
-        starts_s: list[int | None] = [episode.start_s for episode in self.episodes]
+        starts_s: list[int | None] = [x.start_s for x in self.episodes if not x.is_interior]
         for start_s in starts_s or [None]:
             indexes = [index for index, _ in self._losses[start_s, False]]
             totals = list(accumulate(map(indexes.count, range(len(pairs)))))

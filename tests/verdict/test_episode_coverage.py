@@ -1,0 +1,73 @@
+"""Harms that arise in neither the first nor the last episode of a kind of disturbance."""
+
+import pytest
+from msgspec.structs import replace
+
+from gact.experiment.runner import run_experiment
+from gact.faults.episodes import list_episodes, plan_forks, sample_episodes
+from gact.spec.loading import build_experiment
+
+WINDOWS_S = [20, 25], [50, 55], [80, 85]
+
+
+def count_sampled_episodes(**tables):
+    return len(sample_episodes(list_episodes(build_experiment({"duration_s": 120} | tables))))
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"restart_disk": "empty"}, {"nodes": "2"}, {"window_s": [50, 58]}],
+    ids=lambda change: next(iter(change)),
+)
+def test_fault_with_other_settings_is_sampled_between_two_equal_ones(change):
+    faults = [{"nodes": "1", "window_s": window_s} for window_s in WINDOWS_S]
+    assert count_sampled_episodes(faults=faults) == 2
+    faults[1] |= change
+    assert count_sampled_episodes(faults=faults) == 3
+
+
+def test_burst_with_another_rate_is_sampled_between_two_equal_ones():
+    bursts = [{"window_s": window_s} for window_s in WINDOWS_S]
+    assert count_sampled_episodes(load={"bursts": bursts}) == 2
+    bursts[1]["rate_multiplier"] = 5
+    assert count_sampled_episodes(load={"bursts": bursts}) == 3
+
+
+def test_many_different_faults_have_a_bounded_sample():
+    faults = [
+        {"kind": "latency", "delay_ms": index, "window_s": [18 * index, 18 * index + 2]}
+        for index in range(1, 100)
+    ]
+    assert count_sampled_episodes(duration_s=1800, faults=faults) == 18
+
+
+def test_long_fault_of_few_nodes_has_a_bounded_sample_of_interior_episodes():
+    tables = {"duration_s": 1800, "cluster": {"node_count": 150}}
+    spec = build_experiment(tables | {"faults": [{"nodes": "7"}, {"nodes": "9"}]})
+    interior = {x.start_s: x for x in list_episodes(spec) if x.is_interior}
+    forks = [item for item in plan_forks(spec) if item.start_s in interior]
+    assert [(item.has_faulty_leader, item.count) for item in forks] == [(True, 1)] * 16
+    assert forks[0].start_s < 120 and forks[-1].start_s > 1680
+    episode = interior[forks[0].start_s]
+    assert [item.nodes for item in episode.exposures] == [(7, 9)]
+    assert episode in list_episodes(replace(spec, duration_s=episode.deadline_s))
+
+    spec = build_experiment(tables | {"faults": [{"nodes": "f"}]})
+    assert not any(episode.is_interior for episode in list_episodes(spec))
+
+
+def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tmp_path):
+    phases = [{"timeout_ms": "baseline"}, {"timeout_ms": 6000, "window_s": [22, 36]}]
+    tables = {
+        "duration_s": 44,
+        "cluster": {"node_count": 31},
+        "load": {"rate_per_s": 50, "session_count": 2},
+        "advisor": {"kind": "scripted", "phases": phases},
+        "faults": [{"kind": "crash", "nodes": "7"}],
+        "verdict": {"max_replicate_count": 1},
+    }
+    verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
+    differences = [x for x in verdict.differences if x.metric == "max_commit_gap_ms"]
+    [difference] = (x for x in differences if x.episode_s == (24, 36))
+    assert difference.advised > 6000 and difference.fork_id.name == "24s-faulty-leader-0"
+    assert verdict.liveness != "unharmed"
