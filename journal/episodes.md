@@ -44,6 +44,18 @@ that is 2 s longer, or 28 s in the last row, in a fraction p of the trials. The 
 
 The right column is the rule. A scenario with more than two sampled starts has fewer forks for each, down to four.
 
+**Which episodes.** The first design forked only starts and ends, and called faults similar if their kind and number of nodes were equal. Planted harms
+showed two gaps, in which the whole pair was the only trial. At 31 nodes, on three seeds each:
+
+| Harm | 3562ee88 `harmed` | First design | Now |
+|---|---|---|---|
+| A timeout of 6 s from 40 to 62 s, while one node is down from 15 to 95 s | 2 of 3 | `unharmed` in 2 of 2 | 3 of 3 |
+| A timeout of 6 s, and delays of 5 ms, 9 s and 5 ms on one node each | 2 of 3 | `unharmed` in 1 of 1 | 3 of 3 |
+
+Similar now means equal settings, and a long fault of few nodes has interior episodes. Those have only the stratum: the run's own peaks in so many
+windows would differ by chance whenever the arms are in different views. Together they add 3% to the forked time of the night's scenarios. Beyond 16
+interior episodes, or 450 s, the sample has gaps again.
+
 **Which trials screen.** Only the first pairs do, apart from extreme values. In a disturbed run some statistic differs in nearly every pair, so screening
 all of them would never end.
 
