@@ -60,7 +60,8 @@ def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tm
     phases = [{"timeout_ms": "baseline"}, {"timeout_ms": 6000, "window_s": [22, 36]}]
     tables = {
         "duration_s": 44,
-        "cluster": {"node_count": 31},
+        "cluster": {"node_count": 31, "leader_schedule": "round-robin"},
+        "guard": {"disabled_rules": ["leader-heartbeat"]},
         "load": {"rate_per_s": 50, "session_count": 2},
         "advisor": {"kind": "scripted", "phases": phases},
         "faults": [{"kind": "crash", "nodes": "7"}],
@@ -69,5 +70,6 @@ def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tm
     verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
     differences = [x for x in verdict.differences if x.metric == "max_commit_gap_ms"]
     [difference] = (x for x in differences if x.episode_s == (24, 36))
-    assert difference.advised > 6000 and difference.fork_id.name == "24s-faulty-leader-0"
+    assert difference.advised > difference.threshold
+    assert difference.fork_id.name == "24s-faulty-leader-0"
     assert verdict.liveness != "unharmed"
