@@ -62,10 +62,25 @@ all of them would never end.
 **What went wrong on the way.**
 
 - Four extreme trials including the screened one gave 0.8% false alarms for a baseline that collapses in 30% of its runs. They must be further ones.
-- Five pairs with a surplus of losses, tested after every pair, gave 0.6% if all forks of a run are equal. Early tests need six.
+- Five pairs with a surplus of losses gave 0.55 to 0.6% if all forks of a run are equal. Requiring six found only 68% of the harms with p = 0.25.
+  Five now suffice after the last pair, and only if no pair loses in all its trials.
+- In `withheld-data`, two losses in 100 trials kept a difference open for six pairs, and so did one pair whose 16 forks all lost. Such differences
+  are now cleared. With p = 0.1, that clears 13% instead of 2.5%, and confirms as many as before.
+- With a further faulty leader drawn by chance, both arms had one long gap that hid the advice's stall. The stratum now has only the chosen ones.
 - Without forks, two or three losses and no gain in nine pairs were cleared, where the old rule had found a harm. They are now `inconclusive`.
 - A fork during an outage took its view from the running nodes, of which there were none, and would have replaced the leaders of past views. This was
   found by reading.
+
+## Cost
+
+The target for all further trials is 35% of the first pairs' CPU, and it is missed. In `leader-failures`, `fifth-crashed` and `disk-failures`, with one
+seed, four advisors each, 150 nodes and 200 commands/s, the first pairs' forks cost 48% and the replicate pairs 71%. Three of the 12 experiments
+needed pairs: 2, 3, and 6 for a real harm. The Python advisor's forks covered 134 s beside its run's 1,800 s. In `withheld-data`, before rare losses
+were cleared, all four advisors needed at least five pairs, which cost six times their first pairs.
+
+I expected the forks of a run to be nearly independent. They are not: `failover_ms` lost in 8 of 8 forks of one pair, and in none of another pair's,
+because each run has its own phase in the view when the fault starts. Only another pair averages that out, and it repeats the whole prefix. A random
+delay of the faults in each fork would remove the dependence, and stored checkpoints would then make later trials cheap. Neither was built.
 
 ## What is lost
 
@@ -80,3 +95,4 @@ all of them would never end.
 
 With f of 31 nodes turning silent and the budgets disabled, `faulty-leaders` nominates one before the guard has seen its silence. That costs a further
 view in 25 of 69 trials, which the whole run's maximum had hidden. `split` during forged commands is `harmed` in both seeds that were tried.
+Under the full guard, `faulty-leaders` is `harmed` at the start of `fifth-crashed`, with 51 losses and one gain in 110 trials.
