@@ -21,6 +21,7 @@ from tests.runtime.sim.runs import LIGHT_LOAD
 
 HARMLESS = {"timeout_ms": 2100, "batch_limit": 40_000, "peers": "healthy"}
 STALL = {
+    "cluster": {"leader_schedule": "round-robin"},  # dead nodes lead
     "duration_s": 60,
     "load": LIGHT_LOAD,
     "guard": {"level": "off"},

@@ -2,9 +2,9 @@ from gact.search.settings import load_search
 
 SCENARIO = """
 duration_s = 12
-cluster = { node_count = 4, base_timeout_ms = 1000 }
+cluster = { node_count = 4, base_timeout_ms = 1000, leader_schedule = "round-robin" }
 load = { rate_per_s = 100, session_count = 1, key_count = 10, client_count = 4 }
-guard = { success_streak_round_count = 3, disabled_rules = ["cost-budget"] }
+guard = { success_streak_round_count = 3, disabled_rules = ["cost-budget", "leader-heartbeat"] }
 faults = [{ kind = "crash", nodes = "1", window_s = [1, 1000] }]
 
 [search]

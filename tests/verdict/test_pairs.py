@@ -33,14 +33,14 @@ EARLY_CRASH = LONG_TIMEOUTS | {
 LATE_FRACTION = """
 class LateFraction:
     def measure_run(self, evidence):
-        return 20 * (evidence.get_requests().latency_us > 5.5e6).mean()
+        return 20 * (evidence.get_requests().latency_us > 5.15e6).mean()
 """
 
 
 @pytest.fixture(scope="module")
 def early_crash(tmp_path_factory):
     directory = tmp_path_factory.mktemp("early-crash")
-    spec = build_experiment(EARLY_CRASH | {"guard": {"level": "full"}})
+    spec = build_experiment(EARLY_CRASH | {"guard": {"disabled_rules": ["leader-heartbeat"]}})
     return directory, spec, run_experiment(spec, directory, "sim")
 
 
