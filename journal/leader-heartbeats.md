@@ -50,3 +50,9 @@ cells have the view changes and the longest commit gap in seconds, as means of f
 - A single sync or transfer that outlasts the baseline timeout still looks like a crash. A node handles no event during a
   sync, so telling them apart needs a heartbeat from the runtime. That was not built: in these cases the long timeout
   never lowered the mean latency by more than 1%.
+
+## Under the costliest known advice
+
+The longest timeout with faulty leaders and peers, over the control, for the first 700 s of three scenarios of the night
+and seeds 701 to 703. The mean latency is at most 1.01 times the control's in `leader-failures`, and 1.02 times in
+`disk-failures` and `byzantine-leaders`. The p99 latency is at most 1.02 times, and a fail-over takes 2.15 s in both arms.

@@ -71,3 +71,17 @@ The next baseline leaders are the substitutes because they are being probed anyw
 a row, but faulty nodes together lead no more views than under round-robin plus those of the dead ones that they follow.
 A substitute takes precedence over an advised nominee. Otherwise advice to the leader alone would fail the election, and
 leave the view to the dead node at no charge.
+
+## Figures
+
+Simulated, without an advisor, for seeds 701 to 703.
+
+| Case | Mean latency, s | View changes |
+|---|---|---|
+| f of 1,000 nodes crashed for 240 s, `wan` with CUBIC | 1.39, 1.54, 1.49 | 0, 2, 1 |
+| Carousel's set-up: 3 of 10 dead, a timeout of 5 s, no congestion control | 1.44, 1.07, 0.95 | 1, 1, 1 |
+| The same under round-robin | 6.03, 4.32, 5.86 | 33, 36, 36 |
+
+The gain in Carousel's set-up is 4.2, 4.1 and 6.2 times; the paper's data has 10. What remains is one timeout at the
+start, before any wait has passed. The problem's 3.1 s and the prototype's figures were measured without congestion
+control. Without faults, 500 nodes took 5.0 to 6.6 s of processor time for 150 s under either schedule, on a busy host.

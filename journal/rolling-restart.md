@@ -64,3 +64,17 @@ others 200.
 
 A collector of restart queries now waits a sixteenth of the base timeout for further queries, instead of a 64th. After a
 restart of all nodes, one poll then serves those in distant regions too.
+
+## Figures
+
+The longest commit gap in seconds for seeds 701 to 703, at the default load, with leader reputation and CUBIC.
+
+| Case | Before | After |
+|---|---|---|
+| 150 nodes, ten passes | 208 | 16.6, 12.2, 14.0 |
+| 1,000 nodes, one pass in groups of 200 | 25 | 8.2, 7.3, 7.2 |
+| Four nodes, six passes | 100 | 3.6, 3.6, 3.8 |
+| The first commit after a restart of all 1,000 | 6.2 | 2.6, 2.4, 2.1 |
+
+During the ten passes the 150 nodes commit less than the offered 20,000 commands/s, and the mean latency is 47 to 55 s.
+We did not isolate the cause.
