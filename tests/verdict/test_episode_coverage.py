@@ -3,9 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.evidence.forks import read_forks
 from gact.experiment.runner import run_experiment
 from gact.faults.episodes import list_episodes, plan_forks, sample_episodes
+from gact.runtime.sim.experiment import run_sim
+from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
+from gact.spec.simulator import ForksSpec
+from gact.verdict.summary import compute_summary
 
 WINDOWS_S = [20, 25], [50, 55], [80, 85]
 
@@ -73,3 +78,15 @@ def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tm
     assert difference.advised > difference.threshold
     assert difference.fork_id.name == "24s-faulty-leader-0"
     assert verdict.liveness != "unharmed"
+
+
+def test_fork_lets_no_node_lead_that_reputation_would_have_skipped(tmp_path):
+    faults = [{"kind": "crash", "nodes": "7", "window_s": [0, 30]}]
+    tables = {"cluster": {"node_count": 31}, "load": {"rate_per_s": 50, "session_count": 2}}
+    spec = build_experiment(tables | {"duration_s": 34, "faults": faults})
+    [episode] = list_episodes(spec)
+    forks = [ForksSpec(start_s=episode.start_s, has_faulty_leader=True, count=2)]
+    run_sim(build_control_spec(spec), tmp_path, None, forks)
+    assert all(7 in record.leaders[:5] for record, _ in read_forks(tmp_path))
+    gaps_ms = [x.peaks["max_commit_gap_ms"].value_ms for x in compute_summary(tmp_path).samples]
+    assert len(gaps_ms) == 3 and max(gaps_ms) < spec.cluster.base_timeout_ms / 2

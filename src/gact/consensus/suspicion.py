@@ -18,11 +18,15 @@ from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Register, Table, Timer
 from gact.core.local import flag_different, get_maximum, get_minimum, read_exact, select_value
-from gact.core.views import VIEW_ROUND_COUNT, is_reserved_view
+from gact.core.views import (
+    VIEW_ROUND_COUNT,
+    count_lookahead_views,
+    get_probe_interval_us,
+    is_reserved_view,
+)
 from gact.crypto.bitmaps import has_node
 
 MAX_SKIPPED_LEADER_COUNT = 8
-_MAX_LOOKAHEAD_VIEW_COUNT = 64
 _MAX_PROBE_GAP_INTERVAL_COUNT = 2  # a longer gap between two probes restarts the wait
 
 PROBE_TIMER = Timer("leader_probe")
@@ -47,7 +51,7 @@ def watch_leaders(replica: Replica, previous: RoundEntry) -> None:
         is_running = flag_different(environment[PROBE_TIMER], NEVER)
         sole_node = nodes[0] if len(nodes) == 1 else NO_NODE
         environment[_SOLE_PROBED_NODE] = select_value(is_running, NO_NODE, sole_node)
-        due_us = environment.now_us + _get_probe_interval_us(config)
+        due_us = environment.now_us + get_probe_interval_us(config.base_timeout_us)
         environment[PROBE_TIMER] = get_minimum(environment[PROBE_TIMER], due_us)
         replica.effects.append(Multicast(tuple(nodes), LeaderProbe()))
 
@@ -60,7 +64,10 @@ def repeat_probes(replica: Replica) -> None:
     environment[PROBE_TIMER], environment[_SOLE_PROBED_NODE] = NEVER, NO_NODE
     if not nodes:
         return
-    time_us, interval_us = _get_table_time_us(replica), _get_probe_interval_us(config)
+    time_us, interval_us = (
+        _get_table_time_us(replica),
+        get_probe_interval_us(config.base_timeout_us),
+    )
     for node in nodes:
         environment.store_value(LAST_PROBE_TIMES, node, time_us)
         if not environment.load_value(IS_SILENT, node):
@@ -177,7 +184,9 @@ def _close_probe(replica: Replica, node: int) -> None:
 def _is_open(replica: Replica, node: int) -> bool:
     """Return whether `node` has an unanswered probe that is still being repeated."""
     environment = replica.environment
-    max_age_us = _MAX_PROBE_GAP_INTERVAL_COUNT * _get_probe_interval_us(replica.config)
+    max_age_us = _MAX_PROBE_GAP_INTERVAL_COUNT * get_probe_interval_us(
+        replica.config.base_timeout_us
+    )
     return bool(
         environment.load_value(SILENCE_STARTS, node)
         and _get_table_time_us(replica) - environment.load_value(LAST_PROBE_TIMES, node)
@@ -187,8 +196,9 @@ def _is_open(replica: Replica, node: int) -> bool:
 
 def _list_watched_views(config: ClusterConfig, view: int, extra_count: int = 0) -> list[int]:
     """Return the views from `view` on whose leaders' waits must have begun."""
-    open_count = _count_lookahead_views(config, config.base_timeout_us) + extra_count
-    reserved_count = _count_lookahead_views(config, config.max_timeout_us)
+    times_us = config.base_timeout_us, config.round_interval_us
+    open_count = count_lookahead_views(config.base_timeout_us, *times_us) + extra_count
+    reserved_count = count_lookahead_views(config.max_timeout_us, *times_us)
     return [
         view + offset
         for offset in range(max(open_count, reserved_count) + 1)
@@ -196,20 +206,9 @@ def _list_watched_views(config: ClusterConfig, view: int, extra_count: int = 0) 
     ]
 
 
-def _count_lookahead_views(config: ClusterConfig, wait_us: int) -> int:
-    """The wait ends before the nomination, even if the first probe leaves an interval later."""
-    view_us = VIEW_ROUND_COUNT * config.round_interval_us
-    view_count = -(-(wait_us + _get_probe_interval_us(config)) // view_us) + 1
-    return min(view_count, _MAX_LOOKAHEAD_VIEW_COUNT)
-
-
 def _get_wait_us(config: ClusterConfig, view: int) -> int:
     """The bound on censorship needs each reserved leader that can complete a round at all."""
     return max(config.base_timeout_us, config.max_timeout_us * is_reserved_view(view))
-
-
-def _get_probe_interval_us(config: ClusterConfig) -> int:
-    return config.base_timeout_us // 2
 
 
 def _get_table_time_us(replica: Replica) -> int:

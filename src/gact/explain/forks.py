@@ -29,7 +29,7 @@ def _rebuild_fork(run_directory: Path, fork_id: ForkId, output_directory: Path) 
     with SimRun(replace(spec, advisor=advisor), output_directory) as run:
         simulation = run.simulation
         replay_answers(simulation, spec, run_directory)
-        simulation.run_until(max(1_000_000 * episode.start_s, STEP_US))
+        simulation.run_until(max(1_000_000 * episode.fork_time_s, STEP_US))
         replay_answers(simulation, spec, fork_id.get_directory(run_directory))
         record = redraw_simulation(simulation, spec, episode, fork_id)
         simulation.run_until(min(1_000_000 * episode.deadline_s, get_stop_time_us(spec)))

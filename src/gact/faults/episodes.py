@@ -9,18 +9,18 @@ from bisect import bisect
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import cache
-from itertools import chain, count
+from itertools import accumulate, chain, count
 from math import ceil, floor
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT, count_lookahead_views
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.faults import ByzantineSpec, FaultSpec
 from gact.spec.simulator import ForksSpec
 
-LEAD_IN_VIEW_COUNT = 2  # from a fork to the first view of its own leader order
+LEAD_IN_VIEW_COUNT = 2  # from an episode's start to the first view of a fork's leader order
 _EXPOSED_VIEW_COUNT = RESERVED_VIEW_PERIOD + 1  # under a disturbance; one of them is reserved
 # In base timeouts, after a transition.
 _START_TIMEOUT_COUNT, _END_TIMEOUT_COUNT = 4, 2  # to the end of the window
@@ -57,10 +57,12 @@ class Exposure(NamedTuple):
 
 
 class Episode(NamedTuple):
-    window_s: tuple[int, int]  # its forks start here; it measures what begins in this window
+    window_s: tuple[int, int]  # it measures what begins in this window
     deadline_s: int  # a fork ends here even if the cluster has not recovered
     transitions: tuple[Transition, ...]  # empty in an interior episode
     exposures: tuple[Exposure, ...]  # empty if it has no stratum in which a faulty node leads
+    fork_time_s: int
+    probe_view_count: int = 0  # between `fork_time_s` and its window
 
     @property
     def start_s(self) -> int:
@@ -95,7 +97,30 @@ def list_episodes(spec: ExperimentSpec) -> list[Episode]:
         episode = _build_episode(spec, start_s, group)
         if episode.exposures:
             episodes[start_s] = episode._replace(transitions=())
-    return sorted(episodes.values())
+    return list(_add_probe_times(spec, transitions, sorted(episodes.values())))
+
+
+def _add_probe_times(
+    spec: ExperimentSpec, transitions: list[Transition], episodes: list[Episode]
+) -> Iterator[Episode]:
+    """Under leader reputation, fork earlier if a node may already be silent.
+
+    It must be probed before its turn in the new order, as it would be in any real one.
+    """
+    cluster, view_s = spec.cluster, get_view_duration_s(spec)
+    wait_ms = max(cluster.base_timeout_ms, spec.guard.timeout_envelope_ms[1])
+    times_ms = wait_ms, cluster.base_timeout_ms, cluster.min_round_interval_ms
+    view_count = count_lookahead_views(*(1000 * x for x in times_ms)) + 1 - LEAD_IN_VIEW_COUNT
+    has_probes = cluster.leader_schedule == "reputation"
+    windows_s = sorted(x.window_s for x in transitions if has_probes and x.kind != "burst")
+    last_ends_s = [0, *accumulate((end_s for _, end_s in windows_s), max)]
+    for episode in episodes:
+        started_count = bisect(windows_s, (episode.start_s + view_s,))
+        if last_ends_s[started_count] > episode.start_s:
+            probe_view_count = min(view_count, floor(episode.start_s / view_s))
+            fork_time_s = max(0, round(episode.start_s - probe_view_count * view_s))
+            episode = episode._replace(fork_time_s=fork_time_s, probe_view_count=probe_view_count)
+        yield episode
 
 
 def _list_transition_episodes(spec: ExperimentSpec, transitions: list[Transition]) -> list[Episode]:
@@ -145,7 +170,7 @@ def _build_episode(spec: ExperimentSpec, start_s: int, group: list[Transition]) 
     end_s = ceil(max(item.time_s + _get_tail_s(spec, item.is_end) for item in group))
     deadline_s = group[-1].time_s + _DEADLINE_TIMEOUT_COUNT * spec.cluster.base_timeout_ms / 1000
     exposures = tuple(dict.fromkeys(_iterate_exposures(spec, (start_s, end_s), group)))
-    return Episode((start_s, end_s), max(end_s, ceil(deadline_s)), tuple(group), exposures)
+    return Episode((start_s, end_s), max(end_s, ceil(deadline_s)), tuple(group), exposures, start_s)
 
 
 def _get_tail_s(spec: ExperimentSpec, is_end: bool) -> float:
@@ -213,7 +238,7 @@ def estimate_fork_duration_s(spec: ExperimentSpec) -> int:
     """Return the simulated time of all forks of the run `spec`, if each recovers at once."""
     episodes = {episode.start_s: episode for episode in list_episodes(spec)}
     return sum(
-        item.count * (episode.get_end_s(item.has_faulty_leader) - item.start_s)
+        item.count * (episode.get_end_s(item.has_faulty_leader) - episode.fork_time_s)
         for item in plan_forks(spec)
         if (episode := episodes.get(item.start_s))
     )

@@ -41,9 +41,10 @@ def redraw_simulation(
     seed, statuses = compute_fork_seed(spec, fork_id), simulation.get_statuses()
     random, node_count = Random(seed), spec.cluster.node_count
     round_number = max(simulation.find_highest_round(), 1)
-    first_view = get_view(round_number) + LEAD_IN_VIEW_COUNT
+    view_s = get_view_duration_s(spec)
+    first_view = get_view(round_number) + LEAD_IN_VIEW_COUNT + episode.probe_view_count
     schedule = LeaderSchedule(replace(build_cluster_config(spec), seed=seed))
-    view_count = ceil((episode.deadline_s - episode.start_s) / get_view_duration_s(spec))
+    view_count = ceil((episode.deadline_s - episode.start_s) / view_s)
     offset = random.randrange(node_count**2)
     views = range(offset, offset + min(view_count, _MAX_VIEW_COUNT))
     leaders = list(map(schedule.get_baseline_leader, views))

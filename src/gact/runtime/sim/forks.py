@@ -81,17 +81,18 @@ class ForkRunner:
     def run_with_forks(
         self, fork_ids: Iterable[ForkId], report_progress: Callable[[float], None] | None
     ) -> None:
-        """Run the simulation to its end. A fork starts after the step that reaches its episode."""
-        pending = deque(sorted(set(fork_ids)))
-        if unknown := [item.start_s for item in pending if item.start_s not in self._episodes]:
+        """Run the simulation to its end. A fork starts after the step that reaches its time."""
+        fork_ids = sorted(set(fork_ids))
+        if unknown := [item.start_s for item in fork_ids if item.start_s not in self._episodes]:
             raise InputError(
                 f"simulator.forks has start_s = {unknown[0]}; expected the start of an episode: "
                 f"{', '.join(map(str, self._episodes)) or 'the experiment has none'}"
             )
+        pending = deque(sorted((self._episodes[x.start_s].fork_time_s, x) for x in fork_ids))
 
         def handle_step(fraction: float) -> None:
-            while pending and 1_000_000 * pending[0].start_s <= self._simulation.now_us:
-                fork_id, protocol = pending.popleft(), self._protocol
+            while pending and 1_000_000 * pending[0][0] <= self._simulation.now_us:
+                (_, fork_id), protocol = pending.popleft(), self._protocol
                 with self._open_branch(fork_id) as prepare:
                     usage = _call_in_child(partial(self._run_fork, fork_id, protocol, prepare))
                 self.cpu_s += usage.ru_utime + usage.ru_stime
