@@ -68,6 +68,9 @@ all of them would never end.
   are now cleared. With p = 0.1, that clears 13% instead of 2.5%, and confirms as many as before.
 - With a further faulty leader drawn by chance, both arms had one long gap that hid the advice's stall. The stratum now has only the chosen ones.
 - Without forks, two or three losses and no gain in nine pairs were cleared, where the old rule had found a harm. They are now `inconclusive`.
+- Under leader reputation, a fork's order began within the views that the nodes had already probed. A long-dead node then led unsuspected, in 13 of
+  149 trials, and harmless advice was `inconclusive`. If a fault is active, a fork now starts five views before its episode's window. That adds 16% to
+  the forked time of the night's scenarios.
 - A fork during an outage took its view from the running nodes, of which there were none, and would have replaced the leaders of past views. This was
   found by reading.
 
