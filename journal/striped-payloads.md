@@ -45,6 +45,39 @@ its stripes without parity, collapsed under withholding.
 
 The first three rows include the uploads that go ahead, which few sessions use at that load.
 
+## The night's scenarios on unequal links
+
+These are 30-minute runs without advice, mostly before the leader schedule skipped dead leaders. The runs with 150 nodes
+have seed 1, and precede the adoption of groups. Those with 1,000 have seed 11. A cell has the acknowledged share and p99.
+
+| Scenario | 150 nodes | 1,000 nodes |
+|---|---|---|
+| `steady` | 100%; 1.9 s | 100%; 2.6 s |
+| `bursts` | 100%; 3.4 s | Not run |
+| `leader-failures` | 100%; 2.8 s | Not run |
+| `withheld-data` | 100%; 8.8 s | 100%; 8.8 s |
+| `byzantine-leaders` | 100%; 13 s | 100%; 11 s |
+| `fifth-crashed` | 100%; 15 s | 100%; 14 s |
+| `disk-failures` | 100%; 24 s | 100%; 18 s |
+| `region-outages` | 100%; 24 s | 100%; 31 s |
+| `forged-messages` | 100%; 85 s | 99.96%; 112 s |
+| `silent-nodes` | 97.0%; 141 s | 98.0%; 139 s |
+| `silent-nodes`, with dead leaders skipped | 97.4%; 140 s | 100%; 21 s |
+
+With f nodes out, every vote is needed, so the links of 300 Mbit/s carry barely more than the load, and each failed view
+leaves a backlog. At 150 nodes each region has one group, so no neighbor adopts it, and parity adds to those links.
+
+## The simulator's cost
+
+On a machine with twice as many runnable processes as cores, a fault-free block with all checks cost 25, 38 and 48 ms at
+150, 450 and 1,000 unequal nodes. With 12 stripes it cost 53 ms, and with f withholding relays 113 ms. In a profile of
+1,000 unequal nodes, the pieces' steps were 14% of the time and the whole kernel 12%. The sessions' submits and replies were 30%.
+
+A round records about 20 steps for pieces, one per branch and class of equal nodes. Flags in place of the relay's branch
+saved a fifth of them and no time. Lagging nodes each form a class: in `region-outages` at 150 nodes, pieces take 41 steps
+per block and a fifth of the run. Only the first and the last piece depend on the state, so a step that the simulator
+shares across states would remove most of that.
+
 ## Wrong guesses
 
 - The best number of stripes for each block was expected to be best overall. Each change of it opens cold connections,
@@ -59,6 +92,8 @@ The first three rows include the uploads that go ahead, which few sessions use a
   its region. Absence now counts only in a group of which a third has signed.
 - Exploration found a stall of 63 s at a round trip of 1.9 s, where each repair costs more than the timeout allows. Hence
   the return to whole copies after two views without a commit.
+- `np.unpackbits` was expected to pad any array with zeros. For the genesis QC's empty bitmap it returns uninitialized
+  memory, which made runs differ.
 
 ## Limits
 
