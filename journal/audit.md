@@ -2,11 +2,11 @@
 
 The product's checkers read evidence that the product records. `tests/audit/` checks the same promises from outside, with
 `gact.AsyncClient` and the command line only. A model that wrote none of the product wrote it.
-[The latest repeat](#the-audit-of-020) has the current list of promises and results; the sections before it are earlier ones.
+[The audit of 0.2.0](#the-audit-of-020) lists the promises, and [another entry](audit-after-new-leader-rules.md) has the latest results.
 
 ```sh
 pytest tests/audit                              # unit tests of the checks, and the quick form
-python -m tests.audit run --output DIR          # 36 scenarios; also --scenario NAME, --seed N, --workers N
+python -m tests.audit run --output DIR          # also --scenario NAME, --seed N, --workers N
 python -m tests.audit run --output DIR --previous-python PYTHON   # and 4 upgrades from that installation; repeatable
 python -m tests.audit record --directory CLUSTER --output RECORD --duration-s 120
 python -m tests.audit scan --directory CLUSTER --name OUTAGE    # on each host, before its nodes restart
