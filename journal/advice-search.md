@@ -174,3 +174,11 @@ The optimizer beats random sampling only in `slow-leaders`. In the other two the
 At 128 trials nearly all of the optimizer's are screening, so this compares screening with sampling, and its seed changes nothing.
 The winner of `crashed-leaders` was the known attack with a needless exception, which luck on the trials' seed had kept. Simplification now uses a selection seed,
 and at 3c11862 the same search returns exactly the known attack (2.276), in 13.3 core-minutes with a depth of 156 s.
+
+## The rules at a10a56b5
+
+A recovery objective is the longest time among the recoveries that both arms measured. A run ends once it has drained,
+so it may measure none for a fault that ends after `duration_s`. As in a verdict, a recovery that had not ended in the
+control counts only if the advised run's ended sooner. A trial without a common recovery has NaN values and a ratio of
+1. If that holds for all trials, or for a confirmation seed, the search exits with 2. The same rules apply to a
+`max_commit_gap_ms` or `max_node_lag_ms` that never ended in the control.

@@ -96,3 +96,25 @@ The answers
 are JSON lines, compressed with Zstandard. The file ends with a BLAKE3 digest, so any changed bit is
 reported. Format version 3 stores consecutive equal lines once, with their count. Version 2, and
 version 1, which has no digest, still open.
+
+## The rules at a10a56b5
+
+- gact itself sets two keys. `call_delay_ms` is the wait from the round's entry to the call, which does not count toward
+  the advice deadline. `call_age_ms` is the time from the observation to the delivery, if it exceeds a round interval or
+  the answer missed the deadline. A higher age that the hint itself states is kept.
+
+Each hint that gact reads gets a row in the trace of its nodes. These limits per call bound what an advisor can cost. A
+*throttled* advisor is busy: it gets no call, and its further hints wait. If the run ends meanwhile, no node evaluates
+the rest, and `gact trace` reports the gap.
+
+| Limit | Beyond it |
+|---|---|
+| 2 × `guard.max_hint_count` × `node_count` lines, and at least 1,024; each term of a `nodes` string counts as one, and a hint with arrays as one per node | The advisor is throttled, and so many lines are read per round interval, or per 100 ms if that is longer. |
+| 16 KiB × `node_count` of output, and at least 1 MiB | The same |
+| 16 KiB for a hint, and 512 bytes more per node if it has arrays | All nodes reject it. |
+| 2 × `guard.max_hint_count` hints for a node | The node rejects the others by `rate`, in a packed record that `gact trace` expands. |
+| 8 KiB of such records for a node, or 256 KiB of text without repeats in one: about a thousand similar hints | The advisor is throttled, and each further interval brings one record, with at least one hint. |
+| 16,000 bytes of hints that exceed 256 bytes and have a list outside its envelope or a redundant `nodes` | A hint is shortened to a form with the same verdict, and the trace has the line's length and digest. |
+
+A line above 256 bytes loses its whitespace and repeated keys, and a malformed one is shortened to 256 bytes. The log of
+answers has the same forms.

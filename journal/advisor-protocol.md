@@ -34,3 +34,10 @@ punctual command's, so no inference could fix it.
 A silent process may be loading a model or waiting for input. Sending an observation before the ready line would tell at once,
 but a program that reads from a thread would then be called before its model is loaded. So gact waits for `setup_timeout_s`, then
 writes one byte, and reports the edit if the byte is read. A hint before the ready line ends the wait at once.
+
+## The rules at a10a56b5
+
+An advisor that does not start within `setup_timeout_s` causes exit status 3, or 2 if it is a command that omits its
+ready line. If it dies later, or exceeds `response_timeout_s` (30 s in the simulator, 3 s live), the nodes fall back,
+and a dimension without harm is `inconclusive`. Live, the calls continue after a timeout, and a standing cluster clears
+the failure at the next answer.

@@ -60,3 +60,30 @@ a shell script and a C program.
   exact, but an unprivileged user cannot count on having one.
 - The scratch directory is not `/tmp`. Results can be under `/tmp`, and a write there should fail
   instead of appearing to succeed.
+
+## The rules at a10a56b5
+
+The advisor can read only its copy, its interpreter's installation, the system's programs and libraries, and
+`read_paths`. It can write only to `$TMPDIR`, which is also its `$HOME` and is discarded. It has at most 256 processes,
+no GPU without `gpu_count`, and no network without `allow_network`. It inherits only `PATH` and `PYENV_VERSION`, and
+`OMP_NUM_THREADS` is 1. The keys `max_memory_bytes`, `max_scratch_bytes` and `max_log_bytes` limit its resources. If a
+shell script starts an interpreter from another environment, add that environment to `read_paths`.
+
+Live, the nodes need the same cores. An advisor with more than two runnable threads per core, or over 4,096 threads,
+keeps only the idle time of half of the cores. One that runs on more than half of them in more than two process sessions
+(`setsid`) is ended.
+
+The sandbox needs libseccomp, and either Landlock (Linux 5.13) or unprivileged user namespaces, with util-linux's
+`unshare`, `setpriv` and `mount`. Without user namespaces, as in default Docker, the advisor can see that other files
+and processes exist, must open copied files by relative paths, and cannot use signals, `/dev/shm`, Unix sockets or
+`multiprocessing` pools, nor set a file's mode or times, as `shutil.copy` does. Its scratch space and process count are
+then only checked every 50 ms. With `allow_network`, Unix sockets need Landlock and Linux 6.12. Readable directories are
+mounted as overlays, which disconnect the host's sockets and named pipes. If the kernel refuses one, as before Linux
+5.11 or for a directory with mounts below it, the advisor gets no Unix sockets, and only Landlock stops writes to a
+named pipe. With `sandbox = false`, it has all your permissions and no memory limit.
+
+An advisor in someone else's result that has `sandbox = false`, `allow_network` or `gpu_count` runs only with your
+consent, or if you confine it with `--set`. So does one whose program, options or permissions were edited in your own
+result; pass such changes with `--set` instead. A standing cluster that was created by someone else or on another host
+starts without such an advisor, and `up` prints the digest that admits it. So does your own cluster in a later `up` if
+gact could not store your consent in `$XDG_STATE_HOME`.

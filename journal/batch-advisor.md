@@ -73,3 +73,14 @@ the observation takes 0.4 to 0.6 ms; two rewrites of it gained nothing measurabl
 Feeding the earlier observations to a new process was the first plan, and works for commands too. With 30 forks per run it would
 multiply the calls by 15. The worker instead forks, and its child uses the same pipes while the parent waits. That is wrong for a
 process with other threads, child processes, open files or scratch files, so such an advisor cannot branch.
+
+## The rules at a10a56b5
+
+| Key | Meaning |
+|---|---|
+| `max_batch_size` | Every batch is padded to this size, which can change the answers. It is 1 in a single run. A campaign takes the largest power of two that its experiments fill, up to 16. |
+| `replica_count` | Replicas per host. By default one is added whenever a full batch waits, up to half as many as there are cores, or as many as the GPUs allow. |
+
+A trial compares the answers of mixed, shuffled and lone calls. If they differ, gact sets `is_repeatable = false` and
+warns; the trace still replays. While runs wait for a batch, a campaign starts more of them than it has workers. The
+replicas' output is in `logs/replica-*.log`.

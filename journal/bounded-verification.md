@@ -142,3 +142,13 @@ node and time masks are reduced; that file refers to `DIR` by a relative path.
 The result is a local minimum, and shows the same promise or dimension, which need not have the same cause. Candidates
 run in the simulator unless `--runtime live` is given. Each costs one run, and for a harm a control unless an earlier candidate had the same one, so the first steps on a
 full-size experiment take minutes.
+
+## The rules at a10a56b5
+
+With `--harm`, `gact explore` also runs controls, and finds `harm:safety`, `harm:liveness` and `harm:recovery`. The last
+line counts other schedules as inconclusive if their verdict is undecided. A failed advisor is the finding
+`advisor-failure`, and gives exit status 3 unless there is a violation.
+
+A quarter of the schedules draw any links and command size within the capacity condition. Two fifths of those also draw
+an ingress limit, up to 64 sessions, and loads that mostly read. One schedule in 25 restarts all nodes in turn, or rolls
+f nodes back with their signing records.

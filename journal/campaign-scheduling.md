@@ -143,3 +143,31 @@ at the speed measured so far. A pair counts once it is requested.
 | A derived file is damaged, such as a verdict or a time series | The report omits it, and a resumed campaign rebuilds it. |
 | A run that a pending verdict needs is damaged | It is renamed to `NAME.damaged-*` and repeated. |
 | A second runner uses the directory | It is refused. |
+
+## The rules at a10a56b5
+
+Each run, replay and verdict is a *job* in its own process. Experiments that differ only in their advisor, or in how the
+guard judges hints, share one control. Jobs start while their estimated cores, memory and disk fit the machine or its
+container, and simulated results do not depend on the schedule. A job that dies or exceeds `timeout_s` (15 minutes plus
+30 times its estimate) is retried `retry_count` (2) times. After that, its experiment is an error row, like an invalid
+one, and the others continue. A failed promise or a harm is a result, and is never retried. `timeout_s` starts after
+gact's code is loaded or compiled. The process that does so is replaced if it is suspended for 5 s or hangs for 15
+minutes, and it does not wait for the compilation of a suspended command.
+
+After any interruption, even a power loss, the same command resumes and rebuilds damaged files. It refuses if a
+specification, an advisor's model, one of its variables or gact itself has changed, so do not upgrade during a campaign.
+An advised run that has a verdict is never repeated: controls can be added after its traces were deleted, as long as its
+`manifest.json` and `summary.json.zst` remain. A finished campaign deletes its own replicate runs that no verdict uses,
+unless `replicates/` is a symbolic link. A damaged live control cannot be rebuilt, so it runs again. Finished verdicts
+keep their results, and `gact check` and `gact replay` then verify the new run, with a note from `check`. A resumption
+verifies the runs of finished experiments too. If the evidence of an advised run is damaged, it names the file and exits
+with 1: delete the file to keep the verdict, or the experiment's directory to repeat it. The same holds for a run that
+was exchanged for another one. A larger `replay_fraction` adds replays, and with `--no-control`, an experiment that
+already has its control keeps it.
+
+A damaged `verdict.json` is rebuilt from the summaries of its runs, including the replicate pairs. The experiment is an
+error row if an advised run or a live control has neither its summary nor its evidence, or if that control has been
+repeated. Delete the file then to decide on new runs. Campaigns may share a linked `replicates/`, even on another file
+system: they reuse each other's runs only if these are simulations without an external advisor, by the same code of
+gact. The name of any other run ends in a digest of the run that it replicates, so only its campaign and copies of that
+campaign use it.

@@ -75,3 +75,52 @@ both runtimes and under all faults.
 | Batch limit and window | A block has more commands than the limit, or several requests and more bytes than the window. A leader leaves a request out although the load's largest request fits both limits. |
 | Nominee | The node proposes or endorses another nominee. |
 | Peers | Consensus reports that it used a relay or a source on advice, and that node is not among the traced peers. |
+
+## The rules at a10a56b5
+
+- `agreement` fails on two blocks, execution results or snapshots at one height, a skipped or repeated height, or a
+  commit without the necessary certificates. It also fails on a broken voting rule that caused no fork, such as a second
+  vote in a round, or a vote too soon after a restart.
+- `validity` fails if a committed request differs from the client's hash chain, or if a read differs from a sequential
+  execution of the log on an independent model. It also fails on a block with over 64 MiB of read results.
+- `durability` fails on a vote, a proposal or a timeout that left before its sync, on a committed block with fewer than
+  2f+1 synced votes, on an acknowledged request that the log lacks, and on a restart that lost synced data without a
+  fault. Each Byzantine node counts as a synced vote. If a block has 2f+1 only with nodes whose records were lost,
+  `durability` is `not_checked`, and safety `inconclusive`. Only the first copy of a proposal needs a sync.
+- `envelope` parses the traced hints itself, and recomputes the rules. It fails on a hint that was wrongly accepted or
+  rejected, on a value that a limit must withhold, and, at any guard level, on an advised leader or a substitute that
+  was not validly elected.
+- `trace` fails on a delivered hint without a verdict, and on a parameter that is neither the baseline's nor the applied
+  hint's. It also compares the parameters with the node's behavior: its timeouts, block sizes, nominees and peers. A
+  timer may be late by the delay that the node recorded, or by 16 ms. A block that claims to be full must lack the room
+  for some session's next request. Each relay or root of a payload, and each source that a node selects to fetch from,
+  must be an advised peer or the baseline's, which the checker recomputes. A node may query only sources that it has
+  selected since its start. It also fails on a view that other nodes ended without enough signers, and on a leader that
+  was suspected before its wait had passed.
+- `fallback` recomputes each miss, alarm and streak, and fails on any mode that does not follow from them.
+- `budget` fails on a use of advice that is in force without a positive balance, and on a timeout that is extended by
+  more than its balance.
+- `progress` fails on a gap above one of its deadlines.
+
+T, M, I and D are defined in docs/reference/promises.md. A node counts as faulty while a fault affects it (for a
+partition: on every side but the largest), from the start of its Byzantine window on, and until it has rejoined after a
+rollback. A `bandwidth` fault does not count if its link meets the capacity condition and relays the peak load within a
+round interval. The run is cut into *healthy periods*, in each of which at most f different nodes are faulty. Deadlines
+apply within a period. They assume that the configured network and hardware can complete a round within the largest
+timeout. A `latency` or `slow_disk` fault lasts one delay beyond its window, or the sum of the delays that overlap. For
+a session's deadline, the `nodes` that a partition cuts off from the clients are faulty, however many.
+
+Sessions take turns when blocks are full. A full block is a *turn* if it serves a session that no full block has served
+since the wait began, or within the last 1,024. A session's deadline grows by the time that each turn took, at most 2 (M
++ I), up to that maximum once for each other session.
+
+If a run ends more than 5T into a gap of the cluster, a node or a session, but before its deadline, `progress` is
+`not_checked` and the verdict warns. The same holds if it ends with more than f nodes faulty and no commit in its last
+T, and if a halt with a quorum lasts longer than the shortest D and lies in no single healthy period. A halted run
+therefore never passes.
+
+- A run drains until a correct node has committed every acknowledged command. If `drain_timeout_s` ends it earlier,
+  `durability` has a note with the number of commands that it could not check.
+
+The `budget` checker keeps its own token buckets, and charges only what the trace proves a node lost by its own advice.
+The comparison with the control covers other losses.

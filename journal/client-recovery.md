@@ -65,3 +65,36 @@ largest batch limit, and at most 2,048 requests, because each new leader checks 
 Within the nodes' mempool quota, a window always holds the mean load of five rounds, one base
 timeout or eight round trips, whichever is longest. Requests beyond it wait as an index into the schedule,
 so a backlog takes no memory.
+
+## The rules at a10a56b5
+
+Each new leader needs the sessions' backlog, and votes wait behind it on that leader's link. A session therefore sends
+only a small part unasked, and *offers* the rest. The node *grants* offers for requests that it lacks, the
+longest-waiting session first, and grants more as the uploads arrive. A retry repeats the offer, and not the requests.
+Where slow start is costly, the next baseline leader gets the unasked part too, so that its view begins with warm
+connections.
+
+| Traffic | Bound |
+|---|---|
+| Unasked, from all sessions to one leader | A quarter of the base timeout on the link; at most 4 MiB or six recent blocks. Each view without a commit halves a session's share, down to 512 B. |
+| Granted and in transit to one node | The same time on the link; at most two congestion windows, or one request, and a quarter more for small offers that overtake. A grant expires after the base timeout. While grants expire and rounds stay fast, the bound grows up to 16-fold. |
+| Uploaded to one node and in no block | Four blocks' worth |
+| One session's uploads in transit | Two, or one while its connection is seen to advance. If uploads outlast views, it also uploads to the leader of a later reserved view. |
+| Retries | Their interval quadruples until those of all sessions take a quarter of the link or of 1 MiB/s, up to 40 s. If over 32 separate clients have submitted to a node within 60 s, it announces twice their number to each that knows of fewer. Until an acknowledgement at least 120 s later, they allow for that many on 64 KiB/s, but for no more than the configured sessions. A redirect ends that longer wait for a result. |
+| During a backoff of over 3 s | Every 3 s, the library repeats its submit to the current and the next leader if it has no connection to them, and to one more node if it has none to either. |
+| Retries of one process's sessions | 16 overdue sessions retry on time until they are acknowledged. The others take turns, 16 per retry interval, and each retries at least every 40 s. All of them resend to a new leader. |
+| Announcements of a view | An eighth of the base timeout on a leader's link, and less on the others' |
+| Replies to separate clients | Three quarters of the link. With over 46 sessions, a stall of two base timeouts and a round lowers that to 32 KiB/s, and each block raises it by a quarter. Beyond that, acknowledgements wait, and redirects and unasked results are omitted. |
+| Read results above 8 KiB | The block's proposer sends them. Other nodes announce them, and the session fetches them from one at a time. |
+| Results built for one session's queries | 8 MiB/s per node |
+
+"The link" is the lower of the declared outgoing and incoming rates. A transfer counts as lost after two retry intervals
+plus twice its time at that rate, or at the session's measured rate if that is lower. A late transfer is still accepted.
+
+The library also watches its connections. A result that is not arriving gets at most 10 s more than its timeout at the
+declared rate. A transfer that advances has no time limit, but every 20 to 60 s the library starts a second copy with
+another node. After 2 s it aborts that copy, unless the copy would end in half of the first one's remaining time. It
+also aborts the results of cancelled gets, and the other copies of a finished transfer. An abort resets the connection.
+
+At exit, a `Client` works in `atexit` handlers. After them, as in a global's `__del__`, its calls raise `RunError`. So
+does a call in a `__del__` that the garbage collector runs in the client's own thread.

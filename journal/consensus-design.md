@@ -112,3 +112,46 @@ round starts. Clients reach the new leader before its first block, and followers
 | Queued sync queries | Eight per member |
 
 A block must be empty if 8 views in a row have failed, or if it has 8 uncommitted ancestors.
+
+## The rules at a10a56b5
+
+| Event | Response |
+|---|---|
+| A node's pieces stop arriving | It asks other groups twice for the missing pieces, and then for a whole copy. |
+| Half of the leader's group lacks pieces, or the QC is overdue | The leader sends parity on unused stripes, and next time uses other roots. |
+| A root or a relay is absent from the parent QC | The stripe's relay in another group of the region does its work too. |
+| A view commits nothing | The next leader adds parity for a loss of a third. |
+| Two views commit nothing | A block of one request goes in whole copies, as the capacity condition assumes. |
+| Advice names peers | They become second roots of up to a quarter of the stripes, and replace no root. |
+
+
+| Resource | Bound |
+|---|---|
+| Votes and timeouts | One per sender; nothing is buffered for future rounds |
+| Uncommitted blocks with a payload | Eight deep, and two per round from an equivocating leader |
+| Pieces | Those of four rounds, in one encoding each; one answer per member and round |
+| A session's pending commands | Its share of `mempool_bytes`, and at least `max_run_bytes` |
+| One `Submit` | 1,024 requests; a node ignores further ones |
+| Read results | 8 MiB per session and block; the client library repeats further gets |
+| Read results of a block | 64 MiB; a node does not vote for more. The block then counts as full, and the sessions take turns. |
+| Retained read results | The latest 8 to 32 blocks' per session, as references if they exceed twice their block. A snapshot drops those that precede the previous one and are over 64 blocks old or beyond 32 MiB. A restart keeps those after the checkpoint. The client library repeats a get whose result is gone |
+| Unsent read results, live | Above 64 KiB, references to the store, copied 128 KiB at a time as the socket drains. If they would keep an old snapshot in memory that is larger than all of them, they are copied within 5 s |
+| A header | Digests of 32 bytes, eight recent leaders, and certificates of bounded size |
+| A request of the client library | 32 KiB or a single command |
+| Blocks without a parent | 128 uncertified ones, up to 8 × `max_block_bytes`; certified ones up to 16 × `max_block_bytes` |
+| Committed blocks | Those since the last snapshot; two older snapshots while peers fetch them |
+| Serving lagging nodes | Half of the bandwidth, up to 256 MB/s; eight queued queries and one keepalive per member |
+| Copies of a fetched block of 64 KiB or more | A source first announces the block's certified header. The node then asks no other source until the measured rate would have carried the block twice, which takes several round trips even on a fast link, for at most 20 ordinary waits for a sync response. It measures the link with keepalives to other peers, whose responses have 8 to 512 KiB of padding. If QCs form before the first measurement, it asks until three sources have announced the block |
+| The wait for a sync response | The longest round timeout, or three base timeouts if that is longer; up to five times that on a link that was measured to need it. While no QC forms, other sources are asked after the shorter time |
+| Fetched blocks that the node already holds | On a link that was measured as slow, each adds eight times its transfer time to the wait for queued proposals, and a late proposal adds at most as much, until that wait is twice its delay. The wait also applies to a withheld proposal, and does not shrink while the link stays slow. It lasts up to the time of 16 MiB. The wait ends while no QC forms, or after two longest waits for a sync response without progress |
+| Time for parsing, decoding and handling a member's messages, live | Sessions' messages precede those of nodes, and timers, for up to 1 s at once and three quarters of the time. Within each group, waiting senders get equal processor time. A message counts for at most 0.25 s. A waiting connection is not read, and loses nothing |
+| Time for one member's malformed or padded messages | 1/(8n) of a live node's time; beyond that, all of its messages are dropped |
+| Partly received frames | From nodes, f + 4 largest frames, of 65 MiB by default; from sessions, four more in order of arrival, and four for those that overtake them within 11 s |
+| Restart queries and probes | 16 per member and base timeout |
+| Inbound connections | One per member |
+| Half-closed connections | One per member |
+| A connection that brings no byte | 35 s; 20 s after a message was sent on it. Both grow by up to twice the handshake's round trip. |
+| A connect | The longest round timeout, and at least 3 s; a second attempt runs beside it, renewed every 3 s |
+| A frame | `max_block_bytes` plus the larger of that and 8 MiB, plus 1 MiB |
+| A send queue | 8 MiB plus two frames |
+| Unauthenticated connections | The number of members plus 64, for 15 s each, or up to 10 s beyond a longest round timeout above 10 s |

@@ -146,3 +146,14 @@ balance is zero.
 A use can lose time only while it is in force, and an advised leader stays for one view, whose waits can show in the next. A run without a violation therefore meets the
 promise's bound in every interval. The guard charges more than this table, such as losses that other nodes' advice causes.
 The verdict's comparison with the control covers those.
+
+## The rules at a10a56b5
+
+Each request carries its client's signed stamp of the round, from which the guard compares each session's waits under
+advised and under baseline leaders. The last 15 rounds of a wait count, other than failed ones.
+
+A node also pays for losses that other nodes' advice may have caused, so an advisor cannot spend one group's budgets
+after another's. A restart keeps debts and forfeits credit. The debts are in the signing record, so they survive a lost
+data directory. A node without that record assumes for each use a debt of two views at the largest timeout. That applies
+to a replacement host, and to a host that first starts while the others commit, since no peer can tell the two apart. By
+default, it then withholds those uses for 80 minutes.

@@ -104,3 +104,19 @@ spreadsheet's serial dates. So are a row of another width, and a quotation mark 
 | Requests | Over more than 10⁶ s, they are counted in 1,000,000 equal intervals at most. |
 | The scaled peak, with bursts | 10⁷ commands/s |
 | An experiment file with embedded data | 16 MiB |
+
+## The rules at a10a56b5
+
+A file is delimited text in UTF-8 or UTF-16, optionally compressed as `.gz`, of at most 10,000,000 rows, 131,072
+characters per row and 2 GiB. A column, a unit or a layout is inferred only if exactly one reading fits; otherwise the
+error names the key to set. Each command prints what it read. Titles, `#` comments, empty rows, repeated headers, a row
+of totals and a matrix's column of remarks are skipped.
+
+A missing direction of a pair, or a missing triangle, takes the reverse time. Repeated pairs give their median. Times
+are milliseconds unless a header clearly names another unit. An empty cell, `-`, `-1`, `N/A`, `NaN`, `null` or a 0
+between two regions is a missing value, which is an error, except within a region, where it means 2 ms. A matrix that is
+delimited by spaces needs `-` in each empty cell, unless it is a lower triangle.
+
+Without `rate_time_format`, a time is ISO 8601, an unambiguous date, Unix time, or a number of seconds or of the unit in
+its column's name, such as `time_ms`. Times that may also be `20240131`, `203615` (HHMMSS) or minutes and seconds need
+the format.

@@ -34,3 +34,7 @@ in virtual time with the cluster's keys and write real files, and the commands r
 
 Each figure is one run on a shared 32-core host, at a load of 15 to 45. The scripted tests take about a second each. The slowest live test
 takes 82 s, so `make test` distributes these tests singly instead of by file.
+
+## The rules at a10a56b5
+
+Results of 0.1.0 bind only the trace, and hold no observations.

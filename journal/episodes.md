@@ -99,3 +99,25 @@ delay of the faults in each fork would remove the dependence, and stored checkpo
 With f of 31 nodes turning silent and the budgets disabled, `faulty-leaders` nominates one before the guard has seen its silence. That costs a further
 view in 25 of 69 trials, which the whole run's maximum had hidden. `split` during forged commands is `harmed` in both seeds that were tried.
 Under the full guard, `faulty-leaders` is `harmed` at the start of `fifth-crashed`, with 51 losses and one gain in 110 trials.
+
+## The rules at a10a56b5
+
+The mean over several recoveries covers only those whose times differ materially between the arms, in either direction.
+If none does, it covers those above 0.75T in either arm, or else all.
+
+A quorum is possible while a running node has links to q nodes that are neither stopped, `silent` nor
+`invalid-signature`.
+
+An overload only while more than f nodes are faulty is `inconclusive`, and a halt in that time is no overload.
+
+A saturation, a full disk or a node's exit may be the advice's doing, so it gets replicate pairs if only the advised run
+has one. If every advised run has one and no control does, it excuses no harm after two pairs. After four, or the last
+of at least two, it is itself a harm to liveness, with the metric `overloaded_run_count`.
+
+Of episodes with equal settings, the simulator repeats the first and the last. It samples at most 16 of those besides
+the first and the last of each kind.
+
+If few nodes are faulty, one or two forks are in the *stratum* in which one of those leads, in a reserved view if
+possible. It leads again some seconds later if the fault lasts. A harm in that stratum states how often a faulty node
+leads. A long fault of few nodes also has an *interior* episode every 14 base timeouts, at most 16 in a run, with forks
+in that stratum only.

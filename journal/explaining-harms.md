@@ -79,3 +79,21 @@ explained by `stall_time_ms`, a metric that the earlier runs lacked. A dead nomi
 the effect remained, and the field was dropped at a retention of 70%. In eight of that seed's cases, dropping a harmless field kept at least 94%.
 The retention for fields is now 85%, which named the three.
 On another fresh seed (42), 19 of 20 were named, in at most 19.5 times an arm's CPU time. The miss was again a dead nominee with a long timeout.
+
+## The rules at a10a56b5
+
+`gact explain DIR` finds which hints caused the worst harm. It simulates the run again with fields, nodes and times
+removed from the advice, and reports the smallest set that it found to have at least half of the effect. A set that
+starts a later stall, lag or violation does not count. It also lists the failed views and the guard's alarms from the
+set's start to the harm's end. `--metric NAME` explains another metric, harmed or not. `--max-cost N` (15) limits the
+simulated time to N times the run's. For a campaign, it explains each worst case, or the first `--count N`.
+
+A removed field gets the baseline's value, and the rest of its hint is still sent. If such empty hints, or invalid ones,
+have a material effect of their own, whole lines are removed instead, and the set may have no field. A field stays in
+the set if the effect needs it, or if it adds a little to the effect and much to the mean latency. For a mean over
+recoveries, the figures are those of the one that differs most. The sign ≥ marks a time that had not ended. A difference
+that is no harm is `not_reproduced` if all hints together change the metric by at most 1%, or 1 ms.
+
+A rejected hint stays rejected when it loses the field that an envelope or a forbid rule matched. For a forbid rule,
+that follows the run's verdict on the hint with equal values that is nearest in time. Values that a built-in advisor
+sends only in a simulation have no such verdict, and are judged without the removed fields.

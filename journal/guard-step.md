@@ -49,3 +49,8 @@ without repeating the rest. It gained 0.7 of 35 ms with 10 ms of jitter, loss an
 - The accounting looked best without branches. In the kernel a query that all nodes answer alike is cheaper, so full budgets skip their refill.
 - The simulator dropped all programs every ten rounds, so "once per run" at first meant 0.3 to 0.6 recordings a round.
 - What remains has no hot spot: about 150 small calls on cold caches. The three loops that stood out gained almost nothing.
+
+## The rules at a10a56b5
+
+A hint is also late if a pause delays its evaluation by more than the deadline, a round interval and the round's
+timeout.

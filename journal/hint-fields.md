@@ -38,3 +38,9 @@ The pinned digests are unchanged. In `steady` with 450 nodes, two versions in tu
 | `withheld-data`, 500 rounds | 13.30 | 13.40 |
 
 These differences are noise. The guard is no faster either: its largest function takes 0.05 ms, and 0.14 ms is the simulator's recording.
+
+## The rules at a10a56b5
+
+An entry in `HINT_FIELDS` adds a field to hints, `Parameters`, the guard's rules, scripted phases, the trace, the
+checks, `explain` and `search`. It has no effect until consensus reads it, and gets no cost budget, observation field,
+default training action or values in `gact explore`.

@@ -49,3 +49,8 @@ Single runs of `gact run --runtime sim --no-control`, with start-up and all chec
 raised `AttributeError`. The test that compares digests with and without deferral found it.
 
 The overlay and the deferred values of commands were later removed; see `request-tables.md`.
+
+## The rules at a10a56b5
+
+Simulated nodes share one copy of the state. Older snapshots move to temporary files, so allow twice the state's size on
+disk for each snapshot interval in which nodes stop.

@@ -86,3 +86,32 @@ saturation, if all of these hold:
 | Unauthenticated connections | members + 64, for at most 15 s | The oldest is closed |
 | Inbound connections per member | 1 | The older one is closed |
 | Input while the node syncs its disk | one read per connection | TCP flow control stops the sender |
+
+## The rules at a10a56b5
+
+Node i listens on `live.base_port` + i, by default in a free range outside the ephemeral ports. That choice avoids the
+ports of your standing clusters, which are registered in `$XDG_CACHE_HOME/gact/ports`. Each host needs about two open
+files per node, and checks that, its ports, its memory and its disk before it starts. An experiment's processes are
+forked from one server per host, which ends them if the runner dies. Their data goes below `live.data_directory`, with
+Ray by default `/var/tmp`, and is deleted after the run. If the runner is killed, the server deletes it, or with Ray a
+process that outlives the runner. After a power loss, the next run with that `live.data_directory` and Ray address does.
+A campaign does not overlap runs whose ports could collide through `live.base_port`.
+
+A live run is *void* if a disk of one of its hosts fills up, if a host is frozen, or if a process is stopped from
+outside, by a signal, a debugger or a cgroup freezer. The limit is a quarter of the base timeout (at least 0.5 s, at
+most 5 s). Repeated stops add up, less a tenth of the time between them; freezes of a whole host count from 0.1 s on. A
+run is also void if its Ray host is silent for 3 s without being lost; silences from 0.5 s on add up in the same way. A
+simulated run with a measured advisor latency is void on a frozen host.
+
+A campaign retries a void run; `gact run` exits with 3, and the same command repeats that run. There are two exceptions,
+in which the run is kept and its host counts as saturated:
+
+- A check other than `progress` fails on complete evidence. A plug-in checker counts only until it first reads
+  `latency_us`, `is_acknowledged` or an evaluation's time. One that forbids another effect of a stop, such as a view
+  change, fails the run.
+- An advised run fills a disk, a control that runs next does not, and the repeated advised run does again.
+
+The cache directory keeps automatic ports away from those of stopped standing clusters, until their next `up` registers
+them again.
+
+To test a real power loss, cut the same hosts at the same times in both arms.

@@ -136,3 +136,15 @@ source that lacks the payload answers when it arrives. A node that lacks more th
 its catch-up.
 Advised peers get at most every other selection, and one that leaves a query unanswered is skipped until it delivers.
 The other selections rotate through all nodes, and prefer signers of the highest QC.
+
+## The rules at a10a56b5
+
+The leader sends the header to every node, and a small payload through one relay per group of about √n nodes. It stripes
+a large one. A node fetches a payload that is late. A lagging node fetches certified blocks, or a snapshot, from up to
+eight peers, and checks them against certificates. Its own highest certified block may be abandoned, so it needs an
+offered snapshot exactly if it has neither committed nor stored that snapshot's block.
+
+If a round lacks its QC after a third of the timeout, plus the payload's time on the declared link, the leader repeats
+the header every sixth of the timeout, within an eighth of its bandwidth. A node that missed the block then fetches it,
+and one that has voted repeats its vote. A QC that took over half of the base timeout is broadcast at once, so the
+followers' timers do not include the sync before the next header.

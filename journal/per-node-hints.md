@@ -65,3 +65,17 @@ With 18% rejected, Python runs 43 evaluations a round, and the trace has 34 dist
 of broken rules, modes, the modes' reasons and held values. The guess that held templates multiply the states was wrong:
 without them, 36 evaluations would remain. An evaluation takes 580 µs, and none of its parts takes a fifth of that. A
 large gain therefore needs the broken rules as a word too, which would change each reader of a verdict.
+
+## The rules at a10a56b5
+
+A timeout, a batch limit and six peers that change in each round take 30 bytes per node and round, in the trace and the
+log of answers together.
+
+A node gets an ordinary hint instead if its list has more than 32 peers or an id outside -4,096 to 28,671, or if the
+guard has a plug-in's rule. Its evaluation then runs in Python, which makes a run of 1,000 such nodes 20 to 30 times as
+slow.
+
+The advisor's host splits a hint with arrays, or 16 and more hints for one node each, into a *template* that the nodes
+share and each node's *words* (`core/hint_words.py`). A live node gets the same two parts. The guard takes the words as
+local integers, so one recorded evaluation serves all nodes whose values pass the same comparisons. The checkers compare
+arrays of words, and `gact trace` shows each node's ordinary hint.

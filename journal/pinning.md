@@ -119,3 +119,40 @@ installation. Without the sandbox, an absolute directory is allowed too, and is 
 A resumed run or campaign continues with its copy, and warns of new, deleted and unrelated files.
 It refuses to resume if you edited a listed file, a module whose name the advisor contains, or
 something that stays in place.
+
+## The rules at a10a56b5
+
+Versions 1 and 2 keep their digests: they pin no program, and their fingerprints omit results and linked directories.
+
+gact seeds the global generators of `random`, NumPy and PyTorch from `advisor.seed`, or else from the experiment's seed.
+`PYTHONHASHSEED` is 0. Seed any other generator from `context.seed`.
+
+gact copies the advisor, its `files`, and the modules beside it, on `PYTHONPATH` and in editable installs, to
+`DIR/advisors/DIGEST/`, and runs only that copy, so `gact run DIR/experiment.toml --set seed=2 --output OTHER` runs the
+same model. With `sandbox = false`, each run gets a duplicate of the copy, which is discarded with whatever the advisor
+wrote there. A run is refused if one of these has changed:
+
+- the copy, or a file below `read_paths`, `NODE_PATH` or `LD_LIBRARY_PATH`. Below `read_paths`, a link to a directory is
+  followed, but not into the results below that directory;
+- with `sandbox = false`, the original of a listed file, if the code contains its absolute path or its directory's;
+- the version of a package that the advisor imports or runs with `-m`, or of one that such a package requires, or the
+  files of one that was installed from a directory or a URL;
+- an installed program that `argv` or a shell script starts, or the `lib/` beside its own `bin/`.
+
+Interpreters, the system's libraries and other packages may change unnoticed. To accept a change, remove
+`advisor.digest`. An option or an argument that names an unlisted file is refused too, and so is an output directory
+below `read_paths`.
+
+The copy never contains results, a virtual environment or `.git`. A file that only its owner may read is copied only if
+it is `argv[0]`, the advisor's script (the first file that an interpreter is given), or if `files` names that very file.
+Under a umask of 077, run `chmod -R g+r` on the modules.
+
+Pass credentials through `environment`. The report omits the values in `argv` and unswept `options`, but other output
+files contain them.
+
+A resumption is refused if a variable in `environment` has another value than for the stored advised runs. Exempt are
+`HOME`, `TMPDIR`, `XDG_CACHE_HOME`, `PATH`, `PYTHONPATH`, `LD_LIBRARY_PATH`, and names whose last words are `TOKEN`,
+`SECRET`, `PASSWORD`, `API_KEY`, `ACCESS_KEY`, `ACCESS_KEY_ID` or `SECRET_KEY`. List any others that cannot affect the
+advice in `GACT_IGNORE_VARIABLES`, separated by commas. The output directory has only an HMAC of each value, whose key
+is in `$XDG_STATE_HOME/gact/variable-keys/`. A value that only a Ray host has is not compared, nor is an unlisted one
+with `sandbox = false`.

@@ -68,3 +68,23 @@ test's rule decides by a checksum of all that it has been given. A baseline cann
 
 Results told a plug-in's metric by its capital letter, in a dict's `__missing__`. `dict.get` does not call that, so the ranking and
 `gact explain` took such a metric for a promise, and `explain` could not measure it. The names now come from the specification.
+
+## The rules at a10a56b5
+
+Up to 1 MiB of plug-in code is embedded in the experiment as `plugins.sources`; libraries and data files are not, and
+`__file__` is the original path. Plug-ins have no sandbox, and a command runs each plug-in file that its input names, so
+read someone else's file first. Code that you have loaded is remembered in `~/.local/state/gact/trusted-plugins`. Other
+code, as in someone else's results, and any file that lies in a result or that a result names, runs only if
+`GACT_TRUST_PLUGINS` has the digest that the refusal prints. Without it, `gact check` stores nothing, a checker is
+`not_checked`, and a metric makes liveness `inconclusive` at best. The `envelope` check evaluates trusted rules again.
+For a baseline, the checks cover only its range, and `gact replay` recomputes its values.
+
+The same variable admits a result's or a standing cluster's advisor that has `sandbox = false`, `allow_network` or
+`gpu_count`. One that you have run is remembered too. Separate several digests by commas.
+
+A module that only its owner may read is embedded only if it is a target. A plug-in that imports another such module is
+refused, because the text would be in the results and the report.
+
+- `facts.round_sample` is `None`, or has the `leader` and `duration_ms` of the round that ended. The duration is 0 for a
+  failed round. Otherwise it is rounded up to a sixteenth of the base timeout, and is at least a quarter of that timeout
+  and 1.25 round intervals.

@@ -89,3 +89,19 @@ For view changes it is the mean difference.
 The experiments of a group that have the same seed share their load, so they are averaged into one
 sample. The interval is Student's t at 95% over those samples, with no correction for the number of
 groups and metrics, so confirm a marginal cost on new seeds.
+
+## The rules at a10a56b5
+
+The report opens with the *findings*, each of which pools the seeds of one scenario, advisor, policy and runtime. A
+finding is `harmed` if one of its experiments is, or if a statistic is material on average and a t test confirms it at
+1%, over all sizes or at one. With fewer than three seeds, it is the worst verdict. That test includes the further
+trials, whereas an effect has only each experiment's first pair. Pooling can settle an undecided difference, but never
+confirms the time of a single recovery. An experiment that is `inconclusive` for another reason, such as a failed
+advisor or a saturated host, keeps its finding from `unharmed`. Each finding states a bound on the probability of a
+loss.
+
+An *effect* is the geometric mean of the ratios of advised runs to their controls. For stall time, which is often 0, it
+is the ratio of the arithmetic means, and for view changes their difference. Its 95% interval treats each seed as one
+sample, and is not corrected for the number of comparisons, so confirm a marginal cost on new seeds. The longest
+fail-over and catch-up cover only the faults for which both compared runs have that time. Between campaigns whose
+`faults`, `byzantine` or `load.bursts` differ, `gact compare` takes each advised run's own longest time.

@@ -125,3 +125,18 @@ The linear models were refitted to 96 jobs after the simulator's speed work, at 
 
 A week of per-second rates in 200 experiments now takes two plan files of 4 MB instead of 513 MB, and 294 MB in the runner instead of 2 GB.
 Each run still embeds the data, so that it replays alone. The estimate was 1.8 GB for 1.77 GB.
+
+## The rules at a10a56b5
+
+The runner sends its values of `advisor.environment` with each run, except for `HOME`, `TMPDIR`, `XDG_CACHE_HOME`,
+`PATH`, `PYTHONPATH` and `LD_LIBRARY_PATH`. They are encrypted for the receiving host, where a holder of the token can
+read them. A variable that it lacks has the value of that host's `ray start`. No other variable leaves the runner, so
+list those that the model reads even with `sandbox = false`. A live run's advisor runs on the runner, with the runner's
+values.
+
+The jobs of a slow or silent host get a second attempt elsewhere, unless their advisor has a network, no sandbox or a
+measured latency. If two attempts with a built-in advisor differ, the campaign exits with 1 until you delete
+`logs/JOB.mismatch`. If the head or the runner is lost, restart it and resume. A command exits with 3 once the head has
+been silent for 45 s, or if it cannot connect within a minute. If no host can run a job, a command warns after 20 s, and
+exits with 3 after 15 minutes; add a host and resume. A job whose host lacks an input, such as a file below
+`advisor.read_paths`, is retried on other hosts, up to `retry_count` times.

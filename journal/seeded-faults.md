@@ -38,3 +38,9 @@ Concurrent leader faults now count separately, and each batch draws like any oth
 Cutting the window into slices that each target `"leader"` needs no new transition. It restarts a crashed leader at every
 slice in a live run, and gives 300 recoveries a minute. The schedule instead polls, ends and restarts the fault only at a
 change, and marks the record as a continuation, so the whole window is one disturbance.
+
+## The rules at a10a56b5
+
+Draws keep to f. Once f nodes are faulty, a `random:` set selects from among them, so several Byzantine entries with
+`random:f` get the same nodes. A jitter that would exceed f is drawn again, and an optional window is left out. An entry
+that exceeds f by itself is not restricted, and neither is a set whose window overlaps over f different nodes in turn.

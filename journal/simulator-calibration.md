@@ -99,3 +99,8 @@ one input. It arrives with the last of them. Clients take no virtual time.
 Cores and disks serve work in order of arrival, whereas an operating system interleaves it. In a
 burst, the last node finishes at the same time either way, but the first ones finish earlier here.
 A host's memory is not modelled.
+
+## The rules at a10a56b5
+
+A node is one thread, which an fsync blocks. It drops its input while it is over 10 s behind, and a paused node buffers
+32 MiB.

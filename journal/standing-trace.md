@@ -29,3 +29,10 @@ an unlink, each of which can be repeated, and a missing file shows as a gap in t
 
 The journal size depends on the node id, so that the nodes of a host do not seal together. Parts are per node, so a block's
 digests are stored once per node. Merging across nodes would save that, but needs a process that outlives them.
+
+## The rules at a10a56b5
+
+`gact trace` and `gact log` read the traces of this host's nodes. These lack the commands, so `--commands` and replays
+are refused. `gact log` keeps the rows that a restore has discarded, and names them in a warning.
+
+In a standing cluster, faults' windows count from the `up` that started the cluster or changed its settings.

@@ -68,3 +68,10 @@ All nodes take a snapshot at the same heights: when either amount has passed sin
 A snapshot holds the result windows and one put per key, in the order of the keys' first puts. It
 is cut into chunks of at most 1 MiB, which are byte-identical on all nodes, so a lagging node can
 fetch each chunk from any peer and check it against the certified digest.
+
+## The rules at a10a56b5
+
+A header's `snapshot_version` is 2, and never decreases along a chain. Headers of 0.2.0 and earlier lack the field,
+count as version 1 and are hashed without it. Their snapshots also hold read results: a node restores and serves those,
+but takes none. After an upgrade, every node takes a snapshot at the first block of version 2, whichever checkpoint it
+started from. Until then, the execution digests that it computes name no snapshot.

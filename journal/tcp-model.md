@@ -106,3 +106,11 @@ that was certified in time.
 
 - Handshakes. A new connection costs two more round trips, and modelling that needs a record for every small message.
 - A second connection for bulk messages. It would let votes pass a catch-up response, but not a proposal.
+
+## The rules at a10a56b5
+
+A standing cluster refuses a request whose two transfers alone exceed two thirds of the largest baseline timeout, or
+whose round exceeds five sixths of the timeout.
+
+A connection's window starts at 14,480 bytes, doubles in each round trip up to 3 MiB, and is lost after 35 s without a
+large message.

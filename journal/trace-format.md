@@ -92,3 +92,38 @@ segment at a time.
 
 A node's digest is BLAKE3 over its records in order, each as the 16-byte digest of its MessagePack entry and its 8-byte integer.
 `trace_digest` covers all node digests, so it depends neither on segment boundaries nor on the compressor.
+
+## The rules at a10a56b5
+
+The trace never holds commands: in an experiment, the seed determines them. A hint is stored whole within the limits per
+call. A shortened one ends with a newline, its decoding error, and the line's length and digest. An outcome's
+`excess_packs` hold the lines that the node rejected undecoded, each as its difference from the previous one
+(`evidence/packed_lines.py`). The log of answers, of version 4, has the same shortened forms, a throttled answer as
+consecutive parts, and the indexes of lines that were written between two answers.
+
+The clients' evidence has version 3. Versions 1 and 2 are read too, with the load that their seed gave then.
+
+A live node appends to `trace/node-N.journal` before it releases an event's messages, and syncs that with each vote.
+After a real power loss, it moves a torn frame to `node-N.OFFSET.discarded`. A standing cluster compresses each MiB of
+its journal into an immutable *part*, and the trace commands warn of any missing records. For that, the node overwrites
+`trace/node-N.end` with the open journal's index and size after each frame. Each of its evaluations stores
+`guard.level`. Versions 2 to 4 do not, so the first change of the level saves theirs in `trace/level.json`.
+
+The journal of an experiment also holds the node's inputs, and a fingerprint of what it sent, for replay. A proposal's
+header or a broadcast is stored only by its sender, which marks the frame `is_recorded`. If a foreign program with a
+member's key omits that, consensus is unaffected, but the replay fails.
+
+`src/gact/evidence/entries.py` defines the fields.
+
+| Entries | Content |
+|---|---|
+| `Start`, `LostTail` | What a node recovered from its disk, and what its trace lost |
+| `Delivery`, `Arrival` | A hint, as the runtime and the guard saw it |
+| `DeliveredWord`, `AdvisedWord`, `EffectiveWord` | A node's own values of a template, as delivered, judged and put in force |
+| `Observation`, `Backlog`, `PendingSince`, `Balance` | The guard's other inputs |
+| `RecordedOutcome` | The guard's decision |
+| `LogSync`, `SentVote`, `SentProposal`, `SentTimeout` | What an fsync covered, and what the node then sent |
+| `SentPayload`, `SentPieces` | The relays or roots to which a leader sent a payload, and the signers from which it chose them |
+| `SelectedSource`, `SentQuery` | Each peer that a node selected to fetch from, and the recipient of each such query |
+| `CommittedBlock` | A header, its execution digests and its sessions' request numbers |
+| `RecordedEvent` | Events such as a view change, `byzantine_action`, `advised_peer` and `timer_late` |

@@ -51,3 +51,11 @@ The simulator is 80% of a step, the observation's encoding and decoding 9%, and 
 
 The example, with two workers that together got about one core, took 10.7 minutes of wall time. Its policy had 888 ms against the baseline's 1,174 ms (-347 to -225 ms),
 and live 1,101 ms against 1,341 ms.
+
+## The rules at a10a56b5
+
+A command counts once its request is due, at the end of its `load.run_interval_ms`, and an unsent one waits until it
+expires.
+
+In an export, `hints` has the lines in order, with consecutive equal ones once. `hint_timeout_ms` and its like are the
+fields of the last valid line, or of its last node if it has arrays.

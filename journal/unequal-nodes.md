@@ -35,3 +35,8 @@ Striped payloads keep those rounds short. CPU seconds of three alternating runs,
 
 An experiment whose rounds stay slow still pays for the divergence. Keeping the guard's samples in local integers would
 remove it.
+
+## The rules at a10a56b5
+
+A node file's unknown columns are skipped unless they resemble known ones, an empty number keeps the default, and
+overrides replace the file's values.

@@ -89,3 +89,21 @@ truncation, creation, rename and removal. Files hold references to real encoded 
 nodes share, and nodes that recover the same frame share one decoded record. It does not model
 block padding or the old bytes of a reused segment; the tests in `tests/storage/` cover those.
 The signing record is a value in memory, and each write of it takes one more drawn fsync latency.
+
+## The rules at a10a56b5
+
+`genesis` identifies the cluster and the node, `checkpoint` holds the latest certified snapshot, and log segments of
+about 4 MiB hold proposals and voting state. A record has a 4-byte length, a 12-byte BLAKE3 checksum and a MessagePack
+body. The checksum has a key, from the disk's nonce and the segment's index in the segment's first record, so the old
+bytes of a reused file are never read as records. Segments of versions 1 to 3 have no key. A segment's first record is
+synced before the previous segment is ended, so a killed node's log never looks like a copy without its last segment. A
+vote costs one `fdatasync` of the log and one of the signing record, which has two checksummed slots that are
+overwritten in turn. The simulator runs the same code on a `MemoryDirectory`.
+
+`cluster.json` has `has_single_history`, which is false if 0.2.0 or earlier created the epoch, and so may have restored
+a backup within it. `gact cluster recover` stores the last kept blocks of each ancestor epoch in
+`epochs/E/kept-blocks.json`, of format 1. A standing cluster's trace has an `epoch` event before each commit. `gact log`
+finds the superseded rows from both.
+
+A starting node upgrades an earlier format. Its repair of a torn tail hides a truncation, so the `genesis` of old data
+states whether its log was complete, which `recover --restore` requires.
