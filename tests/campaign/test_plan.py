@@ -138,7 +138,8 @@ def test_night_has_the_documented_mix():
         "slow_cpu"
     }
     behaviors = {item.behavior for spec in specs for item in spec.byzantine}
-    later_behaviors = {"stretch-timeout", "inconsistent-encoding"}  # the benchmark is fixed
+    # The benchmark is fixed.
+    later_behaviors = {"stretch-timeout", "inconsistent-encoding", "false-suspicion"}
     assert behaviors == set(get_args(Behavior)) - later_behaviors
 
 

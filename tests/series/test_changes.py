@@ -7,6 +7,7 @@ import pytest
 from gact.report.formatting import format_ratios
 from gact.series.changes import list_changes, match_findings
 from gact.series.nights import NightEffect, NightFinding, NightSummary
+from gact.series.trend import compute_trend
 
 RATIO_METRICS = "latency_mean_ms", "latency_p99_ms", "failover_ms", "catch_up_ms"
 
@@ -91,3 +92,15 @@ def test_interval_has_the_unit_of_its_value():
         f"{text}\N{MULTIPLICATION SIGN}" for text in ("3.77", "0.14", "99")
     ]
     assert format_ratios([1.5, 0.14, 12]) == ["+50%", "-86%", "+1,100%"]
+
+
+def test_unfinished_night_hides_no_regression(monkeypatch, tmp_path):
+    generator, keys = Random(1), {"source_digest": "", "is_campaign": True, "model_versions": []}
+    old, new = (build_finding(latency_mean_ms=build_effect(x, generator)) for x in (0.7, 1.0))
+    summaries = [
+        NightSummary(**keys, start_time_s=index, unfinished_count=1 - len(items), findings=items)
+        for index, items in enumerate(([old], [], [new]))
+    ]
+    monkeypatch.setattr("gact.series.trend.load_nights", lambda directories: summaries)
+    trend = compute_trend([tmp_path / name for name in "abc"])
+    assert [len(night.regressions) for night in trend.nights] == [0, 0, 1]

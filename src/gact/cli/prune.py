@@ -22,9 +22,10 @@ def prune_evidence(
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Delete without asking.")] = False,
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list each file.")] = False,
 ) -> None:
-    """Delete the traces of unharmed experiments, and keep every verdict.
+    """Delete the traces of unharmed experiments.
 
-    It first shows what it would delete. Harms, failures and undecided results keep their evidence.
+    It first shows what it would delete. Every verdict stays, and so does the evidence of harms,
+    failures and undecided results.
     """
     from gact.experiment.output import lock_output_directory
     from gact.series.nights import load_nights

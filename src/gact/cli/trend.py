@@ -16,7 +16,10 @@ def show_trend(
     ] = Path(),
     fail_on: RegressionOption = None,
 ) -> None:
-    """Follow each finding through several nights, and list the latest night's changes."""
+    """Follow each finding through several nights.
+
+    It lists the latest night's changes, and writes a page and a table.
+    """
     from gact.cli.gate import apply_regression_gate, print_changes
     from gact.series.gate import REGRESSION, parse_conditions
     from gact.series.trend import compute_trend

@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 import polars as pl
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.campaign.analysis.effects import METRICS
 from gact.report.page import REPORT_FILE
@@ -65,8 +66,10 @@ def compute_trend(directories: Sequence[Path]) -> Trend:
     nights: list[Night] = []
     all_series: list[Series] = []
     regression_indexes: dict[int, int] = {}  # of the last such night, by `id` of the series
+    reference: NightSummary | None = None
     for index, (directory, summary) in enumerate(pairs):
-        changes = list_changes(nights[-1].summary, summary) if nights else []
+        changes = list_changes(reference, summary) if reference else []
+        reference = _complete_summary(summary, reference)
         name = os.path.relpath(directory, root).encode(errors="backslashreplace").decode()
         nights.append(Night(directory, name, summary, changes))
         matches = match_findings([series.latest for series in all_series], summary.findings)
@@ -81,6 +84,15 @@ def compute_trend(directories: Sequence[Path]) -> Trend:
         key=lambda x: (-regression_indexes.get(id(x), -1), STATUS_ORDER.index(x.latest.status))
     )
     return Trend(nights, all_series)
+
+
+def _complete_summary(summary: NightSummary, earlier: NightSummary | None) -> NightSummary:
+    """Give an unfinished night the `earlier` findings that it lacks, for the next comparison."""
+    if earlier is None or not summary.unfinished_count:
+        return summary
+    matched = match_findings(earlier.findings, summary.findings).values()
+    missing = [item for index, item in enumerate(earlier.findings) if index not in matched]
+    return replace(summary, findings=summary.findings + missing)
 
 
 def build_trend_table(trend: Trend) -> pl.DataFrame:
