@@ -20,6 +20,12 @@ def test_backlog_of_most_requests_is_an_overload(delayed_fraction, is_overloaded
         is_acknowledged=np.ones(1000, bool),
         is_expired=np.zeros(1000, bool),
     )
-    manifest = SimpleNamespace(spec=build_experiment({"duration_s": 120}))
-    text = describe_overload(SimpleNamespace(manifest=manifest, latencies=latencies), [])
+    spec = build_experiment({"duration_s": 120})
+    run = SimpleNamespace(
+        manifest=SimpleNamespace(spec=spec, end_us=latencies.finished_us.max(), faults=[]),
+        latencies=latencies,
+        commit_times_us=np.sort(latencies.finished_us),
+        client_outages=[],
+    )
+    text = describe_overload(run, [])
     assert ("backlog grew" in text and "load.session_count" in text) == is_overloaded

@@ -32,7 +32,8 @@ def test_short_crashes_hide_no_slower_failover(tmp_path):
     faults = [{"nodes": "leader", "window_s": [12, 19]}]
     for index, start_s in enumerate(range(24, 55, 6)):
         faults.append({"nodes": str(index % 4), "window_s": [start_s, start_s + 1]})
-    table = {"seed": 1, "duration_s": 60, "cluster": {"node_count": 7}, "faults": faults}
+    cluster = {"node_count": 7, "leader_schedule": "round-robin"}  # crashed nodes lead
+    table = {"seed": 1, "duration_s": 60, "cluster": cluster, "faults": faults}
     table |= {"load": {"rate_per_s": 100}, "guard": WITHOUT_HEARTBEATS}
     table["advisor"] = {"kind": "scripted", "phases": [{"timeout_ms": 6000}]}
     verdict = run_experiment(build_experiment(table), tmp_path, "sim")
