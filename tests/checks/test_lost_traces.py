@@ -2,7 +2,7 @@
 
 import pytest
 
-from gact.evidence.entries import NO_JOURNAL, LostTail
+from gact.evidence.entries import NO_JOURNAL, LostTail, RecordedOutcome
 from tests.checks.test_promises import evidence, recorded_run  # noqa: F401
 
 
@@ -19,5 +19,9 @@ def test_command_above_the_log_is_lost_unless_a_quorum_lost_its_records(
     expected,
 ):
     for node, records in evidence.records.items():
-        records[len(records) // 8 :] = [[LostTail(), 0]] * (node < lost_count)
-    assert evidence.check_promises()["durability"].status == expected
+        # A truncation within the records of one guard decision would damage the trace.
+        index = evidence.find_index(node, RecordedOutcome, after_s=5) + 1
+        records[index:] = [[LostTail(), 0]] * (node < lost_count)
+    promises = evidence.check_promises()
+    assert promises["trace"].status == "pass"
+    assert promises["durability"].status == expected
