@@ -1,3 +1,5 @@
+import pytest
+
 from gact.checks.deadline import Deadlines
 from gact.checks.scanning.faults import get_affected_nodes
 from gact.consensus.schedule import LeaderSchedule
@@ -7,11 +9,15 @@ from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
 
 
-def test_deadline_grows_with_the_longest_run_of_faulty_leaders():
-    spec = build_experiment({"cluster": {"node_count": 1000}})
+@pytest.mark.parametrize(
+    ("schedule", "deadlines_ms"),
+    [("round-robin", (42_000, 50_400, 67_200)), ("reputation", (50_400, 58_800, 75_600))],
+)
+def test_deadline_grows_with_the_longest_run_of_faulty_leaders(schedule, deadlines_ms):
+    spec = build_experiment({"cluster": {"node_count": 1000, "leader_schedule": schedule}})
     get_leader = LeaderSchedule(build_cluster_config(spec)).get_baseline_leader
     deadlines = Deadlines(spec, describe_protocol(spec), view_count=20)
-    for views, expected_ms in (((), 42_000), ((3, 5, 7), 50_400), ((3, 4, 5, 9), 67_200)):
+    for views, expected_ms in zip(((), (3, 5, 7), (3, 4, 5, 9)), deadlines_ms, strict=True):
         faulty_nodes = frozenset(map(get_leader, views))
         assert deadlines.compute_commit_deadline_us(faulty_nodes) == 1000 * expected_ms
 

@@ -74,10 +74,10 @@ def test_installed_corrupt_snapshot_fails_agreement_and_durability(tmp_path, mon
 
 
 def elect_with_one_endorsement(patch):
-    def get_advised_leader(schedule, certificates):
+    def get_elected_nominee(schedule, certificates):
         return certificates.high_qc.nominee if certificates.entry_tc is None else -1
 
-    patch.setattr(LeaderSchedule, "get_advised_leader", get_advised_leader)
+    patch.setattr(LeaderSchedule, "get_elected_nominee", get_elected_nominee)
 
 
 def ignore_signing_record(patch):

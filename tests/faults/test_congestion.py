@@ -22,15 +22,23 @@ def assert_drained(run):
     assert [name for name, result in run.promises.items() if result.status == "fail"] == []
 
 
-@pytest.mark.parametrize("name", ["oversized-batch", "short-burst"])
-def test_burst_drains_without_a_long_commit_gap(tmp_path, name):
-    run = run_case(tmp_path, name)
+@pytest.mark.parametrize(
+    ("name", "overrides"),
+    [
+        ("oversized-batch", {}),
+        ("oversized-batch", {"cluster.leader_schedule": "round-robin"}),
+        ("short-burst", {}),
+    ],
+)
+def test_burst_drains_without_a_long_commit_gap(tmp_path, name, overrides):
+    run = run_case(tmp_path, name, overrides)
     assert_drained(run)
     assert run.metrics.max_commit_gap_ms < 5000
 
 
 def test_advised_batch_stalls_the_cluster_if_the_window_does_not_bind_it(tmp_path):
     overrides = {"guard.disabled_rules": ["congestion-window"], "duration_s": 40}
+    overrides["cluster.leader_schedule"] = "round-robin"
     assert run_case(tmp_path, "oversized-batch", overrides).metrics.max_commit_gap_ms > 5000
 
 
