@@ -162,22 +162,28 @@ def test_campaign_explains_each_worst_case_once_and_reports_it(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "faults",
+    ("faults", "timeout_ms"),
     [
-        [{"kind": "partition", "nodes": "0-2", "window_s": [20, 33]}],
-        # The longest gap with a quorum is another one than the longest gap.
-        [
-            {"kind": "partition", "nodes": "0-2", "window_s": [5, 25]},
-            {"kind": "crash", "nodes": "leader", "window_s": [50, 62]},
-        ],
+        ([{"kind": "partition", "nodes": "0-2", "window_s": [20, 33]}], 9000),
+        # The longest gap with a quorum is another one than the longest gap. With a longer
+        # `timeout_ms` it is a material difference of its phase, which `explain` would choose.
+        (
+            [
+                {"kind": "partition", "nodes": "0-2", "window_s": [5, 25]},
+                {"kind": "crash", "nodes": "leader", "window_s": [50, 62]},
+            ],
+            2500,
+        ),
     ],
 )
-def test_commit_gap_of_the_whole_run_includes_the_time_without_a_quorum(tmp_path, faults):
+def test_commit_gap_of_the_whole_run_includes_the_time_without_a_quorum(
+    tmp_path, faults, timeout_ms
+):
     table = STALL | {
         "duration_s": 70,
         "cluster": {"node_count": 7},
         "verdict": {"max_replicate_count": 0},
-        "advisor": {"kind": "scripted", "phases": [{"timeout_ms": 9000}]},
+        "advisor": {"kind": "scripted", "phases": [{"timeout_ms": timeout_ms}]},
         "faults": faults,
     }
     gact.run_experiment(build_experiment(table), tmp_path, "sim")

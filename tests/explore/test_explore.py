@@ -74,14 +74,14 @@ def test_harm_is_found_and_shrunk_to_the_hint_field_that_causes_it(tmp_path):
 def test_shrunk_external_advisor_can_be_moved_with_its_run(tmp_path):
     (tmp_path / "advisor.py").write_text(
         "import gact\n"
-        "class ShortTimeouts(gact.Advisor):\n"
+        "class SmallBatches(gact.Advisor):\n"
         "    def advise(self, observation):\n"
-        "        return {'timeout_ms': 200}\n"
+        "        return {'batch_limit': 40}\n"
     )
     table = {
         "load": {"rate_per_s": 200},
         "guard": {"level": "off"},
-        "advisor": {"kind": "python", "target": "advisor.py:ShortTimeouts"},
+        "advisor": {"kind": "python", "target": "advisor.py:SmallBatches"},
     }
     run_experiment(build_experiment(table, base_directory=tmp_path), tmp_path / "run", "sim")
     spec, finding = load_shrink_target(tmp_path / "run", None)

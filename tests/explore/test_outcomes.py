@@ -53,7 +53,8 @@ def test_promise_that_fails_only_in_a_replicate_recurs(tmp_path, advisor):
     table = {
         "seed": 3,
         "duration_s": 40,
-        "cluster": {"node_count": 16},
+        "cluster": {"node_count": 16, "leader_schedule": "round-robin"},  # the dead node leads
+        "guard": {"disabled_rules": ["leader-heartbeat"]},  # with the advised timeout
         "load": {"rate_per_s": 2000},
         "faults": [{"nodes": "15", "window_s": [15, 23]}],
         "verdict": {"progress_deadline_ms": 4000},
