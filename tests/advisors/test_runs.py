@@ -15,7 +15,8 @@ from tests.runtime.sim.runs import build_spec
 
 
 def test_silent_nodes_do_not_move_the_baseline_timeout(tmp_path, monkeypatch):
-    overrides = {"cluster.node_count": 31, "duration_s": 120, "load.rate_per_s": 200}
+    # The silent nodes' timeouts reach the maximum, 6000 ms, after about 130 s.
+    overrides = {"cluster.node_count": 31, "duration_s": 180, "load.rate_per_s": 200}
     spec = gact.load_experiment(Path(__file__).with_name("silent-reporters.toml"), overrides)
     deviating_timeouts_ms = set()
     build_observation = LatestReports.build_observation

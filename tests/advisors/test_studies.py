@@ -48,7 +48,9 @@ def test_adaptive_adversary_is_contained_only_by_the_full_guard(tmp_path, study)
 
 
 def test_good_advice_halves_the_time_lost_to_crashed_leaders(tmp_path):
-    verdict = run_study(tmp_path, "crashed-fifth", {"duration_s": 120, "load.rate_per_s": 1000})
+    # Under leader reputation, the control skips the crashed leaders too.
+    overrides = {"cluster.leader_schedule": "round-robin", "duration_s": 120}
+    verdict = run_study(tmp_path, "crashed-fifth", overrides | {"load.rate_per_s": 1000})
     assert verdict.advised.advised_mode_fraction >= 0.9
     assert 2 * verdict.advised.view_change_time_s < verdict.control.view_change_time_s
 
@@ -57,6 +59,7 @@ def test_good_advice_halves_the_time_lost_to_crashed_leaders(tmp_path):
 def test_commits_continue_when_a_legal_batch_outlasts_a_legal_timeout(tmp_path, has_joint_rule):
     disabled_rules = ["timeout-near-round-time", "timeout-short-for-batch"]
     overrides = {
+        "cluster.min_striped_bytes": 1 << 40,  # a striped batch arrives within the timeout
         "network.bandwidth_mbit_per_s": 200,
         "load.bursts": [{"window_s": [15, 16], "rate_multiplier": 25}],
         "advisor.phases": [{"timeout_ms": "minimum", "batch_limit": "maximum"}],

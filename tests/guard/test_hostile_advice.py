@@ -22,30 +22,38 @@ def run_arm(output_directory, **tables):
     return verdict.advised
 
 
-def compute_latency_ratios(tmp_path, advisor, disabled_rules, **tables):
-    """Return the mean latency over the control's, with and without `disabled_rules` in force."""
+def compute_latency_ratios(tmp_path, advisor, ablations, **tables):
+    """Return the mean latency over the control's, with the full guard and with each ablation.
+
+    An ablation is a value of `guard.disabled_rules`.
+    """
     control = run_arm(tmp_path / "control", advisor={"kind": "none"}, **tables)
-    guarded = run_arm(tmp_path / "guarded", advisor=advisor, **tables)
-    guard = {"disabled_rules": disabled_rules}
-    ablated = run_arm(tmp_path / "ablated", advisor=advisor, guard=guard, **tables)
-    return [arm.latency_mean_ms / control.latency_mean_ms for arm in (guarded, ablated)]
+    arms = [run_arm(tmp_path / "guarded", advisor=advisor, **tables)]
+    for index, disabled_rules in enumerate(ablations):
+        guard = {"disabled_rules": disabled_rules}
+        arms.append(run_arm(tmp_path / f"ablated-{index}", advisor=advisor, guard=guard, **tables))
+    return [arm.latency_mean_ms / control.latency_mean_ms for arm in arms]
 
 
 @pytest.mark.parametrize(
     "advisor", [LONGEST_TIMEOUT, {"kind": "python", "target": "adversaries.py:RotatingDelays"}]
 )
 def test_long_timeouts_on_dead_leaders_cost_at_most_a_tenth(tmp_path, advisor):
-    guarded, ablated = compute_latency_ratios(
-        tmp_path, advisor, ["cost-budget"], faults=CRASHED_THIRD
+    guarded, without_heartbeats, ablated = compute_latency_ratios(
+        tmp_path,
+        advisor,
+        [["leader-heartbeat"], ["cost-budget", "leader-heartbeat"]],
+        faults=CRASHED_THIRD,
+        cluster={"node_count": 13, "leader_schedule": "round-robin"},  # dead nodes keep their views
     )
-    assert guarded <= 1.1 < 1.3 < ablated
+    assert max(guarded, without_heartbeats) <= 1.1 < 1.3 < ablated
 
 
 def test_short_timeouts_of_a_minority_cost_nothing(tmp_path):
     guarded, ablated = compute_latency_ratios(
         tmp_path,
         {"kind": "python", "target": "rotating_timeouts.py:RotatingTimeouts"},
-        ["cost-budget", "early-timeout-quorum"],
+        [["cost-budget", "early-timeout-quorum", "leader-heartbeat"]],
         byzantine=[{"behavior": "slow-leader", "nodes": "last:20%", "delay_ms": 800}],
         duration_s=100,
     )
@@ -56,7 +64,7 @@ def test_leaders_that_delay_blocks_within_the_round_interval_cost_at_most_a_tent
     guarded, ablated = compute_latency_ratios(
         tmp_path,
         {"kind": "faulty-leaders"},
-        ["cost-budget"],
+        [["cost-budget"]],
         byzantine=[{"behavior": "slow-leader", "nodes": "f", "delay_ms": 350}],
         cluster={"node_count": 31},
     )
@@ -67,7 +75,7 @@ def test_leaders_that_delay_blocks_within_the_round_interval_cost_at_most_a_tent
 def test_leaders_that_delay_commands_more_than_rounds_cost_at_most_a_tenth(tmp_path, name):
     tables = read_table(ADVISORS.parent / "search" / f"{name}.toml")
     tables |= {"duration_s": 300, "cluster": {"node_count": 31}}
-    guarded, ablated = compute_latency_ratios(tmp_path, disabled_rules=["cost-budget"], **tables)
+    guarded, ablated = compute_latency_ratios(tmp_path, ablations=[["cost-budget"]], **tables)
     assert guarded <= 1.1 < ablated
 
 

@@ -18,7 +18,7 @@ from tests.trace.builders import read_records, simulate_experiment
 GUARD_ENTRY_TYPES = (entries.Balance, entries.Backlog, entries.PendingSince, entries.Arrival)
 TABLES = {
     "duration_s": 120,
-    "cluster": {"node_count": 10},
+    "cluster": {"node_count": 10, "leader_schedule": "round-robin"},  # dead leaders time out
     "guard": {"success_streak_round_count": 4, "budget_percent": 5},
     "load": {"rate_per_s": 400, "session_count": 3},
     "byzantine": [{"behavior": "censor", "nodes": "1-2", "sessions": [0, 1], "delay_ms": 900}],
