@@ -35,6 +35,8 @@ def campaign_directory(tmp_path_factory):
         "kind": "scripted",
         "phases": [{"timeout_ms": 2000}, {"timeout_ms": 100, "window_s": [3, 15]}],
     }
+    # A timeout of 100 ms stalls commits only if a round takes longer, so the ablation uses a WAN.
+    storm_settings = {"advisor": harmful_advisor, "guard.level": "off", "network.preset": "wan"}
     good_settings = {"guard.forbid": [forbid_rule], "verdict.max_replicate_count": 0}
     campaign = {
         "name": MARKUP,
@@ -42,7 +44,7 @@ def campaign_directory(tmp_path_factory):
         "set": {"load.rate_per_s": 200, "faults": [{"nodes": "1", "window_s": [12, 15]}]},
         "experiments": [
             {"name": "good", "sweep": {"seed": [1, 2]}, "set": good_settings},
-            {"name": "storm", "set": {"advisor": harmful_advisor, "guard.level": "off"}},
+            {"name": "storm", "set": storm_settings},
             {"name": MARKUP, "labels": {MARKUP: MARKUP}, "set": markup_settings},
             {"name": "invalid", "set": {"advisor.kind": MARKUP}},
         ],
