@@ -64,6 +64,6 @@ messages decoded correctly, and as many sets of random pieces caused only a deco
 | Test | What it lost |
 |---|---|
 | Fault tests with `congestion_control = "none"` | They do not cover the default. Under CUBIC, a distant node lags by 17 s against a limit of 1.5 s. A round trip of 3 s acknowledges 3% of the load, without a capacity warning. |
-| `test_node_catches_up_under_a_load_of_four_fifths_of_its_link` | Its limit for 3 MB rose from 360 to 480 s. That case takes 404 instead of 321 s, and six sizes together take 7% longer. |
+| `test_node_catches_up_under_a_load_of_four_fifths_of_its_link` | Its limit for 3 MB rose from 360 to 480 s, since that case took 404 instead of 321 s. [A later fix](bug-queued-proposals-fetched-again.md) restored 360 s. |
 | `test_changed_old_evidence_is_reported` | Client records of 0.1.0 have no digest, so an exchange with equal counts is no longer detected. The stored verdict is shown unchanged. |
 | The verdict's tests of a single collapse, and of advisors without a sandbox | They expected `harmed`, and now allow `inconclusive`. Three earlier cases of withheld reactions gave that, and none `unharmed`. |

@@ -38,3 +38,28 @@ Removing the count of duplicates in exchange failed `test_catch_up_uses_a_third_
 **Cost.** On a link that was measured as slow, a lost proposal can wait 60 s for its query, instead of 30 s, while the cluster commits
 without the node. A snapshot transfer sends one small query per source and 6 s.
 The wait is bounded only by the time of 16 MiB, 84 s at 1.6 Mbit/s. After the second fix, [a withholder caused lags of 98 s](bug-withheld-blocks-awaited.md).
+
+## Third fix: proposals behind the first chunks
+
+Once the round after a TC was no longer paced, the 3 MB case at four fifths of 1 Mbit/s took 404 s instead of 321 s, against a limit of 360 s.
+The link was full throughout, and each wasted MB cost 40 s. The first chunks occupied five connections for 47 s, and proposals queued
+behind them. The wait for missing proposals rose only after a duplicate or a late proposal had arrived, so 4.6 MB of blocks were fetched.
+
+A chunk that takes longer than the longest query timeout now raises that wait to its own latency. One source can raise it no more than a
+duplicate block of the chunk's size would. Virtual seconds by store size, one deterministic run each:
+
+| Variant | 2 MB | 2.5 | 3 | 3.2 | 3.5 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|---|
+| Before | 252 | 315 | 404 | 342 | 238 | 268 | 371 | 297 |
+| **A late chunk raises the wait** | 252 | 225 | 298 | 298 | 238 | 268 | 280 | 297 |
+| No query for blocks newer than an unanswered chunk query | 252 | 240 | 329 | 342 | 238 | 268 | 371 | 297 |
+| Both | 252 | 240 | 268 | 298 | 238 | 268 | 280 | 297 |
+| Any chunk raises the wait, up to the link's estimated delay | 299 | | 419 | 420 | | 268 | 235 | 297 |
+| Small ranges until the first large response | 238 | 360 | 449 | 406 | 344 | 359 | 475 | over 600 |
+
+The second rule adds too little for its code. The link's delay is still estimated as 0 when the first chunks arrive. Small ranges caused
+up to 3.7 MB more chunk traffic.
+
+Twelve other cases (cluster seeds 2 and 3; 3, 4.5 and 7 MB; 1 and 1.2 Mbit/s) take 3,157 s together instead of 3,475 s. Seven are faster,
+four equal, and one is slower (404 s against 384 s). The test's limit does not hold for every seed: 3 MB at 1 Mbit/s takes 496 s with
+seed 3, and took 537 s before. Not measured live.

@@ -141,8 +141,7 @@ def test_node_catches_up_under_a_load_of_four_fifths_of_its_link():
     for store_mb in (3, 4, 5):
         cluster = LoadedCluster(1, store_mb * 10**6, value_bytes=200_000, interval_s=2, **settings)
         start_us = cluster.network.now_us
-        # The smallest snapshot has 4 MB, with the load's own value.
-        cluster.run_until_caught_up(timeout_s=3 * s_per_mb * max(store_mb, 4))
+        cluster.run_until_caught_up(timeout_s=3 * s_per_mb * store_mb)
         total_s += (cluster.network.now_us - start_us) / SECOND
     assert total_s < 2.5 * s_per_mb * (3 + 4 + 5)
 

@@ -163,6 +163,10 @@ class SourcePool:
         sources.record_delay(self._replica, source.peer, source.min_latency_us)
         self._state.window = self._state.window.add_response(query, size_bytes, source.latency_us)
         self._state.backoff = max(1, min(self._state.backoff - 1, _MAX_LINEAR_BACKOFF))
+        if not query.heights and latency_us > self._replica.config.max_query_timeout_us:
+            # The source's proposals have queued behind this chunk, so they are equally late.
+            delay_us = min(latency_us, self._compute_link_share_us(size_bytes))
+            self._state.block_delay_us = max(self._state.block_delay_us, delay_us)
 
     def has_slow_link(self) -> bool:
         return self._estimate_link_delay_us() > 0
@@ -215,8 +219,7 @@ class SourcePool:
 
     def compute_slow_link_us(self, size_bytes: int) -> int:
         """Return the time of `size_bytes` on a small share of the link, or 0 if it is not slow."""
-        transfer_us = size_bytes * 1_000_000 // self._state.window.fastest_bytes_per_s
-        return _LINK_SHARE_DIVISOR * transfer_us if self.has_slow_link() else 0
+        return self._compute_link_share_us(size_bytes) if self.has_slow_link() else 0
 
     def record_refusal(self, source: SyncSource) -> None:
         """Take a first round-trip sample from an offer, which names no query."""
@@ -367,6 +370,10 @@ class SourcePool:
         # A delay that no queue explains was a pause or an outage.
         delay_us = min(*peaks_us, self._estimate_full_queue_us())
         return delay_us if delay_us > window.round_trip_us + self._get_max_queueing_us() else 0
+
+    def _compute_link_share_us(self, size_bytes: int) -> int:
+        transfer_us = size_bytes * 1_000_000 // self._state.window.fastest_bytes_per_s
+        return _LINK_SHARE_DIVISOR * transfer_us
 
     def _estimate_full_queue_us(self) -> int:
         return _MAX_LINK_QUEUE_BYTES * 1_000_000 // self._state.window.fastest_bytes_per_s
