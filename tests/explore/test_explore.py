@@ -57,6 +57,8 @@ def test_injected_defect_is_found_and_shrunk(monkeypatch, tmp_path):
 def test_harm_is_found_and_shrunk_to_the_hint_field_that_causes_it(tmp_path):
     options = ["--set", "advisor.kind=halve-timeouts", "--set", "guard.level=off"]
     options += ["--set", "duration_s=40", "--max-findings", 1, "--workers", 1]
+    # The harm needs no fault, so forks of the drawn faults and further pairs only add cost.
+    options += ["--set", "simulator.forks=[]", "--set", "verdict.max_replicate_count=4"]
     explored = run_gact("explore", "--harm", "--count", 20, "--output", tmp_path, *options)
     assert explored.returncode == 0
     assert "0 with a violation, 1 with harm only" in explored.stdout
