@@ -56,3 +56,14 @@ cells have the view changes and the longest commit gap in seconds, as means of f
 The longest timeout with faulty leaders and peers, over the control, for the first 700 s of three scenarios of the night
 and seeds 701 to 703. The mean latency is at most 1.01 times the control's in `leader-failures`, and 1.02 times in
 `disk-failures` and `byzantine-leaders`. The p99 latency is at most 1.02 times, and a fail-over takes 2.15 s in both arms.
+
+## The heartbeats of `stretch-timeout` were never sent
+
+The behavior overrode `wrap_step`, which also handled the behavior's timer. The heartbeat timer therefore stayed expired,
+and the faulty node handled it a million times per simulated second. A run of 200 s with 10 nodes took 157 s, and its
+`timer_late` records exceeded the frame limit of 1 GiB, so `trace` failed. The final method `run_step` now handles the
+timer, and that run takes 3 s.
+
+We also tried to extend the faulty leader's own round timer, which expires before its stretched proposal. That weakened
+the behavior: its guard no longer saw the timeouts, kept a longer timeout than the followers, and proposed too late. Four
+nodes reached round 145 in 63 s with the extension, and round 82 in 66 s without it.

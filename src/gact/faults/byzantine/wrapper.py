@@ -9,7 +9,7 @@ from collections.abc import Callable, Hashable, Sequence
 from functools import partial
 from itertools import chain
 from operator import countOf
-from typing import Any, ClassVar, TypeVar
+from typing import Any, ClassVar, TypeVar, final
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -120,11 +120,20 @@ class Behavior:
                 effects += rewritten
             else:
                 effects.append(effect)
-        environment, timer = attack.environment, self.timer
-        if timer and isinstance(event, TimerExpiry) and environment.now_us >= environment[timer]:
-            added = self.perform_action(attack)
-            effects, has_acted = [*effects, *added], has_acted or bool(added)
         return [self.action, *effects] if has_acted else effects
+
+    @final
+    def run_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
+        """Handle `timer` outside `wrap_step`: an unhandled timer would expire again at once."""
+        effects = self.wrap_step(attack, step_inner, event)
+        environment, timer = attack.environment, self.timer
+        is_due = (
+            timer and isinstance(event, TimerExpiry) and environment.now_us >= environment[timer]
+        )
+        if is_due and (added := self.perform_action(attack)):
+            is_traced = bool(effects) and effects[0] is self.action
+            return [*effects, *added] if is_traced else [self.action, *effects, *added]
+        return effects
 
 
 def _count_relayed_copies(effect: Transmission | Resend) -> int:
@@ -177,7 +186,7 @@ class ByzantineLogic:
 
         step: InnerStep = step_node
         for behavior in behaviors:
-            step = partial(behavior.wrap_step, attack, step)
+            step = partial(behavior.run_step, attack, step)
         effects = step(event)
         if countOf(states.values(), None) == len(states):
             return attack.node, effects
