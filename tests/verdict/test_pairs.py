@@ -108,13 +108,17 @@ def test_plugin_metric_below_one_is_confirmed_and_reported_with_its_values(tmp_p
 
 @pytest.mark.live
 def test_live_pairs_confirm_a_harm(tmp_path):
-    """Timeouts of 1 ms stop all commits. Only the acknowledged count can be material here."""
+    """Timeouts of 1 ms stop all commits if the round trip is much longer.
+
+    Only the acknowledged count can be material here.
+    """
     names = ("median_latency", "tail_latency", "commit_gap")
     thresholds = {f"{name}_margin_timeouts": 1e6 for name in names}
     thresholds |= {"mean_latency_factor": 1e6, "min_throughput_ratio": 0}
     table = {
         "duration_s": 1,
         "drain_timeout_s": 3,
+        "network": {"round_trip_ms": [[100]]},
         "load": {"rate_per_s": 500, "session_count": 2},
         "guard": {"level": "off"},
         "advisor": {"kind": "scripted", "phases": [{"timeout_ms": 1}]},
