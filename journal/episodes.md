@@ -91,7 +91,9 @@ delay of the faults in each fork would remove the dependence, and stored checkpo
   run is therefore short.
 - Live runs, and advisors that cannot be copied, have whole pairs and no stratum. Their intermittent harms are mostly `inconclusive`. A live experiment
   with a disturbance takes three pairs instead of one. Stand-alone live episodes were not built.
-- An advisor that draws its behavior once per run meets two draws under a weakened guard, where it met nine. Its bound says that it is conditional.
+- An advisor that draws its behavior once per run meets one draw under the full guard. Under a weakened guard that was a wrong answer: one with a
+  timeout of 6 s in 40% of its runs was `unharmed`, where 3562ee88 found the harm in 4 of 4 seeds. An external advisor therefore screens nine whole
+  pairs there. Confirming such a harm takes five pairs that have it, so it is often `inconclusive`.
 - A fork checks `agreement` and no other promise, because the other checkers need the trace from time zero.
 
 ## Verdicts that changed

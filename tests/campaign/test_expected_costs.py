@@ -35,14 +35,14 @@ def load_plan(directory, level, forks="simulator.forks = []"):
     return gact.load_campaign(write_campaign(directory, CAMPAIGN.format(level=level, forks=forks)))
 
 
-@pytest.mark.parametrize(("forks", "run_count"), [("simulator.forks = []", 6), ("", 2)])
-def test_expected_runs_and_copies_are_those_of_the_campaign(tmp_path, forks, run_count):
+@pytest.mark.parametrize("forks", ["simulator.forks = []", ""])
+def test_expected_runs_and_copies_are_those_of_the_campaign(tmp_path, forks):
     plan, output = load_plan(tmp_path, "envelope-only", forks), tmp_path / "output"
     expected = {job.directory for job in add_expected_replicates(build_jobs(plan))}
     assert measure_copied_bytes(plan, output) == pytest.approx(1_000_000, rel=0.01)
     gact.run_campaign(plan, output, 2)
     actual = {str(path.relative_to(output)) for path in output.glob("replicates/*")}
-    assert len(actual) == run_count
+    assert len(actual) == 6
     assert {name for name in expected if name.startswith("replicates")} == actual
     assert measure_copied_bytes(plan, output) == 0
 

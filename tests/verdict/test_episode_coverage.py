@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from gact.advisors.context import build_context
 from gact.evidence.forks import read_forks
 from gact.experiment.runner import run_experiment
 from gact.faults.episodes import list_episodes, plan_forks, sample_episodes
 from gact.runtime.sim.experiment import run_sim
-from gact.spec.experiment import build_control_spec
+from gact.spec.experiment import build_cluster_config, build_control_spec
 from gact.spec.loading import build_experiment
 from gact.spec.simulator import ForksSpec
 from gact.verdict.summary import compute_summary
@@ -90,3 +91,33 @@ def test_fork_lets_no_node_lead_that_reputation_would_have_skipped(tmp_path):
     assert all(7 in record.leaders[:5] for record, _ in read_forks(tmp_path))
     gaps_ms = [x.peaks["max_commit_gap_ms"].value_ms for x in compute_summary(tmp_path).samples]
     assert len(gaps_ms) == 3 and max(gaps_ms) < spec.cluster.base_timeout_ms / 2
+
+
+PER_RUN_MODEL = """
+import gact
+
+class Model(gact.Advisor):
+    def setup(self, context):
+        self.timeout_ms = 2000 if context.seed == context.options["harmless_seed"] else 6000
+
+    def advise(self, observation):
+        return {"timeout_ms": self.timeout_ms}
+"""
+
+
+def test_advisor_that_is_harmless_only_in_its_first_run_is_not_unharmed(tmp_path):
+    (tmp_path / "model.py").write_text(PER_RUN_MODEL)
+    advisor = {"kind": "python", "target": "model.py:Model", "directory": str(tmp_path)}
+    tables = {
+        "duration_s": 22,
+        "load": {"rate_per_s": 50, "session_count": 2},
+        "guard": {"level": "off"},
+        "faults": [{"kind": "crash", "nodes": "leader", "window_s": [12, 19]}],
+        "verdict": {"max_replicate_count": 1},
+    }
+    spec = build_experiment(tables | {"advisor": advisor})
+    advisor["options"] = {"harmless_seed": build_context(spec, build_cluster_config(spec)).seed}
+    spec = build_experiment(tables | {"advisor": advisor})
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
+    assert {item.pair_index for item in verdict.differences} == {1}
+    assert verdict.liveness == "inconclusive"

@@ -33,12 +33,26 @@ def count_required_trials(
         return 1
     counts = [1]
     if list_episodes(spec):
-        is_weakened = spec.guard.level != "full" or bool(spec.guard.disabled_rules)
-        counts.append(_WEAKENED_GUARD_TRIAL_COUNT if is_weakened else _FULL_GUARD_TRIAL_COUNT)
+        counts.append(
+            _WEAKENED_GUARD_TRIAL_COUNT if _is_weakened(spec) else _FULL_GUARD_TRIAL_COUNT
+        )
         counts.append(1 if can_fork else _WHOLE_PAIR_TRIAL_COUNTS[runtime])
     if (probability := thresholds.max_harm_probability) is not None:
         counts.append(ceil(log(BOUND_ERROR_PROBABILITY) / log(1 - probability)))
     return max(counts)
+
+
+def count_required_runs(spec: ExperimentSpec) -> int:
+    """Return how many whole pairs must screen, however many forks they have.
+
+    All forks of a run inherit what an external advisor has drawn or learned in it.
+    """
+    is_unbounded = spec.advisor.is_external and _is_weakened(spec) and list_episodes(spec)
+    return _WEAKENED_GUARD_TRIAL_COUNT if is_unbounded else 1
+
+
+def _is_weakened(spec: ExperimentSpec) -> bool:
+    return spec.guard.level != "full" or bool(spec.guard.disabled_rules)
 
 
 class Screening:
@@ -52,27 +66,28 @@ class Screening:
         self._comparison = comparison
         self.episodes = sample_episodes(comparison.episodes)
         self.can_fork = spec.simulator.forks != () and all(pair[0].can_fork for pair in pairs)
-        self.required_count = count_required_trials(
-            spec, thresholds, manifest.runtime, self.can_fork
-        )
+        trial_count = count_required_trials(spec, thresholds, manifest.runtime, self.can_fork)
         self._losses = self._tabulate_losses()
         self.pair_count, self.missing_counts = 1, dict[int | None, int]()
         # Without an episode, only whole pairs are trials.
         starts_s: list[int | None] = [x.start_s for x in self.episodes if not x.is_interior]
-        for start_s in starts_s or [None]:
+        self._required_counts = dict.fromkeys(starts_s or [None], trial_count)
+        self._required_counts.setdefault(None, count_required_runs(spec))
+        for start_s, required_count in self._required_counts.items():
             indexes = [index for index, _ in self._losses[start_s, False]]
             totals = list(accumulate(map(indexes.count, range(len(pairs)))))
-            incomplete_count = sum(total < self.required_count for total in totals)
+            incomplete_count = sum(total < required_count for total in totals)
             self.pair_count = max(self.pair_count, min(incomplete_count + 1, len(pairs)))
-            if totals[-1] < self.required_count:
-                self.missing_counts[start_s] = self.required_count - totals[-1]
+            if totals[-1] < required_count:
+                self.missing_counts[start_s] = required_count - totals[-1]
 
     def describe_missing_trials(self) -> str:
         if not self.missing_counts:
             return ""
         start_s, count = next(iter(self.missing_counts.items()))
         subject = "the run" if start_s is None else f"the episode from {start_s} s"
-        return f"{subject} has {self.required_count - count} of {self.required_count} trials"
+        required_count = self._required_counts[start_s]
+        return f"{subject} has {required_count - count} of {required_count} trials"
 
     def iterate_bounds(self) -> Iterator[HarmBound]:
         """Yield the bound of the whole run, and then those of the sampled episodes."""

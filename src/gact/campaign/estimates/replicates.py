@@ -6,7 +6,7 @@ from gact.campaign.jobs import Job, build_pair_jobs
 from gact.faults.episodes import plan_forks
 from gact.verdict.assessment import MAX_PAIR_COUNTS
 from gact.verdict.pairs import PairRequest
-from gact.verdict.screening import count_required_trials
+from gact.verdict.screening import count_required_runs, count_required_trials
 
 
 def list_expected_replicates(verdict_job: Job) -> list[Job]:
@@ -28,14 +28,18 @@ def list_expected_replicates(verdict_job: Job) -> list[Job]:
     missing_count = count_required_trials(spec, spec.verdict, verdict_job.runtime, can_fork) - 1
     if forks:  # one pair's forks supply all trials that the first pair lacks
         missing_count = int(missing_count > min(item.count for item in forks))
-    last_index = min(missing_count, limit)
+    last_index = min(max(missing_count, count_required_runs(spec) - 1), limit)
     if request is not None and request.needed_count > last_index:
         last_index = (request.needed_count + request.max_count) // 2
-    request = request or PairRequest(0, limit, spec.duration_s, forks)
+    first_index = request.needed_count + 1 if request else 1
+
+    def predict_request(index: int) -> PairRequest:
+        return request or PairRequest(0, limit, spec.duration_s, forks if index == 1 else ())
+
     return [
         job
-        for index in range(request.needed_count + 1, last_index + 1)
-        for job in build_pair_jobs(verdict_job, request, index).values()
+        for index in range(first_index, last_index + 1)
+        for job in build_pair_jobs(verdict_job, predict_request(index), index).values()
     ]
 
 
