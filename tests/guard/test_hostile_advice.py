@@ -47,6 +47,10 @@ def test_long_timeouts_on_dead_leaders_cost_at_most_a_tenth(tmp_path, advisor):
         cluster={"node_count": 13, "leader_schedule": "round-robin"},  # dead nodes keep their views
     )
     assert max(guarded, without_heartbeats) <= 1.1 < 1.3 < ablated
+    [with_reputation] = compute_latency_ratios(
+        tmp_path / "reputation", advisor, [], faults=CRASHED_THIRD, cluster={"node_count": 13}
+    )
+    assert with_reputation <= 1.1
 
 
 def test_short_timeouts_of_a_minority_cost_nothing(tmp_path):

@@ -94,12 +94,14 @@ def test_interval_has_the_unit_of_its_value():
     assert format_ratios([1.5, 0.14, 12]) == ["+50%", "-86%", "+1,100%"]
 
 
-def test_unfinished_night_hides_no_regression(monkeypatch, tmp_path):
+@pytest.mark.parametrize("seed_count", [0, 1])
+def test_unfinished_night_hides_no_regression(monkeypatch, tmp_path, seed_count):
     generator, keys = Random(1), {"source_digest": "", "is_campaign": True, "model_versions": []}
     old, new = (build_finding(latency_mean_ms=build_effect(x, generator)) for x in (0.7, 1.0))
+    partial = [build_finding(latency_mean_ms=build_effect(1, generator, [0]))] * seed_count
     summaries = [
-        NightSummary(**keys, start_time_s=index, unfinished_count=1 - len(items), findings=items)
-        for index, items in enumerate(([old], [], [new]))
+        NightSummary(**keys, start_time_s=index, unfinished_count=index % 2, findings=items)
+        for index, items in enumerate(([old], partial, [new]))
     ]
     monkeypatch.setattr("gact.series.trend.load_nights", lambda directories: summaries)
     trend = compute_trend([tmp_path / name for name in "abc"])

@@ -87,12 +87,19 @@ def compute_trend(directories: Sequence[Path]) -> Trend:
 
 
 def _complete_summary(summary: NightSummary, earlier: NightSummary | None) -> NightSummary:
-    """Give an unfinished night the `earlier` findings that it lacks, for the next comparison."""
+    """Complete an unfinished night with the `earlier` findings that it has for fewer seeds."""
     if earlier is None or not summary.unfinished_count:
         return summary
-    matched = match_findings(earlier.findings, summary.findings).values()
-    missing = [item for index, item in enumerate(earlier.findings) if index not in matched]
-    return replace(summary, findings=summary.findings + missing)
+    findings = dict(enumerate(earlier.findings))
+    matches = match_findings(earlier.findings, summary.findings)
+    for index, finding in enumerate(summary.findings):
+        key = matches.get(index, ~index)
+        findings[key] = max(finding, findings.get(key, finding), key=_count_seeds)
+    return replace(summary, findings=list(findings.values()))
+
+
+def _count_seeds(finding: NightFinding) -> int:
+    return max((len(effect.values_by_seed) for effect in finding.effects.values()), default=0)
 
 
 def build_trend_table(trend: Trend) -> pl.DataFrame:
