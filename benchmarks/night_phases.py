@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
-from gact.evidence.layout import ARM_SUMMARY_FILE, MANIFEST_FILE, VERDICT_FILE
+from gact.evidence.layout import ARM_SUMMARY_FILE, FORKS_DIRECTORY, MANIFEST_FILE, VERDICT_FILE
 from gact.evidence.manifest import read_manifest
 
 CPU_STATES = ("user", "nice", "system", "softirq", "iowait", "idle", "steal")
@@ -39,6 +39,8 @@ def list_jobs(directory: Path, start_s: float) -> dict[str, list[FinishedJob]]:
     """Return the jobs by phase. A run's job ends with its summary, which follows its checks."""
     jobs = defaultdict(list)
     for path in directory.rglob(MANIFEST_FILE):
+        if path.parent.parent.name == FORKS_DIRECTORY:  # its run's manifest has its time
+            continue
         manifest, name = read_manifest(path.parent), path.parent.relative_to(directory)
         summary_path = path.with_name(ARM_SUMMARY_FILE)
         end_s = (summary_path if summary_path.exists() else path).stat().st_mtime

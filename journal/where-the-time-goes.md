@@ -29,3 +29,36 @@ CPU seconds of the simulations that had finished after 41 minutes, with their fo
   region loses 2% of its packets. Its nodes probably lag under CUBIC and fetch all the time; that was not profiled.
 - The expectation was that episodes would remove most replicates. They added them, because forks find real differences at a
   fault's onset that the old rule never saw, and all forks of one run share its past.
+
+## A fifth of the night, at f19e91b4
+
+80 full-length experiments, the ten scenarios at 150 and 750 nodes, by `benchmarks/night.py` on the same machine. It was stopped
+after 2,396 s with 79 verdicts; the last experiment was in its final replicate pairs. That is 69,600 CPU-s, or 119 experiments
+an hour, against 12,170 CPU-s that 3562ee88 took on another machine: 5.7 times as much, from one run each.
+
+| Phase | Half finished, s | 90% | Last | Simulation, CPU-s | Checks, s |
+|---|---|---|---|---|---|
+| Controls | 218 | 546 | 706 | 1,814 | 88 |
+| Advised runs | 292 | 622 | 780 | 8,688 | 471 |
+| Replicates | 942 | 1,844 | 2,389 | 48,096 | 1,718 |
+| Verdicts | 545 | 862 | over 2,396 | | |
+
+The quantiles of the runs counted each fork as a run; the script now omits forks. About 8,800 CPU-s are in no row, and probably
+belong to replays and cancelled replicates.
+
+| Period | Computing | Waiting for the disk | Idle |
+|---|---|---|---|
+| Until 90% of the runs' CPU time, 1,989 s | 99.0% | 0.07% | 0.8% |
+| The tail, 407 s | 53.5% | 0.06% | 46.3% |
+
+- **The limit.** At an estimated 1.5 ms for a round of 500 nodes, 100 runs of 4,500 rounds need 675 CPU-s, or 21 s on 32 cores.
+  The first pairs alone took 16 times that, and everything 100 times.
+- **Why the last were last: more work.** 35 verdicts needed replicates, and 24 needed five or more. The four `withheld-data`
+  experiments at 750 nodes and two of `region-outages` ran alone for the second half.
+- **Replicates are wasted.** `withheld-data` finished 88 advised replicate runs, though its eight experiments can use at most 64.
+  Idle cores run pairs in advance, and a pair's name has a digest of its forks. Runs with one index and several digests were
+  in progress at once, so a changed request apparently discards them, and experiments rarely share a control's replicate.
+- **What to do first:** fork later pairs from stored checkpoints, so that no prefix repeats and a request cannot outdate a run.
+  Then the cost of a WAN round ([its profile](wan-round-cost.md)).
+
+12 experiments were `harmed` and 6 `inconclusive`, all in liveness. Safety and recovery were never harmed.
