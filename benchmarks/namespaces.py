@@ -1,7 +1,8 @@
 """Hosts in network namespaces, with real delay and loss between them. It needs root and iproute2.
 
-Each host has one TUN device, and a process forwards packets only between those. Unlike netem, that
-needs no kernel module, and unlike VDE's wirefilter, it drops no packet of a burst.
+Each host has one TUN device, and a process that forwards its packets to the others. Unlike netem,
+that needs no kernel module, and unlike VDE's wirefilter, it drops no packet of a burst. A process
+forwards about 100,000 packets a second; beyond that, its queue looks like congestion to TCP.
 """
 
 import fcntl
@@ -56,11 +57,13 @@ def create_hosts(round_trip_ms, bandwidths_mbit_per_s, loss_fraction=0.0):
         devices = [
             _create_device(stack, *pair) for pair in zip(hosts, bandwidths_mbit_per_s, strict=True)
         ]
-        arguments = devices, round_trip_ms, loss_fraction
-        router = multiprocessing.get_context("fork").Process(None, _forward_packets, args=arguments)
-        router.start()
-        stack.callback(router.join)
-        stack.callback(router.kill)
+        for device, row_ms in zip(devices, round_trip_ms, strict=True):
+            router = multiprocessing.get_context("fork").Process(
+                target=_forward_packets, args=(device, devices, row_ms, loss_fraction)
+            )
+            router.start()
+            stack.callback(router.join)
+            stack.callback(router.kill)
         yield hosts
 
 
@@ -83,19 +86,18 @@ def _create_device(stack, host, bandwidth_mbit_per_s):
     return device
 
 
-def _forward_packets(devices, round_trip_ms, loss_fraction):
+def _forward_packets(source, devices, round_trip_ms, loss_fraction):
     with suppress(PermissionError):
         os.nice(-15)  # on a busy machine, a late packet would look like congestion
-    sources = {device: index for index, device in enumerate(devices)}
     destinations = {bytes((*_NETWORK, index + 1)): index for index in range(len(devices))}
     held, sequence = [], itertools.count()
     while True:
         timeout_s = max(held[0][0] - time.monotonic(), 0) if held else None
-        for device in select.select(devices, [], [], timeout_s)[0]:
-            packet = os.read(device, 2048)
+        if select.select([source], [], [], timeout_s)[0]:
+            packet = os.read(source, 2048)
             destination = destinations.get(packet[16:20])
             if destination is not None and random.random() >= loss_fraction:
-                due_s = time.monotonic() + round_trip_ms[sources[device]][destination] / 2000
+                due_s = time.monotonic() + round_trip_ms[destination] / 2000
                 heapq.heappush(held, (due_s, next(sequence), devices[destination], packet))
         while held and held[0][0] <= time.monotonic():
             os.write(*heapq.heappop(held)[2:])

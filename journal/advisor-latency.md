@@ -43,3 +43,16 @@ The tail is not compared, because 64 calls do not determine it.
 The same trial reads the advisor's `version`. A sandboxed advisor without a network is identified by its digest, so its version
 is only recorded: an attribute of that name in an existing class could hold anything. Any other advisor's version is pinned in
 the specification, and each run compares it at its start. A model that changes during a run is not noticed.
+
+## A model that turns slow after its trial
+
+At first such a run only got a warning, and its late hints were applied. Two remedies were considered.
+
+| Option | Why not, or why |
+|---|---|
+| Use the real time of a slow call | A stalled host would change the trace, so results would depend on the workers |
+| Void the run | Chosen. A result stays repeatable, or does not exist, and the message names the key to set |
+
+The run is void after eight calls in a row that exceed both the advice deadline and three times their modelled latency. A share
+of slow calls was rejected as the rule, because two stalls of a busy host are 4% of a short run. For a shared model the rule uses the
+batch's CPU time divided by its size, since the wall time includes other runs. That is only a lower bound.

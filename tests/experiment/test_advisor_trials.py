@@ -6,7 +6,7 @@ import pytest
 import tomli_w
 
 import gact
-from gact.errors import InputError
+from gact.errors import InputError, RunError
 from gact.evidence.manifest import read_manifest
 from gact.experiment import advisor_trials
 from gact.experiment.advisor_trials import summarize_latency
@@ -162,9 +162,50 @@ def test_stored_latency_is_measured_again_for_another_model(
     assert p50_ms == expected_ms if expected_ms else p50_ms > 100
 
 
-def test_model_that_is_slower_than_in_its_trial_causes_a_warning(tmp_path, table, monkeypatch):
+def test_stored_latency_of_a_model_that_is_slower_now_gives_no_verdict(
+    tmp_path, table, monkeypatch
+):
     run_experiment(tmp_path, table | {"guard": {"advice_deadline_ms": 200}})
     monkeypatch.setenv("SERVER_TOKEN", "0.21")
     spec = gact.load_experiment(tmp_path / "run/experiment.toml")
-    verdict = gact.run_experiment(spec, tmp_path / "extension", "sim", control=False)
-    assert any("exceeded the advice deadline in wall time" in text for text in verdict.warnings)
+    with pytest.raises(RunError, match="the advisor has turned slow"):
+        gact.run_experiment(spec, tmp_path / "extension", "sim", control=False)
+
+
+LATE_SLOWDOWN = """
+import time, gact
+
+def compute_hint(call_id):
+    end_s = time.process_time() + 0.25 * (70 <= call_id < END_CALL_ID)
+    while time.process_time() < end_s:
+        pass
+    return {"timeout_ms": 1500}
+
+class Model(gact.Advisor):
+    def advise(self, observation):
+        return compute_hint(observation.call_id)
+
+class BatchModel(gact.BatchAdvisor):
+    def create_state(self, context):
+        return None
+
+    def advise_batch(self, observations, states):
+        return [compute_hint(item.call_id) for item in observations], states
+"""
+
+
+@pytest.mark.parametrize(
+    "keys", [{"target": "model.py:Model"}, {"target": "model.py:BatchModel", "max_batch_size": 2}]
+)
+def test_model_that_turns_slow_after_its_trial_gets_no_verdict(tmp_path, table, keys):
+    (tmp_path / "model.py").write_text(LATE_SLOWDOWN.replace("END_CALL_ID", "78"))
+    table |= {"duration_s": 40, "guard": {"advice_deadline_ms": 200}}
+    with pytest.raises(RunError, match="the advisor has turned slow: 8 calls in a row"):
+        run_experiment(tmp_path, table | {"advisor": table["advisor"] | keys})
+
+
+def test_few_slow_calls_after_the_trial_cause_a_warning(tmp_path, table):
+    (tmp_path / "model.py").write_text(LATE_SLOWDOWN.replace("END_CALL_ID", "73"))
+    table |= {"duration_s": 40, "guard": {"advice_deadline_ms": 200}}
+    warnings = run_experiment(tmp_path, table).warnings
+    assert any("exceeded the advice deadline in wall time" in text for text in warnings)

@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
@@ -19,6 +20,8 @@ from gact.evidence.frames import SIGNATURE, CompressedFrameWriter, DamagedTraceE
 from gact.evidence.layout import get_archive_path
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.spec.experiment import ExperimentSpec
+from gact.trace import recorder
+from gact.trace.archive import ArchiveRecorder
 from tests.trace.builders import OBSERVATION, OUTCOME, build_evaluation, read_records, write_records
 
 BLOCK = CommittedBlock(
@@ -166,3 +169,12 @@ def test_shorter_trace_differs_at_its_end(tmp_path):
 def test_record_of_an_unknown_node_is_refused(tmp_path, node):
     with pytest.raises(ValueError, match="expected one below 4"):
         write_records(tmp_path, {node: build_evaluation(1, 5)}, 4)
+
+
+def test_records_without_decisions_do_not_accumulate_in_one_frame(tmp_path, monkeypatch):
+    monkeypatch.setattr(recorder, "_MAX_BUFFERED_ROW_COUNT", 1000)
+    archive = ArchiveRecorder(tmp_path, node_count=1)
+    for _ in range(30):
+        archive.record_rows([RecordedEvent("timer_late", 0)], np.zeros((100, 2), np.int64))
+    assert archive.close().record_count == 3000
+    assert len(list(FrameReader(get_archive_path(tmp_path)).iterate_payloads())) == 3

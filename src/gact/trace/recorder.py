@@ -34,6 +34,7 @@ RECORD = struct.Struct("<iiq")
 _pack_record = RECORD.pack
 _ARRIVAL = Arrival()
 _ARRIVAL_INDEX = 0
+_MAX_BUFFERED_ROW_COUNT = 1 << 23  # keeps a frame below MAX_FRAME_BYTES, even if no node decides
 
 
 class Recorder(ABC):
@@ -100,6 +101,7 @@ class Recorder(ABC):
         new_indexes[used_indexes] = np.fromiter(map(self._intern_entry, used), np.int64)
         kernels.replace_indexes(rows, len(rows), new_indexes)
         self._append_records(rows)
+        self._row_count += len(rows)
         self._count_decisions(int(counts[used_indexes[is_observation]].sum()))
 
     def _append_records(self, rows: IntArray) -> None:
@@ -107,7 +109,10 @@ class Recorder(ABC):
 
     def _count_decisions(self, count: int) -> None:
         self._decision_count += count
-        if 0 < self._decisions_per_flush <= self._decision_count:
+        if self._decisions_per_flush and (
+            self._decision_count >= self._decisions_per_flush
+            or self._row_count >= _MAX_BUFFERED_ROW_COUNT
+        ):
             self.flush()
 
     def record_entry(self, node: int, entry: Entry, value: int) -> None:
@@ -123,4 +128,4 @@ class Recorder(ABC):
         self._entries: list[Entry] = [_ARRIVAL]
         self._indexes: dict[Hashable, int] = {_ARRIVAL: _ARRIVAL_INDEX}
         self._records = bytearray()
-        self._decision_count = 0
+        self._decision_count = self._row_count = 0

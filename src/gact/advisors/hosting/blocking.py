@@ -22,12 +22,14 @@ from gact.advisors.hosting.messages import RESPONSE_TIMEOUT_S, Output
 from gact.advisors.hosting.pinned import PinnedAdvisor
 from gact.advisors.observation import Observation
 from gact.advisors.status import StatusTracker
-from gact.errors import InputError
+from gact.errors import InputError, RunError
 from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch, count_available_cores
 
 CallerMode = Literal["sim", "live", "standing"]
 _LIVE_TIMEOUT_S = 3.0
+_SLOWDOWN_FACTOR = 3
+_MAX_SLOW_CALL_STREAK = 8
 
 
 class BlockingCaller:
@@ -41,10 +43,8 @@ class BlockingCaller:
         """Return when the advisor's setup has finished, or raise GactError."""
         self._spec = spec
         self._is_measured = spec.latency == "measured"
-        # A padded batch, and the wait for it, are no part of the model's response time.
-        self._has_trial_latency = getattr(spec.latency, "trial_digest", None) and (
-            spec.max_batch_size in (None, 1)
-        )
+        self._has_trial_latency = bool(getattr(spec.latency, "trial_digest", None))
+        self._slow_call_streak = 0
         self._mode = mode
         self._context = context
         self._tracker = tracker
@@ -73,6 +73,7 @@ class BlockingCaller:
             self._collect_lines(answer)
             return answer
         start_s, self._is_waiting = time.monotonic(), True
+        start_replica_cpu_s = self.status.replica_cpu_s
         self.session.start_call(observation)
         self._collect_lines(answer)
         duration_s = time.monotonic() - start_s
@@ -80,10 +81,31 @@ class BlockingCaller:
         modelled_us = 0 if self._is_measured else self._latency.draw_latency_us()
         real_us = int(duration_s * 1e6) if self._is_measured or self._mode != "sim" else 0
         answer.latency_us = max(modelled_us, real_us)
-        deadline_us = 1000 * self._context.policy.advice_deadline_ms
-        if self._has_trial_latency and answer.latency_us <= deadline_us < duration_s * 1e6:
-            self.status.underrated_call_count += 1
+        if self._has_trial_latency:
+            # The wait for a batch is no part of the response time, so take a lower bound instead.
+            if (batch_size := self._spec.max_batch_size or 1) > 1:
+                duration_s = (self.status.replica_cpu_s - start_replica_cpu_s) / batch_size
+            self._check_trial_latency(answer, 1000 * duration_s)
         return answer
+
+    def _check_trial_latency(self, answer: Answer, duration_ms: float) -> None:
+        """Raise RunError if the model has turned slow, since its late hints would be applied.
+
+        A busy host delays single calls, or all by a small factor. Such calls are only counted.
+        """
+        modelled_ms, deadline_ms = answer.latency_us / 1000, self._context.policy.advice_deadline_ms
+        if modelled_ms > deadline_ms:
+            return
+        self.status.underrated_call_count += duration_ms > deadline_ms
+        is_slow = duration_ms > max(deadline_ms, _SLOWDOWN_FACTOR * modelled_ms)
+        self._slow_call_streak = self._slow_call_streak + 1 if is_slow else 0
+        if self._slow_call_streak == _MAX_SLOW_CALL_STREAK:
+            raise RunError(
+                f"the run is void, because the advisor has turned slow: {_MAX_SLOW_CALL_STREAK} "
+                f"calls in a row exceeded guard.advice_deadline_ms = {deadline_ms:g}, the last in "
+                f"round {answer.round} with {duration_ms:.0f} ms, but its trial measured about "
+                f'{modelled_ms:.0f} ms; set advisor.latency to its real times or to "measured"'
+            )
 
     @contextmanager
     def open_branch(self, seed: int) -> Iterator[Callable[[], None]]:
