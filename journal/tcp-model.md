@@ -75,15 +75,18 @@ runnable processes than cores, which slows only the live runs. Mean latency in m
 | 2,000 for 16 s, then 20,000 for 48 s | 17,621 | 2,181 | 1,765 | 1,335 |
 
 Without congestion control the simulator gives 950 to 1,010 ms in the first five rows. At 20,000 commands/s, real CUBIC
-does not carry the load, and the simulator does not show it. The cause is not isolated:
+seemed not to carry the load. **The cause was the benchmark.** One Python process forwarded the packets of all hosts, and was
+saturated: its queue ended slow start, and it dropped packets. With one process per host, on a nearly idle machine:
 
-- The sockets showed slow-start thresholds of 28 to 390 segments, most without a retransmission. That is HyStart, from
-  the senders' own queues or from the busy machine.
-- All sessions shared one link in the first five rows. Their own links' rate did not remove the collapse.
-- The machine's load alone does not explain it: with emulated delays and BBR, the same live cluster had 1,718 ms.
-- A late start of the load was a wrong guess: a lead of 25 s changed nothing in kind.
+| 20,000 commands/s | CUBIC live | CUBIC simulated | BBR live | BBR simulated |
+|---|---|---|---|---|
+| One forwarding process, 60 s | 20,606 | 2,003 | | |
+| One per host, 60 s | 1,835 | 2,003 | 1,279 | 1,338 |
+| One per host, 90 s | 2,182 | 1,972 | 1,252 | 1,247 |
+| p99 of those two | 4,467; 5,922 | 4,963; 5,427 | 2,605; 2,793 | 4,139; 4,043 |
 
-The next step is to repeat these runs on an idle machine, and then to model HyStart if the collapse remains.
+The simulator's p99 under BBR is 1.5 times the real one. Four wrong guesses came first: HyStart on the senders' own queues,
+the sessions' shared link, the machine's load, and a late start of the load. `top` during a run showed the cause at once.
 
 ## Progress
 
