@@ -1,8 +1,8 @@
 """Hosts in network namespaces, with real delay and loss between them. It needs root and iproute2.
 
 Each host has one TUN device, and a process that forwards its packets to the others. Unlike netem,
-that needs no kernel module, and unlike VDE's wirefilter, it drops no packet of a burst. A process
-forwards about 100,000 packets a second; beyond that, its queue looks like congestion to TCP.
+that needs no kernel module, and unlike VDE's wirefilter, it drops no packet of a burst. If such a
+process saturates its core, its queue looks like congestion to TCP.
 """
 
 import fcntl
