@@ -12,10 +12,10 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 TARGETS = {  # glob patterns of the modules below src/gact, and of their fast tests below tests
     "consensus": (
-        "consensus/safety_rules consensus/quorum/certificates consensus/quorum/accumulator "
-        "consensus/restart/abstention consensus/restart/poll consensus/block_tree "
-        "consensus/blocks consensus/schedule core/views storage/signing",
-        "consensus/test_* storage/test_signing client/test_proofs",
+        "consensus/safety_rules replication/quorum/certificates replication/quorum/accumulator "
+        "consensus/restart/abstention consensus/restart/poll replication/block_tree "
+        "replication/blocks replication/schedule core/views storage/signing",
+        "consensus/test_* replication/test_* storage/test_signing client/test_proofs",
     ),
     "guard": (
         "guard/* core/waits",

@@ -278,7 +278,7 @@ The allowance stays. The last two rows also show that, in short runs whose leade
 | `test_noise_from_packet_loss_is_not_confirmed` | Weaker: after 2b302fc no trial had a ratio above 1, so noise selected no winner. It now runs a second seed too, and requires a trial above 1.01. Of seeds 1 to 5, none was confirmed. |
 | `test_export_frees_the_overlay_as_it_builds_the_snapshot` | The bound of 2.5 still separates the cases. In a new process the peak is 2.48 times the state, and 3.37 if no shard is freed. |
 | `checks/test_validity_model.py`, `state/` | As strict, with the same sequential references and the same digest constant. They add result limits, colliding keys and values that span chunks. |
-| `consensus/test_sync_limits.py` | Still an exact list. It has three more blocks, because pruning now keeps three views. |
+| `replication/test_sync_limits.py` | Still an exact list. It has three more blocks, because pruning now keeps three views. |
 | `faults/test_conditions.py` | The same rates in another unit, and one more assertion. |
 | `test_round_updates_the_pace`, `test_endorser_carries_the_whole_loss_of_an_advised_view` | Still exact. The expected charges rose with the documented rule. |
 | The Ray test's teardown, `list_workers` | No assertion was weakened. The list has spawned and forked workers, and no server. |

@@ -105,8 +105,8 @@ also asserts that it reached its case. Run one with `pytest tests/FILE -k NAME`.
 | Fault kind | File and test name |
 |---|---|
 | Quorum when n is not 3f+1 | `defects/test_checkers.py` `quorum_of_99` |
-| Field not covered by a signature | `consensus/test_certificates.py` `with_a_warm_cache` |
-| Repeated vote | `consensus/test_certificates.py` `repeated_votes` |
+| Field not covered by a signature | `replication/test_certificates.py` `with_a_warm_cache` |
+| Repeated vote | `replication/test_certificates.py` `repeated_votes` |
 | Torn log tail | `storage/test_recovery.py` `tail_cut_at_every_byte`, `damage_to_any_synced_byte` |
 | Progress marker saved apart from the state | `storage/test_recovery.py` `crash_between_every_two_writes` |
 | Double vote after a power loss | `consensus/test_restart.py` `no_second_vote`; `storage/test_memory.py` `power_loss` |
@@ -115,7 +115,7 @@ also asserts that it reached its case. Run one with `pytest tests/FILE -k NAME`.
 | Odd values pass a range check | `guard/test_hints.py` `odd_value` |
 | Leader schedule lost at a restart | `consensus/test_leader_order.py` `crash_at_each_step` |
 | Unbounded future state | `consensus/test_view_change.py` `million_future_rounds`; `guard/test_guard.py` `million_future_rounds` |
-| One block delivered twice | `consensus/test_sync.py` `applied_once` |
+| One block delivered twice | `replication/test_sync.py` `applied_once` |
 | Slow side consumer blocks consensus | `faults/test_side_consumers.py` `cost_no_round`; `advisors/test_host.py` `stops_reading`; `advisors/test_studies.py` `tail_latency` |
 
 The live test of the last row counts rounds. `benchmarks/live_advisor_isolation.py` measures its latency.

@@ -32,6 +32,6 @@ only while one of them had not pruned it. Equal snapshots are now shared while a
 
 **Limit.** A node at the tip of such a link still fetches some payloads twice, and lagged by up to 39 blocks in virtual time.
 
-**Tests.** `tests/consensus/test_sync_under_load.py`, `test_whole_chunk_is_not_repeated_while_it_is_in_transit`.
+**Tests.** `tests/replication/test_sync_under_load.py`, `test_whole_chunk_is_not_repeated_while_it_is_in_transit`.
 
 **Cost.** On a link that was measured as slow, a missing block can wait up to 30 s for its query, and a silent source can hold a query for 30 s.

@@ -29,7 +29,7 @@ block queries, for at most 30 s and starting later than the first hedge, made th
 
 About f + 1 sources still sent the first block, so a block that needed over the largest timeout could miss the deadline.
 
-**Test.** `tests/consensus/test_sync_duplicates.py`. The expected failure at four fifths of a link's rate began to pass with its store of
+**Test.** `tests/replication/test_sync_duplicates.py`. The expected failure at four fifths of a link's rate began to pass with its store of
 4 MB, but still fails with 3 and 5 MB, so it now requires both 3 and 4 MB.
 
 **Cost.** While no QC forms, one keepalive per unresponsive source and base timeout. With no node stopped, so that commits continue,

@@ -31,6 +31,6 @@ a burst of over 32 MiB, the previous snapshot stays in memory for one more inter
 briefly takes twice its size; writing it took four times. A simulated node that restores a snapshot executes by itself
 for 64 blocks if the load has gets.
 
-**Tests.** `tests/state/test_result_retention.py`, `tests/consensus/test_snapshot_versions.py`, and the fixture
+**Tests.** `tests/state/test_result_retention.py`, `tests/replication/test_snapshot_versions.py`, and the fixture
 `cluster-c901cd1` in `tests/compatibility/test_clusters.py`: a cluster that halted in this way, with nodes on both sides
 of a checkpoint.

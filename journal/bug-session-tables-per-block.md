@@ -15,7 +15,7 @@ The same case stays at or below 270 MiB at height 2,651.
 **Rejected.** Sharing the tables between empty blocks would leave the growth for one put per block. Counting the tables toward the
 snapshot interval would change consensus.
 
-**Tests.** `tests/consensus/test_session_memory.py`.
+**Tests.** `tests/replication/test_session_memory.py`.
 
 **Cost.** `recover` builds each block's tables twice. A simulation with `simulator.memoize` still keeps one copy of every executed block
 for all of its nodes, so that lagging ones need not execute it again; its nodes cannot read the extra ones.

@@ -14,7 +14,7 @@ three base timeouts and the longest round timeout. Beyond two base timeouts its 
 **Rejected.** A limit that follows the measured round trip would repeat the first bug. One that doubles without bound would
 break the progress deadline after a long partition.
 
-**Tests.** `tests/consensus/test_sync_delays.py`.
+**Tests.** `tests/replication/test_sync_delays.py`.
 
 **Cost.** None with the default timeouts. With a base timeout below a third of the longest, a slow source can hold a query longer.
 `cluster.json`, version 3, has the new constant `max_timeout_us`, which `up` sets.

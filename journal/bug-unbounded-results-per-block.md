@@ -7,7 +7,7 @@
 **Cause.** A block's limits count the bytes of gets and not of their results, which were bounded only per session. Each node hashes all
 results of a block in one step.
 
-**Fix.** A leader omits each session whose results would take its block above 64 MiB (`consensus/result_limit.py`).
+**Fix.** A leader omits each session whose results would take its block above 64 MiB (`replication/result_limit.py`).
 The block is then full, so the omitted sessions go first in the next one. The leader has not executed its block's ancestors, so a get
 counts with the longest value that its key has in the committed state, in those ancestors or in the batch. With up to eight reading
 sessions in a block, nothing is looked up.
@@ -24,7 +24,7 @@ no higher bound, because a committed value was a pending one for the leader. One
 limit, which costs a view. An experiment declares its longest value, so its nodes look up no key unless the block's commands times
 that length exceed the limit. `validity` recomputes each block's results.
 
-**Test.** `tests/consensus/test_hashed_results_per_block.py`.
+**Test.** `tests/replication/test_hashed_results_per_block.py`.
 
 **Cost.** A cluster returns at most 64 MiB per round, which is 168 MB/s by default. The guards do not know this limit, so they
 can count the waits that it causes against an advised leader.

@@ -76,7 +76,7 @@ Found by the independent audit, after 20,000 small random schedules had passed: 
 always held the whole chain. A response holds 4 MiB, which is one block when a backlog drains. If the requester already held
 that block, it skipped the block's QC too; if its tip was on an abandoned branch, each response started again above its
 committed height. With f other nodes down, nothing committed again. A node now applies the QC of a known block, and continues
-from the last block of a response that did not move its tip. Both cases are in `tests/consensus/test_sync.py`, and
+from the last block of a response that did not move its tip. Both cases are in `tests/replication/test_sync.py`, and
 `gact explore` now draws block size limits small enough for one-block responses, and crashes that never end. Its drain
 also ended before the `progress` deadline, so it could not have reported a stall at all; the limit is now 600 s.
 With the fix reverted, the first attempt at these changes found nothing in 1,500 schedules. With 300-byte commands and up to

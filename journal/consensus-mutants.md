@@ -5,7 +5,7 @@ signed value at a time, so the signature check hid every other check.
 
 ## Options
 
-- **Correctly signed invalid values** (`tests/consensus/builders.py`) isolate each check. Where the scheme repeats a check,
+- **Correctly signed invalid values** (`tests/replication/builders.py`) isolate each check. Where the scheme repeats a check,
   such as membership, the test uses a scheme that accepts every aggregate. Both are in use.
 - **mutmut 3.10** runs only the tests that reach the mutated function. It skips module constants and decorated functions.
   cosmic-ray was not tried. The command is `python benchmarks/mutation_tests.py consensus DIRECTORY`.

@@ -17,7 +17,7 @@ PURE_MODULE_PATHS = [
 ]
 STEP_MODULE_PATHS = [
     path
-    for package in ("consensus", "core", "faults/byzantine", "guard", "node")
+    for package in ("consensus", "core", "faults/byzantine", "guard", "node", "replication")
     for path in sorted(PACKAGE_DIRECTORY.glob(f"{package}/**/*.py"))
     if path != PACKAGE_DIRECTORY / "core/local.py"  # it tells symbols from integers
 ]

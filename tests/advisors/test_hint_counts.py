@@ -12,8 +12,8 @@ from gact.evidence.manifest import read_manifest
 from gact.experiment.calls import tabulate_calls
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.loading import build_experiment
-from gact.trace.queries import iterate_decision_rows
 from tests.campaign.support import run_gact
+from tests.support.trace_rows import iterate_decision_rows
 
 MODEL = """
 import gact

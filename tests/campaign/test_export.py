@@ -10,11 +10,11 @@ import gact
 from gact.campaign.export import export_calls
 from gact.errors import EvidenceError, InputError
 from gact.evidence.manifest import read_manifest
-from gact.trace.queries import iterate_decision_rows
 from gact.verdict.experiment import read_verdict
 from tests.campaign.support import read_files, run_gact, write_campaign
 from tests.compatibility.test_results import ARCHIVE
 from tests.runtime.sim.runs import build_spec
+from tests.support.trace_rows import iterate_decision_rows
 
 VERDICTS = ("applied", "rejected", "shadow_accepted", "superseded")
 

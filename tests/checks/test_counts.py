@@ -6,7 +6,7 @@ import pytest
 import gact.gym
 from gact.checks.run import check_run
 from gact.experiment.calls import tabulate_calls
-from gact.trace.queries import iterate_decision_rows
+from tests.support.trace_rows import iterate_decision_rows
 from tests.trace.builders import simulate_experiment
 
 

@@ -2,8 +2,8 @@ import pytest
 
 from gact.checks.deadline import Deadlines
 from gact.checks.scanning.faults import get_affected_nodes
-from gact.consensus.schedule import LeaderSchedule
 from gact.evidence.manifest import FaultRecord
+from gact.replication.schedule import LeaderSchedule
 from gact.runtime.protocol import describe_protocol
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment

@@ -2,9 +2,9 @@ import pytest
 from msgspec.structs import replace
 
 from gact.checks.validity import check_validity
-from gact.consensus.effects import Commit
-from gact.consensus.messages import ReadResults
 from gact.evidence.clients import EvidenceWriter, get_evidence_path
+from gact.replication.effects import Commit
+from gact.replication.messages.clients import ReadResults
 from gact.trace.conversion import convert_commit
 from tests.support.client_network import LoadNetwork, run_load_with_expiry
 from tests.support.tables import list_entries

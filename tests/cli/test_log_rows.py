@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from gact.cli.log import LogFormat, show_log
 from gact.cli.trace import show_trace
-from gact.consensus.effects import Commit
 from gact.evidence.entries import BlockHeader, CommittedBlock, Start
+from gact.replication.effects import Commit
 from gact.spec.experiment import ExperimentSpec
 from gact.standing.directory import create_standing_cluster
 from gact.standing.recovery.commands import recover_cluster, restore_cluster

@@ -1,8 +1,8 @@
 import pytest
 
 from gact.client.session import SessionConflictError
-from gact.consensus.messages import ReadResults, Submit
 from gact.core.config import MAX_RESULT_BYTES
+from gact.replication.messages.clients import ReadResults, Submit
 from tests.support.client_network import ClientNetwork, add_command, build_initial_get
 
 

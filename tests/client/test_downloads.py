@@ -5,8 +5,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import ReadResults, ResultNotice, Submit
 from gact.core.config import MAX_RESULT_BYTES
+from gact.replication.messages.clients import ReadResults, ResultNotice, Submit
 from tests.support.client_network import ClientNetwork, add_command
 from tests.support.limited_network import LimitedNetwork
 

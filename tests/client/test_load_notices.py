@@ -3,8 +3,8 @@
 import pytest
 from msgspec.msgpack import encode
 
-from gact.consensus.messages import LoadNotice, ReadResults
 from gact.core.effects import Send
+from gact.replication.messages.clients import LoadNotice, ReadResults
 from tests.client.test_reply_pacing import EMPTY_SUBMIT, activate_sessions
 from tests.support.client_network import ClientNetwork, add_command
 

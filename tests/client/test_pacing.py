@@ -2,7 +2,7 @@ import pytest
 
 from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES, RETRY_BYTES_PER_S
 from gact.client.session_row import LIMIT_BYTES
-from gact.consensus.messages import Submit
+from gact.replication.messages.clients import Submit
 from tests.support.client_network import ClientNetwork, LoadNetwork, add_command
 
 

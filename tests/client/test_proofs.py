@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from gact.client.proofs import verify_acknowledgement, verify_read_results
-from gact.consensus.messages import Acknowledgement, ReadResults
+from gact.replication.messages.clients import Acknowledgement, ReadResults
 from tests.support.client_network import ClientNetwork
 
 

@@ -5,14 +5,8 @@ from collections import Counter
 import pytest
 from msgspec.msgpack import encode
 
-from gact.consensus.messages import (
-    Acknowledgement,
-    ReadResults,
-    Redirect,
-    Reply,
-    Submit,
-)
 from gact.core.effects import Send
+from gact.replication.messages.clients import Acknowledgement, ReadResults, Redirect, Reply, Submit
 from tests.support.client_network import ClientNetwork, add_command
 from tests.support.scripted_network import ScriptedNetwork
 

@@ -5,8 +5,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from gact.consensus.messages import Acknowledgement, ReadResults, Redirect, Refusal, Submit
 from gact.core.effects import Send
+from gact.replication.messages.clients import (
+    Acknowledgement,
+    ReadResults,
+    Redirect,
+    Refusal,
+    Submit,
+)
 from gact.transport.packets import encode_packet
 from tests.support.client_network import ClientNetwork, add_command
 from tests.support.mutations import EDITS, apply_edits

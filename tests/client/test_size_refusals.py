@@ -4,11 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 import gact
-from gact.consensus.mempool.requests import measure_backlog
-from gact.consensus.messages import Refusal, Submit
-from gact.consensus.shared import SharedWork
 from gact.errors import RequestRefusedError
 from gact.load.capacity import estimate_request_round_ms
+from gact.replication.mempool.requests import measure_backlog
+from gact.replication.messages.clients import Refusal, Submit
+from gact.replication.shared import SharedWork
 from gact.spec.experiment import compute_max_admitted_bytes
 from gact.spec.loading import build_experiment
 from tests.client.test_library import run_gact

@@ -3,8 +3,8 @@
 import pytest
 
 from gact.client.transfer_progress import Progress
-from gact.consensus.messages import ReadResults, ResultNotice, UploadGrant, UploadReceipt
 from gact.core.config import MAX_RESULT_BYTES
+from gact.replication.messages.clients import ReadResults, ResultNotice, UploadGrant, UploadReceipt
 from tests.support.client_network import add_command
 from tests.support.limited_network import LimitedNetwork
 

@@ -1,7 +1,7 @@
 from collections import deque
 
-from gact.consensus.messages import Submit
 from gact.core.environment import NEVER
+from gact.replication.messages.clients import Submit
 from tests.support.client_network import LoadNetwork
 
 NODE_COUNT, SESSION_COUNT, RATE_PER_S, DURATION_S = 4, 384, 1000, 20

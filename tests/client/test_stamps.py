@@ -5,10 +5,10 @@ from msgspec import msgpack
 from msgspec.structs import astuple, replace
 
 from gact.client.round_clock import IDLE_ROUND_COUNT, RoundClock
-from gact.consensus.effects import Commit
-from gact.consensus.messages import Submit
 from gact.core.stamps import MAX_STAMP, NO_STAMP, STAMP_STEP_COUNT
 from gact.crypto.hashing import hash_fields
+from gact.replication.effects import Commit
+from gact.replication.messages.clients import Submit
 from gact.state.commands import Request
 from tests.support.client_network import ClientNetwork, LoadNetwork
 

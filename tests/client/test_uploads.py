@@ -5,9 +5,9 @@ from itertools import product
 
 import pytest
 
-from gact.consensus.messages import Redirect, Submit, UploadGrant, UploadReceipt
 from gact.core.effects import Send
 from gact.core.views import VIEW_ROUND_COUNT
+from gact.replication.messages.clients import Redirect, Submit, UploadGrant, UploadReceipt
 from tests.runtime.sim.runs import run_and_check
 from tests.support.client_network import ClientNetwork, add_command
 from tests.support.limited_network import LimitedNetwork

@@ -2,15 +2,15 @@
 
 import pytest
 
-from gact.consensus.messages import (
+from gact.replication.messages.rounds import (
     ABSTENTION_GROUP,
     SIGNAL_GROUP,
     AbstentionNotice,
     SignalCertificate,
     Timeout,
 )
-from gact.consensus.quorum.statements import build_abstention_statement, sign_statement
-from tests.consensus.builders import VERIFIER, build_tc
+from gact.replication.quorum.statements import build_abstention_statement, sign_statement
+from tests.replication.builders import VERIFIER, build_tc
 from tests.support.scripted_network import ScriptedNetwork
 
 

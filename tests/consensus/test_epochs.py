@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import Certificates, Proposal
-from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import SurvivingBlocks, count_guaranteed_copies
-from gact.consensus.shared import SharedWork
+from gact.replication.messages.blocks import Certificates, Proposal
+from gact.replication.records import RecoveredState, SafetyRecord
+from gact.replication.shared import SharedWork
 from tests.support.scripted_network import ScriptedNetwork
 
 

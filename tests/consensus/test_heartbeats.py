@@ -2,7 +2,8 @@
 
 import pytest
 
-from gact.consensus.messages import Header, Proposal, Timeout, Vote
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.rounds import Timeout, Vote
 from tests.support.scripted_network import ScriptedNetwork
 
 

@@ -1,7 +1,7 @@
 import pytest
 
-from gact.consensus.messages import Certificates, QuorumCertificate
 from gact.crypto.bitmaps import build_bitmap
+from gact.replication.messages.blocks import Certificates, QuorumCertificate
 from tests.support.scripted_network import ScriptedNetwork
 
 

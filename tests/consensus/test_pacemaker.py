@@ -2,8 +2,8 @@ from itertools import pairwise
 
 import pytest
 
-from gact.consensus.messages import Proposal
 from gact.core.effects import Broadcast
+from gact.replication.messages.blocks import Proposal
 from tests.support.scripted_network import ScriptedNetwork
 
 INTERVAL_US = 400_000

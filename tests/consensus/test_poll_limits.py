@@ -4,9 +4,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from gact.consensus.messages import Poll, PollAnswer, PollQuery, PollResult
 from gact.consensus.restart.poll import is_valid_result, list_collectors
-from tests.consensus.builders import NETWORK, QUORUM, encode_nodes
+from gact.replication.messages.restart import Poll, PollAnswer, PollQuery, PollResult
+from tests.replication.builders import NETWORK, QUORUM, encode_nodes
 from tests.support.scripted_network import ScriptedNetwork
 
 

@@ -3,19 +3,14 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import (
-    LostDiskNotice,
-    Proposal,
-    Refusal,
-    RestartAnswer,
-    RestartQuery,
-    Timeout,
-    Vote,
-)
-from gact.consensus.records import SafetyRecord
 from gact.core.effects import MarkRejoined, Persist
 from gact.core.views import get_view
 from gact.crypto.bitmaps import list_nodes
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.clients import Refusal
+from gact.replication.messages.restart import LostDiskNotice, RestartAnswer, RestartQuery
+from gact.replication.messages.rounds import Timeout, Vote
+from gact.replication.records import SafetyRecord
 from tests.support.scripted_network import Disk, ScriptedNetwork
 
 

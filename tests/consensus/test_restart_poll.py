@@ -1,20 +1,20 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import (
+from gact.consensus.restart.abstention import MAX_DIRECT_NODE_COUNT
+from gact.consensus.restart.poll import list_collectors
+from gact.consensus.restart.query_limit import BURST_QUERY_COUNT
+from gact.crypto.bitmaps import build_bitmap, list_nodes
+from gact.replication.messages.restart import (
     Poll,
     PollAnswer,
     PollQuery,
     PollResult,
     RestartAnswer,
     RestartQuery,
-    Vote,
 )
-from gact.consensus.quorum.statements import build_poll_statement
-from gact.consensus.restart.abstention import MAX_DIRECT_NODE_COUNT
-from gact.consensus.restart.poll import list_collectors
-from gact.consensus.restart.query_limit import BURST_QUERY_COUNT
-from gact.crypto.bitmaps import build_bitmap, list_nodes
+from gact.replication.messages.rounds import Vote
+from gact.replication.quorum.statements import build_poll_statement
 from tests.support.scripted_network import Disk, ScriptedNetwork
 
 NODE_COUNT = MAX_DIRECT_NODE_COUNT + 8

@@ -3,7 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import Header, Proposal, Timeout, Vote
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.rounds import Timeout, Vote
 from tests.support.scripted_network import ScriptedNetwork
 
 

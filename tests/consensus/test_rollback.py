@@ -6,9 +6,9 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.block_tree import contradicts_log
+from gact.replication.block_tree import contradicts_log
 from gact.state.commands import SessionHead
-from tests.consensus.builders import GENESIS
+from tests.replication.builders import GENESIS
 from tests.support.scripted_network import ScriptedNetwork
 
 

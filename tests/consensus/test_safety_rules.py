@@ -3,10 +3,10 @@
 import pytest
 
 from gact.consensus import safety_rules as rules
-from gact.consensus.messages import Certificates
-from gact.consensus.records import SafetyRecord
 from gact.consensus.safety_rules import SafetyState, SigningRefusedError
-from tests.consensus.builders import (
+from gact.replication.messages.blocks import Certificates
+from gact.replication.records import SafetyRecord
+from tests.replication.builders import (
     CLUSTER_ID,
     NETWORK,
     build_block,

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import LeaderProbe, LeaderProbeAnswer, Vote
 from gact.consensus.restart.query_limit import BURST_QUERY_COUNT
+from gact.replication.messages.rounds import LeaderProbe, LeaderProbeAnswer, Vote
 from tests.support.scripted_network import ScriptedNetwork
 
 

@@ -3,18 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import (
+from gact.consensus.safety_rules import sign_signal
+from gact.core.effects import Multicast, Persist
+from gact.replication.messages.blocks import Certificates, Proposal, TimeoutCertificate
+from gact.replication.messages.rounds import (
     SIGNAL_GROUP,
-    Certificates,
-    Proposal,
     SignalCertificate,
     Timeout,
-    TimeoutCertificate,
     TimeoutSignal,
     Vote,
 )
-from gact.consensus.safety_rules import sign_signal
-from gact.core.effects import Multicast, Persist
 from tests.support.scripted_network import ScriptedDecision, ScriptedNetwork
 
 

@@ -2,15 +2,10 @@ import tracemalloc
 
 import pytest
 
-from gact.consensus.messages import (
-    Certificates,
-    PayloadQuery,
-    PayloadResponse,
-    Proposal,
-    Timeout,
-    Vote,
-)
 from gact.core.views import get_view
+from gact.replication.messages.blocks import Certificates, Proposal
+from gact.replication.messages.payloads import PayloadQuery, PayloadResponse
+from gact.replication.messages.rounds import Timeout, Vote
 from tests.support.scripted_network import ScriptedDecision, ScriptedNetwork
 
 

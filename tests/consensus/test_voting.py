@@ -1,18 +1,12 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.effects import Commit
-from gact.consensus.messages import (
-    Accusation,
-    Header,
-    Proposal,
-    SignedShare,
-    Timeout,
-    Vote,
-)
-from gact.consensus.quorum.statements import build_attribution, build_vote_statement
-from gact.consensus.records import SafetyRecord
 from gact.core.effects import Persist, Transmission
+from gact.replication.effects import Commit
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.rounds import Accusation, SignedShare, Timeout, Vote
+from gact.replication.quorum.statements import build_attribution, build_vote_statement
+from gact.replication.records import SafetyRecord
 from tests.support.scripted_network import ScriptedNetwork
 
 

@@ -4,7 +4,7 @@ import sys
 
 from msgspec.structs import replace
 
-from gact.consensus.sync.snapshot_transfer import is_valid_offer
+from gact.replication.sync.snapshot_transfer import is_valid_offer
 from gact.state.commands import SessionHead
 from tests.support.scripted_network import ScriptedNetwork
 

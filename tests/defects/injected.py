@@ -6,16 +6,17 @@ from itertools import count
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus import block_tree, blocks, chain, safety_rules
-from gact.consensus.mempool.requests import Mempool
+from gact.consensus import safety_rules
 from gact.consensus.restart import abstention as restart
-from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
 from gact.core.effects import Persist
 from gact.guard import budgets, control, decision, waits
 from gact.guard.mode import STREAK_COUNT
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
+from gact.replication import block_tree, blocks, chain
+from gact.replication.mempool.requests import Mempool
+from gact.replication.schedule import LeaderSchedule
 from gact.state import request_row
 from gact.state.requests import NO_REQUESTS
 from gact.state.value_sources import ValueSource

@@ -6,15 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from gact.checks.run import check_run
-from gact.consensus.payloads.relay_tree import RelayTree
 from gact.evidence.manifest import read_manifest
 from gact.explore.findings import run_for_findings
+from gact.replication.payloads.relay_tree import RelayTree
 from gact.runtime.sim.experiment import run_sim
 from gact.runtime.sim.replay import replay_sim
 from gact.spec.loading import build_experiment
-from gact.trace.queries import iterate_decision_rows
 from tests.defects import injected
 from tests.defects.experiments import LIGHT, inject_fault, script_advice
+from tests.support.trace_rows import iterate_decision_rows
 
 FORBID = {"name": "no-long-timeouts", "when": ["hint.timeout_ms > 3000"]}
 
@@ -241,7 +241,7 @@ def test_source_selection_that_bypasses_the_parameters_fails_trace(
     assert_detection, advisor, name, function, message
 ):
     def inject_defect(monkeypatch):
-        monkeypatch.setattr(f"gact.consensus.{name}", function)
+        monkeypatch.setattr(f"gact.replication.{name}", function)
 
     assert_detection(inject_defect, FETCHING | {"advisor": advisor}, "trace", message)
 

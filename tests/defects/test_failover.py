@@ -2,9 +2,10 @@
 
 import pytest
 
-from gact.consensus import chain, pacemaker, suspicion
-from gact.consensus.schedule import LeaderSchedule
+from gact.consensus import pacemaker, suspicion
 from gact.core.config import NO_NODE
+from gact.replication import chain
+from gact.replication.schedule import LeaderSchedule
 from tests.defects.experiments import inject_fault, script_advice
 
 DEAD_NODES = {"duration_s": 60, "cluster": {"node_count": 16}} | inject_fault(

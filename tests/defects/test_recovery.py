@@ -5,9 +5,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.checks.run import check_run
-from gact.consensus.schedule import LeaderSchedule
-from gact.consensus.sync import snapshot_transfer
 from gact.experiment.runtimes import execute_run
+from gact.replication.schedule import LeaderSchedule
+from gact.replication.sync import snapshot_transfer
 from gact.runtime.sim import simulation
 from gact.spec.loading import load_experiment
 from gact.storage import recovery

@@ -1,4 +1,4 @@
-from gact.consensus import result_limit
+from gact.replication import result_limit
 from tests.runtime.sim.runs import run_and_check
 
 LARGE_READS = {

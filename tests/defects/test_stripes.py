@@ -2,8 +2,8 @@
 
 import pytest
 
-from gact.consensus.payloads import piece_sender
-from gact.consensus.payloads.stripe_layout import StripeLayout
+from gact.replication.payloads import piece_sender
+from gact.replication.payloads.stripe_layout import StripeLayout
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment
 from tests.defects.experiments import inject_fault, script_advice

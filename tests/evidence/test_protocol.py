@@ -1,7 +1,7 @@
 import pytest
 
-from gact.consensus.schedule import LeaderSchedule
 from gact.core.views import get_view
+from gact.replication.schedule import LeaderSchedule
 from gact.runtime.protocol import describe_protocol
 from gact.spec.experiment import build_cluster_config
 from gact.spec.loading import build_experiment

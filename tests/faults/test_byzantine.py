@@ -5,11 +5,14 @@ from collections import Counter
 import pytest
 
 from gact.checks.run import check_run
-from gact.consensus import messages
 from gact.core.effects import TraceEvent
 from gact.crypto.hashing import hash_bytes
 from gact.evidence.compare import find_first_difference
 from gact.node.step import CorrectLogic
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.rounds import AbstentionNotice, Timeout
+from gact.replication.messages.sync import ChunkResponse, SnapshotOffer, SyncResponse
+from gact.replication.messages.unions import Message
 from gact.runtime.sim.experiment import SimRun, run_sim
 from gact.spec.loading import build_experiment
 from gact.state.modelled_content import ModelledContent
@@ -27,7 +30,7 @@ class Traffic:
 
         def step(logic, state, event, environment):
             state, effects = original(logic, state, event, environment)
-            if environment.node_id >= F and isinstance(event, messages.Message):
+            if environment.node_id >= F and isinstance(event, Message):
                 self.received.append((environment.sender, environment.node_id, event))
                 self.trace_events.update(item.kind for item in effects if type(item) is TraceEvent)
             return state, effects
@@ -45,7 +48,7 @@ class Traffic:
         ]
 
     def list_own_proposals(self):
-        proposals = self.list_byzantine(messages.Proposal)
+        proposals = self.list_byzantine(Proposal)
         return [proposal for proposal in proposals if proposal.header.proposer < F]
 
 
@@ -55,11 +58,11 @@ def has_rival_blocks(traffic, metrics):
 
 
 def has_corrupt_sync_data(traffic, metrics):
-    offers = (item for _, _, item in traffic.received if type(item) is messages.SnapshotOffer)
+    offers = (item for _, _, item in traffic.received if type(item) is SnapshotOffer)
     digests = {digest for offer in offers for digest in offer.chunk_digests}
-    chunks = traffic.list_byzantine(messages.ChunkResponse)
+    chunks = traffic.list_byzantine(ChunkResponse)
     content = ModelledContent(b"")
-    responses = traffic.list_byzantine(messages.SyncResponse)
+    responses = traffic.list_byzantine(SyncResponse)
     return (
         traffic.trace_events["snapshot_installed"]
         and any(hash_bytes(item.chunk) not in digests for item in chunks)
@@ -89,7 +92,7 @@ SIGNS = {
         == {1}
     ),
     "withhold-payload": lambda traffic, metrics: (
-        traffic.list_byzantine(messages.Header) and not traffic.list_byzantine(messages.Proposal)
+        traffic.list_byzantine(Header) and not traffic.list_byzantine(Proposal)
     ),
     "invalid-signature": lambda traffic, metrics: traffic.trace_events["node_banned"] > 10 - F,
     "forge-command": lambda traffic, metrics: (
@@ -99,15 +102,15 @@ SIGNS = {
         max(node for sender, node, _ in traffic.received if sender < F) == 6
     ),
     "timeout-flood": lambda traffic, metrics: (
-        len(traffic.list_byzantine(messages.Timeout)) > 1000 and not metrics.view_change_count
+        len(traffic.list_byzantine(Timeout)) > 1000 and not metrics.view_change_count
     ),
     "false-suspicion": lambda traffic, metrics: (
-        traffic.list_byzantine(messages.AbstentionNotice)
+        traffic.list_byzantine(AbstentionNotice)
         and any(item.header.nominee >= 10 for item in traffic.list_own_proposals())
         and not metrics.view_change_count
     ),
     "replay-messages": lambda traffic, metrics: any(
-        header.proposer >= F for header in traffic.list_byzantine(messages.Header)
+        header.proposer >= F for header in traffic.list_byzantine(Header)
     ),
     "corrupt-sync": has_corrupt_sync_data,
 }
@@ -152,7 +155,7 @@ def test_behavior_is_active_only_in_its_window(tmp_path):
         ],
     }
     traffic = Traffic(table, tmp_path)
-    assert len(traffic.list_byzantine(messages.Timeout)) == 20
+    assert len(traffic.list_byzantine(Timeout)) == 20
 
 
 def test_byzantine_nodes_cost_no_steps_outside_their_windows(tmp_path):

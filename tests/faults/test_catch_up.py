@@ -10,7 +10,7 @@ import pytest
 from gact.evidence.manifest import read_manifest
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.loading import build_experiment
-from gact.trace.queries import iterate_commits
+from tests.support.trace_rows import iterate_commits
 
 CASE_DIRECTORY = Path(__file__).with_name("catch_up_cases")
 

@@ -1,7 +1,7 @@
 import numpy as np
 
-from gact.trace.queries import iterate_decision_rows
 from tests.runtime.sim.runs import run_and_check
+from tests.support.trace_rows import iterate_decision_rows
 
 
 def test_timers_stay_in_range_through_2000_timeouts_without_a_quorum(tmp_path):

@@ -6,7 +6,7 @@ from gact.evidence.manifest import read_manifest
 from gact.experiment.runner import run_experiment
 from gact.runtime.drain import get_stop_time_us
 from gact.spec.loading import build_experiment
-from gact.trace.queries import iterate_commits
+from tests.support.trace_rows import iterate_commits
 
 
 @pytest.mark.parametrize("byzantine", [[], [{"behavior": "silent", "nodes": "f"}]])

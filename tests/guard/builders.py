@@ -3,7 +3,6 @@
 import msgspec
 from msgspec.structs import asdict, replace
 
-from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
 from gact.core.facts import Facts
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, NodeObservation
@@ -18,6 +17,7 @@ from gact.guard.limits import Allowance
 from gact.guard.policy import build_policy
 from gact.node.node import NodeEnvironment
 from gact.node.step import CorrectLogic
+from gact.replication.shared import SharedWork
 from gact.spec.guard import GuardSpec
 from gact.spec.schema import convert_table
 

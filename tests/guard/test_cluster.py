@@ -7,8 +7,8 @@ import pytest
 import gact
 from gact.evidence.manifest import read_manifest
 from gact.spec.loading import build_experiment
-from gact.trace.queries import iterate_decision_rows
 from tests.runtime.sim.runs import LIGHT_LOAD
+from tests.support.trace_rows import iterate_decision_rows
 
 
 def run_checked(output_directory, **tables):

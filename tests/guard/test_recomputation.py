@@ -11,8 +11,8 @@ from gact.guard.hints import ReceivedHint, decode_hint, encode_omission
 from gact.guard.policy import build_policy
 from gact.spec.experiment import build_cluster_config
 from gact.trace.conversion import convert_decision
-from gact.trace.queries import iterate_decision_rows
 from tests.guard.builders import Guard
+from tests.support.trace_rows import iterate_decision_rows
 from tests.trace.builders import read_records, simulate_experiment
 
 GUARD_ENTRY_TYPES = (entries.Balance, entries.Backlog, entries.PendingSince, entries.Arrival)

@@ -21,11 +21,11 @@ from gact.search.description import describe_advisor
 from gact.search.screening import iterate_constant_hints
 from gact.search.space import PolicySpace
 from gact.trace.parquet import write_decision_rows
-from gact.trace.queries import iterate_decision_rows
 from tests.campaign.support import run_gact
 from tests.compatibility.test_results import ARCHIVE
 from tests.defects import injected
 from tests.runtime.sim.runs import build_spec
+from tests.support.trace_rows import iterate_decision_rows
 
 GUARD = {
     "success_streak_round_count": 3,

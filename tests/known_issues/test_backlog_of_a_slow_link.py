@@ -1,6 +1,6 @@
 import pytest
 
-from tests.consensus.test_sync_under_load import LoadedCluster
+from tests.replication.test_sync_under_load import LoadedCluster
 
 DEADLINE_S = 50.4  # the progress deadline with one faulty leader
 

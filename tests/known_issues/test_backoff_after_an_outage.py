@@ -1,6 +1,6 @@
 import pytest
 
-from gact.consensus.messages import LoadNotice
+from gact.replication.messages.clients import LoadNotice
 from tests.client.test_reply_pacing import activate_sessions
 from tests.support.client_network import ClientNetwork, add_command
 

@@ -1,6 +1,6 @@
 import pytest
 
-from gact.consensus.messages import Vote
+from gact.replication.messages.rounds import Vote
 from tests.support.scripted_network import ScriptedNetwork
 
 

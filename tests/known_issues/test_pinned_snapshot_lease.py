@@ -2,8 +2,8 @@ import random
 
 import pytest
 
-from gact.consensus.messages import ChunkQuery
-from tests.consensus.test_sync_limits import build_network_with_snapshot
+from gact.replication.messages.sync import ChunkQuery
+from tests.replication.test_sync_limits import build_network_with_snapshot
 
 IS_DISPLACED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a source retains only two older snapshots"

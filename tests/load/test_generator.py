@@ -5,12 +5,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import Acknowledgement, Refusal, Submit
 from gact.core.effects import Send
 from gact.evidence.clients import get_evidence_path, read_client_evidence
 from gact.load.catalog import RequestCatalog
 from gact.load.outcomes import read_request_outcomes
 from gact.load.window import WINDOW_REQUEST_COUNT
+from gact.replication.messages.clients import Acknowledgement, Refusal, Submit
 from gact.runtime.sim.experiment import SimRun
 from gact.state.heads import iterate_heads
 from tests.runtime.sim.runs import build_spec

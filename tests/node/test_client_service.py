@@ -2,9 +2,10 @@ import pytest
 from msgspec.structs import replace
 
 from gact.client.proofs import verify_acknowledgement, verify_read_results
-from gact.consensus.effects import Commit
-from gact.consensus.mempool.requests import measure_backlog
-from gact.consensus.messages import (
+from gact.core.effects import Send
+from gact.replication.effects import Commit
+from gact.replication.mempool.requests import measure_backlog
+from gact.replication.messages.clients import (
     MAX_DECODED_REQUEST_COUNT,
     MAX_SUBMIT_REQUEST_COUNT,
     Acknowledgement,
@@ -13,7 +14,6 @@ from gact.consensus.messages import (
     Refusal,
     Submit,
 )
-from gact.core.effects import Send
 from gact.state.commands import SessionHead
 from gact.state.heads import iterate_heads
 from gact.transport.packets import ProtocolError, decode_packet, encode_packet

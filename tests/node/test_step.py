@@ -3,9 +3,13 @@
 from collections import defaultdict
 from copy import copy
 
-from gact.consensus import messages
-from gact.consensus.replica import Replica, ReplicaState
 from gact.node.step import CorrectLogic
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.payloads import PayloadResponse
+from gact.replication.messages.restart import RestartAnswer
+from gact.replication.messages.rounds import Timeout
+from gact.replication.messages.sync import ChunkResponse, SyncResponse
+from gact.replication.replica import Replica, ReplicaState
 from tests.support.scripted_network import Disk, ScriptedNetwork
 
 
@@ -44,7 +48,7 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
     )
     policy = network.logics[0].policy
     network.logics = [RecordingLogic(network.shared, policy)] * 7
-    network.drop_messages(lambda _, node, message: node == 1 and type(message) is messages.Proposal)
+    network.drop_messages(lambda _, node, message: node == 1 and type(message) is Proposal)
     network.stop_node(0)
     for node in range(1, 7):
         network.start_node(node, is_new=True)
@@ -57,11 +61,11 @@ def test_each_step_gives_the_same_result_when_repeated_after_all_later_ones():
     network.start_node(0)
     network.run_until(lambda: network.list_trace_events("rejoined", 0))
     assert {type(arguments[1]) for arguments, _, _ in steps} >= {
-        messages.Timeout,
-        messages.PayloadResponse,
-        messages.SyncResponse,
-        messages.ChunkResponse,
-        messages.RestartAnswer,
+        Timeout,
+        PayloadResponse,
+        SyncResponse,
+        ChunkResponse,
+        RestartAnswer,
     }
     logic = CorrectLogic(network.shared, policy)
     for arguments, expected, expected_registers in reversed(steps):

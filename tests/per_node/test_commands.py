@@ -15,10 +15,10 @@ from gact.explain.rejections import RecordedRejections
 from gact.guard.hints import decode_hint
 from gact.runtime.replay.experiment import replay_run
 from gact.spec.loading import build_experiment
-from gact.trace.queries import iterate_decision_rows
 from tests.campaign.support import run_gact
 from tests.explain.test_runner import assert_reproduces_run, run_and_explain
 from tests.per_node.builders import NODE_COUNT, build_spec, encode_arrays, run_with_advice
+from tests.support.trace_rows import iterate_decision_rows
 
 ADVISOR = """
 import numpy as np

@@ -10,7 +10,6 @@ from gact.evidence.entries import WORD_TYPES
 from gact.evidence.reader import iterate_segments
 from gact.guard.history import advance_history
 from gact.runtime.sim.replay import replay_sim
-from gact.trace.queries import iterate_commits, iterate_decision_rows
 from tests.per_node.builders import (
     NODE_COUNT,
     build_spec,
@@ -19,6 +18,7 @@ from tests.per_node.builders import (
     encode_lines,
     run_with_advice,
 )
+from tests.support.trace_rows import iterate_commits, iterate_decision_rows
 
 HOSTILE = {"invalid_fraction": 0.03, "absent_fraction": 0.1, "peer_counts": (0, 1, 4, 5, 13)}
 FAULTS = {

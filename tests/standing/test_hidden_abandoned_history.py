@@ -5,8 +5,9 @@ from unittest.mock import patch
 
 import pytest
 
-from gact.consensus.messages import Proposal, Vote
 from gact.errors import InputError
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.rounds import Vote
 from gact.standing.fences import write_fences
 from gact.standing.recovery.commands import recover_cluster, restore_cluster
 from gact.storage.disk import DiskDirectory

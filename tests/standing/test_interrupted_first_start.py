@@ -5,9 +5,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from gact.consensus.messages import Timeout
-from gact.consensus.records import RecoveredState
 from gact.errors import InputError
+from gact.replication.messages.rounds import Timeout
+from gact.replication.records import RecoveredState
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.standing.first_start import compute_rounds, initialize_nodes
 from gact.storage.inspection import read_disk

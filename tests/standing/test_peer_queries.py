@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from gact.consensus.messages import TimeZero
+from gact.replication.messages.launcher import TimeZero
 from gact.spec.loading import build_experiment
 from gact.standing import peer_queries
 from gact.standing.directory import create_standing_cluster

@@ -5,9 +5,10 @@ from itertools import count
 
 import pytest
 
-from gact.consensus.messages import Proposal, Vote
 from gact.core.views import get_last_round
 from gact.errors import InputError
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.rounds import Vote
 from gact.standing.fences import write_fences
 from gact.standing.recovery.commands import recover_cluster, restore_cluster
 from gact.transport.membership import ClusterDirectory

@@ -7,8 +7,8 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.records import SafetyRecord
 from gact.errors import InputError
+from gact.replication.records import SafetyRecord
 from gact.runtime.launcher.jobs import NodeJob
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.standing import history_check

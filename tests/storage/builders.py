@@ -1,7 +1,8 @@
 """Records for storage tests. The store checks no signature, so they carry none."""
 
-from gact.consensus.messages import Certificates, Header, Proposal, QuorumCertificate, SnapshotOffer
-from gact.consensus.records import Checkpoint, SafetyRecord
+from gact.replication.messages.blocks import Certificates, Header, Proposal, QuorumCertificate
+from gact.replication.messages.sync import SnapshotOffer
+from gact.replication.records import Checkpoint, SafetyRecord
 from gact.state.columns import build_commands
 from gact.state.digests import ExecutionDigests
 from gact.state.machine import create_genesis_state

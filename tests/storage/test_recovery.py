@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from gact.consensus.messages import Proposal
-from gact.consensus.records import RecoveredState, SafetyRecord
+from gact.replication.messages.blocks import Proposal
+from gact.replication.records import RecoveredState, SafetyRecord
 from gact.state.machine import restore_state
 from gact.storage.damage import restore_image
 from gact.storage.files import Extent

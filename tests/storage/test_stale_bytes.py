@@ -1,6 +1,6 @@
 """Bytes that remain from a segment file's earlier use are never read as records."""
 
-from gact.consensus.records import RecoveredState
+from gact.replication.records import RecoveredState
 from gact.storage.frames import encode_frame
 from gact.storage.genesis import Genesis
 from gact.storage.memory import MemoryDirectory

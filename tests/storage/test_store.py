@@ -5,9 +5,9 @@ from random import Random
 
 import pytest
 
-from gact.consensus.messages import Proposal
-from gact.consensus.records import RecoveredState
 from gact.errors import InputError, VersionError
+from gact.replication.messages.blocks import Proposal
+from gact.replication.records import RecoveredState
 from gact.storage import damage, disk, genesis
 from gact.storage.disk import DiskDirectory
 from gact.storage.files import StorageError, join_extents

@@ -5,9 +5,9 @@ from concurrent.futures import Future
 from msgspec import convert
 
 from gact.client.command_queue import CommandQueue, PendingCommand
-from gact.consensus.effects import Commit
 from gact.core.effects import Send
 from gact.load.generator import LoadGenerator
+from gact.replication.effects import Commit
 from gact.spec.experiment import ExperimentSpec
 from gact.state.columns import read_commands
 from tests.support.scripted_network import ScriptedNetwork

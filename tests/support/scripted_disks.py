@@ -4,8 +4,8 @@ import shutil
 from copy import copy
 from unittest.mock import patch
 
-from gact.consensus.messages import Proposal
-from gact.consensus.records import RecoveredState
+from gact.replication.messages.blocks import Proposal
+from gact.replication.records import RecoveredState
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.standing.first_start import read_initial_state
 from gact.transport.membership import ClusterDirectory

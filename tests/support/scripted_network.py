@@ -7,11 +7,6 @@ from itertools import count
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus.effects import Commit, SaveCheckpoint
-from gact.consensus.messages import Submit
-from gact.consensus.quorum.statements import build_header_statement
-from gact.consensus.records import RecoveredState
-from gact.consensus.shared import SharedWork
 from gact.core import effects
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Effect, Transmission
@@ -21,6 +16,11 @@ from gact.crypto.tokens import TokenScheme
 from gact.guard.policy import build_policy
 from gact.node.node import Node
 from gact.node.step import CorrectLogic
+from gact.replication.effects import Commit, SaveCheckpoint
+from gact.replication.messages.clients import Submit
+from gact.replication.quorum.statements import build_header_statement
+from gact.replication.records import RecoveredState
+from gact.replication.shared import SharedWork
 from gact.spec.guard import GuardSpec
 from gact.state.commands import NO_VALUE, Commands, Request, build_request_statement
 

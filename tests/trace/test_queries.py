@@ -1,6 +1,6 @@
 from gact.evidence.manifest import Manifest
 from gact.spec.experiment import ExperimentSpec
-from gact.trace.queries import iterate_decision_rows
+from tests.support.trace_rows import iterate_decision_rows
 from tests.trace.builders import build_evaluation, write_records
 
 

@@ -5,7 +5,7 @@ import functools
 
 import uvloop
 
-from gact.consensus.messages import ChunkResponse
+from gact.replication.messages.sync import ChunkResponse
 from gact.transport.authentication import CHALLENGE_BYTES, answer_challenge
 from gact.transport.packets import encode_packet
 from gact.transport.tcp import TcpTransport

@@ -7,8 +7,9 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import Proposal, SyncResponse
 from gact.core.config import ClusterConfig
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.sync import SyncResponse
 from gact.transport import tcp
 from gact.transport.authentication import FRAME_HEADER_BYTES
 from gact.transport.membership import Endpoint, create_cluster_directory

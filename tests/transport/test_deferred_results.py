@@ -10,9 +10,10 @@ import pytest
 from msgspec.msgpack import encode
 
 from gact.byte_ranges import has_ranges, list_ranges
-from gact.consensus.messages import ReadResults, TimeZero
 from gact.crypto.hashing import hash_bytes
 from gact.deferred import encode_deferred
+from gact.replication.messages.clients import ReadResults
+from gact.replication.messages.launcher import TimeZero
 from gact.state.machine import create_genesis_state
 from gact.state.result_chains import verify_results
 from gact.transport.packets import decode_message, encode_packet

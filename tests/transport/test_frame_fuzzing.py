@@ -7,8 +7,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gact.consensus.messages import Refusal
 from gact.crypto.hashing import hash_bytes
+from gact.replication.messages.clients import Refusal
 from gact.transport.authentication import answer_challenge
 from gact.transport.connection import SMALL_BODY_BYTES, Connection
 from gact.transport.packets import Packet, decode_message, encode_packet

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.msgpack import encode
 
-from gact.consensus.messages import ChunkResponse
 from gact.crypto.hashing import hash_bytes
+from gact.replication.messages.sync import ChunkResponse
 from gact.transport.packets import ProtocolError, decode_message, decode_packet, encode_packet
 
 MESSAGE = ChunkResponse(1, 2, b"c")

@@ -3,10 +3,20 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus import messages
-from gact.consensus.messages import Certificates, Proposal, SyncResponse, TimeoutCertificate
-from gact.consensus.sync.answers import MAX_RESPONSE_BLOCK_COUNT
 from gact.crypto.hashing import hash_bytes
+from gact.replication.messages.blocks import (
+    MAX_RECENT_LEADER_COUNT,
+    Certificates,
+    Proposal,
+    TimeoutCertificate,
+)
+from gact.replication.messages.clients import Submit
+from gact.replication.messages.launcher import TimeZero
+from gact.replication.messages.restart import Poll, PollResult
+from gact.replication.messages.rounds import Accusation, SignedShare
+from gact.replication.messages.sync import SnapshotOffer, SyncResponse
+from gact.replication.messages.unions import Encapsulated
+from gact.replication.sync.answers import MAX_RESPONSE_BLOCK_COUNT
 from gact.state.commands import REQUEST_OVERHEAD_BYTES, Commands, Request, SessionHead
 from gact.transport.packets import Packet, decode_session_message, encode_packet
 from gact.transport.padding import is_padded
@@ -26,7 +36,7 @@ MAX_REQUEST_COUNT = MAX_BLOCK_BYTES // REQUEST_OVERHEAD_BYTES
 HEADER = replace(
     ScriptedNetwork().shared.validator.genesis.block.header,
     payload_bytes=MAX_BLOCK_BYTES,
-    recent_leaders=(0,) * messages.MAX_RECENT_LEADER_COUNT,
+    recent_leaders=(0,) * MAX_RECENT_LEADER_COUNT,
 )
 QC = HEADER.parent_qc
 EMPTY_REQUEST = Request(0, 0, b"", 0, Commands(b"", b"", b"", b""), b"")
@@ -41,17 +51,17 @@ def build_certificates(group_count):
 
 
 PADDED_MESSAGES = {
-    "nested groups": messages.Encapsulated(0, messages.Poll(b"", build_certificates(1000))),
+    "nested groups": Encapsulated(0, Poll(b"", build_certificates(1000))),
     "recent leaders": SyncResponse((build_proposal(0, recent_leaders=(0,) * 2000),), QC),
-    "path": messages.PollResult(0, (b"",) * 1000, (), b"", build_certificates(1)),
-    "shares": messages.Accusation((messages.SignedShare(0, bytes(32), b"", b""),) * 1000),
-    "heads": messages.SnapshotOffer(HEADER, (SessionHead(),) * 1000, (), HEADER, QC),
-    "chunk digests": messages.SnapshotOffer(HEADER, (), (b"",) * 1000, HEADER, QC),
+    "path": PollResult(0, (b"",) * 1000, (), b"", build_certificates(1)),
+    "shares": Accusation((SignedShare(0, bytes(32), b"", b""),) * 1000),
+    "heads": SnapshotOffer(HEADER, (SessionHead(),) * 1000, (), HEADER, QC),
+    "chunk digests": SnapshotOffer(HEADER, (), (b"",) * 1000, HEADER, QC),
     "proposals": SyncResponse((build_proposal(0),) * 1000, QC),
     "requests above payload_bytes": build_proposal(1000, payload_bytes=0),
     "requests above max_block_bytes": build_proposal(MAX_REQUEST_COUNT + 1, payload_bytes=1 << 40),
     "requests of two blocks": SyncResponse((build_proposal(MAX_REQUEST_COUNT),) * 2, QC),
-    "submitted requests": messages.Submit((EMPTY_REQUEST,) * 1000, 0, 0, 0),
+    "submitted requests": Submit((EMPTY_REQUEST,) * 1000, 0, 0, 0),
 }
 LEGAL_MESSAGES = {
     "relayed empty requests": build_proposal(MAX_REQUEST_COUNT),
@@ -60,10 +70,10 @@ LEGAL_MESSAGES = {
         (build_proposal(MAX_REQUEST_COUNT // MAX_RESPONSE_BLOCK_COUNT),) * MAX_RESPONSE_BLOCK_COUNT,
         QC,
     ),
-    "heads": messages.SnapshotOffer(HEADER, (SessionHead(),) * 4096, (), HEADER, QC),
-    "chunk digests": messages.SnapshotOffer(HEADER, (), (bytes(32),) * 10**5, HEADER, QC),
-    "shares": messages.Accusation((messages.SignedShare(0, bytes(32), b"", b""),) * 1000),
-    "submitted requests": messages.Submit(
+    "heads": SnapshotOffer(HEADER, (SessionHead(),) * 4096, (), HEADER, QC),
+    "chunk digests": SnapshotOffer(HEADER, (), (bytes(32),) * 10**5, HEADER, QC),
+    "shares": Accusation((SignedShare(0, bytes(32), b"", b""),) * 1000),
+    "submitted requests": Submit(
         (replace(EMPTY_REQUEST, previous_digest=bytes(32)),) * 1000, 0, 0, 0
     ),
 }
@@ -131,7 +141,7 @@ async def test_peer_message_from_a_session_is_rejected_at_its_tag(directory, lis
     )
     await node.accept_connections(listeners[0].dup())
     session = await RawPeer.connect(directory, 8)
-    for message in (messages.Submit((), 0, 0, 0), messages.TimeZero(), build_certificates(1)):
+    for message in (Submit((), 0, 0, 0), TimeZero(), build_certificates(1)):
         session.writer.write(session.build_frame(message))
     await session.wait_closed()
     Member(directory, 2).send(0, build_certificates(1))

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from gact.consensus.messages import Refusal
+from gact.replication.messages.clients import Refusal
 from gact.spec.loading import build_experiment
 from gact.transport.connection import SEND_QUEUE_BYTES
 from gact.transport.fault_targets import publish_fault_target

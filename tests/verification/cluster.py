@@ -10,9 +10,6 @@ from itertools import count
 from msgspec.structs import replace
 
 from gact.consensus import rounds
-from gact.consensus.effects import Commit, SaveCheckpoint
-from gact.consensus.messages import Certificates, Proposal, Submit
-from gact.consensus.records import RecoveredState
 from gact.consensus.restart.epochs import (
     SurvivingBlocks,
     build_epoch_checkpoint,
@@ -20,7 +17,6 @@ from gact.consensus.restart.epochs import (
     count_guaranteed_copies,
 )
 from gact.consensus.rounds import adopt_entry
-from gact.consensus.shared import SharedWork
 from gact.core import effects
 from gact.core.effects import Transmission
 from gact.crypto.hashing import hash_fields
@@ -28,6 +24,11 @@ from gact.guard.policy import build_policy
 from gact.guard.records import Decision
 from gact.node.node import Node
 from gact.node.step import CorrectLogic
+from gact.replication.effects import Commit, SaveCheckpoint
+from gact.replication.messages.blocks import Certificates, Proposal
+from gact.replication.messages.clients import Submit
+from gact.replication.records import RecoveredState
+from gact.replication.shared import SharedWork
 from gact.spec.guard import GuardSpec
 from gact.state.commands import build_request_statement
 from gact.storage.memory import MemoryDirectory

@@ -8,7 +8,7 @@ from functools import cache, partial
 from itertools import product
 
 from gact.checks.deadline import Deadlines
-from gact.consensus.shared import SharedWork
+from gact.replication.shared import SharedWork
 from gact.runtime.protocol import describe_protocol
 from gact.spec.experiment import ExperimentSpec
 from tests.verification.cluster import Phase, TwinsCluster, get_byzantine_node, get_fixtures

@@ -12,11 +12,11 @@ from gact.client.command_queue import CommandQueue, PendingCommand
 from gact.client.load_shedding import CommandShedError
 from gact.client.network import NetworkDriver
 from gact.client.pacing import compute_committable_bytes
-from gact.consensus.shared import SharedWork
 from gact.core.config import ClusterConfig
 from gact.core.environment import NEVER
 from gact.errors import GactError, InputError, RunError
 from gact.native.loader import load_declared_kernels
+from gact.replication.shared import SharedWork
 from gact.state.columns import MAX_KEY_BYTES
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
 from gact.transport.clock import Clock

@@ -14,12 +14,12 @@ from gact.client.proofs import verify_read_results
 from gact.client.router import Router
 from gact.client.session import Sessions
 from gact.client.transfer_progress import Connections
-from gact.consensus.messages import ReadResults, Reply
-from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Signer
 from gact.crypto.hashing import ZERO_DIGEST
 from gact.errors import RequestRefusedError
 from gact.node.inputs import Submissions
+from gact.replication.messages.clients import ReadResults, Reply
+from gact.replication.shared import SharedWork
 from gact.state.columns import build_commands, split_values
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES, Request
 from gact.state.requests import describe_requests

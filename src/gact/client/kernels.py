@@ -33,10 +33,10 @@ from gact.client.session_row import (
     WAITING_VIEW,
     WIDTH,
 )
-from gact.consensus.mempool import submit_row
 from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
 from gact.native.memory import Int64Column
+from gact.replication.mempool import submit_row
 from gact.state import head_row, request_row, result_row
 from gact.state.kernel_support import are_equal_digests, copy_words, get_head_sequence
 

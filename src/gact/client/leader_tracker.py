@@ -1,10 +1,10 @@
 """What the sessions of one process know about the leader, and which nodes they ask."""
 
 from gact.client.round_clock import RoundClock
-from gact.consensus.messages import Certificates
-from gact.consensus.schedule import get_entered_round
-from gact.consensus.shared import SharedWork
 from gact.core.views import VIEW_ROUND_COUNT, get_view
+from gact.replication.messages.blocks import Certificates
+from gact.replication.schedule import get_entered_round
+from gact.replication.shared import SharedWork
 
 WATCHED_VIEW_COUNT = 3
 

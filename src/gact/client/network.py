@@ -7,9 +7,9 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Protocol
 
-from gact.consensus.messages import Reply, SessionReply
 from gact.core.environment import NEVER
 from gact.node.inputs import Submissions
+from gact.replication.messages.clients import Reply, SessionReply
 from gact.transport.clock import Clock
 from gact.transport.membership import ClusterDirectory
 from gact.transport.packets import Packet

@@ -7,7 +7,7 @@ from gact.client import session_row
 from gact.client.compiled import kernels
 from gact.client.leader_tracker import LeaderTracker
 from gact.client.session import Sessions
-from gact.consensus.mempool import submit_row
+from gact.replication.mempool import submit_row
 from gact.state import request_row
 
 

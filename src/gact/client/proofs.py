@@ -1,7 +1,8 @@
 """Verification of the proofs in replies. A client trusts no single node."""
 
-from gact.consensus.messages import Acknowledgement, Header, QuorumCertificate, ReadResults
-from gact.consensus.shared import SharedWork
+from gact.replication.messages.blocks import Header, QuorumCertificate
+from gact.replication.messages.clients import Acknowledgement, ReadResults
+from gact.replication.shared import SharedWork
 from gact.state import head_row
 from gact.state.content import count_path_bytes
 from gact.state.heads import HEAD_BYTES, view_heads

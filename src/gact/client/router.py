@@ -30,8 +30,11 @@ from gact.client.session import Sessions
 from gact.client.transfer_progress import CHECK_INTERVAL_US, Connections
 from gact.client.transfer_timer import TransferTimer
 from gact.client.uploads import Uploads
-from gact.consensus.mempool import submit_row
-from gact.consensus.messages import (
+from gact.core.config import NO_NODE
+from gact.core.environment import NEVER
+from gact.node.inputs import Submissions
+from gact.replication.mempool import submit_row
+from gact.replication.messages.clients import (
     Acknowledgement,
     LoadNotice,
     ReadResults,
@@ -42,10 +45,7 @@ from gact.consensus.messages import (
     SessionReply,
     UploadGrant,
 )
-from gact.consensus.shared import SharedWork
-from gact.core.config import NO_NODE
-from gact.core.environment import NEVER
-from gact.node.inputs import Submissions
+from gact.replication.shared import SharedWork
 from gact.state import head_row, request_row, result_row
 from gact.state.heads import HEAD_BYTES, view_heads
 from gact.state.requests import RequestTable

@@ -7,9 +7,9 @@ import numpy as np
 from gact.arrays import IntArray
 from gact.client import session_row
 from gact.client.compiled import kernels
-from gact.consensus.shared import SharedWork
 from gact.core.environment import Signer
 from gact.errors import RunError
+from gact.replication.shared import SharedWork
 from gact.state import head_row, request_row
 from gact.state.heads import view_heads
 from gact.state.requests import NO_REQUESTS, RequestTable

@@ -9,11 +9,11 @@ from gact.client.pacing import MAX_SUBMIT_BYTES, MIN_UNSOLICITED_BYTES
 from gact.client.session import Sessions
 from gact.client.transfer_progress import COMPARISON_INTERVAL_US, Connections, Progress
 from gact.client.transfer_timer import TransferTimer
-from gact.consensus.mempool import submit_row
-from gact.consensus.messages import UploadGrant
-from gact.consensus.shared import SharedWork
 from gact.core.config import MIN_RELAYED_BYTES, NO_NODE
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.replication.mempool import submit_row
+from gact.replication.messages.clients import UploadGrant
+from gact.replication.shared import SharedWork
 from gact.state import request_row
 
 MAX_UPLOAD_COUNT = 2

@@ -3,24 +3,46 @@
 from collections.abc import Callable
 from typing import Any
 
-from gact.consensus import chain, leader, messages, pacemaker, rounds, suspicion, view_change
-from gact.consensus.messages import Certificates, Header, Proposal, SignalCertificate
-from gact.consensus.payloads import dissemination, piece_receiver, piece_repair, piece_sender
-from gact.consensus.payloads import server as payload_server
-from gact.consensus.payloads.piece_collections import REPAIR_TIMER, is_round_open
-from gact.consensus.quorum import shares
-from gact.consensus.quorum.certificates import RoundEntry
-from gact.consensus.replica import Replica
+from gact.consensus import leader, pacemaker, rounds, suspicion, view_change
 from gact.consensus.restart import abstention as restart
 from gact.consensus.restart import notices
 from gact.consensus.restart import poll as restart_poll
 from gact.consensus.restart.query_limit import admit_query
-from gact.consensus.sync import catch_up as sync
-from gact.consensus.sync import server as sync_server
-from gact.consensus.sync.handlers import SYNC_HANDLERS
 from gact.core.effects import Send
 from gact.core.environment import Timer
 from gact.core.views import get_view
+from gact.replication import chain
+from gact.replication.messages.blocks import Certificates, Header, Proposal
+from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
+from gact.replication.messages.restart import (
+    LostDiskNotice,
+    LostDiskQuery,
+    Poll,
+    PollAnswer,
+    PollQuery,
+    PollResult,
+    RestartAnswer,
+    RestartQuery,
+)
+from gact.replication.messages.rounds import (
+    AbstentionNotice,
+    Accusation,
+    LeaderProbe,
+    LeaderProbeAnswer,
+    SignalCertificate,
+    Timeout,
+    TimeoutSignal,
+    Vote,
+)
+from gact.replication.payloads import dissemination, piece_receiver, piece_repair, piece_sender
+from gact.replication.payloads import server as payload_server
+from gact.replication.payloads.piece_collections import REPAIR_TIMER, is_round_open
+from gact.replication.quorum import shares
+from gact.replication.quorum.certificates import RoundEntry
+from gact.replication.replica import Replica
+from gact.replication.sync import catch_up as sync
+from gact.replication.sync import server as sync_server
+from gact.replication.sync.handlers import SYNC_HANDLERS
 
 _MAX_NONCE_BYTES = 64
 
@@ -99,7 +121,7 @@ def _handle_proposal(replica: Replica, proposal: Proposal, is_decoded: bool = Fa
             sync.record_relayed_progress(replica)
 
 
-def _handle_piece(replica: Replica, piece: messages.Piece) -> None:
+def _handle_piece(replica: Replica, piece: Piece) -> None:
     header = piece.header
     if header.round > replica.pacemaker.header.round:
         _handle_header(replica, header)
@@ -113,12 +135,12 @@ def _handle_piece(replica: Replica, piece: messages.Piece) -> None:
         dissemination.record_undecodable(replica, header)
 
 
-def _handle_piece_query(replica: Replica, query: messages.PieceQuery) -> None:
+def _handle_piece_query(replica: Replica, query: PieceQuery) -> None:
     piece_repair.handle_query(replica, query)
     piece_sender.record_query(replica, query)
 
 
-def _handle_payload_response(replica: Replica, response: messages.PayloadResponse) -> None:
+def _handle_payload_response(replica: Replica, response: PayloadResponse) -> None:
     proposal = response.proposal
     if proposal.header.round <= replica.tree.tip.round:
         return
@@ -140,7 +162,7 @@ def _accept_proposal(replica: Replica, proposal: Proposal, entry: RoundEntry) ->
         rounds.update_after_progress(replica)
 
 
-def _handle_vote(replica: Replica, vote: messages.Vote) -> None:
+def _handle_vote(replica: Replica, vote: Vote) -> None:
     if (qc := leader.collect_vote(replica, vote)) is not None:
         entry = replica.shared.verifier.get_entry(Certificates(qc, None))
         is_current = entry.round > replica.entry.round
@@ -151,7 +173,7 @@ def _handle_vote(replica: Replica, vote: messages.Vote) -> None:
             leader.announce_slow_qc(replica)
 
 
-def _handle_timeout(replica: Replica, timeout: messages.Timeout) -> None:
+def _handle_timeout(replica: Replica, timeout: Timeout) -> None:
     rounds.adopt_certificates(replica, timeout.certificates)
     if not replica.restart.may_sign:
         return
@@ -162,13 +184,13 @@ def _handle_timeout(replica: Replica, timeout: messages.Timeout) -> None:
         _handle_signal_certificate(replica, result, is_collected=True)
 
 
-def _handle_signal(replica: Replica, signal: messages.TimeoutSignal) -> None:
+def _handle_signal(replica: Replica, signal: TimeoutSignal) -> None:
     rounds.adopt_certificates(replica, signal.certificates)
     if replica.restart.may_sign and (result := view_change.collect_signal(replica, signal)):
         _handle_signal_certificate(replica, result, is_collected=True)
 
 
-def _handle_abstention(replica: Replica, notice: messages.AbstentionNotice) -> None:
+def _handle_abstention(replica: Replica, notice: AbstentionNotice) -> None:
     """A leader's own notice ends its view: a silent leader would fail that view too."""
     rounds.adopt_certificates(replica, notice.certificates)
     if not replica.restart.may_sign or notice.view != replica.entry.view:
@@ -192,42 +214,42 @@ def _handle_signal_certificate(
         rounds.handle_view_timeout(replica, is_forced=True, cause=certificate)
 
 
-def _handle_restart_query(replica: Replica, query: messages.RestartQuery) -> None:
+def _handle_restart_query(replica: Replica, query: RestartQuery) -> None:
     is_answerable = len(query.nonce) <= _MAX_NONCE_BYTES and replica.restart.may_sign
     if is_answerable and admit_query(replica):
-        answer = messages.RestartAnswer(query.nonce, replica.entry.certificates)
+        answer = RestartAnswer(query.nonce, replica.entry.certificates)
         replica.effects.append(Send(replica.environment.sender, answer))
 
 
-def _handle_restart_answer(replica: Replica, answer: messages.RestartAnswer) -> None:
+def _handle_restart_answer(replica: Replica, answer: RestartAnswer) -> None:
     rounds.adopt_certificates(replica, answer.certificates)
     restart.record_answer(replica, answer.nonce)
 
 
-def _handle_lost_disk_query(replica: Replica, query: messages.LostDiskQuery) -> None:
+def _handle_lost_disk_query(replica: Replica, query: LostDiskQuery) -> None:
     is_answerable = len(query.nonce) <= _MAX_NONCE_BYTES and not replica.restart.may_sign
     if is_answerable and admit_query(replica):
-        notice = messages.LostDiskNotice(query.nonce)
+        notice = LostDiskNotice(query.nonce)
         replica.effects.append(Send(replica.environment.sender, notice))
 
 
-def _handle_poll_query(replica: Replica, query: messages.PollQuery) -> None:
+def _handle_poll_query(replica: Replica, query: PollQuery) -> None:
     if len(query.nonce) <= _MAX_NONCE_BYTES and admit_query(replica):
         restart_poll.add_query(replica, query.nonce)
 
 
-def _handle_poll(replica: Replica, poll: messages.Poll) -> None:
+def _handle_poll(replica: Replica, poll: Poll) -> None:
     if replica.restart.may_sign and admit_query(replica):
         rounds.adopt_certificates(replica, poll.certificates)
         restart_poll.answer_poll(replica, poll.root)
 
 
-def _handle_poll_answer(replica: Replica, answer: messages.PollAnswer) -> None:
+def _handle_poll_answer(replica: Replica, answer: PollAnswer) -> None:
     rounds.adopt_certificates(replica, answer.certificates)
     restart_poll.collect_answer(replica, answer)
 
 
-def _handle_poll_result(replica: Replica, result: messages.PollResult) -> None:
+def _handle_poll_result(replica: Replica, result: PollResult) -> None:
     if replica.restart.nonce is not None and admit_query(replica):
         rounds.adopt_certificates(replica, result.certificates)
         if restart_poll.is_valid_result(replica, result, replica.restart.nonce):
@@ -238,25 +260,25 @@ HANDLERS: dict[type, Callable[[Replica, Any], None]] = {
     Header: _handle_header,
     Proposal: _handle_proposal,
     Certificates: rounds.adopt_certificates,
-    messages.Vote: _handle_vote,
-    messages.Timeout: _handle_timeout,
-    messages.TimeoutSignal: _handle_signal,
-    messages.AbstentionNotice: _handle_abstention,
+    Vote: _handle_vote,
+    Timeout: _handle_timeout,
+    TimeoutSignal: _handle_signal,
+    AbstentionNotice: _handle_abstention,
     SignalCertificate: _handle_signal_certificate,
-    messages.LeaderProbe: suspicion.answer_probe,
-    messages.LeaderProbeAnswer: suspicion.record_answer,
-    messages.Accusation: shares.handle_accusation,
-    messages.PayloadQuery: payload_server.handle_query,
-    messages.PayloadResponse: _handle_payload_response,
-    messages.Piece: _handle_piece,
-    messages.PieceQuery: _handle_piece_query,
+    LeaderProbe: suspicion.answer_probe,
+    LeaderProbeAnswer: suspicion.record_answer,
+    Accusation: shares.handle_accusation,
+    PayloadQuery: payload_server.handle_query,
+    PayloadResponse: _handle_payload_response,
+    Piece: _handle_piece,
+    PieceQuery: _handle_piece_query,
     **SYNC_HANDLERS,
-    messages.RestartQuery: _handle_restart_query,
-    messages.RestartAnswer: _handle_restart_answer,
-    messages.LostDiskQuery: _handle_lost_disk_query,
-    messages.LostDiskNotice: restart.record_lost_disk,
-    messages.PollQuery: _handle_poll_query,
-    messages.Poll: _handle_poll,
-    messages.PollAnswer: _handle_poll_answer,
-    messages.PollResult: _handle_poll_result,
+    RestartQuery: _handle_restart_query,
+    RestartAnswer: _handle_restart_answer,
+    LostDiskQuery: _handle_lost_disk_query,
+    LostDiskNotice: restart.record_lost_disk,
+    PollQuery: _handle_poll_query,
+    Poll: _handle_poll,
+    PollAnswer: _handle_poll_answer,
+    PollResult: _handle_poll_result,
 }

@@ -5,18 +5,19 @@ from functools import partial
 from msgspec.structs import replace
 
 from gact.consensus import safety_rules
-from gact.consensus.messages import Proposal, QuorumCertificate, Vote
 from gact.consensus.pacemaker import ROUND_START, get_binding_timeout_us
-from gact.consensus.payloads.piece_sender import resend_pieces
 from gact.consensus.proposer import build_unsigned_proposal
-from gact.consensus.quorum.accumulator import NO_GROUP, Accumulator
-from gact.consensus.quorum.statements import build_vote_statement
-from gact.consensus.replica import LeaderState, Replica
 from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Persist, Send
 from gact.core.environment import NEVER, Register, Timer
 from gact.core.local import get_maximum
 from gact.core.views import VIEW_ROUND_COUNT
+from gact.replication.messages.blocks import Proposal, QuorumCertificate
+from gact.replication.messages.rounds import Vote
+from gact.replication.payloads.piece_sender import resend_pieces
+from gact.replication.quorum.accumulator import NO_GROUP, Accumulator
+from gact.replication.quorum.statements import build_vote_statement
+from gact.replication.replica import LeaderState, Replica
 
 LEADER_TIMER = Timer("leader")
 HEADER_TIMER = Timer("header_resend")

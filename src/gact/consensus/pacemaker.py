@@ -8,14 +8,15 @@ applies only while the leader shows that it is alive; see journal/leader-heartbe
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import Header, Timeout, TimeoutSignal, Vote
-from gact.consensus.replica import PacemakerState, Replica
 from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Environment, Register, Timer
 from gact.core.local import flag_less, get_maximum, get_minimum, select_value
 from gact.core.local_parameters import BINDING_TIMEOUT_MS, TIMEOUT_MS
 from gact.core.views import get_view
+from gact.replication.messages.blocks import Header
+from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
+from gact.replication.replica import PacemakerState, Replica
 
 ROUND_START = Register("round_start_us")
 IS_LENGTHENED = Register("is_timeout_lengthened")  # at the start of the round

@@ -3,15 +3,15 @@
 from functools import partial
 
 from gact.consensus import suspicion
-from gact.consensus.blocks import Block, extend_recent_leaders, may_carry_payload
-from gact.consensus.mempool.requests import load_mempool
-from gact.consensus.messages import Header, Proposal
-from gact.consensus.replica import Replica
-from gact.consensus.result_limit import limit_results
 from gact.core.config import NO_NODE
 from gact.core.local import read_exact
 from gact.core.local_parameters import BATCH_LIMIT
 from gact.core.views import get_last_round
+from gact.replication.blocks import Block, extend_recent_leaders, may_carry_payload
+from gact.replication.mempool.requests import load_mempool
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.replica import Replica
+from gact.replication.result_limit import limit_results
 from gact.state import snapshots
 from gact.state.digests import ExecutionDigests
 from gact.state.requests import NO_REQUESTS

@@ -2,21 +2,23 @@
 
 from msgspec.structs import replace
 
-from gact.consensus import chain, leader, pacemaker, safety_rules, sources, suspicion
-from gact.consensus.mempool.requests import measure_backlog
-from gact.consensus.messages import Certificates, SignalCertificate
+from gact.consensus import leader, pacemaker, safety_rules, suspicion
 from gact.consensus.pacemaker import ROUND_START
-from gact.consensus.quorum import shares
-from gact.consensus.quorum.certificates import RoundEntry
-from gact.consensus.records import RecoveredState, SafetyRecord
-from gact.consensus.replica import Replica
 from gact.consensus.restart import abstention as restart
-from gact.consensus.schedule import get_entered_round
-from gact.consensus.sync import catch_up as sync
 from gact.core.effects import Persist, TraceEvent
 from gact.core.environment import Register
 from gact.core.local import get_maximum
 from gact.core.parameters import Trigger
+from gact.replication import chain, sources
+from gact.replication.mempool.requests import measure_backlog
+from gact.replication.messages.blocks import Certificates
+from gact.replication.messages.rounds import SignalCertificate
+from gact.replication.quorum import shares
+from gact.replication.quorum.certificates import RoundEntry
+from gact.replication.records import RecoveredState, SafetyRecord
+from gact.replication.replica import Replica
+from gact.replication.schedule import get_entered_round
+from gact.replication.sync import catch_up as sync
 
 _VIEW_START = Register("view_start_us")
 

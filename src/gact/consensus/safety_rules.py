@@ -7,20 +7,21 @@ that message leaves the node.
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.blocks import Block
-from gact.consensus.messages import Certificates, Header, Timeout, TimeoutSignal, Vote
-from gact.consensus.quorum.certificates import RoundEntry
-from gact.consensus.quorum.statements import (
+from gact.core.config import NO_NODE
+from gact.core.environment import Signer
+from gact.core.views import get_last_round
+from gact.replication.blocks import Block
+from gact.replication.messages.blocks import Certificates, Header
+from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
+from gact.replication.quorum.certificates import RoundEntry
+from gact.replication.quorum.statements import (
     build_header_statement,
     build_signal_statement,
     build_timeout_statement,
     build_vote_statement,
     sign_statement,
 )
-from gact.consensus.records import SafetyRecord
-from gact.core.config import NO_NODE
-from gact.core.environment import Signer
-from gact.core.views import get_last_round
+from gact.replication.records import SafetyRecord
 
 
 class SigningRefusedError(Exception):

@@ -8,12 +8,8 @@ journal/leader-reputation.md has the proofs and figures.
 
 from collections.abc import Iterable
 
-from gact.consensus.messages import LeaderProbe, LeaderProbeAnswer
-from gact.consensus.quorum.certificates import RoundEntry
-from gact.consensus.replica import Replica
 from gact.consensus.restart.query_limit import admit_query
 from gact.consensus.safety_rules import sign_signal
-from gact.consensus.schedule import FIRST_COLLECTOR_COUNT
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Register, Table, Timer
@@ -25,6 +21,10 @@ from gact.core.views import (
     is_reserved_view,
 )
 from gact.crypto.bitmaps import has_node
+from gact.replication.messages.rounds import LeaderProbe, LeaderProbeAnswer
+from gact.replication.quorum.certificates import RoundEntry
+from gact.replication.replica import Replica
+from gact.replication.schedule import FIRST_COLLECTOR_COUNT
 
 MAX_SKIPPED_LEADER_COUNT = 8
 _MAX_PROBE_GAP_INTERVAL_COUNT = 2  # a longer gap between two probes restarts the wait

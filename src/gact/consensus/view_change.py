@@ -2,24 +2,23 @@
 
 from functools import partial
 
-from gact.consensus.messages import (
-    ABSTENTION_GROUP,
-    SIGNAL_GROUP,
-    AbstentionNotice,
-    Certificates,
-    SignalCertificate,
-    Timeout,
-    TimeoutCertificate,
-    TimeoutSignal,
-)
 from gact.consensus.pacemaker import IS_LENGTHENED
-from gact.consensus.quorum.accumulator import Accumulator
-from gact.consensus.quorum.statements import build_group_statement
-from gact.consensus.replica import Replica
 from gact.core.effects import Broadcast, Send
 from gact.core.environment import LONG_AGO, NEVER, Register
 from gact.core.local import get_minimum, look_up
 from gact.core.views import get_last_round, get_view
+from gact.replication.messages.blocks import Certificates, TimeoutCertificate
+from gact.replication.messages.rounds import (
+    ABSTENTION_GROUP,
+    SIGNAL_GROUP,
+    AbstentionNotice,
+    SignalCertificate,
+    Timeout,
+    TimeoutSignal,
+)
+from gact.replication.quorum.accumulator import Accumulator
+from gact.replication.quorum.statements import build_group_statement
+from gact.replication.replica import Replica
 
 _SHARES = Accumulator("view_change")  # the view's timeouts and notices, and the round's signals
 _VIEW = Register("collected_view")

@@ -5,8 +5,6 @@ from pathlib import Path
 
 from gact.client.router import Router
 from gact.client.session import SessionConflictError, Sessions
-from gact.consensus.messages import Reply
-from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Signer
 from gact.crypto.hashing import hash_fields
 from gact.load.meter import MeteredEvidenceWriter
@@ -14,6 +12,8 @@ from gact.load.offers import Offers
 from gact.load.window import compute_window
 from gact.load.workload import Workload
 from gact.node.inputs import Submissions
+from gact.replication.messages.clients import Reply
+from gact.replication.shared import SharedWork
 from gact.spec.experiment import ExperimentSpec
 from gact.state import head_row
 from gact.transport.client_status import ClientStatus

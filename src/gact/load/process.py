@@ -10,10 +10,10 @@ from pathlib import Path
 import uvloop
 
 from gact.client.network import NetworkDriver
-from gact.consensus.messages import Reply
-from gact.consensus.shared import SharedWork
 from gact.load.generator import LoadGenerator
 from gact.node.inputs import Submissions
+from gact.replication.messages.clients import Reply
+from gact.replication.shared import SharedWork
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.client_status import StatusPublisher
 from gact.transport.clock import Clock

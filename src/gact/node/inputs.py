@@ -7,10 +7,11 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from gact.arrays import BoolArray, IntArray
-from gact.consensus.mempool import submit_row
-from gact.consensus.messages import MAX_SUBMIT_REQUEST_COUNT, Message, Submit
-from gact.consensus.records import RecoveredState
 from gact.core.config import NO_NODE
+from gact.replication.mempool import submit_row
+from gact.replication.messages.clients import MAX_SUBMIT_REQUEST_COUNT, Submit
+from gact.replication.messages.unions import Message
+from gact.replication.records import RecoveredState
 from gact.state.commands import MAX_SEQUENCE
 from gact.state.content import ContentScheme
 from gact.state.requests import RequestTable

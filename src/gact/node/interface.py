@@ -4,10 +4,10 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from gact.consensus.messages import Message
-from gact.consensus.records import RecoveredState
 from gact.core.effects import Effect
 from gact.guard.hints import ReceivedHint
+from gact.replication.messages.unions import Message
+from gact.replication.records import RecoveredState
 
 
 class NodeStatus(Struct, frozen=True):

@@ -4,11 +4,11 @@ A client cannot distinguish congestion from an outage by itself: it gets no answ
 """
 
 from gact.arrays import IntArray
-from gact.consensus.mempool import submit_row
-from gact.consensus.messages import LoadNotice
 from gact.core.config import ClusterConfig
 from gact.core.environment import Environment, Slot
 from gact.core.local import read_exact
+from gact.replication.mempool import submit_row
+from gact.replication.messages.clients import LoadNotice
 
 MAX_UNANNOUNCED_COUNT = 32
 """The retries of this many sessions need no backoff at the default round interval."""

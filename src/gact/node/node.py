@@ -8,9 +8,6 @@ from typing import Any
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.consensus.effects import Resend
-from gact.consensus.messages import Message, Submit
-from gact.consensus.records import RecoveredState
 from gact.core.config import NO_NODE
 from gact.core.effects import (
     Broadcast,
@@ -38,6 +35,10 @@ from gact.guard.hints import ReceivedHint, separate_omissions
 from gact.node.inputs import Input, Start, TimerExpiry, tabulate_submit
 from gact.node.interface import NodeStatus
 from gact.node.step import Logic
+from gact.replication.effects import Resend
+from gact.replication.messages.clients import Submit
+from gact.replication.messages.unions import Message
+from gact.replication.records import RecoveredState
 
 
 class _Scope:

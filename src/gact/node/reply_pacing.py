@@ -9,11 +9,11 @@ import numpy as np
 from msgspec import Struct
 
 from gact.arrays import IntArray
-from gact.consensus.mempool import submit_row
 from gact.core.config import ClusterConfig
 from gact.core.environment import Environment, Slot
 from gact.core.local import read_exact
 from gact.node.subscription_row import REPLY_WIDTH
+from gact.replication.mempool import submit_row
 
 # With their frames and packet headers.
 ACKNOWLEDGEMENT_BYTES = 1500

@@ -8,9 +8,6 @@ from msgspec import Struct
 
 from gact.consensus import rounds
 from gact.consensus.handlers import HANDLERS, handle_timers
-from gact.consensus.observation import join_observation
-from gact.consensus.replica import Replica, ReplicaState, create_replica_state
-from gact.consensus.shared import SharedWork
 from gact.core.effects import Counters, Effect, TraceEvent
 from gact.core.environment import Environment, Routine, RoutineResult
 from gact.core.local_parameters import SharedParameters, split_parameters, store_local_values
@@ -22,6 +19,9 @@ from gact.guard.records import Mode
 from gact.node.client_service import PUBLISHING_VIEW, ClientService
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.interface import NodeStatus
+from gact.replication.observation import join_observation
+from gact.replication.replica import Replica, ReplicaState, create_replica_state
+from gact.replication.shared import SharedWork
 
 _MIN_REPORTED_LATENESS_MS = 16
 _GUARD = Routine("guard", ControlState())

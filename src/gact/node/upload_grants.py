@@ -10,14 +10,14 @@ import numpy as np
 from msgspec import Struct
 
 from gact.arrays import IntArray
-from gact.consensus.mempool import submit_row
-from gact.consensus.mempool.requests import Mempool, load_mempool
-from gact.consensus.messages import Refusal, SessionReply, UploadGrant, UploadReceipt
-from gact.consensus.replica import ReplicaState
 from gact.core.config import ClusterConfig
 from gact.core.environment import Environment, Slot
 from gact.core.local import read_exact
 from gact.core.views import VIEW_ROUND_COUNT
+from gact.replication.mempool import submit_row
+from gact.replication.mempool.requests import Mempool, load_mempool
+from gact.replication.messages.clients import Refusal, SessionReply, UploadGrant, UploadReceipt
+from gact.replication.replica import ReplicaState
 from gact.state import head_row
 from gact.state.heads import view_heads
 

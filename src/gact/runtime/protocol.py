@@ -1,8 +1,5 @@
 """Describes this version of the protocol for a run's manifest."""
 
-from gact.consensus.mempool.requests import MAX_FULL_BLOCK_COUNT
-from gact.consensus.payloads.relay_tree import RelayTree
-from gact.consensus.schedule import NEAR_COLLECTOR_COUNT, LeaderSchedule
 from gact.core.parameters import VOTER_ROUND_COUNT
 from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
 from gact.core.waits import MAX_WAIT_ROUND_COUNT
@@ -14,6 +11,9 @@ from gact.guard.measurements import ROUND_TIME_STEP_MS
 from gact.guard.nominees import BACKOFF_TIMEOUT_COUNT
 from gact.guard.omissions import BUSY_COMMAND_COUNT
 from gact.guard.policy import build_policy
+from gact.replication.mempool.requests import MAX_FULL_BLOCK_COUNT
+from gact.replication.payloads.relay_tree import RelayTree
+from gact.replication.schedule import NEAR_COLLECTOR_COUNT, LeaderSchedule
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, REQUEST_OVERHEAD_BYTES
 

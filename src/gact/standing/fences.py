@@ -12,9 +12,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from gact.consensus.messages import RestartAnswer, RestartQuery
 from gact.durable_files import sync_path, write_durably
 from gact.errors import InputError
+from gact.replication.messages.restart import RestartAnswer, RestartQuery
 from gact.standing.directory import is_one_host
 from gact.standing.health import name_nodes
 from gact.standing.peer_queries import query_peers

@@ -14,14 +14,14 @@ from functools import reduce
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import RestartAnswer, RestartQuery
-from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import build_initial_state
-from gact.consensus.shared import SharedWork
 from gact.core.effects import LOST_COUNTERS, Counters
 from gact.core.views import get_last_round, get_view
 from gact.crypto.bitmaps import has_node
 from gact.errors import GactError, InputError
+from gact.replication.messages.restart import RestartAnswer, RestartQuery
+from gact.replication.records import RecoveredState, SafetyRecord
+from gact.replication.shared import SharedWork
 from gact.runtime.launcher.node_disks import initialize_disk
 from gact.runtime.launcher.ports import reserve_ports
 from gact.standing.directory import PREVIOUS_MEMBERSHIP_FILE

@@ -7,7 +7,8 @@ from contextlib import ExitStack, closing, suppress
 from statistics import median_low
 from typing import TypeVar
 
-from gact.consensus.messages import Message, TimeZero
+from gact.replication.messages.launcher import TimeZero
+from gact.replication.messages.unions import Message
 from gact.standing.health import read_probe_timeout_s
 from gact.transport.membership import ClusterDirectory
 from gact.transport.packets import Packet

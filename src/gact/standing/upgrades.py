@@ -9,9 +9,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.consensus.records import SafetyRecord
 from gact.durable_files import sync_path
 from gact.errors import GactError, InputError
+from gact.replication.records import SafetyRecord
 from gact.runtime.launcher.process_locks import (
     find_process,
     get_node_name,

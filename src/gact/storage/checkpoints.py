@@ -4,9 +4,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
-from gact.consensus.messages import SnapshotOffer
-from gact.consensus.records import Checkpoint, RecoveredState, SafetyRecord
 from gact.core.record_cache import RecordCache
+from gact.replication.messages.sync import SnapshotOffer
+from gact.replication.records import Checkpoint, RecoveredState, SafetyRecord
 from gact.state.digests import Snapshot
 from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame

@@ -6,8 +6,8 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Raw, Struct, msgpack
 
-from gact.consensus.records import DiskStatus
 from gact.errors import VersionError
+from gact.replication.records import DiskStatus
 from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame
 

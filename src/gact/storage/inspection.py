@@ -4,8 +4,8 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from gact.consensus.records import RecoveredState
 from gact.errors import GactError
+from gact.replication.records import RecoveredState
 from gact.storage.checkpoints import CHECKPOINT_NAME
 from gact.storage.damage import restore_image
 from gact.storage.disk import translate_errors

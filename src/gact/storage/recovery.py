@@ -7,8 +7,8 @@ from functools import reduce
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.records import DiskStatus, LogRecord, RecoveredState, SafetyRecord
 from gact.errors import InputError
+from gact.replication.records import DiskStatus, LogRecord, RecoveredState, SafetyRecord
 from gact.storage.checkpoints import CHECKPOINT_NAME, read_checkpoint
 from gact.storage.disk import MIN_PADDING_BYTES
 from gact.storage.files import TEMPORARY_SUFFIX, Directory, write_file

@@ -6,10 +6,11 @@ from functools import partial
 
 from msgspec import Struct, msgpack
 
-from gact.consensus.messages import Proposal, WireStruct
-from gact.consensus.records import LogRecord
 from gact.crypto.hashing import hash_fields
 from gact.deferred import defer_bytes
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.encoding import WireStruct
+from gact.replication.records import LogRecord
 from gact.state.requests import RequestTable
 from gact.storage.files import Extent
 from gact.storage.frames import FrameReader, apply_checksum_key, encode_frame

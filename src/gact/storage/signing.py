@@ -4,9 +4,9 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from gact.consensus.records import SafetyRecord
-from gact.consensus.schedule import get_entered_round
 from gact.core.effects import Counters
+from gact.replication.records import SafetyRecord
+from gact.replication.schedule import get_entered_round
 
 
 class SignedRounds(Struct, frozen=True, array_like=True, gc=False):

@@ -9,10 +9,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from gact.consensus.records import Checkpoint, LogRecord, RecoveredState, SafetyRecord
 from gact.core.effects import LOST_COUNTERS, Counters
 from gact.core.record_cache import RecordCache
 from gact.errors import InputError
+from gact.replication.records import Checkpoint, LogRecord, RecoveredState, SafetyRecord
 from gact.storage.checkpoints import (
     CHECKPOINT_NAME,
     StoredCheckpoint,

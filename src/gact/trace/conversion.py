@@ -6,10 +6,6 @@ from itertools import starmap
 
 from msgspec.structs import asdict, replace
 
-from gact.consensus.effects import Commit
-from gact.consensus.messages import Header, Message, Piece, Proposal, Timeout, Vote
-from gact.consensus.records import LogRecord, RecoveredState, SafetyRecord
-from gact.consensus.schedule import get_entered_round
 from gact.core.config import NO_NODE
 from gact.core.effects import TraceEvent
 from gact.core.hint_fields import NUMBER_FIELDS, TIMEOUT
@@ -43,6 +39,13 @@ from gact.evidence.entries import (
     Start,
 )
 from gact.guard import records
+from gact.replication.effects import Commit
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.payloads import Piece
+from gact.replication.messages.rounds import Timeout, Vote
+from gact.replication.messages.unions import Message
+from gact.replication.records import LogRecord, RecoveredState, SafetyRecord
+from gact.replication.schedule import get_entered_round
 from gact.state.heads import iterate_spans
 
 NO_RECORDS = LogSync(0, ())

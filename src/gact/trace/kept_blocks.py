@@ -9,10 +9,10 @@ from typing import ClassVar
 
 from msgspec import Struct
 
-from gact.consensus.messages import Header
 from gact.errors import GactError
 from gact.evidence.documents import SealedDocument, read_document, write_document
 from gact.evidence.entries import BlockHeader
+from gact.replication.messages.blocks import Header
 
 KEPT_BLOCKS_FILE = "kept-blocks.json"
 

@@ -7,9 +7,6 @@ from collections.abc import Collection, Hashable, Sequence
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.consensus.effects import Commit
-from gact.consensus.messages import Message, Piece, Proposal
-from gact.consensus.records import LogRecord, RecoveredState
 from gact.core.config import NO_NODE
 from gact.core.effects import TraceEvent
 from gact.evidence.compiled import kernels
@@ -26,6 +23,11 @@ from gact.evidence.entries import (
 )
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
+from gact.replication.effects import Commit
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.payloads import Piece
+from gact.replication.messages.unions import Message
+from gact.replication.records import LogRecord, RecoveredState
 from gact.trace import conversion
 
 RECORD = struct.Struct("<iiq")

@@ -11,8 +11,9 @@ from collections.abc import Callable, Hashable
 from contextlib import suppress
 from typing import Protocol, cast
 
-from gact.consensus.messages import ChunkResponse, Message, SyncResponse
 from gact.core.config import ClusterConfig
+from gact.replication.messages.sync import ChunkResponse, SyncResponse
+from gact.replication.messages.unions import Message
 from gact.state.snapshots import CHUNK_BYTES
 from gact.transport.authentication import (
     CHALLENGE_BYTES,

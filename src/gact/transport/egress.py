@@ -4,16 +4,18 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Generic, TypeVar
 
-from gact.consensus import messages
+from gact.replication.messages.clients import ReadResults
+from gact.replication.messages.payloads import PayloadResponse
+from gact.replication.messages.sync import ChunkResponse, SnapshotOffer, SyncResponse
 from gact.transport import link_time
 
 BULK_TYPES = frozenset(
     {
-        messages.PayloadResponse,
-        messages.SyncResponse,
-        messages.SnapshotOffer,
-        messages.ChunkResponse,
-        messages.ReadResults,
+        PayloadResponse,
+        SyncResponse,
+        SnapshotOffer,
+        ChunkResponse,
+        ReadResults,
     }
 )
 

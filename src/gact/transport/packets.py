@@ -9,8 +9,10 @@ from msgspec import DecodeError, Raw, Struct
 from msgspec.msgpack import Decoder, Encoder, encode
 
 from gact.byte_ranges import JoinedRanges, join_ranges, wrap_bytes
-from gact.consensus.messages import Message, Submit, TimeZero
 from gact.crypto.hashing import hash_bytes
+from gact.replication.messages.clients import Submit
+from gact.replication.messages.launcher import TimeZero
+from gact.replication.messages.unions import Message
 
 PIECE_BYTES = 128 << 10
 """A deferred body is hashed and sent in copies of at most this size."""

@@ -2,9 +2,10 @@
 
 from msgspec import Struct
 
-from gact.consensus.messages import Proposal, SyncResponse
 from gact.core.config import ClusterConfig
 from gact.crypto.hashing import DIGEST_BYTES
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.sync import SyncResponse
 from gact.state.commands import REQUEST_OVERHEAD_BYTES
 
 _MIN_CHECKED_BODY_BYTES = 1 << 10  # a shorter body decodes in about the time of the check

@@ -8,9 +8,9 @@ from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Protocol
 
-from gact.consensus.messages import Message
 from gact.crypto.hashing import hash_fields
 from gact.errors import RunError
+from gact.replication.messages.unions import Message
 from gact.transport.connecting import open_stream
 from gact.transport.connection import Connection
 from gact.transport.host_names import get_host_addresses

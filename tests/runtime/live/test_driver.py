@@ -7,14 +7,15 @@ from unittest.mock import Mock
 
 import pytest
 
-from gact.consensus.effects import SaveCheckpoint
-from gact.consensus.messages import RestartQuery, Vote
-from gact.consensus.records import RecoveredState
 from gact.core.effects import Broadcast, Multicast, Persist, SaveCounters, Send, TraceEvent
 from gact.core.environment import NEVER
 from gact.crypto.bitmaps import build_bitmap
 from gact.faults.conditions import FaultConditions
 from gact.node.interface import NodeStatus
+from gact.replication.effects import SaveCheckpoint
+from gact.replication.messages.restart import RestartQuery
+from gact.replication.messages.rounds import Vote
+from gact.replication.records import RecoveredState
 from gact.runtime.live.conflicts import ConflictError
 from gact.runtime.live.disk import NodeDisk
 from gact.runtime.live.driver import NodeDriver

@@ -8,7 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 import gact
-from gact.consensus.messages import Certificates, Proposal, RestartQuery
+from gact.replication.messages.blocks import Certificates, Proposal
+from gact.replication.messages.restart import RestartQuery
 from gact.state.commands import REQUEST_OVERHEAD_BYTES, Commands, Request
 from gact.transport.membership import ClusterDirectory
 from gact.transport.packets import encode_packet

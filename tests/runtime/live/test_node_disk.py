@@ -1,9 +1,9 @@
 import threading
 from unittest.mock import Mock
 
-from gact.consensus.messages import Proposal
 from gact.core.effects import Persist, SaveCounters
 from gact.faults.conditions import FaultConditions
+from gact.replication.messages.blocks import Proposal
 from gact.runtime.live import disk as disk_module
 from gact.storage.segments import encode_record
 from gact.transport.packets import encode_packet

@@ -25,8 +25,8 @@ from gact.runtime.replay.index import decode_record
 from gact.runtime.replay.records import HintInput, StartInput
 from gact.runtime.replay.workers import replay_live
 from gact.storage.signing_file import SigningFile
-from gact.trace.queries import iterate_decision_rows
 from tests.runtime.launcher.runs import assert_promises_pass, build_fast_spec
+from tests.support.trace_rows import iterate_decision_rows
 from tests.trace.builders import read_records
 
 pytestmark = pytest.mark.live

@@ -5,21 +5,17 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.blocks import BlockValidator
-from gact.consensus.messages import (
-    ChunkResponse,
-    Encapsulated,
-    PayloadResponse,
-    Piece,
-    Proposal,
-    Submit,
-    SyncResponse,
-)
-from gact.consensus.payloads.coders import split_requests
-from gact.consensus.payloads.piece_sender import PIECE_ORIGINS
-from gact.consensus.records import RecoveredState
 from gact.core.config import ClusterConfig
 from gact.crypto.tokens import TokenScheme
+from gact.replication.blocks import BlockValidator
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.clients import Submit
+from gact.replication.messages.payloads import PayloadResponse, Piece
+from gact.replication.messages.sync import ChunkResponse, SyncResponse
+from gact.replication.messages.unions import Encapsulated
+from gact.replication.payloads.coders import split_requests
+from gact.replication.payloads.piece_sender import PIECE_ORIGINS
+from gact.replication.records import RecoveredState
 from gact.runtime.replay.index import SharedIndex, decode_record, write_index
 from gact.runtime.replay.recording import InputRecorder
 from gact.runtime.replay.records import SharedRecord

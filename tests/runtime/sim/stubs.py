@@ -3,10 +3,10 @@
 from types import SimpleNamespace
 from unittest.mock import Mock, patch
 
-from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Timer
 from gact.crypto.tokens import TokenScheme
 from gact.guard.policy import build_policy
+from gact.replication.shared import SharedWork
 from gact.runtime.sim import simulation
 from gact.spec.experiment import build_cluster_config
 from tests.runtime.sim.runs import build_spec

@@ -9,8 +9,8 @@ from gact.checks.run import check_run
 from gact.evidence import entries
 from gact.evidence.manifest import read_manifest
 from gact.runtime.sim.experiment import run_sim
-from gact.trace.queries import iterate_decision_rows
 from tests.runtime.sim.runs import build_spec
+from tests.support.trace_rows import iterate_decision_rows
 from tests.trace.builders import read_records
 
 NODE_COUNT = 16

@@ -5,7 +5,6 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import Timeout, TimeoutSignal, Vote
 from gact.core.effects import Transmission
 from gact.crypto.tokens import TokenScheme
 from gact.evidence import entries
@@ -14,6 +13,7 @@ from gact.guard.records import Decision
 from gact.node.inputs import Start
 from gact.node.node import Node
 from gact.node.step import CorrectLogic
+from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
 from gact.runtime.sim.experiment import run_sim
 from gact.runtime.sim.routines import CallEffects
 from gact.runtime.sim.shares import resolve_share

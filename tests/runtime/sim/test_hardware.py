@@ -1,11 +1,13 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.consensus.messages import ChunkResponse, PayloadQuery, Refusal
-from gact.consensus.records import SafetyRecord
-from gact.consensus.replica import create_replica_state
 from gact.core.effects import Persist
 from gact.errors import InputError
+from gact.replication.messages.clients import Refusal
+from gact.replication.messages.payloads import PayloadQuery
+from gact.replication.messages.sync import ChunkResponse
+from gact.replication.records import SafetyRecord
+from gact.replication.replica import create_replica_state
 from gact.runtime.sim.hardware import create_kernel
 from gact.runtime.sim.replay import replay_sim
 from tests.runtime.sim.runs import build_spec, compute_digest, run_and_check

@@ -119,6 +119,6 @@ def test_agreement_fails_if_a_restored_state_lacks_keys(tmp_path, monkeypatch, r
     spec = replace(spec, faults=(replace(spec.faults[0], restart_disk=restart_disk),))
     assert find_memoization_difference(spec, tmp_path) is None
     assert check_run(tmp_path / "on").promises["agreement"].status == "pass"
-    monkeypatch.setattr("gact.consensus.blocks.restore_state", restore_without_keys)
+    monkeypatch.setattr("gact.replication.blocks.restore_state", restore_without_keys)
     run_sim(spec, tmp_path / "defective")
     assert check_run(tmp_path / "defective").promises["agreement"].status == "fail"

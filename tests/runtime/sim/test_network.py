@@ -2,12 +2,14 @@ from collections import defaultdict
 
 import pytest
 
-from gact.consensus.messages import ChunkResponse, PayloadQuery, Refusal
 from gact.core.effects import Multicast
 from gact.core.environment import NEVER
 from gact.core.local import read_exact
 from gact.faults.schedule import FaultSchedule
 from gact.node.inputs import Start, TimerExpiry
+from gact.replication.messages.clients import Refusal
+from gact.replication.messages.payloads import PayloadQuery
+from gact.replication.messages.sync import ChunkResponse
 from tests.runtime.sim.stubs import NODE_COUNT, TIMER, StubLogic
 
 REQUEST = PayloadQuery(1, b"")

@@ -2,9 +2,9 @@ import gc
 
 import pytest
 
-from gact.consensus.blocks import BlockValidator
-from gact.consensus.messages import Proposal
 from gact.evidence.entries import Observation, SentVote
+from gact.replication.blocks import BlockValidator
+from gact.replication.messages.blocks import Proposal
 from gact.runtime.sim.experiment import open_simulation, run_sim
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.trace.archive import ArchiveRecorder

@@ -1,7 +1,7 @@
 import pytest
 
 from gact.advisors.context import build_context
-from gact.consensus.messages import PayloadQuery
+from gact.replication.messages.payloads import PayloadQuery
 from gact.spec.experiment import build_cluster_config
 from tests.runtime.sim.runs import build_spec, compute_digest, run_and_check
 from tests.runtime.sim.test_hardware import MEGABYTE, NO_CPU, create_network, list_arrivals_ms

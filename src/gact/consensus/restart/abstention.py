@@ -13,13 +13,6 @@ It also continues once each other node has answered or said that it cannot: no o
 from msgspec.structs import replace
 
 from gact.consensus import safety_rules
-from gact.consensus.messages import (
-    LostDiskNotice,
-    LostDiskQuery,
-    PollQuery,
-    RestartQuery,
-)
-from gact.consensus.replica import Replica, RestartState
 from gact.consensus.restart import notices
 from gact.consensus.restart import poll as restart_poll
 from gact.core.effects import MarkRejoined, Multicast, Persist, TraceEvent
@@ -28,6 +21,8 @@ from gact.core.local import read_exact
 from gact.core.views import get_last_round
 from gact.crypto.bitmaps import has_node
 from gact.crypto.hashing import hash_fields
+from gact.replication.messages.restart import LostDiskNotice, LostDiskQuery, PollQuery, RestartQuery
+from gact.replication.replica import Replica, RestartState
 
 MAX_DIRECT_NODE_COUNT = 32
 """A node of a larger cluster asks collectors, and its peers only after _POLL_ATTEMPT_COUNT."""

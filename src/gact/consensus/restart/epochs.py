@@ -14,23 +14,18 @@ from operator import attrgetter
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.blocks import Block, ExecutedBlock, extend_recent_leaders
-from gact.consensus.messages import (
-    Certificates,
-    Header,
-    Proposal,
-    QuorumCertificate,
-    SnapshotOffer,
-)
-from gact.consensus.quorum.statements import build_header_statement, build_vote_statement
-from gact.consensus.records import Checkpoint, RecoveredState, SafetyRecord
-from gact.consensus.schedule import get_entered_round
-from gact.consensus.shared import SharedWork
-from gact.consensus.sync.snapshot_transfer import is_valid_offer
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.environment import Signer
 from gact.core.views import get_view
 from gact.crypto.bitmaps import build_bitmap
+from gact.replication.blocks import Block, ExecutedBlock, extend_recent_leaders
+from gact.replication.messages.blocks import Certificates, Header, Proposal, QuorumCertificate
+from gact.replication.messages.sync import SnapshotOffer
+from gact.replication.quorum.statements import build_header_statement, build_vote_statement
+from gact.replication.records import Checkpoint, RecoveredState, SafetyRecord
+from gact.replication.schedule import get_entered_round
+from gact.replication.shared import SharedWork
+from gact.replication.sync.snapshot_transfer import is_valid_offer
 from gact.state import snapshots
 from gact.state.commands import SessionHead
 from gact.state.requests import NO_REQUESTS

@@ -4,12 +4,12 @@ Abstention lasts two views. If each of them took a timeout, nodes that restart i
 the abstaining ones faster than those leave. journal/rolling-restart.md has the proof and figures.
 """
 
-from gact.consensus.messages import AbstentionNotice
-from gact.consensus.quorum.statements import build_abstention_statement, sign_statement
-from gact.consensus.replica import Replica
 from gact.core.effects import Broadcast, Multicast, Send, TraceEvent
 from gact.core.environment import NEVER, Register, Timer
 from gact.core.views import get_last_round
+from gact.replication.messages.rounds import AbstentionNotice
+from gact.replication.quorum.statements import build_abstention_statement, sign_statement
+from gact.replication.replica import Replica
 
 NOTICE_TIMER = Timer("abstention_notice")
 _VIEW = Register("abstention_notice_view")

@@ -10,12 +10,6 @@ from functools import partial
 
 from msgspec import Struct
 
-from gact.consensus.messages import Poll, PollAnswer, PollResult
-from gact.consensus.quorum.accumulator import NO_GROUP, Accumulator
-from gact.consensus.quorum.certificates import MAX_TC_GROUP_COUNT
-from gact.consensus.quorum.statements import build_poll_statement, sign_statement
-from gact.consensus.replica import Replica
-from gact.consensus.schedule import LeaderSchedule
 from gact.core.effects import Multicast, Send
 from gact.core.environment import LONG_AGO, NEVER, Register, Slot, Table, Timer
 from gact.core.local import get_maximum, get_minimum, read_exact
@@ -23,6 +17,12 @@ from gact.core.views import RESERVED_VIEW_PERIOD
 from gact.crypto.hashing import DIGEST_BYTES, hash_fields
 from gact.crypto.merkle import MerkleTree, compute_root
 from gact.crypto.scheme import MAX_SIGNATURE_BYTES
+from gact.replication.messages.restart import Poll, PollAnswer, PollResult
+from gact.replication.quorum.accumulator import NO_GROUP, Accumulator
+from gact.replication.quorum.certificates import MAX_TC_GROUP_COUNT
+from gact.replication.quorum.statements import build_poll_statement, sign_statement
+from gact.replication.replica import Replica
+from gact.replication.schedule import LeaderSchedule
 
 COLLECTOR_COUNT = 12
 _MAX_TRANSMISSION_COUNT = 4  # of a poll, after the latest query

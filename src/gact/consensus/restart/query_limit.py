@@ -4,9 +4,9 @@
 a member once per round.
 """
 
-from gact.consensus.replica import Replica
 from gact.core.environment import Table
 from gact.core.local import get_maximum
+from gact.replication.replica import Replica
 
 BURST_QUERY_COUNT = 16
 QUERIES_PER_RESEND_INTERVAL = 4  # a correct member sends at most two

@@ -1,11 +1,11 @@
 """Construction of the step functions of an experiment's nodes, correct or Byzantine."""
 
-from gact.consensus.shared import SharedWork
 from gact.faults.byzantine import flooding, forgery, omission, stretching, twins
 from gact.faults.byzantine.wrapper import Behavior, ByzantineLogic
 from gact.guard.plugins import add_plugins
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic, Logic
+from gact.replication.shared import SharedWork
 from gact.spec import faults
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.plugins.consent import require_consent

@@ -4,13 +4,6 @@ from collections.abc import Sequence
 from typing import get_args
 
 from gact.consensus import suspicion
-from gact.consensus.effects import Resend
-from gact.consensus.messages import AbstentionNotice, PeerMessage, ShareMessage, Timeout
-from gact.consensus.quorum.statements import (
-    build_abstention_statement,
-    build_timeout_statement,
-    sign_statement,
-)
 from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Effect, Multicast, Transmission
 from gact.core.environment import NEVER, MessageTable, Register, Timer
@@ -18,6 +11,14 @@ from gact.core.local import get_maximum, look_up
 from gact.core.views import get_last_round
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input, Start
+from gact.replication.effects import Resend
+from gact.replication.messages.rounds import AbstentionNotice, Timeout
+from gact.replication.messages.unions import PeerMessage, ShareMessage
+from gact.replication.quorum.statements import (
+    build_abstention_statement,
+    build_timeout_statement,
+    sign_statement,
+)
 
 _DEFAULT_RATE_PER_S = 10.0
 _MAX_INTERVAL_US = NEVER // 2  # longer than any run, and a time plus it still fits in 64 bits

@@ -5,23 +5,28 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus import messages
-from gact.consensus.block_tree import BlockTree
-from gact.consensus.blocks import BlockValidator, extend_recent_leaders
-from gact.consensus.effects import Resend
-from gact.consensus.messages import Header, Message, Piece, Proposal, Timeout, Vote
-from gact.consensus.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
-from gact.consensus.payloads.stripe_plans import StripePlan
-from gact.consensus.quorum.statements import (
+from gact.core.effects import Broadcast, Effect, Multicast, Transmission
+from gact.core.views import get_view
+from gact.faults.byzantine.wrapper import Attack, Behavior
+from gact.replication.block_tree import BlockTree
+from gact.replication.blocks import BlockValidator, extend_recent_leaders
+from gact.replication.effects import Resend
+from gact.replication.messages.blocks import Certificates, Header, Proposal
+from gact.replication.messages.clients import ReadResults
+from gact.replication.messages.payloads import PayloadResponse, Piece
+from gact.replication.messages.restart import PollAnswer, PollResult, RestartAnswer
+from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
+from gact.replication.messages.sync import ChunkResponse, SnapshotOffer, SyncResponse
+from gact.replication.messages.unions import Message
+from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
+from gact.replication.payloads.stripe_plans import StripePlan
+from gact.replication.quorum.statements import (
     build_attribution,
     build_header_statement,
     build_signal_statement,
     build_timeout_statement,
     build_vote_statement,
 )
-from gact.core.effects import Broadcast, Effect, Multicast, Transmission
-from gact.core.views import get_view
-from gact.faults.byzantine.wrapper import Attack, Behavior
 from gact.state.requests import RequestTable
 
 
@@ -82,7 +87,7 @@ class InvalidSigner(_Forger):
     each collector has to detect it again.
     """
 
-    outgoing_types = (Header, Proposal, Piece, Vote, Timeout, messages.TimeoutSignal)
+    outgoing_types = (Header, Proposal, Piece, Vote, Timeout, TimeoutSignal)
 
     def forge_message(self, attack: Attack, message: Message) -> Message:
         if isinstance(message, Header):
@@ -98,7 +103,7 @@ class InvalidSigner(_Forger):
         elif isinstance(message, Timeout):
             qc_round = message.certificates.high_qc.round
             statement = build_timeout_statement(cluster_id, message.round, qc_round)
-        elif isinstance(message, messages.TimeoutSignal):
+        elif isinstance(message, TimeoutSignal):
             statement = build_signal_statement(cluster_id, message.round)
         else:
             return message
@@ -116,7 +121,7 @@ class CommandForger(_Forger):
     After a view change, it tries to displace the last certified block instead.
     """
 
-    outgoing_types = (Header, Proposal, Piece, messages.ReadResults)
+    outgoing_types = (Header, Proposal, Piece, ReadResults)
 
     def rewrite_outgoing(self, attack: Attack, effect: Transmission | Resend) -> Sequence[Effect]:
         if isinstance(effect, Multicast) and isinstance(effect.message, Piece):
@@ -134,7 +139,7 @@ class CommandForger(_Forger):
             return self._forge_block(attack, message.header) or message
         if isinstance(message, Piece):  # a relay cannot sign what it alters
             return replace(message, signature=_flip_last_bit(message.signature))
-        if isinstance(message, messages.ReadResults):
+        if isinstance(message, ReadResults):
             entries = message.proof.entries
             entries = replace(entries, values=_flip_last_bit(bytes(entries.values)))
             return replace(message, proof=replace(message.proof, entries=entries))
@@ -238,27 +243,27 @@ class SyncCorrupter(_Forger):
     """Corrupts its responses to nodes that fetch, catch up or restart."""
 
     outgoing_types = (
-        messages.PayloadResponse,
-        messages.SyncResponse,
-        messages.SnapshotOffer,
-        messages.ChunkResponse,
-        messages.RestartAnswer,
-        messages.PollAnswer,
-        messages.PollResult,
+        PayloadResponse,
+        SyncResponse,
+        SnapshotOffer,
+        ChunkResponse,
+        RestartAnswer,
+        PollAnswer,
+        PollResult,
     )
 
     def forge_message(self, attack: Attack, message: Message) -> Message:
         validator = self.logic.shared.validator
-        if isinstance(message, messages.PayloadResponse):
-            return messages.PayloadResponse(_corrupt_proposal(validator, message.proposal))
-        if isinstance(message, messages.SyncResponse):
+        if isinstance(message, PayloadResponse):
+            return PayloadResponse(_corrupt_proposal(validator, message.proposal))
+        if isinstance(message, SyncResponse):
             first, *others = message.proposals
             return replace(message, proposals=(_corrupt_proposal(validator, first), *others))
-        if isinstance(message, messages.SnapshotOffer) and attack.replica.entry.round % 2:
+        if isinstance(message, SnapshotOffer) and attack.replica.entry.round % 2:
             return replace(message, chunk_digests=tuple(map(_flip_last_bit, message.chunk_digests)))
-        if isinstance(message, messages.ChunkResponse):
+        if isinstance(message, ChunkResponse):
             return replace(message, chunk=_flip_last_bit(message.chunk))
-        if isinstance(message, messages.RestartAnswer | messages.PollAnswer | messages.PollResult):
-            genesis = messages.Certificates(self.logic.shared.genesis_qc, None)
+        if isinstance(message, RestartAnswer | PollAnswer | PollResult):
+            genesis = Certificates(self.logic.shared.genesis_qc, None)
             return replace(message, certificates=genesis)
         return message

@@ -5,24 +5,19 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus.effects import Resend
-from gact.consensus.mempool import submit_row
-from gact.consensus.messages import (
-    ChunkResponse,
-    Header,
-    PayloadResponse,
-    Piece,
-    Proposal,
-    SyncResponse,
-)
-from gact.consensus.payloads.dissemination import FETCH_TIMER
-from gact.consensus.payloads.piece_collections import OWN_PIECES
-from gact.consensus.sync.catch_up import DOWNLOAD_TIMER
 from gact.core.effects import Broadcast, Effect, Multicast, Send, Transmission
 from gact.core.environment import NEVER, Timer
 from gact.core.local import get_maximum, look_up, read_exact
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_recipients
 from gact.node.inputs import Input, Submissions
+from gact.replication.effects import Resend
+from gact.replication.mempool import submit_row
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.payloads import PayloadResponse, Piece
+from gact.replication.messages.sync import ChunkResponse, SyncResponse
+from gact.replication.payloads.dissemination import FETCH_TIMER
+from gact.replication.payloads.piece_collections import OWN_PIECES
+from gact.replication.sync.catch_up import DOWNLOAD_TIMER
 
 
 class SilentNode(Behavior):

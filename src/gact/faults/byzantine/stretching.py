@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 
 from gact.consensus.leader import HEADER_TIMER, LEADER_TIMER
-from gact.consensus.messages import Vote
 from gact.consensus.pacemaker import ROUND_START, get_binding_timeout_us
 from gact.core.effects import Broadcast, Effect
 from gact.core.environment import NEVER, Environment, Register, Timer
@@ -12,6 +11,7 @@ from gact.core.local_parameters import TIMEOUT_MS
 from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input
+from gact.replication.messages.rounds import Vote
 
 _DEFAULT_DELAY_MS = 350
 

@@ -7,22 +7,9 @@ from typing import Any, TypeVar, cast
 from msgspec.structs import replace
 
 from gact.arrays import IntArray
-from gact.consensus.effects import Resend
 from gact.consensus.handlers import TIMERS
 from gact.consensus.leader import LEADER_TIMER
-from gact.consensus.messages import (
-    Certificates,
-    Encapsulated,
-    Header,
-    PeerMessage,
-    Piece,
-    PollResult,
-    Proposal,
-    RestartAnswer,
-)
 from gact.consensus.pacemaker import ROUND_START, ROUND_TIMER
-from gact.consensus.replica import ReplicaState
-from gact.consensus.sync.catch_up import DOWNLOAD_TIMER
 from gact.core.effects import Broadcast, Effect, Transmission
 from gact.core.environment import (
     NEVER,
@@ -43,6 +30,13 @@ from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_
 from gact.guard.records import Mode
 from gact.node.inputs import Input, Start, Submissions, TimerExpiry
 from gact.node.step import CorrectLogic, NodeState
+from gact.replication.effects import Resend
+from gact.replication.messages.blocks import Certificates, Header, Proposal
+from gact.replication.messages.payloads import Piece
+from gact.replication.messages.restart import PollResult, RestartAnswer
+from gact.replication.messages.unions import Encapsulated, PeerMessage
+from gact.replication.replica import ReplicaState
+from gact.replication.sync.catch_up import DOWNLOAD_TIMER
 
 _ALL_CHANNELS = -1
 _NameT = TypeVar("_NameT", bound=Register | Table | Routine | Slot[Any])

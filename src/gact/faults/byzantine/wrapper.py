@@ -14,15 +14,15 @@ from typing import Any, ClassVar, TypeVar, final
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.consensus.effects import Resend
-from gact.consensus.replica import ReplicaState
-from gact.consensus.shared import SharedWork
 from gact.core.effects import Effect, Relay, TraceEvent, Transmission
 from gact.core.environment import NEVER, Environment, Timer
 from gact.core.local import look_up
 from gact.node.inputs import Input, Start, TimerExpiry
 from gact.node.interface import NodeStatus
 from gact.node.step import CorrectLogic, NodeState
+from gact.replication.effects import Resend
+from gact.replication.replica import ReplicaState
+from gact.replication.shared import SharedWork
 from gact.spec.schedule import ByzantineEntry
 from gact.units import convert_to_us
 

@@ -6,10 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
-from gact.consensus.records import RecoveredState
 from gact.durable_files import write_durably
 from gact.faults.conditions import ActiveFault
 from gact.faults.disks import apply_restart_disk
+from gact.replication.records import RecoveredState
 from gact.storage.damage import capture_image, discard_unsynced
 from gact.storage.disk import DiskDirectory
 from gact.storage.signing_file import SigningFile

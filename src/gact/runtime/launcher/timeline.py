@@ -4,12 +4,12 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from gact.consensus.schedule import LeaderSchedule
 from gact.core.config import ClusterConfig
 from gact.errors import RunError
 from gact.evidence.clients import read_client_evidence
 from gact.faults.log import FaultLog
 from gact.faults.schedule import FaultSchedule
+from gact.replication.schedule import LeaderSchedule
 from gact.runtime.drain import get_stop_time_us
 from gact.runtime.launcher.hosts import Hosts
 from gact.runtime.launcher.monitor import LoadMonitor

@@ -1,9 +1,9 @@
 """Builds the pure node of a live cluster, for its process and for replay."""
 
-from gact.consensus.shared import SharedWork
 from gact.faults.byzantine.build import LogicFactory
 from gact.node.interface import NodeInterface
 from gact.node.node import Node
+from gact.replication.shared import SharedWork
 from gact.spec.experiment import ExperimentSpec
 from gact.transport.membership import ClusterDirectory
 

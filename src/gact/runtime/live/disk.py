@@ -8,10 +8,10 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
-from gact.consensus.effects import SaveCheckpoint
-from gact.consensus.records import LogRecord
 from gact.core.effects import MarkRejoined, Persist, SaveCounters
 from gact.faults.conditions import FaultConditions
+from gact.replication.effects import SaveCheckpoint
+from gact.replication.records import LogRecord
 from gact.storage.files import StorageError
 from gact.storage.frames import wrap_frame
 from gact.storage.store import NodeStore

@@ -12,15 +12,18 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from gact.consensus.effects import SaveCheckpoint
-from gact.consensus.messages import FetchQuery, Piece, Proposal, QuorumCertificate, Vote
-from gact.consensus.records import RecoveredState
 from gact.core.effects import Effect, Multicast, TraceEvent, Transmission
 from gact.crypto.bitmaps import has_node
 from gact.evidence.entries import SentQuery
 from gact.guard.hints import ReceivedHint
 from gact.guard.records import Decision
 from gact.node.interface import NodeInterface
+from gact.replication.effects import SaveCheckpoint
+from gact.replication.messages.blocks import Proposal, QuorumCertificate
+from gact.replication.messages.payloads import Piece
+from gact.replication.messages.rounds import Vote
+from gact.replication.messages.unions import FetchQuery
+from gact.replication.records import RecoveredState
 from gact.runtime.live.conflicts import ConflictError
 from gact.runtime.live.disk import DiskEffect, NodeDisk
 from gact.runtime.live.status import ProcessStatus

@@ -14,14 +14,15 @@ from pathlib import Path
 import uvloop
 
 from gact.advisors.hosting.live.link import AdvisorLink
-from gact.consensus.messages import TimeZero, Vote
-from gact.consensus.schedule import LeaderSchedule
-from gact.consensus.shared import SharedWork
 from gact.core.config import NO_NODE
 from gact.core.views import get_last_round, get_view
 from gact.errors import RunError
 from gact.evidence.layout import get_journal_path
 from gact.native.loader import load_declared_kernels
+from gact.replication.messages.launcher import TimeZero
+from gact.replication.messages.rounds import Vote
+from gact.replication.schedule import LeaderSchedule
+from gact.replication.shared import SharedWork
 from gact.runtime.live.construction import create_node
 from gact.runtime.live.cpu_throttle import CpuThrottle
 from gact.runtime.live.disk import NodeDisk

@@ -5,17 +5,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import (
-    ChunkResponse,
-    Encapsulated,
-    Message,
-    PayloadResponse,
-    Piece,
-    Proposal,
-    Submit,
-    SyncResponse,
-)
-from gact.consensus.records import RecoveredState
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.clients import Submit
+from gact.replication.messages.payloads import PayloadResponse, Piece
+from gact.replication.messages.sync import ChunkResponse, SyncResponse
+from gact.replication.messages.unions import Encapsulated, Message
+from gact.replication.records import RecoveredState
 
 CHUNK_DIRECTORY = "inputs"
 

@@ -7,7 +7,6 @@ from itertools import zip_longest
 from pathlib import Path
 from typing import NamedTuple
 
-from gact.consensus.shared import SharedWork
 from gact.core.effects import Effect, Transmission
 from gact.evidence.compare import NODE_OUTPUT_TYPES, find_first_difference
 from gact.evidence.inputs import iterate_inputs
@@ -15,6 +14,7 @@ from gact.evidence.manifest import read_manifest
 from gact.guard.hints import ReceivedHint, decode_hint_record
 from gact.load.catalog import RequestCatalog
 from gact.node.interface import NodeInterface
+from gact.replication.shared import SharedWork
 from gact.runtime.launcher.provisioning import CLUSTER_DIRECTORY
 from gact.runtime.live.construction import create_node
 from gact.runtime.replay.index import SharedIndex, decode_record

@@ -1,9 +1,9 @@
 """The outputs that a live node and its replay both write to a trace."""
 
-from gact.consensus.effects import Commit
 from gact.core.effects import Effect, SourceSelection, TraceEvent
 from gact.evidence.entries import SelectedSource
 from gact.guard.records import Decision
+from gact.replication.effects import Commit
 from gact.trace.recorder import Recorder
 
 

@@ -10,14 +10,16 @@ from pathlib import Path
 from msgspec.msgpack import encode
 from msgspec.structs import replace
 
-from gact.consensus.blocks import BlockValidator
-from gact.consensus.messages import Piece, Proposal, Submit
-from gact.consensus.payloads.piece_sender import PIECE_ORIGINS
-from gact.consensus.records import RecoveredState
 from gact.core.record_cache import RecordCache
 from gact.crypto.hashing import hash_bytes
 from gact.durable_files import write_durably
 from gact.guard.hints import ReceivedHint, encode_hint_record
+from gact.replication.blocks import BlockValidator
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.clients import Submit
+from gact.replication.messages.payloads import Piece
+from gact.replication.payloads.piece_sender import PIECE_ORIGINS
+from gact.replication.records import RecoveredState
 from gact.runtime.replay.content import ContentMapper, get_chunk_path
 from gact.runtime.replay.records import (
     FORMAT_VERSION,

@@ -2,9 +2,9 @@
 
 from msgspec import Struct
 
-from gact.consensus.records import RecoveredState
 from gact.core.effects import Multicast, Send, Transmission
 from gact.crypto.hashing import hash_fields
+from gact.replication.records import RecoveredState
 from gact.state.commands import Commands, Request
 
 FORMAT_VERSION = 3

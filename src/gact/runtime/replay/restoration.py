@@ -6,10 +6,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.consensus.messages import Message, Piece, Proposal, Submit
-from gact.consensus.payloads.coders import split_requests
-from gact.consensus.records import RecoveredState
 from gact.crypto.hashing import hash_bytes
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.clients import Submit
+from gact.replication.messages.payloads import Piece
+from gact.replication.messages.unions import Message
+from gact.replication.payloads.coders import split_requests
+from gact.replication.records import RecoveredState
 from gact.runtime.replay.content import ContentMapper, get_chunk_path
 from gact.runtime.replay.index import SharedIndex
 from gact.runtime.replay.records import (

@@ -6,7 +6,7 @@ A transmission is a row of the simulation kernel's `effects`: source, destinatio
 import numpy as np
 
 from gact.arrays import IntArray
-from gact.consensus.mempool import submit_row
+from gact.replication.mempool import submit_row
 from gact.runtime.sim.kernel.layout import NONE
 from gact.state.kernel_support import copy_words
 

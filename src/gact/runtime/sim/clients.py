@@ -5,10 +5,11 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 import gact.state.modelled_content  # noqa: F401 (declares its kernels for a preloading process)
-from gact.consensus.messages import Message, Reply
 from gact.load.generator import LoadGenerator
 from gact.native.loader import KernelModule
 from gact.node.inputs import Submissions
+from gact.replication.messages.clients import Reply
+from gact.replication.messages.unions import Message
 from gact.runtime.sim.costs import FRAME_BYTES, CostModel
 from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.machine import Kernel

@@ -8,9 +8,22 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.msgpack import encode
 
-from gact.consensus import messages
-from gact.consensus.messages import Message
 from gact.crypto.scheme import SignatureScheme
+from gact.replication.messages.blocks import Certificates, Header, Proposal
+from gact.replication.messages.clients import Acknowledgement, ReadResults, Redirect
+from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
+from gact.replication.messages.restart import RestartAnswer, RestartQuery
+from gact.replication.messages.rounds import (
+    AbstentionNotice,
+    LeaderProbe,
+    LeaderProbeAnswer,
+    SignalCertificate,
+    Timeout,
+    TimeoutSignal,
+    Vote,
+)
+from gact.replication.messages.sync import ChunkResponse, SyncResponse
+from gact.replication.messages.unions import Encapsulated, Message
 from gact.spec.hardware import CpuSpec
 from gact.state import request_row
 from gact.state.commands import Request
@@ -59,20 +72,20 @@ class CostModel:
         self._header_bytes = header_bytes = FRAME_BYTES + 300 + qc_bytes
         self._certificate_bytes = header_bytes + qc_bytes  # a header with its QC
         self.fixed_costs: dict[type, tuple[int, int]] = {
-            messages.Header: (header_bytes, round(cpu.receive_us + cpu.verify_us)),
-            messages.Vote: (FRAME_BYTES + 40 + _SIGNATURES_BYTES, share_us),
-            messages.Timeout: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
-            messages.TimeoutSignal: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
-            messages.AbstentionNotice: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
-            messages.SignalCertificate: (FRAME_BYTES + qc_bytes, receive_us),
-            messages.LeaderProbe: (FRAME_BYTES, receive_us),
-            messages.LeaderProbeAnswer: (FRAME_BYTES, receive_us),
-            messages.Certificates: (FRAME_BYTES + qc_bytes, receive_us),
-            messages.PayloadQuery: (FRAME_BYTES + 40, receive_us),
-            messages.PieceQuery: (FRAME_BYTES + 8, receive_us),
-            messages.RestartQuery: (FRAME_BYTES + 32, receive_us),
-            messages.RestartAnswer: (FRAME_BYTES + 32 + qc_bytes, receive_us),
-            messages.Redirect: (FRAME_BYTES + qc_bytes, receive_us),
+            Header: (header_bytes, round(cpu.receive_us + cpu.verify_us)),
+            Vote: (FRAME_BYTES + 40 + _SIGNATURES_BYTES, share_us),
+            Timeout: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
+            TimeoutSignal: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
+            AbstentionNotice: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
+            SignalCertificate: (FRAME_BYTES + qc_bytes, receive_us),
+            LeaderProbe: (FRAME_BYTES, receive_us),
+            LeaderProbeAnswer: (FRAME_BYTES, receive_us),
+            Certificates: (FRAME_BYTES + qc_bytes, receive_us),
+            PayloadQuery: (FRAME_BYTES + 40, receive_us),
+            PieceQuery: (FRAME_BYTES + 8, receive_us),
+            RestartQuery: (FRAME_BYTES + 32, receive_us),
+            RestartAnswer: (FRAME_BYTES + 32 + qc_bytes, receive_us),
+            Redirect: (FRAME_BYTES + qc_bytes, receive_us),
         }
 
     def measure_message(self, message: Message) -> tuple[int, int]:
@@ -80,32 +93,32 @@ class CostModel:
         if fixed_costs := self.fixed_costs.get(type(message)):
             return fixed_costs
         match message:
-            case messages.Proposal():
+            case Proposal():
                 size_bytes = self._header_bytes + message.header.payload_bytes
                 return self._measure_payload(size_bytes, _count_sessions(message.requests))
-            case messages.Piece():  # the receiver's check of its signature is metered
+            case Piece():  # the receiver's check of its signature is metered
                 return self._measure_payload(self._header_bytes + 80 + len(message.data), 0)
-            case messages.Acknowledgement():
+            case Acknowledgement():
                 size_bytes = self._certificate_bytes + len(message.heads) + len(message.paths)
                 return self._measure_payload(self._header_bytes + size_bytes, 0)
-            case messages.ReadResults():
+            case ReadResults():
                 size_bytes = message.proof.entries.size_bytes + len(message.proof.paths)
                 return self._measure_payload(self._certificate_bytes + size_bytes, 0)
-            case messages.PayloadResponse():
+            case PayloadResponse():
                 return self.measure_message(message.proposal)
-            case messages.Encapsulated():
+            case Encapsulated():
                 return self.measure_message(message.message)
-            case messages.SyncResponse():
+            case SyncResponse():
                 costs = [self.measure_message(proposal) for proposal in message.proposals]
                 return (
                     FRAME_BYTES + sum(size_bytes for size_bytes, _ in costs),
                     sum(cost_us + self.round_entry_us for _, cost_us in costs),
                 )
-            case messages.ChunkResponse():
+            case ChunkResponse():
                 return self._measure_payload(FRAME_BYTES + len(message.chunk), 0)
         return self._measure_payload(FRAME_BYTES + len(encode(message)), 0)
 
-    def measure_decoding(self, proposal: messages.Proposal) -> tuple[int, int]:
+    def measure_decoding(self, proposal: Proposal) -> tuple[int, int]:
         """Return the time to restore a payload from its pieces, and what parity adds to that."""
         size_bytes, bytes_per_us = proposal.header.payload_bytes, self.payload_rates[1]
         _, cost_us = self._measure_payload(size_bytes, _count_sessions(proposal.requests))

@@ -3,11 +3,11 @@
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from gact.consensus.messages import Proposal
-from gact.consensus.records import RecoveredState
 from gact.core.effects import Counters, SaveCounters
 from gact.faults.conditions import ActiveFault
 from gact.faults.disks import apply_restart_disk
+from gact.replication.messages.blocks import Proposal
+from gact.replication.records import RecoveredState
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.runtime.sim.objects import ObjectTable

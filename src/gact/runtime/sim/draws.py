@@ -14,11 +14,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from gact.advisors.hosting.builtin import AnswerFunction
-from gact.consensus.schedule import LeaderSchedule
 from gact.core.views import VIEW_ROUND_COUNT, get_last_round, get_view, is_reserved_view
 from gact.crypto.hashing import hash_fields
 from gact.evidence.forks import ForkId, ForkRecord
 from gact.faults.episodes import LEAD_IN_VIEW_COUNT, Episode, Exposure, get_view_duration_s
+from gact.replication.schedule import LeaderSchedule
 from gact.runtime.sim.copying import GraphCopier
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config

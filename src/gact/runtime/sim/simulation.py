@@ -13,8 +13,6 @@ from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.sim import AnswerSource, SimAdvisor
 from gact.advisors.observation import Observation
 from gact.arrays import IntArray
-from gact.consensus.records import RecoveredState
-from gact.consensus.shared import SharedWork
 from gact.core.environment import NEVER, Slot
 from gact.crypto.hashing import hash_fields
 from gact.crypto.tokens import TokenScheme
@@ -26,6 +24,8 @@ from gact.faults.schedule import FaultSchedule
 from gact.load.generator import LoadGenerator
 from gact.node.inputs import Start
 from gact.node.interface import NodeStatus
+from gact.replication.records import RecoveredState
+from gact.replication.shared import SharedWork
 from gact.runtime.drain import are_caught_up, get_stop_time_us
 from gact.runtime.sim.advice import AdviceDriver
 from gact.runtime.sim.clients import ClientDriver

@@ -13,9 +13,9 @@ from typing import Any
 
 from msgspec.structs import force_setattr
 
-from gact.consensus.effects import SaveCheckpoint
-from gact.consensus.records import Checkpoint
 from gact.deferred import defer_bytes
+from gact.replication.effects import SaveCheckpoint
+from gact.replication.records import Checkpoint
 from gact.storage.checkpoints import CHECKPOINT_EXTENTS
 
 MIN_RESIDENT_SNAPSHOT_COUNT = 2

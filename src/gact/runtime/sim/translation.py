@@ -4,16 +4,6 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
-from gact.consensus.effects import Commit, ModelledDecoding, Resend, SaveCheckpoint
-from gact.consensus.messages import (
-    ChunkResponse,
-    FetchQuery,
-    Message,
-    Piece,
-    Proposal,
-    Reply,
-    ShareMessage,
-)
 from gact.core import effects
 from gact.core.effects import SaveCounters
 from gact.core.local import flag_less, look_up, select_value
@@ -26,6 +16,12 @@ from gact.evidence.entries import (
     SentTimeout,
 )
 from gact.guard.records import Decision
+from gact.replication.effects import Commit, ModelledDecoding, Resend, SaveCheckpoint
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.clients import Reply
+from gact.replication.messages.payloads import Piece
+from gact.replication.messages.sync import ChunkResponse
+from gact.replication.messages.unions import FetchQuery, Message, ShareMessage
 from gact.runtime.sim.costs import CostModel
 from gact.runtime.sim.environment import SimEnvironment
 from gact.runtime.sim.kernel import layout

@@ -5,12 +5,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import (
     KeptChain,
     SurvivingBlocks,
 )
 from gact.errors import InputError
+from gact.replication.records import RecoveredState, SafetyRecord
 from gact.standing.recovery.disk_copies import (
     DiskCopy,
     find_epoch,

@@ -8,9 +8,9 @@ from pathlib import Path
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from gact.consensus.records import RecoveredState, SafetyRecord
-from gact.consensus.shared import SharedWork
 from gact.errors import InputError
+from gact.replication.records import RecoveredState, SafetyRecord
+from gact.replication.shared import SharedWork
 from gact.standing.directory import PREVIOUS_MEMBERSHIP_FILE, has_run_in_directory
 from gact.standing.fences import FENCE_SUFFIX
 from gact.standing.start_checks import (

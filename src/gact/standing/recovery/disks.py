@@ -7,13 +7,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import (
     KeptChain,
     SurvivingBlocks,
 )
-from gact.consensus.shared import SharedWork
 from gact.errors import InputError
+from gact.replication.records import RecoveredState, SafetyRecord
+from gact.replication.shared import SharedWork
 from gact.runtime.launcher.ports import is_local_address
 from gact.standing.directory import (
     is_one_host,

@@ -16,8 +16,8 @@ from gact.consensus.restart.epochs import (
     build_epoch_checkpoint,
     build_initial_state,
 )
-from gact.consensus.shared import SharedWork
 from gact.durable_files import sync_path
+from gact.replication.shared import SharedWork
 from gact.runtime.launcher.provisioning import name_data_root
 from gact.standing.directory import (
     PREVIOUS_MEMBERSHIP_FILE,

@@ -8,9 +8,9 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from gact.consensus.records import RecoveredState, SafetyRecord
 from gact.consensus.restart.epochs import KeptChain, SurvivingBlocks
 from gact.errors import InputError
+from gact.replication.records import RecoveredState, SafetyRecord
 from gact.standing.recovery.disk_copies import DiskCopy
 from gact.transport.membership import Membership
 

@@ -1,0 +1,1 @@
+"""What every consensus protocol needs: blocks, certificates, payloads, the mempool and catch-up."""

@@ -1,0 +1,168 @@
+"""Admission of proposals to the block tree, and what follows when a block is certified."""
+
+from collections.abc import Sequence
+from operator import attrgetter
+
+from msgspec.structs import replace
+
+from gact.consensus import pacemaker, safety_rules, suspicion
+from gact.core.effects import Persist, Send, TraceEvent
+from gact.replication import block_tree
+from gact.replication.blocks import Block, may_carry_payload
+from gact.replication.effects import SaveCheckpoint
+from gact.replication.mempool import requests as mempool
+from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
+from gact.replication.records import Checkpoint, RecoveredState
+from gact.replication.replica import Replica
+from gact.replication.result_limit import has_bounded_results
+from gact.replication.sync.retention import retire_generation
+
+_PRUNING_BLOCK_COUNT = 16
+_MAX_BLOCKS_PER_ROUND = 2
+
+
+def recover_blocks(replica: Replica, recovered: RecoveredState) -> None:
+    """Rebuild the tree from the node's own disk, whose certificates were verified before."""
+    if recovered.checkpoint is not None:
+        install_checkpoint(replica, recovered.checkpoint)
+    for record in recovered.records:
+        if isinstance(record, Proposal) and not replica.tree.find_block(record.header.digest):
+            parent = replica.tree.find_block(record.header.parent_qc.block_digest)
+            if parent is not None:
+                _link_block(replica, record, parent)
+
+
+def install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
+    anchor = replica.shared.validator.restore_anchor(checkpoint)
+    tree = block_tree.create_tree(anchor, replica.tree.tip_qc, checkpoint)
+    replica.tree = replace(tree, retained_generations=replica.tree.retained_generations)
+    mempool.remove_committed(replica.environment, anchor.block.head_rows, tree.tip.head_rows)
+
+
+def add_proposal(replica: Replica, proposal: Proposal) -> None:
+    """Store a verified proposal, and vote for it if it is the current round's."""
+    if _admit_proposal(replica, proposal, None) and (
+        replica.orphans.certified or replica.orphans.uncertified
+    ):
+        link_orphans(replica)
+    if len(replica.tree.blocks) > _PRUNING_BLOCK_COUNT:
+        replica.tree = block_tree.prune_abandoned_blocks(replica.tree)
+
+
+def add_certified_proposal(replica: Replica, proposal: Proposal, qc: QuorumCertificate) -> None:
+    """Store the proposal of the verified `qc`. The caller then calls `link_orphans`."""
+    if not _admit_proposal(replica, proposal, qc):
+        apply_qc(replica, qc)
+
+
+def report_conflict(replica: Replica, certified: Sequence[Header]) -> bool:
+    """Trace and return whether the verified chain `certified` contradicts the node's log."""
+    if is_conflict := block_tree.has_conflict(replica.tree, certified):
+        replica.effects.append(TraceEvent("commit_conflict", certified[0].height))
+    return is_conflict
+
+
+def link_orphans(replica: Replica) -> None:
+    """Move the orphans whose ancestors have arrived to the tree, and drop obsolete ones."""
+    linked_digests = set()
+    for orphan in replica.orphans.orphans:
+        tree = replica.tree
+        if orphan.round <= tree.committed.round or tree.find_block(orphan.parent_qc.block_digest):
+            linked_digests.add(orphan.digest)
+            _admit_proposal(replica, orphan.proposal, orphan.qc)
+    replica.orphans = replica.orphans.remove_digests(linked_digests)
+
+
+def apply_qc(replica: Replica, qc: QuorumCertificate) -> None:
+    """If the node holds the block of the verified `qc`, commit and prune what that allows."""
+    block = replica.tree.find_block(qc.block_digest)
+    if block is None:
+        replica.orphans = replica.orphans.apply_qc(qc, replica.config.max_block_bytes)
+        return
+    if block is replica.tree.tip:
+        return
+    shared = replica.shared
+    tree, effects = shared.certify_block(replica.tree, block, qc, shared.validator)
+    replica.tree = tree
+    if block is tree.tip:
+        replica.full_blocks = mempool.record_block(replica.full_blocks, block)
+    if effects:
+        replica.effects += effects
+        replica.environment[suspicion.COMMIT_TIME] = replica.environment.now_us
+        mempool.remove_committed(replica.environment, tree.committed.head_rows, tree.tip.head_rows)
+    if (checkpoint := block_tree.build_checkpoint(tree)) is not None:
+        replica.tree = block_tree.prune_to_checkpoint(tree, checkpoint, retire_generation(replica))
+        record = replica.safety.build_record(replica.entry.certificates)
+        replica.effects.append(SaveCheckpoint(checkpoint, record, sync=False))
+
+
+def _admit_proposal(replica: Replica, proposal: Proposal, qc: QuorumCertificate | None) -> bool:
+    """Return whether the tree has gained a block."""
+    tree, header, high_qc = replica.tree, proposal.header, replica.entry.high_qc
+    if header.digest == high_qc.block_digest:
+        qc = high_qc
+    if header.round <= tree.committed.round:
+        return False
+    held_digests = [block.digest for block in tree.blocks if block.round == header.round]
+    # An equivocating leader must not fill the memory or the disk.
+    if header.digest in held_digests or (qc is None and len(held_digests) >= _MAX_BLOCKS_PER_ROUND):
+        return False
+    parent = tree.find_block(header.parent_qc.block_digest)
+    if parent is None:
+        replica.orphans = replica.orphans.add_proposal(proposal, qc, replica.config.max_block_bytes)
+        return False
+    if (
+        qc is None
+        and proposal.requests
+        and not may_carry_payload(parent.header, header.round, header.execution)
+    ):
+        return False
+    block = _link_block(replica, proposal, parent)
+    if block is None:
+        return False
+    replica.effects.append(Persist(block.proposal, sync=False))
+    if block.round == replica.entry.round:
+        _send_vote(replica, block, parent)
+    elif qc is not None:
+        apply_qc(replica, qc)
+    return True
+
+
+def _link_block(replica: Replica, proposal: Proposal, parent: Block) -> Block | None:
+    block = replica.shared.validator.validate_block(proposal, parent)
+    if block is not None:
+        # In round order, so that nodes which got the same blocks in any order have equal trees.
+        blocks = sorted((*replica.tree.blocks, block), key=attrgetter("round"))
+        replica.tree = replace(replica.tree, blocks=tuple(blocks))
+        if parent is not replica.tree.tip:
+            apply_qc(replica, proposal.header.parent_qc)
+    return block
+
+
+def _send_vote(replica: Replica, block: Block, parent: Block) -> None:
+    header, tree = block.header, replica.tree
+    # A node whose log has passed the parent cannot rely on having its execution digests.
+    if parent.round < tree.committed.round or header.execution != tree.get_child_execution(parent):
+        return
+    if not has_bounded_results(replica.config, tree, parent, block.requests):
+        return
+    is_endorsing = not block.ends_view or _endorse_nominee(replica, header.nominee)
+    signer, cluster_id = replica.environment.share_signer, replica.config.cluster_id
+    try:
+        replica.safety, vote, record = safety_rules.sign_vote(
+            replica.safety, signer, cluster_id, block, is_endorsing
+        )
+    except safety_rules.SigningRefusedError:
+        return
+    pacemaker.record_vote(replica, vote)
+    # One sync covers the payload, the parent QC and the vote, before the vote leaves.
+    replica.effects += (Persist(record, sync=True), Send(header.proposer, vote))
+
+
+def _endorse_nominee(replica: Replica, nominee: int) -> bool:
+    """Return whether this node would have named `nominee` for the next view too."""
+    if not replica.shared.schedule.is_substitute(nominee):
+        return nominee == replica.parameters.nominee
+    if is_endorsing := nominee == suspicion.select_substitute(replica):
+        replica.effects.append(TraceEvent("leader_suspected", replica.entry.view + 1))
+    return is_endorsing

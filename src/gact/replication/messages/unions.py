@@ -1,0 +1,83 @@
+"""The unions of messages that runtimes decode."""
+
+from gact.replication.messages.blocks import Certificates, Header, Proposal
+from gact.replication.messages.clients import Reply, Submit
+from gact.replication.messages.encoding import WireStruct
+from gact.replication.messages.launcher import TimeZero
+from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
+from gact.replication.messages.restart import (
+    LostDiskNotice,
+    LostDiskQuery,
+    Poll,
+    PollAnswer,
+    PollQuery,
+    PollResult,
+    RestartAnswer,
+    RestartQuery,
+)
+from gact.replication.messages.rounds import (
+    AbstentionNotice,
+    Accusation,
+    LeaderProbe,
+    LeaderProbeAnswer,
+    SignalCertificate,
+    Timeout,
+    TimeoutSignal,
+    Vote,
+)
+from gact.replication.messages.sync import (
+    ChunkQuery,
+    ChunkResponse,
+    SnapshotOffer,
+    SyncNotice,
+    SyncQuery,
+    SyncResponse,
+)
+
+ShareMessage = Vote | Timeout | TimeoutSignal | AbstentionNotice | PollAnswer
+
+
+FetchQuery = PayloadQuery | SyncQuery | ChunkQuery
+
+
+PeerMessage = (
+    Header
+    | Proposal
+    | Vote
+    | Certificates
+    | Timeout
+    | TimeoutSignal
+    | AbstentionNotice
+    | SignalCertificate
+    | Accusation
+    | PayloadQuery
+    | PayloadResponse
+    | Piece
+    | PieceQuery
+    | SyncQuery
+    | SyncResponse
+    | SyncNotice
+    | SnapshotOffer
+    | ChunkQuery
+    | ChunkResponse
+    | RestartQuery
+    | RestartAnswer
+    | LostDiskQuery
+    | LostDiskNotice
+    | LeaderProbe
+    | LeaderProbeAnswer
+    | PollQuery
+    | Poll
+    | PollAnswer
+    | PollResult
+)
+
+
+class Encapsulated(WireStruct, frozen=True, tag=21):
+    """A message on a private channel between colluding nodes. A correct node ignores it."""
+
+    channel: int
+    message: PeerMessage
+
+
+Message = PeerMessage | Encapsulated | TimeZero | Submit | Reply

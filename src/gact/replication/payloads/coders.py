@@ -1,0 +1,153 @@
+"""The content of pieces. Live nodes encode and hash it, and the simulator models both."""
+
+from collections.abc import Sequence
+from typing import Annotated, Protocol, cast
+
+from msgspec import DecodeError, Meta, Struct
+from msgspec.msgpack import Decoder, encode
+
+from gact.core.config import ClusterConfig
+from gact.core.effects import Effect
+from gact.core.environment import Environment, Register, Slot
+from gact.core.local import flag_less, get_maximum
+from gact.crypto.hashing import hash_bytes
+from gact.crypto.scheme import ContentHash
+from gact.replication.blocks import BlockValidator
+from gact.replication.effects import ModelledDecoding
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.payloads import Piece
+from gact.replication.payloads.reed_solomon import decode_pieces, encode_pieces
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
+from gact.state.commands import REQUEST_OVERHEAD_BYTES, Request
+
+_PIECES: tuple[Slot[dict[int, bytes]], ...] = tuple(
+    Slot(f"pieces_{index}", {}) for index in range(OPEN_ROUND_COUNT)
+)
+_TOKEN_SUMS = tuple(Register(f"piece_token_sum_{index}") for index in range(OPEN_ROUND_COUNT))
+_LAST_INDEXES = tuple(Register(f"last_piece_index_{index}") for index in range(OPEN_ROUND_COUNT))
+
+
+class PieceCoder(Protocol):
+    """Each `index` may be a local integer."""
+
+    def split_payload(
+        self, proposal: Proposal, data_count: int, indexes: Sequence[int]
+    ) -> list[bytes]:
+        """Return the `data` of the pieces at `indexes`."""
+
+    def hash_data(self, data: bytes, index: int) -> bytes: ...
+
+    def clear_pieces(self, environment: Environment, round_number: int) -> None: ...
+
+    def store_piece(self, environment: Environment, piece: Piece, index: int) -> None:
+        """A round's pieces differ in `index`, and agree in `data_count` and in length."""
+
+    def join_pieces(
+        self, environment: Environment, piece: Piece, effects: list[Effect]
+    ) -> Proposal | None:
+        """Decode the `data_count` stored pieces, which include `piece`.
+
+        The caller compares the result with the header's payload digest.
+        """
+
+
+def create_piece_coder(
+    name: ContentHash, config: ClusterConfig, validator: BlockValidator
+) -> PieceCoder:
+    return ExactCoder(config) if name == "blake3" else ModelledCoder(validator)
+
+
+def split_requests(
+    requests: tuple[Request, ...], data_count: int, indexes: Sequence[int]
+) -> list[bytes]:
+    return encode_pieces(encode(requests), data_count, indexes)
+
+
+class ExactCoder:
+    def __init__(self, config: ClusterConfig) -> None:
+        max_length = Meta(max_length=config.max_block_bytes // REQUEST_OVERHEAD_BYTES)
+        self._decode_requests = Decoder(Annotated[tuple[Request, ...], max_length]).decode
+
+    def split_payload(
+        self, proposal: Proposal, data_count: int, indexes: Sequence[int]
+    ) -> list[bytes]:
+        return split_requests(proposal.requests, data_count, indexes)
+
+    def hash_data(self, data: bytes, index: int) -> bytes:
+        return hash_bytes(data) + bytes([index])
+
+    def clear_pieces(self, environment: Environment, round_number: int) -> None:
+        environment.store_slot(_PIECES[round_number % OPEN_ROUND_COUNT], {})
+
+    def store_piece(self, environment: Environment, piece: Piece, index: int) -> None:
+        slot = _PIECES[piece.header.round % OPEN_ROUND_COUNT]
+        environment.store_slot(slot, environment.load_slot(slot) | {index: piece.data})
+
+    def join_pieces(
+        self, environment: Environment, piece: Piece, effects: list[Effect]
+    ) -> Proposal | None:
+        pieces = environment.load_slot(_PIECES[piece.header.round % OPEN_ROUND_COUNT])
+        try:
+            return Proposal(piece.header, self._decode_requests(decode_pieces(pieces)))
+        except (DecodeError, RecursionError, UnicodeDecodeError):
+            return None
+
+
+class ModelledData(Struct, frozen=True, eq=False):
+    """Any piece of `proposal`. All indexes have equal ones, so nodes share their steps."""
+
+    proposal: Proposal
+    digest: bytes  # of the requests, which a faulty leader's header may not match
+    size_bytes: int
+
+    def __len__(self) -> int:
+        return self.size_bytes
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ModelledData) and self.digest == other.digest
+
+    def __hash__(self) -> int:
+        return hash(self.digest)
+
+    @property
+    def token(self) -> int:
+        return int.from_bytes(self.digest[:7], "little")
+
+
+class ModelledCoder:
+    """Pieces restore a payload if all of them are of that payload, as those of the real code do."""
+
+    def __init__(self, validator: BlockValidator) -> None:
+        self._validator = validator
+
+    def split_payload(
+        self, proposal: Proposal, data_count: int, indexes: Sequence[int]
+    ) -> list[bytes]:
+        digest = self._validator.tabulate_payload(proposal)[1]
+        data = ModelledData(proposal, digest, -(-proposal.header.payload_bytes // data_count))
+        return [cast(bytes, data)] * len(indexes)
+
+    def hash_data(self, data: bytes, index: int) -> bytes:
+        return cast(ModelledData, data).digest
+
+    def clear_pieces(self, environment: Environment, round_number: int) -> None:
+        for registers in (_TOKEN_SUMS, _LAST_INDEXES):
+            environment[registers[round_number % OPEN_ROUND_COUNT]] = 0
+
+    def store_piece(self, environment: Environment, piece: Piece, index: int) -> None:
+        position = piece.header.round % OPEN_ROUND_COUNT
+        last_index = _LAST_INDEXES[position]
+        environment[_TOKEN_SUMS[position]] += cast(ModelledData, piece.data).token
+        environment[last_index] = get_maximum(environment[last_index], index)
+
+    def join_pieces(
+        self, environment: Environment, piece: Piece, effects: list[Effect]
+    ) -> Proposal | None:
+        data, position = cast(ModelledData, piece.data), piece.header.round % OPEN_ROUND_COUNT
+        has_parity = 1 - flag_less(environment[_LAST_INDEXES[position]], piece.data_count)
+        effects.append(ModelledDecoding(data.proposal, has_parity))
+        if environment[_TOKEN_SUMS[position]] != piece.data_count * data.token:
+            return None
+        if data.proposal.header is piece.header:
+            return data.proposal
+        return Proposal(piece.header, data.proposal.requests)

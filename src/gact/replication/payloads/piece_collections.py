@@ -1,0 +1,77 @@
+"""What a node records of the pieces of its open rounds, and the loss that it infers from them."""
+
+from typing import NamedTuple
+
+from gact.core.environment import LONG_AGO, NEVER, Environment, MessageTable, Register, Timer
+from gact.core.local import flag_less, get_maximum, get_minimum, read_exact, select_value
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
+from gact.replication.replica import Replica
+
+REPAIR_TIMER = Timer("piece_repair")
+OWN_PIECES = MessageTable("own_pieces", OPEN_ROUND_COUNT)  # of the node's stripe, by round
+ZONE_SENT_US = Register("zone_sent_us", LONG_AGO)  # when the roots of this zone last had pieces
+
+_LOSS_SCALE = 1 << 12
+_MAX_LOSS = _LOSS_SCALE * 5 // 9  # with f faulty nodes, among the roots and among the relays
+_LOSS_RISE_DIVISOR, _LOSS_DECAY_DIVISOR = 2, 16
+_LOSS = Register("piece_loss")  # the recent fraction of pieces that the node's relays did not bring
+
+
+class Collection(NamedTuple):
+    """The registers of one open round."""
+
+    key: Register  # identifies the header and the encoding
+    round: Register
+    leader: Register
+    held_bits: Register  # by stripe
+    missing_count: Register  # negative once the node has more pieces than it needs
+    relayed_count: Register  # of the first attempt's pieces that came without a query
+    arrival_us: Register  # of the latest piece
+    sent_count: Register
+    sent_bits: Register  # by stripe
+    idle_us: Register  # without a new piece, until the node fetches
+    repair_count: Register
+    repair_us: Register
+
+
+COLLECTIONS = tuple(
+    Collection(
+        *[
+            Register(f"piece_{name}_{index}", NEVER if name == "repair_us" else 0)
+            for name in Collection._fields
+        ]
+    )
+    for index in range(OPEN_ROUND_COUNT)
+)
+
+
+def is_round_open(replica: Replica, round_number: int) -> bool:
+    """The pieces of a view that has failed would only delay the next one."""
+    entry = replica.entry
+    has_failed = entry.high_qc.round < round_number < entry.round
+    return entry.round - OPEN_ROUND_COUNT < round_number <= entry.round and not has_failed
+
+
+def set_repair_time(environment: Environment, collection: Collection, time_us: int) -> None:
+    environment[collection.repair_us] = time_us
+    for other in COLLECTIONS:
+        if other is not collection:
+            time_us = get_minimum(time_us, environment[other.repair_us])
+    environment[REPAIR_TIMER] = time_us
+
+
+def update_loss(environment: Environment, relayed_count: int, sent_count: int) -> None:
+    """Account for the round that leaves its collection. Its late pieces have arrived by now."""
+    lost_count = get_maximum(sent_count - relayed_count, 0)
+    change = _LOSS_SCALE * lost_count // get_maximum(sent_count, 1) - environment[_LOSS]
+    divisor = select_value(flag_less(0, change), _LOSS_RISE_DIVISOR, _LOSS_DECAY_DIVISOR)
+    environment[_LOSS] += change // divisor
+
+
+def record_reported_loss(environment: Environment) -> None:
+    """A leader gets no pieces, so its neighbors' queries are its only sign of a loss."""
+    environment[_LOSS] += (_MAX_LOSS - environment[_LOSS]) // 3
+
+
+def read_loss_fraction(environment: Environment) -> float:
+    return min(read_exact(environment[_LOSS]), _MAX_LOSS) / _LOSS_SCALE

@@ -1,0 +1,149 @@
+"""A follower's part in striping: it verifies, relays and decodes pieces.
+
+A signature only shows that the leader sent a piece. A decoded payload counts only if it matches
+the header's digest, so pieces of an inconsistent encoding are no worse than withheld ones.
+"""
+
+from gact.core.config import NO_NODE
+from gact.core.effects import Relay
+from gact.core.environment import NEVER
+from gact.core.local import flag_different, get_maximum, get_minimum, look_up, select_value
+from gact.crypto.hashing import hash_fields
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.payloads import Piece
+from gact.replication.payloads.piece_collections import (
+    COLLECTIONS,
+    OWN_PIECES,
+    ZONE_SENT_US,
+    Collection,
+    set_repair_time,
+    update_loss,
+)
+from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
+from gact.replication.quorum.statements import build_piece_statement
+from gact.replication.replica import Replica
+
+MAX_EXPANSION = 6  # of `sent_count` over `data_count`
+
+_PADDING_BYTES = 64  # per piece
+
+
+def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
+    """Return the unverified proposal, if this piece of an open round completes it.
+
+    The header is verified. If the pieces encode no requests, the proposal has none.
+    """
+    environment, header, shared = replica.environment, piece.header, replica.shared
+    layout, node = shared.relay_tree.stripe_layout, environment.node_id
+    if not _has_legal_fields(piece, layout.stripe_count):
+        return None
+    collection = COLLECTIONS[header.round % OPEN_ROUND_COUNT]
+    is_root = 1 - flag_different(environment.sender, header.proposer)
+    relay = select_value(is_root, node, environment.sender)
+    bit, key = look_up(layout.stripe_bits, relay), _compute_key(piece)
+    sent_bits = _compute_sent_bits(replica, piece)
+    if not bit * (sent_bits // get_maximum(bit, 1) % 2):
+        return None
+    is_first = bool(environment[collection.key] != key)
+    if is_first and environment[collection.round] >= header.round:
+        return None
+    if not is_first and environment[collection.held_bits] // bit % 2:
+        return None
+    index = layout.get_index(look_up(layout.stripes, relay), header.proposer)
+    digest = shared.piece_coder.hash_data(piece.data, index)
+    statement = build_piece_statement(replica.config.cluster_id, piece, digest)
+    if not shared.scheme.verify(header.proposer, statement, piece.signature):
+        return None
+    if is_first:
+        _open_collection(replica, collection, piece, key)
+    environment[collection.held_bits] += bit
+    environment[collection.missing_count] -= 1
+    environment[collection.arrival_us] = environment.now_us
+    if bit == look_up(layout.stripe_bits, node):
+        _relay_piece(replica, piece, is_root)
+        relay = node
+    if piece.attempt:
+        environment[collection.sent_bits] = get_maximum(
+            environment[collection.sent_bits], sent_bits
+        )
+    else:
+        groups = look_up(layout.group_indexes, relay), look_up(layout.group_indexes, node)
+        is_fetched = flag_different(*groups) * get_minimum(environment[collection.repair_count], 1)
+        environment[collection.relayed_count] += 1 - is_fetched
+    if environment[collection.missing_count] < 0:
+        return None
+    shared.piece_coder.store_piece(environment, piece, index)
+    if environment[collection.missing_count]:
+        return None
+    proposal = shared.piece_coder.join_pieces(environment, piece, replica.effects)
+    shared.piece_coder.clear_pieces(environment, header.round)
+    set_repair_time(environment, collection, NEVER)
+    return proposal or Proposal(header, ())
+
+
+def _has_legal_fields(piece: Piece, stripe_count: int) -> bool:
+    """They bound what a faulty leader makes others relay, as a multiple of its payload.
+
+    A request's encoding is less than twice its `size_bytes`.
+    """
+    data_count, max_bytes = piece.data_count, 2 * piece.header.payload_bytes
+    return (
+        1 <= data_count <= piece.sent_count < stripe_count
+        and piece.sent_count <= MAX_EXPANSION * data_count
+        and 0 <= piece.attempt < 1 << 8
+        and 0 < len(piece.data) <= max_bytes // data_count + _PADDING_BYTES
+    )
+
+
+def _compute_key(piece: Piece) -> int:
+    """The exact fields keep pieces that cannot be decoded together apart, whatever the digests."""
+    prefix = int.from_bytes(hash_fields(piece.header.digest, piece.sent_count)[:3], "little")
+    return (len(piece.data) * MAX_PIECE_COUNT + piece.data_count << 24 | prefix) * 2 + 1
+
+
+def _compute_sent_bits(replica: Replica, piece: Piece) -> int:
+    layout, leader = replica.shared.relay_tree.stripe_layout, piece.header.proposer
+    count = min(
+        piece.sent_count + min(piece.attempt, 1) * piece.data_count, layout.stripe_count - 1
+    )
+    return (2 << layout.get_stripe(count - 1, leader)) - 1 & ~layout.stripe_bits[leader]
+
+
+def _open_collection(replica: Replica, collection: Collection, piece: Piece, key: int) -> None:
+    environment, header, relay_tree = replica.environment, piece.header, replica.shared.relay_tree
+    update_loss(
+        environment, environment[collection.relayed_count], environment[collection.sent_count]
+    )
+    replica.shared.piece_coder.clear_pieces(environment, header.round)
+    last_stripe = relay_tree.stripe_layout.get_stripe(piece.sent_count - 1, header.proposer)
+    stripe_us = relay_tree.planner.estimate_stripe_us(len(piece.data), last_stripe)
+    # A slow link delivers pieces at intervals of their time on it.
+    link_us = 1_000_000 * len(piece.data) // replica.config.egress_bytes_per_s
+    idle_us = max((replica.config.fetch_delay_us + stripe_us) // 2, 2 * link_us)
+    environment[collection.key], environment[collection.round] = key, header.round
+    environment[collection.leader] = header.proposer
+    zone_indexes = relay_tree.stripe_layout.zone_indexes
+    is_remote = flag_different(
+        look_up(zone_indexes, environment.node_id), zone_indexes[header.proposer]
+    )
+    environment[ZONE_SENT_US] = select_value(
+        is_remote, environment[ZONE_SENT_US], environment.now_us
+    )
+    environment[collection.held_bits] = environment[collection.relayed_count] = 0
+    environment[collection.missing_count] = piece.data_count
+    environment[collection.sent_count] = piece.sent_count
+    environment[collection.sent_bits] = _compute_sent_bits(replica, piece)
+    environment[collection.idle_us], environment[collection.repair_count] = idle_us, 0
+    set_repair_time(environment, collection, environment.now_us + idle_us)
+
+
+def _relay_piece(replica: Replica, piece: Piece, is_root: int) -> None:
+    environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
+    environment.retain_message(OWN_PIECES, piece.header.round % OPEN_ROUND_COUNT)
+    relays, start, stop = layout.get_relays(environment.node_id)
+    receivers = layout.get_receivers(environment.node_id, piece.header.parent_qc.voters)
+    replica.effects += (
+        Relay(relays, start, select_value(is_root, stop, start), NO_NODE, piece),
+        Relay(*receivers, piece.header.proposer, piece),
+    )

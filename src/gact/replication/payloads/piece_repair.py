@@ -1,0 +1,131 @@
+"""Queries for the pieces that a node's relays did not bring, and their answers."""
+
+from collections.abc import Sequence
+
+from gact.core.config import NO_NODE
+from gact.core.effects import Relay
+from gact.core.environment import NEVER, Environment, Routine, RoutineResult, Table
+from gact.core.local import (
+    flag_different,
+    flag_less,
+    get_maximum,
+    get_minimum,
+    look_up,
+    select_value,
+)
+from gact.replication.effects import Resend
+from gact.replication.messages.payloads import PieceQuery
+from gact.replication.payloads import server
+from gact.replication.payloads.piece_collections import (
+    COLLECTIONS,
+    OWN_PIECES,
+    Collection,
+    is_round_open,
+    set_repair_time,
+)
+from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
+from gact.replication.replica import Replica
+
+_PIECE_REPAIR_COUNT, _MAX_REPAIR_COUNT = 2, 8  # the later ones ask for a whole copy
+_MAX_QUERY_COUNT = 8  # per repair
+_QUERIES_PER_PIECE = 3  # with f faulty relays, about a third of the queries get an answer
+_BITS = tuple(1 << stripe for stripe in range(MAX_PIECE_COUNT))
+
+_ANSWERED_ROUNDS = Table("answered_piece_round")  # the highest, by requester
+_STRIPE_SELECTION = Routine("stripe_selection", has_mailbox=False)
+
+
+def request_pieces(replica: Replica) -> None:
+    """For each round whose pieces have stopped arriving, ask the relays of another group."""
+    environment, entry_round = replica.environment, replica.entry.round
+    for round_number in range(entry_round - OPEN_ROUND_COUNT + 1, entry_round + 1):
+        collection = COLLECTIONS[round_number % OPEN_ROUND_COUNT]
+        if environment.now_us < environment[collection.repair_us]:
+            continue
+        idle_us = environment[collection.idle_us]
+        due_us = environment[collection.arrival_us] + idle_us
+        if (
+            not _lacks_payload(replica, round_number)
+            or environment[collection.round] != round_number
+        ):
+            due_us = NEVER
+        elif environment.now_us >= due_us:
+            _send_queries(replica, collection, round_number)
+            count = environment[collection.repair_count] = environment[collection.repair_count] + 1
+            is_last = 1 - flag_less(count, _MAX_REPAIR_COUNT)
+            due_us = select_value(is_last, NEVER, environment.now_us + idle_us)
+        set_repair_time(environment, collection, due_us)
+
+
+def _lacks_payload(replica: Replica, round_number: int) -> bool:
+    held = [block.round for block in replica.tree.blocks]
+    held += [orphan.round for orphan in replica.orphans.orphans]
+    return (
+        is_round_open(replica, round_number)
+        and round_number > replica.tree.tip.round
+        and round_number not in held
+    )
+
+
+def _send_queries(replica: Replica, collection: Collection, round_number: int) -> None:
+    environment, relay_tree = replica.environment, replica.shared.relay_tree
+    layout, node = relay_tree.stripe_layout, environment.node_id
+    attempt = environment[collection.repair_count]
+    query = PieceQuery(round_number, is_whole=bool(attempt >= _PIECE_REPAIR_COUNT))
+    if query.is_whole:
+        count, stripes = 1, [look_up(layout.stripes, node) % layout.stripe_count]
+    else:
+        bits = environment[collection.sent_bits], environment[collection.held_bits]
+        arguments = *bits, _QUERIES_PER_PIECE * environment[collection.missing_count], attempt
+        _, (count, *stripes), _ = environment.call_routine(
+            _STRIPE_SELECTION, _select_stripes, None, arguments
+        )
+        leader = environment[collection.leader]
+        groups = look_up(layout.group_indexes, node), look_up(layout.group_indexes, leader)
+        replica.effects.append(
+            relay_tree.build_optional_send(1 - flag_different(*groups), leader, query)
+        )
+    for rank, stripe in enumerate(stripes):
+        relays, index = layout.get_neighbor(node, attempt, stripe)
+        replica.effects.append(Relay(relays, index, index + flag_less(rank, count), NO_NODE, query))
+
+
+def _select_stripes(
+    state: None, item: None, arguments: Sequence[int], environment: Environment
+) -> RoutineResult:
+    """Return a count, and then that many stripes that were sent and are not held.
+
+    The attempts start at alternate ends. As a routine, the simulator records this loop only once.
+    """
+    sent_bits, held_bits, max_count, attempt = arguments
+    max_count, count, packed = get_minimum(max_count, _MAX_QUERY_COUNT), 0, 0
+    for offset in range(MAX_PIECE_COUNT):
+        stripe = select_value(attempt % 2, MAX_PIECE_COUNT - 1 - offset, offset)
+        bit = look_up(_BITS, stripe)
+        is_selected = (
+            sent_bits // bit % 2 * (1 - held_bits // bit % 2) * flag_less(count, max_count)
+        )
+        packed = select_value(is_selected, packed * MAX_PIECE_COUNT + stripe, packed)
+        count += is_selected
+    stripes = [
+        packed // MAX_PIECE_COUNT**index % MAX_PIECE_COUNT for index in range(_MAX_QUERY_COUNT)
+    ]
+    return state, None, (count, *stripes), ()
+
+
+def handle_query(replica: Replica, query: PieceQuery) -> None:
+    """Send the piece of this node's stripe, unless the requester has got it or a later one."""
+    environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
+    position, requester = query.round % OPEN_ROUND_COUNT, environment.sender
+    if not 0 < query.round <= replica.entry.round:
+        return
+    if query.is_whole:
+        server.send_round_payload(replica, query.round)
+        return
+    collection, bit = COLLECTIONS[position], look_up(layout.stripe_bits, environment.node_id)
+    is_due = flag_less(0, bit) * (environment[collection.held_bits] // get_maximum(bit, 1) % 2)
+    is_due *= 1 - flag_different(environment[collection.round], query.round)
+    if is_due * flag_less(environment.load_value(_ANSWERED_ROUNDS, requester), query.round):
+        environment.store_value(_ANSWERED_ROUNDS, requester, query.round)
+        replica.effects.append(Resend(requester, OWN_PIECES, position))

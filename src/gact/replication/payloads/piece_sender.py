@@ -1,0 +1,154 @@
+"""The leader's part in striping: it encodes and signs the pieces, and sends each to its roots."""
+
+from collections.abc import Sequence
+from itertools import product
+
+from msgspec.structs import replace
+
+from gact.core.effects import Multicast, TraceEvent
+from gact.core.environment import Environment, Register, Table
+from gact.core.local import flag_different, look_up, read_exact
+from gact.core.record_cache import RecordCache
+from gact.core.tcp_model import IDLE_TIMEOUT_US
+from gact.core.views import get_view
+from gact.crypto.bitmaps import has_node
+from gact.replication import sources
+from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.payloads import Piece, PieceQuery
+from gact.replication.payloads import piece_collections
+from gact.replication.payloads.stripe_plans import StripePlan
+from gact.replication.quorum.statements import build_piece_statement
+from gact.replication.replica import Replica
+from gact.replication.shared import SharedWork
+
+PIECE_ORIGINS = RecordCache[tuple[Proposal, int]]("origin")
+"""The proposal and the index of a piece that this process has encoded, for a replay's recording."""
+
+_MAX_ATTEMPT = 2
+_FAULTY_LOSS_FRACTION = 1 / 3
+_ADVISED_ROOT_DIVISOR = 4
+_DATA_COUNT, _SENT_COUNT = Register("sent_data_count"), Register("sent_piece_count")
+_ROUND, _ATTEMPT = Register("striped_round"), Register("piece_attempt")
+_HAS_QUERIED, _QUERY_COUNT = (
+    Table("has_queried_piece"),
+    Register("piece_query_count"),
+)  # per attempt
+
+
+def send_pieces(replica: Replica, proposal: Proposal) -> None:
+    environment, header = replica.environment, proposal.header
+    is_idle = bool(
+        environment.now_us - environment[piece_collections.ZONE_SENT_US] > IDLE_TIMEOUT_US
+    )
+    environment[piece_collections.ZONE_SENT_US] = environment.now_us
+    loss_fraction = piece_collections.read_loss_fraction(environment)
+    if count_uncommitted_views(replica):  # whatever made that view fail may affect the relays too
+        loss_fraction = max(loss_fraction, _FAULTY_LOSS_FRACTION)
+    plan = replica.shared.relay_tree.planner.select_plan(
+        header.payload_bytes, header.proposer, loss_fraction, is_idle
+    )
+    environment[_DATA_COUNT], environment[_SENT_COUNT] = plan
+    environment[_ROUND] = header.round
+    _begin_attempt(environment, 0)
+    layout = replica.shared.relay_tree.stripe_layout
+    roots = layout.list_roots(header.proposer, range(plan.sent_count))
+    roots += _select_second_roots(replica, header, [layout.stripes[root] for root in roots])
+    replica.effects += build_transmissions(replica.shared, environment, proposal, plan, 0, roots)
+
+
+def count_uncommitted_views(replica: Replica) -> int:
+    """Return the number of whole views since that of the last committed block."""
+    return max(replica.entry.view - get_view(replica.tree.committed.round) - 1, 0)
+
+
+def record_query(replica: Replica, query: PieceQuery) -> None:
+    """Send further pieces once most of the leader's own group lack some.
+
+    These neighbors see a loss long before the QC is overdue, and no slow start misleads them.
+    """
+    environment, block = replica.environment, replica.leader.block
+    if block is None or block.round != query.round or query.is_whole:
+        return
+    layout, leader = replica.shared.relay_tree.stripe_layout, block.header.proposer
+    group = layout.groups[layout.group_indexes[leader]]
+    sender_group = look_up(layout.group_indexes, environment.sender)
+    is_new = 1 - flag_different(sender_group, layout.group_indexes[leader])
+    is_new *= 1 - environment.load_value(_HAS_QUERIED, environment.sender)
+    if is_new and environment[_ROUND] == block.round:
+        environment.store_value(_HAS_QUERIED, environment.sender, 1)
+        environment[_QUERY_COUNT] += 1
+        if 2 * environment[_QUERY_COUNT] >= len(group):
+            piece_collections.record_reported_loss(environment)
+            resend_pieces(replica, block.proposal)
+
+
+def resend_pieces(replica: Replica, proposal: Proposal) -> None:
+    """Send up to `data_count` further pieces: first on unused stripes, then through other roots."""
+    environment, leader = replica.environment, proposal.header.proposer
+    if environment[_ROUND] != proposal.header.round:
+        return
+    layout = replica.shared.relay_tree.stripe_layout
+    plan = StripePlan(read_exact(environment[_DATA_COUNT]), read_exact(environment[_SENT_COUNT]))
+    piece_count, attempt = layout.stripe_count - 1, read_exact(environment[_ATTEMPT]) + 1
+    attempt = max(attempt, 1 if plan.sent_count < piece_count else 2)
+    if attempt > _MAX_ATTEMPT:
+        return
+    _begin_attempt(environment, attempt)
+    stop = min(plan.sent_count + plan.data_count, piece_count)
+    indexes = range(plan.sent_count, stop) if attempt == 1 else range(plan.data_count)
+    roots = layout.list_roots(leader, indexes, attempt - 1)
+    replica.effects += build_transmissions(
+        replica.shared, environment, proposal, plan, attempt, roots
+    )
+
+
+def _begin_attempt(environment: Environment, attempt: int) -> None:
+    environment[_ATTEMPT], environment[_QUERY_COUNT] = attempt, 0
+    environment.clear_table(_HAS_QUERIED)
+
+
+def build_transmissions(
+    shared: SharedWork,
+    environment: Environment,
+    proposal: Proposal,
+    plan: StripePlan,
+    attempt: int,
+    roots: Sequence[int],
+) -> list[Multicast]:
+    """Return the effects that send each of `roots` the signed piece of its stripe."""
+    header, layout, coder = proposal.header, shared.relay_tree.stripe_layout, shared.piece_coder
+    indexes = [layout.get_index(layout.stripes[root], header.proposer) for root in roots]
+    pieces: dict[bytes, tuple[Piece, list[int]]] = {}
+    for root, index, data in zip(
+        roots, indexes, coder.split_payload(proposal, plan.data_count, indexes), strict=True
+    ):
+        if (digest := coder.hash_data(data, index)) not in pieces:
+            piece = Piece(header, *plan, attempt, data, b"")
+            statement = build_piece_statement(shared.config.cluster_id, piece, digest)
+            piece = replace(piece, signature=environment.get_signer().sign(statement))
+            PIECE_ORIGINS.store_value(piece, (proposal, index))
+            pieces[digest] = piece, []
+        pieces[digest][1].append(root)
+    return [Multicast(tuple(nodes), piece) for piece, nodes in pieces.values()]
+
+
+def _select_second_roots(replica: Replica, header: Header, stripes: list[int]) -> list[int]:
+    """Return at most one further root per stripe. Each has signed the parent QC.
+
+    Advised peers get up to a quarter of the stripes. They replace no root, so advice withholds no
+    piece. A stripe whose root is absent gets the first signer among its zone's relays.
+    """
+    layout, voters = replica.shared.relay_tree.stripe_layout, header.parent_qc.voters
+    first_group, *other_groups = layout.get_zone_groups(header.proposer)
+    roots: dict[int, int] = {}
+    for peer in replica.shared.select_members(sources.read_exact_peers(replica)):
+        stripe = layout.stripes[peer]
+        is_eligible = stripe in stripes and peer != first_group[stripe] and has_node(voters, peer)
+        if is_eligible and len(roots) < len(stripes) // _ADVISED_ROOT_DIVISOR:
+            roots.setdefault(stripe, peer)
+    replica.effects += [TraceEvent("advised_peer", root) for root in roots.values()]
+    is_absent = layout.find_absent_nodes(voters)
+    for stripe, group in product(stripes, other_groups):
+        if is_absent[first_group[stripe]] and has_node(voters, group[stripe]):
+            roots.setdefault(stripe, group[stripe])
+    return list(roots.values())

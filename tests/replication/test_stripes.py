@@ -1,0 +1,382 @@
+"""Striped payloads, with the real code and real signatures of pieces."""
+
+from collections import Counter
+from itertools import combinations, product
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from gact.core.effects import Multicast, Persist
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
+from gact.replication.messages.rounds import Vote
+from gact.replication.payloads.piece_receiver import MAX_EXPANSION
+from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
+from gact.replication.payloads.relay_tree import RelayTree
+from gact.replication.payloads.stripe_layout import StripeLayout
+from gact.replication.payloads.stripe_plans import StripePlan
+from gact.replication.quorum.statements import build_piece_statement
+from gact.spec.experiment import build_cluster_config
+from gact.spec.loading import build_experiment
+from tests.support.scripted_network import ScriptedNetwork
+
+THREE_ZONES = tuple((node % 3, 0) for node in range(24))
+
+
+def build_loaded_network(node_count=24, locations=THREE_ZONES):
+    network = ScriptedNetwork(
+        node_count, direct_broadcast_bytes=0, min_striped_bytes=1, locations=locations
+    )
+    network.set_parameters(batch_limit=2)
+    network.run_for(0.1)
+    network.submit_requests(*(network.build_request(value=b"v" * 500) for _ in range(40)))
+    return network
+
+
+def get_layout(network):
+    return network.shared.relay_tree.stripe_layout
+
+
+def list_leader_pieces(network, round_number):
+    """Return each root with its piece."""
+    return [
+        (root, effect.message)
+        for _, node, effect in network.transcript
+        if isinstance(effect, Multicast) and isinstance(effect.message, Piece)
+        if (node, round_number) == (effect.message.header.proposer, effect.message.header.round)
+        for root in effect.destinations
+    ]
+
+
+def list_stored_proposals(network, round_number):
+    records = (effect.record for effect in network.list_effects(Persist))
+    proposals = [record for record in records if isinstance(record, Proposal)]
+    return [proposal for proposal in proposals if proposal.header.round == round_number]
+
+
+def withhold_payloads(network, nodes):
+    types = Piece | Proposal | PayloadResponse
+    network.drop_messages(lambda sender, _, message: sender in nodes and isinstance(message, types))
+
+
+class Follower:
+    """A node that has the header of round 2, and gets only the pieces that a test delivers."""
+
+    def __init__(self):
+        self.network = network = build_loaded_network(8, ())
+        network.drop_messages(lambda *delivery: isinstance(delivery[2], Piece))
+        network.run_to_round(2)
+        self.leader = network.get_leader(1)
+        self.proposal, _ = PIECE_ORIGINS.get_value(network.list_sent(Piece)[0])
+        *self.roots, self.node = get_layout(network).list_roots(self.leader, range(7))
+
+    def encode_pieces(self, proposal=None, plan=(3, 6)):
+        environment, shared = self.network.nodes[self.leader].environment, self.network.shared
+        arguments = proposal or self.proposal, StripePlan(*plan), 0, self.roots
+        return [effect.message for effect in build_transmissions(shared, environment, *arguments)]
+
+    def sign_piece(self, piece, index):
+        digest = self.network.shared.piece_coder.hash_data(piece.data, index)
+        statement = build_piece_statement(self.network.config.cluster_id, piece, digest)
+        return replace(piece, signature=self.network.scheme.get_signer(self.leader).sign(statement))
+
+    def deliver_pieces(self, pieces):
+        """Return the proposals that the node stores. `pieces` are by index."""
+        for index, piece in pieces.items():
+            self.network.deliver(self.roots[index], self.node, piece)
+        return list_stored_proposals(self.network, 2)[1:]
+
+    def alter_proposal(self):
+        (request,) = self.proposal.requests
+        commands = replace(request.commands, values=b"w" * len(request.commands.values))
+        return Proposal(self.proposal.header, (replace(request, commands=commands),))
+
+
+def test_each_node_gets_each_piece_once_and_a_piece_enters_a_zone_once():
+    network, received, entering = build_loaded_network(), Counter(), Counter()
+
+    def count_pieces(sender, destination, message):
+        if isinstance(message, Piece) and message.header.round == 3:
+            received[destination, message.data] += 1
+            entering[destination % 3, message.data] += sender % 3 != destination % 3
+        return [message]
+
+    network.intercept = count_pieces
+    network.run_to_round(5)
+    (_, piece), *others = list_leader_pieces(network, 3)
+    assert piece.data_count == piece.sent_count == len(others) + 1 > 1
+    assert list(received.values()) == [1] * 23 * piece.data_count
+    assert max(entering.values()) == 1
+    assert len(list_stored_proposals(network, 3)) == 24
+    assert not network.list_sent(PieceQuery) and not network.list_sent(PayloadQuery)
+
+
+@pytest.mark.parametrize("indexes", list(combinations(range(5), 3)), ids=str)
+def test_inconsistent_encoding_gives_the_headers_payload_or_none(indexes):
+    follower = Follower()
+    pieces = follower.encode_pieces()
+    pieces[4] = follower.encode_pieces(follower.alter_proposal())[4]
+    stored = follower.deliver_pieces({index: pieces[index] for index in indexes})
+    assert stored == ([] if 4 in indexes else [follower.proposal])
+    assert len(follower.network.list_sent(Vote, follower.node)) == 1 + len(stored)
+    follower.network.run_for(0.001)
+    assert bool(follower.network.list_sent(PayloadQuery, follower.node)) == (4 in indexes)
+
+
+def test_consistent_encoding_of_other_requests_is_not_accepted():
+    follower = Follower()
+    pieces = follower.encode_pieces(follower.alter_proposal())
+    assert follower.deliver_pieces(dict(enumerate(pieces))) == []
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [{"data": b"x"}, {"signature": bytes(8)}, {"attempt": 1}, {"sent_count": 5}, {"data_count": 1}],
+    ids=str,
+)
+def test_altered_piece_neither_counts_nor_displaces_the_real_one(changes):
+    follower = Follower()
+    pieces = follower.encode_pieces()
+    assert not follower.deliver_pieces(
+        {0: replace(pieces[0], **changes), 1: pieces[1], 2: pieces[2]}
+    )
+    assert follower.deliver_pieces({0: pieces[0]}) == [follower.proposal]
+
+
+def test_repeated_piece_and_piece_of_another_stripe_do_not_count():
+    follower = Follower()
+    pieces = follower.encode_pieces()
+    for delivered in (
+        {0: pieces[0]},
+        {0: pieces[0]},
+        {1: pieces[0]},
+        {1: pieces[2]},
+        {2: pieces[2]},
+    ):
+        assert not follower.deliver_pieces(delivered)
+    assert follower.deliver_pieces({5: pieces[5]}) == [follower.proposal]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"data_count": 0},
+        {"data_count": -1},
+        {"sent_count": 8},
+        {"data_count": 1, "sent_count": 7},
+        {"data_count": 1 << 62, "sent_count": 1 << 62},
+        {"attempt": -1},
+        {"attempt": 1 << 62},
+        {"data": b""},
+        {"data": bytes(5000)},
+    ],
+    ids=lambda changes: "-".join(changes),
+)
+def test_signed_piece_with_illegal_fields_is_not_relayed(changes):
+    follower = Follower()
+    network, piece = follower.network, follower.encode_pieces()[0]
+    illegal = follower.sign_piece(replace(piece, **changes), 0)
+    assert network.deliver(follower.leader, follower.roots[0], illegal) == []
+    assert network.deliver(follower.leader, follower.roots[0], piece) != []
+
+
+def test_signed_piece_beyond_the_announced_stripes_is_not_relayed():
+    follower = Follower()
+    network, pieces = follower.network, follower.encode_pieces(plan=(3, 4))
+    assert network.deliver(follower.leader, follower.roots[4], pieces[4]) == []
+    assert network.deliver(follower.leader, follower.roots[3], pieces[3]) != []
+
+
+def test_second_encoding_of_a_round_is_ignored():
+    follower = Follower()
+    first, second = follower.encode_pieces(), follower.encode_pieces(plan=(2, 6))
+    assert not follower.deliver_pieces({0: first[0], 1: second[1], 2: second[2]})
+    assert follower.deliver_pieces({1: first[1], 2: first[2]}) == [follower.proposal]
+
+
+def test_group_with_a_silent_relay_fetches_only_its_piece():
+    network = build_loaded_network()
+    layout, leader = get_layout(network), network.get_leader(1)
+    (relay,) = layout.list_roots(leader, [0], offset=1)
+    withhold_payloads(network, {relay})
+    network.run_for(0.6)
+    assert len(list_stored_proposals(network, 2)) == 24
+    assert len(network.list_sent(PieceQuery)) == 7
+    assert not network.list_sent(PayloadResponse)
+
+
+def test_group_whose_sources_of_pieces_are_silent_fetches_whole_copies():
+    network = build_loaded_network()
+    layout, leader = get_layout(network), network.get_leader(1)
+    group = layout.groups[layout.group_indexes[layout.list_roots(leader, [0], offset=1)[0]]]
+    (relay,) = layout.list_roots(leader, [0], offset=1)
+
+    def is_lost(sender, destination, message):
+        is_fetched = destination in group and destination != relay and sender not in group
+        is_relayed = sender == relay
+        is_first = isinstance(message, Piece) and PIECE_ORIGINS.get_value(message)[1] == 0
+        return is_first and (is_fetched or is_relayed)
+
+    network.drop_messages(is_lost)
+    network.run_for(0.6)
+    assert len(list_stored_proposals(network, 2)) == 24
+    assert len(network.list_sent(PayloadResponse)) == 7
+
+
+def test_relay_answers_each_requester_once_per_round():
+    network = build_loaded_network()
+    network.run_for(0.4)
+    (root, piece), (requester, _) = list_leader_pieces(network, 2)[:2]
+    answers = [
+        [effect.message for effect in network.deliver(requester, root, PieceQuery(number, False))]
+        for number in (-2, 1, 6, 1 << 63, 2, 2)
+    ]
+    assert answers == [[], [], [], [], [piece], []]
+
+
+def test_leader_adds_parity_while_a_root_withholds_and_drops_it_afterwards():
+    network = build_loaded_network()
+    leaders = [network.get_leader(view) for view in range(1, 4)]
+    layout = get_layout(network)
+    faulty = {layout.list_roots(leader, [0])[0] for leader in leaders} - set(leaders)
+    assert layout.list_roots(leaders[0], [0])[0] in faulty
+    withhold_payloads(network, faulty)
+    network.run_for(0.6)
+    assert len(list_stored_proposals(network, 2)) == 24
+    assert {piece.attempt for _, piece in list_leader_pieces(network, 2)} == {0, 1}
+    network.run_to_round(12)
+    for round_number in (3, 4, 10, 11):
+        pieces = [piece for _, piece in list_leader_pieces(network, round_number)]
+        assert all(item.sent_count > item.data_count and not item.attempt for item in pieces)
+    withhold_payloads(network, ())
+    network.submit_requests(*(network.build_request() for _ in range(100)))
+    network.run_to_round(130)
+    assert network.list_sent(Piece)[-1].sent_count == network.list_sent(Piece)[-1].data_count
+    assert not network.list_trace_events("view_change")
+
+
+def test_no_view_fails_although_f_nodes_and_all_advised_peers_withhold():
+    network = build_loaded_network()
+    leaders = [network.get_leader(view) for view in range(1, 5)]
+    faulty = tuple(node for node in range(24) if node not in leaders)[:7]
+    network.set_parameters(peers=faulty)
+    withhold_payloads(network, faulty)
+    network.run_to_round(16)
+    assert not network.list_trace_events("view_change") and not network.has_fork()
+
+
+def test_single_request_goes_in_whole_copies_after_two_views_without_a_commit():
+    network = build_loaded_network()
+    network.drop_messages(lambda *delivery: isinstance(delivery[2], Piece | PayloadResponse))
+    network.run_until_commits(2, timeout_s=7)
+    assert set(network.list_trace_events("view_change")) == {1, 2}
+    assert network.list_committed_headers(0)[1].command_count == 2
+
+
+def test_last_attempt_bypasses_a_group_of_faulty_roots():
+    network = build_loaded_network(60, ())
+    layout, leader = get_layout(network), network.get_leader(1)
+    faulty = set(layout.list_roots(leader, range(layout.stripe_count - 1)))
+
+    def is_lost(sender, destination, message):
+        is_first_hop = isinstance(message, Piece) and sender == leader and destination in faulty
+        return is_first_hop or isinstance(message, PayloadResponse)
+
+    network.drop_messages(is_lost)
+    network.run_to_round(3)
+    assert {piece.attempt for _, piece in list_leader_pieces(network, 2)} == {0, 1, 2}
+    assert not network.list_trace_events("view_change")
+
+
+def test_second_roots_are_advised_signers_and_substitutes_for_absent_ones():
+    network = build_loaded_network(60, ())
+    layout, leader = get_layout(network), network.get_leader(1)
+    crashed_root, crashed_peer = (layout.list_roots(leader, [item], item)[0] for item in (0, 1))
+    substitute, _, *peers = layout.list_roots(leader, range(9), offset=1)
+    others = [node for group in layout.groups for node in group[-10:] if node != leader]
+    for node in (crashed_root, crashed_peer, *others[:18]):  # so each QC has all running nodes
+        network.stop_node(node)
+    network.set_parameters(peers=(-1, 60, crashed_peer, leader, *peers))
+    network.run_to_round(4)
+    pieces = list_leader_pieces(network, 3)
+    sent_count = pieces[0][1].sent_count
+    second_roots = {root for root, _ in pieces} - set(layout.list_roots(leader, range(sent_count)))
+    assert 1 <= sent_count // 4 < len(peers)
+    assert second_roots == {substitute, *peers[: sent_count // 4]}
+
+
+def test_absent_relays_group_gets_its_piece_from_the_previous_group_without_a_query():
+    network = build_loaded_network(90, ())
+    layout, leader = get_layout(network), network.get_leader(1)
+    crashed = [*layout.list_roots(leader, [0, 1], 1), *layout.list_roots(leader, [1, 2], 2)]
+    for node in crashed:
+        network.stop_node(node)
+    network.run_to_round(5)
+    assert {query.round for query in network.list_sent(PieceQuery)} == {2}  # its parent QC has them
+    assert len(list_stored_proposals(network, 3)) == 90 - len(crashed)
+
+
+def build_config(node_count, **network):
+    spec = build_experiment({"cluster": {"node_count": node_count}, "network": network})
+    return build_cluster_config(spec)
+
+
+@pytest.mark.parametrize("preset", ["lan", "wan"])
+@pytest.mark.parametrize("node_count", [4, 5, 7, 19, 21, 59, 60, 150, 299, 451, 1000])
+def test_groups_partition_the_nodes_and_each_has_every_stripe(node_count, preset):
+    layout = StripeLayout(build_config(node_count, preset=preset))
+    assert sorted(node for group in layout.groups for node in group) == list(range(node_count))
+    assert all(4 <= layout.stripe_count <= len(group) < 60 for group in layout.groups)
+
+
+def test_no_node_is_absent_from_the_genesis_qc():
+    layout = StripeLayout(build_config(150, preset="wan"))
+    np.resize(np.array([7, 0, 7], np.uint8), 150)  # NumPy reuses this array's memory
+    assert not layout.find_absent_nodes(b"").any()
+
+
+@pytest.mark.parametrize("algorithm", ["none", "cubic", "bbr"])
+@pytest.mark.parametrize("node_count", [4, 7, 35, 150, 1000])
+def test_followers_accept_every_plan(node_count, algorithm):
+    relay_tree = RelayTree(build_config(node_count, preset="wan", congestion_control=algorithm))
+    for leader, payload_bytes, ninths in product(range(4), (1, 50_000, 32 << 20), range(6)):
+        data_count, sent_count = relay_tree.planner.select_plan(payload_bytes, leader, ninths / 9)
+        assert 1 <= data_count <= sent_count <= MAX_EXPANSION * data_count
+        assert sent_count < relay_tree.stripe_layout.stripe_count
+
+
+def test_range_of_faulty_ids_fills_no_group_and_no_stripe():
+    layout = StripeLayout(build_config(1000, preset="wan"))
+    for nodes in (*layout.groups, *zip(*layout.groups, strict=False)):
+        assert sum(node < 333 for node in nodes) < 0.7 * len(nodes)
+
+
+@pytest.mark.parametrize(
+    ("network", "payload_bytes", "expected"),
+    [
+        ({"preset": "lan"}, 2 << 20, False),
+        ({"preset": "lan"}, 8 << 20, True),
+        ({"preset": "wan", "congestion_control": "none"}, 520_000, False),
+        ({"preset": "wan", "congestion_control": "cubic"}, 520_000, True),
+        ({"preset": "wan", "congestion_control": "cubic"}, 10_000, False),
+    ],
+)
+def test_only_payloads_that_whole_copies_would_delay_are_striped(network, payload_bytes, expected):
+    planner = RelayTree(build_config(1000, **network)).planner
+    assert (payload_bytes >= planner.min_striped_bytes) == expected
+
+
+def test_bbr_uses_the_same_stripes_for_every_size_and_leader():
+    relay_tree = RelayTree(build_config(1000, preset="wan", congestion_control="bbr"))
+    layout, group = relay_tree.stripe_layout, relay_tree.stripe_layout.groups[0]
+
+    def list_roots(leader, payload_bytes):
+        plan = relay_tree.planner.select_plan(payload_bytes, leader, is_idle=False)
+        return layout.list_roots(leader, range(plan.sent_count))
+
+    roots = list_roots(group[-1], 100_000)
+    for leader in group:
+        assert list_roots(leader, 30_000 * (leader + 1)) == [
+            item for item in roots if item != leader
+        ]
