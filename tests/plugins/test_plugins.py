@@ -15,10 +15,10 @@ from gact.checks.run import check_run
 from gact.errors import InputError, RunError
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
-from gact.experiment.forks import RESULTS_FILE, ForkResults, run_forks
 from gact.experiment.identity import compute_input_digest
 from gact.guard.policy import build_policy
 from gact.runtime.sim.experiment import run_sim
+from gact.search.branches import RESULTS_FILE, ForkResults, run_forks
 from gact.search.settings import load_search
 from gact.spec.experiment import build_cluster_config, build_control_spec
 from gact.spec.loading import build_experiment, format_experiment

@@ -10,7 +10,7 @@ from gact.campaign.runner import create_backend
 from gact.checks.results import Recovery
 from gact.errors import InputError
 from gact.evidence.manifest import get_versions
-from gact.experiment.forks import ForkResult
+from gact.search.branches import ForkResult
 from gact.search.evaluation import Evaluator
 from gact.search.runner import run_search
 from gact.spec.loading import load_experiment

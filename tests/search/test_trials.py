@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
-from gact.experiment.charges import measure_charges_us
-from gact.experiment.forks import RESULTS_FILE, ForkResult, ForkResults, run_forks
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.sim.experiment import run_sim
+from gact.search.branches import RESULTS_FILE, ForkResult, ForkResults, run_forks
+from gact.search.charges import measure_charges_us
 from gact.search.evaluation import Pair
 from gact.search.shortening import extrapolate_ratio, shorten_scenario
 from gact.search.simplification import simplify_advisor

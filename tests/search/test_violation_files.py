@@ -1,6 +1,6 @@
 """A violation file runs the plug-ins that the search ran."""
 
-from gact.experiment.forks import ForkResult
+from gact.search.branches import ForkResult
 from gact.search.evaluation import Evaluator
 from gact.search.runner import _Stages
 from gact.spec.loading import load_experiment

@@ -18,7 +18,6 @@ from gact.campaign.layout import CONTROLS_DIRECTORY, EXPERIMENTS_DIRECTORY, LOGS
 from gact.campaign.plan import CampaignPlan, PlannedExperiment
 from gact.crypto.hashing import hash_bytes
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
-from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.pairs import PairRequest, list_pair_runs
 
@@ -46,8 +45,7 @@ class Job(Struct, frozen=True, kw_only=True):
     timeout_s: float
     dependency_ids: tuple[str, ...] = ()
     is_repetition: bool = False  # of a deleted run that a verdict used
-    advisors: tuple[AdvisorSpec, ...] = ()  # of a "forks" job
-    # It is pickled, and receives the directory: in an "explain" job, or after a written verdict.
+    # It is pickled, and receives the directory last. A "forks" or "explain" job does nothing else.
     function: Callable[[Path], object] | None = None
     advisor_costs: AdvisorCosts = AdvisorCosts()  # a verdict job passes them to its pairs
     # The other fields are those of a verdict job.

@@ -4,6 +4,7 @@ import shutil
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from math import ceil, nan
 from pathlib import Path
 
@@ -20,8 +21,9 @@ from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.checks.results import RECOVERY_METRICS
 from gact.errors import GactError, InputError, RunError
 from gact.evidence.documents import hash_table, read_document
-from gact.experiment.forks import RESULTS_FILE, ForkResult, ForkResults
 from gact.experiment.identity import compute_input_digest
+from gact.runtime.workers.child import send_progress
+from gact.search.branches import RESULTS_FILE, ForkResult, ForkResults, run_forks
 from gact.search.results import MAXIMIZED_METRICS, Objective
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_control_spec
@@ -179,7 +181,9 @@ def _build_job(specs: Sequence[ExperimentSpec]) -> Job:
         directory=f"{RUNS_DIRECTORY}/{job_id}",
         control_directory=None,
         spec=specs[0],
-        advisors=tuple(spec.advisor for spec in specs),
+        function=partial(
+            run_forks, specs[0], [spec.advisor for spec in specs], report_progress=send_progress
+        ),
         runtime="sim",
         estimate=replace(
             estimate, wall_s=wall_s, memory_bytes=estimate.memory_bytes * min(len(specs), 2)

@@ -19,7 +19,7 @@ from gact.runtime.workers.pool import Task, WorkerPool
 _MODULES = {
     "run": RUN_MODULES,
     "replay": ("gact.runtime.replay.experiment",),
-    "forks": ("gact.experiment.forks",),
+    "forks": ("gact.search.branches",),
     "verdict": ("gact.campaign.backends.verdict_job", "scipy.special"),
     "explain": ("gact.explain.runner",),
 }
@@ -67,10 +67,6 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
         if job.advisor_costs.lone_ms is not None and job.spec.advisor.is_external:
             reject_queued_run(job.spec, directory, job.advisor_costs.lone_ms)
         result = JobResult(trace_digest=read_manifest(directory).trace.digest)
-    elif job.kind == "forks":
-        from gact.experiment.forks import run_forks
-
-        run_forks(job.spec, job.advisors, directory, send_progress)
     elif job.kind == "replay":
         from gact.runtime.replay.experiment import replay_run
 

@@ -19,9 +19,9 @@ from gact.checks.results import AdviceSummary, Recovery
 from gact.checks.run import check_run
 from gact.evidence.documents import SealedDocument, write_document
 from gact.evidence.manifest import read_manifest, write_manifest
-from gact.experiment.charges import measure_charges_us
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.sim.experiment import SimRun
+from gact.search.charges import measure_charges_us
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 
