@@ -17,10 +17,8 @@ demo: .venv/runtime.stamp
 # A live experiment gets four cores, because a saturated host makes its verdict inconclusive.
 # The standing clusters' tests have no verdict and share no fixture, so they are distributed singly.
 test: lint
-	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 24 --dist loadfile -m "not live" \
-		--ignore tests/verification
-	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 24 tests/verification
-	$(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 4 )) --maxprocesses 8 --dist loadfile -m live \
+	$(PYTEST) --numprocesses $(CORE_COUNT) --maxprocesses 28 --dist loadgroup -m "not live"
+	$(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 4 )) --maxprocesses 8 --dist loadgroup -m live \
 		$(addprefix --ignore=,$(CLUSTER_TESTS))
 	$(PYTEST) --numprocesses $$(( $(CORE_COUNT) / 2 )) --maxprocesses 16 --dist worksteal -m live \
 		$(CLUSTER_TESTS)

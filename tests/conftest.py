@@ -1,5 +1,6 @@
 import os
 
+import pytest
 from hypothesis import settings
 
 # pytest-xdist already runs one process per core.
@@ -8,3 +9,15 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """For `--dist loadgroup`: only the tests of a file that share a fixture share a worker."""
+    for item in items:
+        definitions = (stack[-1] for stack in item._fixtureinfo.name2fixturedefs.values())
+        if any(
+            definition.scope != "function" and definition.func.__module__.startswith("tests.")
+            for definition in definitions
+        ):
+            item.add_marker(pytest.mark.xdist_group(item.nodeid.partition("::")[0]))
