@@ -6,7 +6,7 @@ from itertools import product
 import pytest
 
 from gact.core.effects import Send
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import JOLTEON_VIEWS
 from gact.replication.messages.clients import Redirect, Submit, UploadGrant, UploadReceipt
 from tests.runtime.sim.runs import run_and_check
 from tests.support.client_network import ClientNetwork, add_command
@@ -136,7 +136,7 @@ def test_uploads_stop_while_no_block_takes_them():
         for send in uploads
         if any(request.size_bytes > MIB for request in send.message.requests)
     )
-    assert max(counts.values()) == VIEW_ROUND_COUNT
+    assert max(counts.values()) == JOLTEON_VIEWS.round_count
     network.drop_messages(lambda *delivery: False)
     network.run_until(lambda: all(put.done() for put in puts), COMMIT_DEADLINE_S)
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from gact.core.effects import MarkRejoined, Persist
-from gact.core.views import get_view
+from gact.core.views import JOLTEON_VIEWS
 from gact.crypto.bitmaps import list_nodes
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.clients import Refusal
@@ -84,7 +84,7 @@ def test_node_without_its_disk_is_silent_until_it_has_rejoined(status):
     network.start_node(1)
     network.run_until(lambda: network.list_trace_events("rejoined", 0))
     assert not network.list_sent(Timeout | RestartAnswer, 0)
-    assert all(get_view(vote.round) > 3 for vote in network.list_sent(Vote, 0))
+    assert all(JOLTEON_VIEWS.get_view(vote.round) > 3 for vote in network.list_sent(Vote, 0))
     assert network.disks[0].status == "intact"
     network.stop_node(2)
     network.run_until_commits(4)

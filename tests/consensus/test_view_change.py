@@ -2,7 +2,7 @@ import tracemalloc
 
 import pytest
 
-from gact.core.views import get_view
+from gact.core.views import JOLTEON_VIEWS
 from gact.replication.messages.blocks import Certificates, Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse
 from gact.replication.messages.rounds import Timeout, Vote
@@ -132,12 +132,12 @@ def test_view_block_query_equals_a_scan_of_the_tree():
     network.drop_messages(
         lambda sender, destination, message: (
             isinstance(message, Vote)
-            or (isinstance(message, Proposal) and get_view(message.header.round) == 2)
+            or (isinstance(message, Proposal) and JOLTEON_VIEWS.get_view(message.header.round) == 2)
             or isinstance(message, PayloadResponse)
         )
     )
     network.run_to_round(13)
     tree = network.get_replica(network.get_leader(3)).tree
-    expected_views = {get_view(block.round) for block in tree.blocks}
+    expected_views = {JOLTEON_VIEWS.get_view(block.round) for block in tree.blocks}
     assert expected_views & {1, 2, 3} == {1, 3}
-    assert set(filter(tree.has_view_block, range(6))) == expected_views
+    assert {view for view in range(6) if tree.has_view_block(JOLTEON_VIEWS, view)} == expected_views

@@ -36,7 +36,8 @@ LARGE = build_sample(40, 1375, leader=0, index=1)
 )
 def test_limits_follow_the_configuration(changes, expected):
     assert_identical(
-        window.build_window_limits(replace(CONFIG, **changes)), WindowLimits(*expected)
+        window.build_window_limits(replace(CONFIG, **changes)),
+        WindowLimits(*expected, CONFIG.views),
     )
 
 
@@ -63,7 +64,7 @@ def test_round_is_measured_in_steps(trigger, round_us, expected):
 )
 def test_view_without_a_fast_round_is_followed_by_a_probe(step, durations_ms, expected_bytes):
     state = WindowState(step, tuple(build_sample(0, item) for item in durations_ms))
-    assert window.compute_window_bytes(LIMITS, state, is_first_round=True) == expected_bytes
+    assert window.compute_window_bytes(LIMITS, state, starts_span=True) == expected_bytes
 
 
 STEPS = {

@@ -58,11 +58,11 @@ def check_convergence(step: int, first_step: int, second_step: int) -> bool:
     return state.step < step
 
 
-def check_range(step: int, duration_ms: int, is_first_round: bool) -> bool:
+def check_range(step: int, duration_ms: int, starts_span: bool) -> bool:
     """The window in force is never empty, and never exceeds `max_block_bytes`.
 
     pre: 0 <= step <= LIMITS.max_step
     post: __return__
     """
     state = WindowState(step, (RoundSample(9, duration_ms, 1, 0, False),))
-    return 2048 <= compute_window_bytes(LIMITS, state, is_first_round) <= CONFIG.max_block_bytes
+    return 2048 <= compute_window_bytes(LIMITS, state, starts_span) <= CONFIG.max_block_bytes

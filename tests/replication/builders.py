@@ -44,7 +44,7 @@ def build_qc(round_number, voters=QUORUM, endorsers=(), nominee=NO_NODE, digest=
 def build_tc(round_number, *groups, certificate_type=TimeoutCertificate):
     """Each group is a reported QC round and its signers."""
     signature = aggregate_statements(
-        (node, statements.build_group_statement(CLUSTER_ID, round_number, group))
+        (node, statements.build_group_statement(NETWORK.config, round_number, group))
         for group, nodes in groups
         for node in nodes
     )

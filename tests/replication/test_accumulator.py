@@ -10,9 +10,9 @@ from gact.node.node import NodeEnvironment
 from gact.replication.messages.rounds import Vote
 from gact.replication.quorum.accumulator import Accumulator
 from gact.replication.quorum.statements import build_group_statement, sign_statement
-from tests.replication.builders import CLUSTER_ID, NETWORK, QUORUM, build_tc
+from tests.replication.builders import NETWORK, QUORUM, build_tc
 
-get_statement = partial(build_group_statement, CLUSTER_ID, 12)
+get_statement = partial(build_group_statement, NETWORK.config, 12)
 
 
 class Collector:

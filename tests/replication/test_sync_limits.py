@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from gact.core.effects import Send
-from gact.core.views import get_view
+from gact.core.views import JOLTEON_VIEWS
 from gact.replication.blocks import MAX_FAILED_VIEW_COUNT, MAX_UNCOMMITTED_DEPTH
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.rounds import Vote
@@ -239,7 +239,7 @@ def test_uncommitted_payload_is_bounded_while_views_fail(
         network.run_to_round(4 * view + 1)
     for node in network.nodes.values():
         blocks = node.state.replica.tree.blocks
-        views = {get_view(block.round) for block in blocks if block.proposal.requests}
+        views = {JOLTEON_VIEWS.get_view(block.round) for block in blocks if block.proposal.requests}
         assert max(views) == (MAX_FAILED_VIEW_COUNT, MAX_UNCOMMITTED_DEPTH)[certified_round_count]
     monkeypatch.undo()
     network.drop_messages(lambda *_: False)

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from gact.core.views import get_last_round, get_view
+from gact.core.views import JOLTEON_VIEWS
 from tests.support.scripted_hosts import ScriptedHosts, create_only_host
 from tests.support.standing import invoke_command
 
@@ -151,8 +151,8 @@ def test_host_cannot_be_fenced_from_another_machine(tmp_path):
 def test_copies_are_no_quorum_if_nodes_could_rejoin_between_their_fences(tmp_path, stack):
     nodes = create_only_host(directory := tmp_path / "cluster", stack, node_count=6)  # f = 1, q = 4
     nodes.stop_nodes([0, 1])
-    view = get_view(nodes.network.nodes[2].get_status().round)
-    nodes.network.run_to_round(get_last_round(view + 1) + 4)
+    view = JOLTEON_VIEWS.get_view(nodes.network.nodes[2].get_status().round)
+    nodes.network.run_to_round(JOLTEON_VIEWS.get_last_round(view + 1) + 4)
     nodes.put_value(b"value")
     nodes.stop_nodes()
     path = directory / "cluster.json"

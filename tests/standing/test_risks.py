@@ -4,10 +4,10 @@ import pytest
 
 from gact.consensus.restart.epochs import KeptChain
 from gact.core.config import ClusterConfig
-from gact.core.views import get_last_round
+from gact.core.views import JOLTEON_VIEWS
 from gact.standing.recovery.risks import describe_risk
 
-LAST_ROUND = get_last_round(5)
+LAST_ROUND = JOLTEON_VIEWS.get_last_round(5)
 
 
 def describe(
@@ -33,8 +33,8 @@ def test_only_a_quorum_of_intact_disks_rules_out_a_loss(node_count, quorum):
 
 
 def test_signing_record_may_be_one_view_ahead_of_the_disks():
-    assert describe(4, 4, entered_round=get_last_round(6)) is None
-    assert "not current" in describe(4, 4, entered_round=get_last_round(6) + 1)
+    assert describe(4, 4, entered_round=JOLTEON_VIEWS.get_last_round(6)) is None
+    assert "not current" in describe(4, 4, entered_round=JOLTEON_VIEWS.get_last_round(6) + 1)
 
 
 def test_intact_disks_do_not_excuse_a_dropped_commit():

@@ -5,7 +5,7 @@ from itertools import count
 
 import pytest
 
-from gact.core.views import get_last_round
+from gact.core.views import JOLTEON_VIEWS
 from gact.errors import InputError
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.rounds import Vote
@@ -84,7 +84,11 @@ def test_recovery_keeps_the_history_of_the_quorum_over_a_higher_one(tmp_path, st
 def test_later_rounds_at_lower_heights_show_which_history_ran_last(cluster):
     later = run_scripted_history(cluster, [b"later"], 2, stopped_nodes=[0])
     later.run_until(
-        lambda: later.nodes[1].get_status().round - later.get_height(1) > get_last_round(8), 600
+        lambda: (
+            later.nodes[1].get_status().round - later.get_height(1)
+            > JOLTEON_VIEWS.get_last_round(8)
+        ),
+        600,
     )
     later.run_until_commits(2)
     abandoned = run_scripted_history(cluster, [b"abandoned"] * 6, later.get_height(1) + 24)
@@ -131,20 +135,23 @@ def test_nodes_may_have_rejoined_on_a_qc_that_no_copy_has(tmp_path, round_offset
     with ExitStack() as stack:
         cluster = create_cluster(tmp_path / "cluster", stack, "--nodes=6")  # f = 1, q = 4
         hosts = create_host_directories(cluster)
-        network = run_scripted_history(cluster, [b"value"], get_last_round(3) + round_offset)
+        network = run_scripted_history(
+            cluster, [b"value"], JOLTEON_VIEWS.get_last_round(3) + round_offset
+        )
         leaders = {network.get_leader(view) for view in (3, 4, 5)}
         nodes = sorted(range(6), key=lambda node: node in leaders)
         early_nodes, late_nodes = nodes[:2], nodes[2:4]
         network.run_until(
             lambda: all(
-                network.get_replica(node).safety.voted_round >= get_last_round(3) + round_offset
+                network.get_replica(node).safety.voted_round
+                >= JOLTEON_VIEWS.get_last_round(3) + round_offset
                 for node in early_nodes
             )
         )
         write_fenced_disks(hosts, network, early_nodes)
         for node in early_nodes:
             network.stop_node(node)
-        rejoin_round = get_last_round(4) + 2
+        rejoin_round = JOLTEON_VIEWS.get_last_round(4) + 2
         network.run_until(
             lambda: all(
                 network.get_replica(node).safety.voted_round == rejoin_round for node in late_nodes
@@ -180,10 +187,14 @@ def test_copies_that_were_fenced_in_three_views_need_a_confirmation(cluster):
     first, third, _ = (node for node in range(4) if node != second)
     replace_host_unnoticed(hosts, network, first)
     network.run_until(lambda: network.get_replica(second).entry.view == 6, 600)
-    network.run_until(lambda: network.get_replica(second).safety.voted_round > get_last_round(5))
+    network.run_until(
+        lambda: network.get_replica(second).safety.voted_round > JOLTEON_VIEWS.get_last_round(5)
+    )
     write_fenced_disks(hosts, network, [second])
     network.stop_node(second)
-    network.run_until(lambda: network.get_replica(third).safety.voted_round > get_last_round(6))
+    network.run_until(
+        lambda: network.get_replica(third).safety.voted_round > JOLTEON_VIEWS.get_last_round(6)
+    )
     write_fenced_disks(hosts, network, [third])
     with pytest.raises(InputError, match="may have rejoined"):
         recover_cluster(hosts[third], [hosts[first].path, hosts[second].path], False)
@@ -230,4 +241,4 @@ def test_replacement_rejoins_no_earlier_than_the_second_qc_after_its_abstention(
     network.disks[node] = Disk("empty")
     network.start_node(node)
     network.run_until(lambda: network.get_replica(node).restart.may_sign)
-    assert network.get_replica(node).tree.tip.round >= get_last_round(3) + 2
+    assert network.get_replica(node).tree.tip.round >= JOLTEON_VIEWS.get_last_round(3) + 2

@@ -1,7 +1,6 @@
 """What the sessions of one process know about the leader, and which nodes they ask."""
 
 from gact.client.round_clock import RoundClock
-from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.replication.messages.blocks import Certificates
 from gact.replication.schedule import get_entered_round
 from gact.replication.shared import SharedWork
@@ -22,7 +21,7 @@ class LeaderTracker:
 
     def adopt_certificates(self, now_us: int, certificates: Certificates) -> bool:
         """Return whether `certificates` are valid and enter a higher view."""
-        if get_view(get_entered_round(certificates)) <= self.view:
+        if self._shared.config.views.get_view(get_entered_round(certificates)) <= self.view:
             return False
         entry = self._shared.verifier.check_certificates(certificates)
         if entry is None:
@@ -50,7 +49,8 @@ class LeaderTracker:
             return []
         views = range(max(self._watched_view, self.view) + 1, last_view + 1)
         self._watched_view = last_view
-        self._renewal_us = now_us + 2 * VIEW_ROUND_COUNT * self._shared.config.round_interval_us
+        config = self._shared.config
+        self._renewal_us = now_us + 2 * config.views.round_count * config.round_interval_us
         return [self._shared.schedule.get_baseline_leader(view) for view in views]
 
     def take_rotating_nodes(self, session: int, purpose: str, count: int = 1) -> list[int]:

@@ -10,11 +10,13 @@ from gact.client.session import Sessions
 from gact.client.transfer_progress import COMPARISON_INTERVAL_US, Connections, Progress
 from gact.client.transfer_timer import TransferTimer
 from gact.core.config import MIN_RELAYED_BYTES, NO_NODE
-from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.core.views import RESERVED_VIEW_PERIOD
 from gact.replication.mempool import submit_row
 from gact.replication.messages.clients import UploadGrant
 from gact.replication.shared import SharedWork
 from gact.state import request_row
+
+_MAX_FAST_ROUND_COUNT = 3  # a longer upload is slow
 
 MAX_UPLOAD_COUNT = 2
 """Uploads in transit to leaders. One that a crashed node never confirms delays no other."""
@@ -127,7 +129,7 @@ class Uploads:
             return
         duration_us = now_us - upload.progress.start_us
         self._timer.record_completion(upload.size_bytes, duration_us)
-        is_slow = duration_us > (VIEW_ROUND_COUNT - 1) * self._shared.config.round_interval_us
+        is_slow = duration_us > _MAX_FAST_ROUND_COUNT * self._shared.config.round_interval_us
         self._lag_view_count = self._tracker.view - upload.view if is_slow else 0
         head_sequence = self._sessions.get_head_sequence(self._session)
         is_useful = upload.last_sequence > head_sequence and not upload.is_suspect

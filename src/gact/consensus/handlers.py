@@ -10,7 +10,6 @@ from gact.consensus.restart import poll as restart_poll
 from gact.consensus.restart.query_limit import admit_query
 from gact.core.effects import Send
 from gact.core.environment import Timer
-from gact.core.views import get_view
 from gact.replication import chain
 from gact.replication.messages.blocks import Certificates, Header, Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
@@ -167,7 +166,7 @@ def _handle_vote(replica: Replica, vote: Vote) -> None:
         entry = replica.shared.verifier.get_entry(Certificates(qc, None))
         is_current = entry.round > replica.entry.round
         rounds.adopt_entry(replica, entry)
-        if is_current and entry.view != get_view(qc.round):
+        if is_current and entry.view != replica.config.views.get_view(qc.round):
             leader.hand_over(replica)
         elif is_current:
             leader.announce_slow_qc(replica)

@@ -11,7 +11,6 @@ from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Persist, Send
 from gact.core.environment import NEVER, Register, Timer
 from gact.core.local import get_maximum
-from gact.core.views import VIEW_ROUND_COUNT
 from gact.replication.messages.blocks import Proposal, QuorumCertificate
 from gact.replication.messages.rounds import Vote
 from gact.replication.payloads.piece_sender import resend_pieces
@@ -34,7 +33,9 @@ def schedule_proposal(replica: Replica) -> None:
         replica.leader = replace(replica.leader, block=None)  # a late QC could commit nothing
     if _may_propose(replica):
         ready_us = environment.now_us
-        is_handover = entry.round % VIEW_ROUND_COUNT == 1 and entry.certificates.entry_tc is None
+        is_handover = entry.certificates.entry_tc is None and replica.config.views.starts_view(
+            entry.round
+        )
         if is_handover and replica.shared.relay_tree.has_shared_links:
             # A QC comes late on busy hosts. The clients need this long to follow their redirects.
             ready_us += replica.config.round_interval_us // 4

@@ -13,7 +13,6 @@ from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Environment, Register, Timer
 from gact.core.local import flag_less, get_maximum, get_minimum, select_value
 from gact.core.local_parameters import BINDING_TIMEOUT_MS, TIMEOUT_MS
-from gact.core.views import get_view
 from gact.replication.messages.blocks import Header
 from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
 from gact.replication.replica import PacemakerState, Replica
@@ -155,7 +154,9 @@ def resend_view_change(replica: Replica) -> None:
 
 def _send_to_collectors(replica: Replica, message: Timeout | TimeoutSignal, timer: Timer) -> None:
     environment, attempt = replica.environment, replica.pacemaker.attempt
-    collectors = replica.shared.schedule.list_collectors(get_view(message.round), attempt)
+    collectors = replica.shared.schedule.list_collectors(
+        replica.config.views.get_view(message.round), attempt
+    )
     replica.effects.append(Multicast(collectors, message))
     replica.pacemaker = replace(replica.pacemaker, attempt=attempt + 1)
     environment[timer] = environment.now_us + replica.config.resend_interval_us

@@ -6,7 +6,6 @@ from gact.consensus import suspicion
 from gact.core.config import NO_NODE
 from gact.core.local import read_exact
 from gact.core.local_parameters import BATCH_LIMIT
-from gact.core.views import get_last_round
 from gact.replication.blocks import Block, extend_recent_leaders, may_carry_payload
 from gact.replication.mempool.requests import load_mempool
 from gact.replication.messages.blocks import Header, Proposal
@@ -24,7 +23,7 @@ def build_unsigned_proposal(
     # The parent's digest varies the first session without a period that leaders could share.
     rotation = int.from_bytes(parent.digest[:2], "little")
     requests, is_full, validator = NO_REQUESTS, False, replica.shared.validator
-    if may_carry_payload(parent.header, entry.round, execution):
+    if may_carry_payload(replica.config, parent.header, entry.round, execution):
         max_bytes = min(parameters.window_bytes, replica.config.max_block_bytes)
         limit_batch = partial(limit_results, replica.config, replica.tree, parent)
         limits = read_exact(replica.environment[BATCH_LIMIT]), max_bytes
@@ -53,7 +52,7 @@ def build_unsigned_proposal(
 
 def _select_nominee(replica: Replica) -> int:
     entry, nominee = replica.entry, replica.parameters.nominee
-    if entry.round != get_last_round(entry.view):
+    if entry.round != entry.last_round:
         return entry.nominee
     # An advised leader that lacks a majority would leave the view to the suspected one.
     if (substitute := suspicion.select_substitute(replica)) != NO_NODE:

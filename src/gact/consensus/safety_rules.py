@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from gact.core.config import NO_NODE
 from gact.core.environment import Signer
-from gact.core.views import get_last_round
 from gact.replication.blocks import Block
 from gact.replication.messages.blocks import Certificates, Header
 from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
@@ -105,7 +104,7 @@ def sign_timeout(
     state: SafetyState, signer: Signer, cluster_id: bytes, entry: RoundEntry
 ) -> tuple[SafetyState, Timeout, SafetyRecord]:
     _check_lock(entry.high_qc.round, state.locked_round)
-    last_round = get_last_round(entry.view)
+    last_round = entry.last_round
     state = replace(state, voted_round=max(state.voted_round, last_round))
     statement = build_timeout_statement(cluster_id, last_round, entry.high_qc.round)
     timeout = Timeout(last_round, entry.certificates, *sign_statement(signer, statement))

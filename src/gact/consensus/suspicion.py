@@ -15,8 +15,6 @@ from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Register, Table, Timer
 from gact.core.local import flag_different, get_maximum, get_minimum, read_exact, select_value
 from gact.core.views import (
-    VIEW_ROUND_COUNT,
-    count_lookahead_views,
     get_probe_interval_us,
     is_reserved_view,
 )
@@ -126,7 +124,7 @@ def _signal_suspected_leader(replica: Replica) -> None:
     environment, config, entry = replica.environment, replica.config, replica.entry
     if (
         entry.nominee == NO_NODE
-        and entry.round % VIEW_ROUND_COUNT == 1
+        and config.views.starts_view(entry.round)
         and replica.restart.may_sign
         and is_suspected(replica, entry.view, _get_wait_us(config, entry.view))
         and (
@@ -197,8 +195,8 @@ def _is_open(replica: Replica, node: int) -> bool:
 def _list_watched_views(config: ClusterConfig, view: int, extra_count: int = 0) -> list[int]:
     """Return the views from `view` on whose leaders' waits must have begun."""
     times_us = config.base_timeout_us, config.round_interval_us
-    open_count = count_lookahead_views(config.base_timeout_us, *times_us) + extra_count
-    reserved_count = count_lookahead_views(config.max_timeout_us, *times_us)
+    open_count = config.views.count_lookahead_views(config.base_timeout_us, *times_us) + extra_count
+    reserved_count = config.views.count_lookahead_views(config.max_timeout_us, *times_us)
     return [
         view + offset
         for offset in range(max(open_count, reserved_count) + 1)

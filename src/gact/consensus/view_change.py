@@ -6,7 +6,6 @@ from gact.consensus.pacemaker import IS_LENGTHENED
 from gact.core.effects import Broadcast, Send
 from gact.core.environment import LONG_AGO, NEVER, Register
 from gact.core.local import get_minimum, look_up
-from gact.core.views import get_last_round, get_view
 from gact.replication.messages.blocks import Certificates, TimeoutCertificate
 from gact.replication.messages.rounds import (
     ABSTENTION_GROUP,
@@ -39,7 +38,7 @@ def collect_timeout(replica: Replica, timeout: Timeout) -> Certificates | Signal
     The caller has already adopted the timeout's certificates.
     """
     environment, entry = replica.environment, replica.entry
-    last_round, qc_round = get_last_round(entry.view), timeout.certificates.high_qc.round
+    last_round, qc_round = entry.last_round, timeout.certificates.high_qc.round
     is_behind = timeout.round < last_round or qc_round < entry.high_qc.round
     # A recent broadcast has answered the timeouts that were in flight.
     if is_behind and (
@@ -80,7 +79,7 @@ def adopt_signals(replica: Replica, certificate: SignalCertificate, is_collected
     just before a QC could otherwise stall its next round (journal/early-timeouts.md).
     """
     environment, view = replica.environment, replica.entry.view
-    if get_view(certificate.round) != view:
+    if replica.config.views.get_view(certificate.round) != view:
         return False
     is_first = environment[_SIGNALLED_VIEW] != view
     needs_relay = is_collected and environment[_RELAYED_VIEW] != view and _may_broadcast(replica)
@@ -121,7 +120,7 @@ def _add_share(
             _SHARES.remove_group(environment, SIGNAL_GROUP)
         environment[_SIGNAL_ROUND], environment[_SIGNAL_COUNT] = entry.round, 0
     previous_group = _SHARES.get_sender_group(environment)
-    get_statement = partial(build_group_statement, replica.config.cluster_id, entry.round)
+    get_statement = partial(build_group_statement, replica.config, entry.round)
     if previous_group >= group or not _SHARES.add_share(replica, group, message, get_statement):
         return False
     for counted_group, count in _GROUP_COUNTS.items():
@@ -135,9 +134,7 @@ def _form_tc(replica: Replica) -> Certificates | None:
     timeout_count = environment[_SHARES.sender_count] - other_count
     if not (result := _aggregate_groups(replica, 0, timeout_count, replica.config.quorum)):
         return None
-    certificates = Certificates(
-        entry.high_qc, TimeoutCertificate(get_last_round(entry.view), *result)
-    )
+    certificates = Certificates(entry.high_qc, TimeoutCertificate(entry.last_round, *result))
     _broadcast_certificates(replica, certificates)
     return certificates
 
@@ -162,7 +159,7 @@ def _aggregate_groups(
     """`signer_count` is the number of shares from `min_group` on."""
     if signer_count < min_signer_count:
         return None
-    get_statement = partial(build_group_statement, replica.config.cluster_id, replica.entry.round)
+    get_statement = partial(build_group_statement, replica.config, replica.entry.round)
     result = _SHARES.aggregate_quorum(replica, get_statement, min_group, min_signer_count)
     if result is None:  # banned senders were removed
         for group, count in _GROUP_COUNTS.items():

@@ -6,6 +6,8 @@ from math import gcd, isqrt
 
 from msgspec import Struct
 
+from gact.core.views import VIEW_LAYOUTS, ProtocolName, ViewLayout
+
 NO_NODE = -1
 
 MAX_RESULT_BYTES = 8 << 20
@@ -72,6 +74,11 @@ class ClusterConfig(Struct, frozen=True, dict=True, kw_only=True):
     max_value_bytes: int | None = None  # of an experiment's load; None: up to `max_run_bytes`
     # Whether the node replaces silent leaders. It follows a substitute that others elect anyway.
     has_leader_reputation: bool = False
+    protocol: ProtocolName = "jolteon"
+
+    @cached_property
+    def views(self) -> ViewLayout:
+        return VIEW_LAYOUTS[self.protocol]
 
     @cached_property
     def fan_out(self) -> int:

@@ -20,6 +20,7 @@ class WaitConstants(Struct, frozen=True):
 
 class ProtocolConstants(Struct, frozen=True, kw_only=True):
     view_round_count: int
+    span_round_count: int = 4  # over which the guard smooths its measurements
     reserved_view_period: int
     open_leaders: tuple[int, ...]  # of successive views that are not reserved, repeating
     reserved_leaders: tuple[int, ...]

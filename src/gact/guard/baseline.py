@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from gact.core.facts import Facts, RoundSample
 from gact.core.parameters import Parameters
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import SPAN_ROUND_COUNT
 from gact.guard.window import (
     OCTAVE_STEP_COUNT,
     WindowLimits,
@@ -27,7 +27,7 @@ _DELAY_STEP_COUNT = 3  # for a completed view, while no round is fast
 _LONG_VIEW_EXPIRY_COUNT = 3
 _TIMEOUT_ROUND_COUNT = 3  # the window lets a round last twice as long as the shortest
 # No number of failed views outweighs one whose timeout sufficed for all rounds but its last.
-_MAX_FAILURE_COUNT = VIEW_ROUND_COUNT - 1
+_MAX_FAILURE_COUNT = SPAN_ROUND_COUNT - 1
 _MAX_WINDOW_AGE = 8
 """Samples expire, or in a long storm each former leader would keep those of its own view."""
 
@@ -43,7 +43,7 @@ class ViewProgress(Struct, frozen=True, gc=False):
 class BaselineState(Struct, frozen=True, gc=False):
     timeout_exponent: int = 0
     window: WindowState = WindowState()
-    is_first_round: bool = False  # of a view
+    starts_span: bool = False
     window_age: int = 0  # failed views since `window` changed, up to _MAX_WINDOW_AGE
     view: ViewProgress = ViewProgress()
     failure_count: int = 0  # failed views since the last completed one, up to _MAX_FAILURE_COUNT
@@ -60,12 +60,12 @@ class BuiltinBaseline(Struct, frozen=True):
         exponent, window = state.timeout_exponent, state.window
         if facts.trigger == "tc" and state.view.is_ended_early:
             # Such a view shows nothing about the timeout or the window.
-            return replace(state, is_first_round=True, view=ViewProgress())
+            return replace(state, starts_span=True, view=ViewProgress())
         if facts.round_sample is not None:
             timeout_ms = self._get_timeout_ms(state)
             window = advance_window(self.window, window, facts.round_sample, timeout_ms)
         age = state.window_age if window is state.window else 0
-        is_first_round = facts.round % VIEW_ROUND_COUNT == 1
+        starts_span = facts.round % SPAN_ROUND_COUNT == 1
         failure_count, delay_exponent = state.failure_count, state.delay_exponent
         view, is_progress = ViewProgress(), facts.has_committed and facts.trigger != "tc"
         if is_progress and self._has_slack(exponent, window, facts):
@@ -83,7 +83,7 @@ class BuiltinBaseline(Struct, frozen=True):
                 step_count, delay_exponent = _SLOW_VIEW_STEP_COUNT, max_exponent
             exponent = min(max(exponent + step_count, facts.failed_view_count), max_exponent)
             failure_count = min(failure_count + 1, _MAX_FAILURE_COUNT)
-        elif facts.trigger == "qc" and is_first_round:
+        elif facts.trigger == "qc" and self.window.views.starts_view(facts.round):
             failure_count, delay_exponent = 0, delay_exponent + _DELAY_STEP_COUNT
             exponent = self._revoke_backoff(window.samples, exponent)
         else:
@@ -92,13 +92,13 @@ class BuiltinBaseline(Struct, frozen=True):
         delay_ms = estimate_delay_ms(self.window, window.samples)
         delay_exponent = self._limit_exponent(delay_ms, delay_exponent)
         return BaselineState(
-            exponent, window, is_first_round, age, view, failure_count, delay_exponent
+            exponent, window, starts_span, age, view, failure_count, delay_exponent
         )
 
     def get_parameters(self, state: BaselineState, default: Parameters) -> dict[str, int]:
         return {
             "timeout_ms": self._get_timeout_ms(state),
-            "window_bytes": compute_window_bytes(self.window, state.window, state.is_first_round),
+            "window_bytes": compute_window_bytes(self.window, state.window, state.starts_span),
         }
 
     def _get_timeout_ms(self, state: BaselineState) -> int:
@@ -120,8 +120,8 @@ class BuiltinBaseline(Struct, frozen=True):
         return view
 
     def _revoke_backoff(self, samples: tuple[RoundSample, ...], exponent: int) -> int:
-        """The last view refutes longer rounds before it, if its blocks were about as large."""
-        latest = samples[-VIEW_ROUND_COUNT:]
+        """The last span refutes longer rounds before it, if its blocks were about as large."""
+        latest = samples[-SPAN_ROUND_COUNT:]
         round_ms = max([sample.duration_ms for sample in latest], default=0)
         steps = [sample.size_step for sample in samples if sample.duration_ms > round_ms]
         if steps and max(steps) <= max(sample.size_step for sample in latest) + OCTAVE_STEP_COUNT:

@@ -11,7 +11,7 @@ from msgspec import Struct
 
 from gact.core.effects import LOST_COUNTERS, Counters
 from gact.core.local import get_maximum, get_minimum
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import SPAN_ROUND_COUNT
 from gact.guard.policy import Policy
 
 Use = Literal["longer-timeout", "shorter-timeout", "leader", "batch-limit", "peers"]
@@ -88,9 +88,9 @@ def list_debts_ms(policy: Policy, balances_us: Balances) -> tuple[tuple[str, int
 
 
 def restore_balances(policy: Policy, debts_ms: Counters) -> Balances:
-    """A restart keeps each debt and forfeits each credit. A lost debt counts as two whole views."""
+    """A restart keeps each debt and forfeits each credit. A lost debt counts as two whole spans."""
     debt_by_use = dict(debts_ms)
     if debts_ms == LOST_COUNTERS:
-        max_debt_ms = 2 * VIEW_ROUND_COUNT * policy.spec.timeout_envelope_ms[1]
+        max_debt_ms = 2 * SPAN_ROUND_COUNT * policy.spec.timeout_envelope_ms[1]
         debt_by_use = dict.fromkeys(USES, max_debt_ms)
     return Balances(*[-1000 * debt_by_use.get(use, 0) for use in USES])

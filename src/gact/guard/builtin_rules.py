@@ -6,7 +6,7 @@ from gact.core.facts import Facts
 from gact.core.hint import Hint
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import Parameters
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import SPAN_ROUND_COUNT
 
 
 class _StatelessRule(Struct, frozen=True):
@@ -40,7 +40,7 @@ class BatchBelowLoad(Struct, frozen=True):
         self, state: tuple[int, ...], facts: Facts, parameters: Parameters
     ) -> tuple[int, ...]:
         if facts.has_committed:
-            return facts.block_command_count, *state[: VIEW_ROUND_COUNT - 1]
+            return facts.block_command_count, *state[: SPAN_ROUND_COUNT - 1]
         return state
 
     def compute_bound(self, state: tuple[int, ...], facts: Facts, baseline: Parameters) -> int:

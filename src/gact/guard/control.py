@@ -9,7 +9,6 @@ from gact.core.environment import Environment, Register
 from gact.core.facts import Facts
 from gact.core.local import flag_less, get_maximum
 from gact.core.parameters import Parameters
-from gact.core.views import get_view
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockHistory
 from gact.guard.intervals import Usage, load_usage
@@ -154,6 +153,7 @@ def list_hint_decisions(review: Review, mode: Mode) -> tuple[HintDecision, ...]:
 
 
 def build_usage(
+    policy: Policy,
     previous: Usage,
     facts: Facts,
     parameters: Parameters,
@@ -161,7 +161,7 @@ def build_usage(
     omitted_block_count: int,
 ) -> Usage:
     is_leader_endorsed = previous.is_leader_endorsed
-    if get_view(facts.round) != get_view(previous.round):
+    if policy.views.get_view(facts.round) != policy.views.get_view(previous.round):
         is_leader_endorsed = previous.nominee == facts.leader
     return Usage(
         trigger=facts.trigger,

@@ -80,7 +80,9 @@ def evaluate_advice(
         baseline_states,
         rules.advance_states(parameters),
         applied,
-        control.build_usage(state.usage, facts, parameters, baseline, events.omitted_block_count),
+        control.build_usage(
+            policy, state.usage, facts, parameters, baseline, events.omitted_block_count
+        ),
         history,
         is_timeout_held,
     )

@@ -4,7 +4,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.core.parameters import NodeObservation
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import SPAN_ROUND_COUNT
 from gact.guard.intervals import Usage
 from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
 from gact.guard.policy import Policy
@@ -22,7 +22,7 @@ class BlockEvents(Struct, frozen=True, gc=False):
     has_committed: bool
     is_session_omitted: bool  # by the advised leader whose view has just ended
     omitted_block_count: int  # that a session, now served, waited after an advised leader
-    wait_sums: WaitSums | None  # once per view
+    wait_sums: WaitSums | None  # once per span
 
 
 def advance_history(
@@ -36,9 +36,9 @@ def advance_history(
         sessions = add_block(sessions, observation.block_session_counts)
         omitted_block_count = count_omitted_blocks(sessions)
         waits = add_block_waits(waits, observation, _classify_block(policy, usage, observation))
-        if waits.block_round // VIEW_ROUND_COUNT > history.waits.block_round // VIEW_ROUND_COUNT:
+        if waits.block_round // SPAN_ROUND_COUNT > history.waits.block_round // SPAN_ROUND_COUNT:
             waits, wait_sums = replace(waits, sums=WaitSums()), waits.sums
-    if observation.was_previous_leader_advised and observation.round % VIEW_ROUND_COUNT == 1:
+    if observation.was_previous_leader_advised and policy.views.starts_view(observation.round):
         sessions, is_session_omitted = take_omission(sessions)
     events = BlockEvents(has_committed, is_session_omitted, omitted_block_count, wait_sums)
     return BlockHistory(sessions, waits), events

@@ -20,7 +20,7 @@ from gact.core.hint_fields import (
 from gact.core.hint_words import Shape
 from gact.core.local_parameters import LocalPeers
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
-from gact.core.views import get_view, is_reserved_view
+from gact.core.views import is_reserved_view
 from gact.crypto.bitmaps import has_node
 from gact.guard.budgets import Balances, limit_extension_ms
 from gact.guard.hints import ReceivedHint
@@ -149,7 +149,7 @@ class _Limiter(Struct):
         leader = self.facts.leader
         if leader_order.count(leader) == len(leader_order):
             return NO_NODE
-        if is_reserved_view(get_view(self.facts.round) + 1):
+        if is_reserved_view(self.policy.views.get_view(self.facts.round) + 1):
             self.limits.add("reserved-view")
             return NO_NODE
         if self.check_budget(self.allowance.balances_us.leader):

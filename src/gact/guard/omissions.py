@@ -7,12 +7,12 @@ order needs half of all nodes.
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.core.views import RESERVED_VIEW_PERIOD, SPAN_ROUND_COUNT
 
 BUSY_COMMAND_COUNT = 16
 OMISSION_BLOCK_COUNT = 3  # the blocks of a view that are committed when it ends
 # A session that is absent for longer has stopped sending: two baseline leaders have had a turn.
-_MAX_WAIT_BLOCK_COUNT = 2 * RESERVED_VIEW_PERIOD * VIEW_ROUND_COUNT
+_MAX_WAIT_BLOCK_COUNT = 2 * RESERVED_VIEW_PERIOD * SPAN_ROUND_COUNT
 # They translate a session's command count to its binary digit in a bitmap.
 _PRESENT_DIGITS = b"0".ljust(256, b"1")
 _BUSY_DIGITS = (b"0" * BUSY_COMMAND_COUNT).ljust(256, b"1")

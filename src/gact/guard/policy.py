@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.parameters import Parameters
+from gact.core.views import ViewLayout
 from gact.core.waits import MAX_GROUP_COUNT
 from gact.errors import InputError
 from gact.guard.baseline import BuiltinBaseline
@@ -36,6 +37,7 @@ class ModeLimits(Struct, frozen=True):
 class Policy(Struct, frozen=True, kw_only=True, cache_hash=True):
     spec: GuardSpec
     node_count: int
+    views: ViewLayout
     group_count: int  # of the sessions whose waits are measured together
     round_interval_us: int
     hint_grace_us: int  # see `record_accepted_hint`
@@ -78,6 +80,7 @@ def build_policy(spec: GuardSpec, config: ClusterConfig) -> Policy:
     return Policy(
         spec=spec,
         node_count=config.node_count,
+        views=config.views,
         group_count=min(config.session_count, MAX_GROUP_COUNT),
         round_interval_us=config.round_interval_us,
         hint_grace_us=config.round_interval_us // 4,

@@ -14,7 +14,7 @@ from msgspec import Struct
 from gact.core.environment import Environment, Register, RoutineResult
 from gact.core.local import get_maximum, get_minimum
 from gact.core.parameters import NodeObservation
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import SPAN_ROUND_COUNT
 from gact.core.waits import MAX_GROUP_COUNT, MAX_WAIT_ROUND_COUNT
 from gact.guard.intervals import METER
 
@@ -73,7 +73,7 @@ def add_block_waits(
     gap = _NO_SOURCES[:gap_round_count] if gap_round_count >= 0 else _NO_SOURCES
     sources = (source, *gap, *history.sources)[: MAX_WAIT_ROUND_COUNT + 1]
     # The backlog of a failed view or a full block would raise the mean, and so hide later waits.
-    is_sample = "excluded" not in sources[:VIEW_ROUND_COUNT]
+    is_sample = "excluded" not in sources[:SPAN_ROUND_COUNT]
     sums, rows = history.sums, observation.block_wait_counts
     advised = [sums.advised_commands, sums.advised_waits]
     baseline = [sums.baseline_commands, sums.baseline_waits]
@@ -159,7 +159,7 @@ def _add_excess(
         mean_wait = waits * SCALE // get_maximum(commands, 1)
         mean_wait = get_minimum(mean_wait, MAX_WAIT_ROUND_COUNT * SCALE)
         # A round's waits show after the commands that allow them, by up to the mean wait.
-        lag = mean_wait * mean_wait // (2 * VIEW_ROUND_COUNT * SCALE)
+        lag = mean_wait * mean_wait // (2 * SPAN_ROUND_COUNT * SCALE)
         carried = get_maximum(max_excess, environment[_LOAD] * lag // (group_count * SCALE))
         latency = mean_wait + MIN_LATENCY
         # Faster rounds leave a command out more often within the same latency.

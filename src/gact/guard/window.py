@@ -10,14 +10,14 @@ from msgspec import Struct
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.facts import RoundSample
 from gact.core.parameters import NodeObservation
-from gact.core.views import VIEW_ROUND_COUNT
+from gact.core.views import SPAN_ROUND_COUNT, ViewLayout
 
 OCTAVE_STEP_COUNT = 4
 MIN_WINDOW_BYTES = 2 << 10
 MAX_INITIAL_WINDOW_BYTES = 2 << 20
 MAX_DECREASE_STEP_COUNT = 2 * OCTAVE_STEP_COUNT
 PROBE_STEP_COUNT = 3 * OCTAVE_STEP_COUNT
-SAMPLE_COUNT = 2 * VIEW_ROUND_COUNT
+SAMPLE_COUNT = 2 * SPAN_ROUND_COUNT
 
 # Quarter octaves up to the largest legal `max_block_bytes`, as integers for exact replay.
 STEP_BYTES = tuple(
@@ -33,6 +33,7 @@ class WindowLimits(Struct, frozen=True):
     initial_step: int
     fast_round_ms: int  # shorter rounds are not told apart
     duration_step_ms: int
+    views: ViewLayout
 
 
 class WindowState(Struct, frozen=True, gc=False):
@@ -65,6 +66,7 @@ def build_window_limits(config: ClusterConfig) -> WindowLimits:
         initial_step=min(convert_to_step(initial_bytes), max_step),
         fast_round_ms=max(fast_round_us // 1000, 1),
         duration_step_ms=max(config.base_timeout_us // 16_000, 1),
+        views=config.views,
     )
 
 
@@ -84,7 +86,7 @@ def measure_round(limits: WindowLimits, observation: NodeObservation) -> RoundSa
         is_own = leader == observation.node
     elif observation.previous_round_us == 0:
         return None
-    index = (observation.round - 2) % VIEW_ROUND_COUNT
+    index = limits.views.get_round_index(observation.round - 1)
     return RoundSample(convert_to_step(size_bytes), duration_ms, leader, index, is_own)
 
 
@@ -97,14 +99,14 @@ def estimate_delay_ms(limits: WindowLimits, samples: tuple[RoundSample, ...]) ->
     return min([sample.duration_ms for sample in samples], default=limits.fast_round_ms)
 
 
-def compute_window_bytes(limits: WindowLimits, state: WindowState, is_first_round: bool) -> int:
-    """After a view with no fast round, the next block is small: its duration is delay alone.
+def compute_window_bytes(limits: WindowLimits, state: WindowState, starts_span: bool) -> int:
+    """After a span with no fast round, the next block is small: its duration is delay alone.
 
     Otherwise a standing backlog would pass for delay, and raise the target without end.
     """
     step = get_step(limits, state)
-    last_view = state.samples[-VIEW_ROUND_COUNT:]
-    if is_first_round and estimate_delay_ms(limits, last_view) > limits.fast_round_ms:
+    last_span = state.samples[-SPAN_ROUND_COUNT:]
+    if starts_span and estimate_delay_ms(limits, last_span) > limits.fast_round_ms:
         step = max(step - PROBE_STEP_COUNT, 0)
     return min(STEP_BYTES[step], limits.max_bytes)
 
@@ -154,7 +156,7 @@ def increase_window(
     # `size_step` is rounded down, and a full block is slightly smaller than its window.
     doubled_step = min(step, sample.size_step + 1) + OCTAVE_STEP_COUNT
     step = max(step, min(implied_step + 1, doubled_step, limits.max_step))
-    if sample.index == VIEW_ROUND_COUNT - 1 and sample.leader != state.pending_leader:
+    if sample.index == limits.views.round_count - 1 and sample.leader != state.pending_leader:
         return WindowState(step, samples)
     return WindowState(step, samples, state.pending_leader, state.pending_step)
 

@@ -13,7 +13,6 @@ from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
 from gact.core.environment import Environment, Slot
 from gact.core.local import read_exact
-from gact.core.views import VIEW_ROUND_COUNT
 from gact.replication.mempool import submit_row
 from gact.replication.mempool.requests import Mempool, load_mempool
 from gact.replication.messages.clients import Refusal, SessionReply, UploadGrant, UploadReceipt
@@ -174,7 +173,7 @@ def _issue_grants(
     share_bytes, is_overtaking = limit_bytes // (len(offers) + len(grants)), False
     for session in sorted(offers, key=get_rank):
         offer, free_bytes = offers[session], factor * limit_bytes - granted_bytes
-        max_held_bytes = VIEW_ROUND_COUNT * max(block_bytes, offer.max_request_bytes)
+        max_held_bytes = config.views.round_count * max(block_bytes, offer.max_request_bytes)
         if held_bytes + overtaking_bytes >= max_held_bytes:
             break
         is_overtaking |= count >= factor and offer.max_request_bytes > free_bytes

@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.core.effects import Effect, TraceEvent
-from gact.core.views import VIEW_ROUND_COUNT, get_view
+from gact.core.views import ViewLayout
 from gact.replication.blocks import Block, BlockValidator, ExecutedBlock
 from gact.replication.effects import Commit
 from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
@@ -19,7 +19,7 @@ from gact.state.digests import ExecutionDigests
 PRUNED_PROPOSAL_COUNT = 6
 """Kept below a checkpoint, so that a node that lags by a few rounds needs no snapshot."""
 
-_ABANDONED_ROUND_COUNT = 3 * VIEW_ROUND_COUNT
+_ABANDONED_ROUND_COUNT = 12
 """A leader that has not seen the tip's QC extends a branch that ends a view or two before it."""
 
 _get_height = attrgetter("block.height")
@@ -73,8 +73,8 @@ class BlockTree(Struct, frozen=True):
         index = height - self.checkpoint_height
         return self.history[index] if 0 <= index < len(self.history) else None
 
-    def has_view_block(self, view: int) -> bool:
-        return any(get_view(block.round) == view for block in reversed(self.blocks))
+    def has_view_block(self, views: ViewLayout, view: int) -> bool:
+        return any(views.get_view(block.round) == view for block in reversed(self.blocks))
 
     def get_child_execution(self, parent: Block) -> ExecutionDigests | None:
         """Return the execution digests that a child of the certified block `parent` must carry."""

@@ -8,7 +8,6 @@ from msgspec import Struct
 from gact.arrays import IntArray
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.record_cache import RecordCache
-from gact.core.views import get_last_round, get_view
 from gact.core.waits import WaitCounts
 from gact.crypto.hashing import DIGEST_BYTES, ZERO_DIGEST
 from gact.crypto.scheme import SignatureScheme
@@ -207,7 +206,7 @@ class BlockValidator:
             session_counts=summary.session_counts,
             wait_counts=summary.wait_counts,
             commits_parent=header.round == header.parent_qc.round + 1,
-            ends_view=header.round == get_last_round(get_view(header.round)),
+            ends_view=self._config.views.ends_view(header.round),
         )
         return block, summary
 
@@ -254,14 +253,17 @@ class BlockValidator:
         return self._create_anchor(header, head_rows, state)
 
 
-def may_carry_payload(parent: Header, round_number: int, execution: ExecutionDigests) -> bool:
+def may_carry_payload(
+    config: ClusterConfig, parent: Header, round_number: int, execution: ExecutionDigests
+) -> bool:
     """Return whether a child of `parent` that carries `execution` may hold requests.
 
     A voter cannot discard a block whose QC may still appear. The uncommitted payload is bounded
     instead by keeping blocks empty while views keep failing or nothing commits.
     """
     return (
-        get_view(round_number) - get_view(parent.round) <= MAX_FAILED_VIEW_COUNT
+        config.views.get_view(round_number) - config.views.get_view(parent.round)
+        <= MAX_FAILED_VIEW_COUNT
         and parent.height - execution.height < MAX_UNCOMMITTED_DEPTH
     )
 
@@ -269,7 +271,7 @@ def may_carry_payload(parent: Header, round_number: int, execution: ExecutionDig
 def extend_recent_leaders(
     config: ClusterConfig, parent: Header, round_number: int, proposer: int
 ) -> tuple[int, ...]:
-    if get_view(round_number) == get_view(parent.round):
+    if config.views.get_view(round_number) == config.views.get_view(parent.round):
         return parent.recent_leaders
     count = min(MAX_RECENT_LEADER_COUNT, config.f + 1)
     return (*parent.recent_leaders, proposer)[-count:]

@@ -114,7 +114,7 @@ def _admit_proposal(replica: Replica, proposal: Proposal, qc: QuorumCertificate 
     if (
         qc is None
         and proposal.requests
-        and not may_carry_payload(parent.header, header.round, header.execution)
+        and not may_carry_payload(replica.config, parent.header, header.round, header.execution)
     ):
         return False
     block = _link_block(replica, proposal, parent)

@@ -4,10 +4,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from gact.core.config import NO_NODE
+from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.environment import Environment
 from gact.core.parameters import VOTER_ROUND_COUNT, LeaderOutcome, NodeObservation, Trigger
-from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.replication.block_tree import BlockTree
 from gact.replication.messages.blocks import Header, QuorumCertificate
 from gact.replication.quorum.certificates import RoundEntry
@@ -15,7 +14,7 @@ from gact.replication.schedule import LeaderSchedule
 
 
 def build_shared_observation(
-    node_count: int,
+    config: ClusterConfig,
     schedule: LeaderSchedule,
     trigger: Trigger,
     entry: RoundEntry,
@@ -27,8 +26,8 @@ def build_shared_observation(
 ) -> NodeObservation:
     """Each local integer is 0. `header` is the highest that has arrived."""
     committed, has_header = tree.committed.header, header.round == previous.round
-    baseline_leader = schedule.get_baseline_leader(get_view(committed.round))
-    outcome = None
+    baseline_leader = schedule.get_baseline_leader(config.views.get_view(committed.round))
+    outcome, bitmap_bytes = None, (config.node_count + 7) // 8
     if entry.view == previous.view + 1:
         has_failed = trigger == "tc"
         outcome = LeaderOutcome(previous.view, previous.leader, previous.is_advised, has_failed, 0)
@@ -41,7 +40,7 @@ def build_shared_observation(
         is_leader_advised=entry.is_advised,
         previous_leader=previous.leader,
         was_previous_leader_advised=previous.is_advised,
-        was_previous_leader_seen=header.round > (previous.view - 1) * VIEW_ROUND_COUNT,
+        was_previous_leader_seen=header.round > config.views.get_last_round(previous.view - 1),
         previous_round_us=0,
         failed_view_count=entry.failed_view_count,
         is_caught_up=is_caught_up,
@@ -57,7 +56,7 @@ def build_shared_observation(
         leader_outcome=outcome,
         peer_delays=(),
         block_session_counts=tree.committed.session_counts,
-        has_failed_view_block=trigger == "tc" and tree.has_view_block(previous.view),
+        has_failed_view_block=trigger == "tc" and tree.has_view_block(config.views, previous.view),
         previous_block_bytes=header.payload_bytes if has_header else -1,
         was_previous_block_full=has_header and header.is_full,
         is_timeout_forced=is_forced,
@@ -65,7 +64,7 @@ def build_shared_observation(
         is_block_advised=committed.proposer not in (baseline_leader, NO_NODE)
         and not schedule.is_substitute(committed.parent_qc.nominee),
         block_wait_counts=tree.committed.wait_counts,
-        recent_voters=_merge_voters(tree, entry.high_qc).to_bytes((node_count + 7) // 8, "little"),
+        recent_voters=_merge_voters(tree, entry.high_qc).to_bytes(bitmap_bytes, "little"),
     )
 
 

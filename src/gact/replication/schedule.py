@@ -5,8 +5,6 @@ from collections.abc import Iterable
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.views import (
     RESERVED_VIEW_PERIOD,
-    get_last_round,
-    get_view,
     is_reserved_view,
 )
 from gact.crypto.bitmaps import count_nodes
@@ -28,6 +26,7 @@ class LeaderSchedule:
     def __init__(self, config: ClusterConfig) -> None:
         self._node_count = config.node_count
         self._f = config.f
+        self._views = config.views
         self._open_order = _draw_permutation(config, "open")
         self._reserved_order = _draw_permutation(config, "reserved")
         self._replaced_leaders: dict[int, int] = {}  # by view
@@ -63,7 +62,7 @@ class LeaderSchedule:
         correct voters, so Byzantine voters can neither disown the election nor claim it.
         """
         qc = certificates.high_qc
-        enters_view = qc.round == get_last_round(get_view(qc.round))
+        enters_view = self._views.ends_view(qc.round)
         threshold = self._node_count // 2 if enters_view else self._f
         if certificates.entry_tc is None and count_nodes(qc.endorsers) > threshold:
             return qc.nominee
@@ -97,7 +96,7 @@ class LeaderSchedule:
         return (
             0 <= nominee < self._node_count
             and nominee != proposer
-            and not is_reserved_view(get_view(round_number) + 1)
+            and not is_reserved_view(self._views.get_view(round_number) + 1)
         )
 
 

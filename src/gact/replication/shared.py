@@ -129,7 +129,7 @@ class SharedWork:
         cache_trees = lru_cache(_TREE_CACHE_SIZE if has_many_nodes else 0)
         self.certify_block = cache_trees(block_tree.certify_block)
         self.build_observation = cache_trees(
-            partial(build_shared_observation, config.node_count, self.schedule)
+            partial(build_shared_observation, config, self.schedule)
         )
 
     def _select_members(self, nodes: tuple[int, ...]) -> tuple[int, ...]:

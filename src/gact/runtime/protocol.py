@@ -1,7 +1,7 @@
 """Describes this version of the protocol for a run's manifest."""
 
 from gact.core.parameters import VOTER_ROUND_COUNT
-from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT
+from gact.core.views import RESERVED_VIEW_PERIOD, SPAN_ROUND_COUNT
 from gact.core.waits import MAX_WAIT_ROUND_COUNT
 from gact.evidence.protocol import ProtocolConstants, WaitConstants
 from gact.guard import waits
@@ -31,7 +31,8 @@ def describe_protocol(
     groups = map(relay_tree.get_group, range(config.node_count))
     host_groups = filter(None, map(relay_tree.list_host_nodes, range(config.node_count)))
     return ProtocolConstants(
-        view_round_count=VIEW_ROUND_COUNT,
+        view_round_count=config.views.round_count,
+        span_round_count=SPAN_ROUND_COUNT,
         reserved_view_period=period,
         open_leaders=tuple(map(get_leader, open_views)),
         reserved_leaders=tuple(map(get_leader, views[period - 1 :: period])),

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from gact.consensus.restart.epochs import build_initial_state
 from gact.core.effects import LOST_COUNTERS, Counters
-from gact.core.views import get_last_round, get_view
+from gact.core.views import JOLTEON_VIEWS
 from gact.crypto.bitmaps import has_node
 from gact.errors import GactError, InputError
 from gact.replication.messages.restart import RestartAnswer, RestartQuery
@@ -73,7 +73,7 @@ def has_only_timed_out(
     `signed` alone cannot show it, because a timeout hides the earlier votes of its view.
     """
     first_rounds = compute_rounds(initial)
-    last_round = get_last_round(get_view(first_rounds.entered_round))
+    last_round = JOLTEON_VIEWS.get_last_round(JOLTEON_VIEWS.get_view(first_rounds.entered_round))
     timeout_rounds = first_rounds.merge(SignedRounds(voted_round=last_round))
     return (
         state.status == "intact"

@@ -55,7 +55,7 @@ class AlarmModel:
         return {name: rows for name, rows in alarms.items() if is_rule_enabled(self._guard, name)}
 
     def _find_omissions(self, decisions: Decisions, was_advised: BoolArray) -> BoolArray:
-        is_judged = was_advised & (decisions.rounds % self._protocol.view_round_count == 1)
+        is_judged = was_advised & ((decisions.rounds - 1) % self._protocol.view_round_count == 0)
         is_omitted = np.zeros(len(decisions.rows), np.bool_)
         for session, state in self._omission_states.items():
             present_masks, busy_masks = (

@@ -90,7 +90,7 @@ class BoundChecker:
         is_new = decisions.has_committed | is_start
         counts = decisions.map_observations(lambda item: item.block_command_count)
         largest = counts = decisions.fill_forward(counts, is_new, values["count 0"])
-        for age in range(1, self._protocol.view_round_count):
+        for age in range(1, self._protocol.span_round_count):
             counts = decisions.shift_column(counts, values[f"shifted {age}"]) * ~is_start
             counts = decisions.fill_forward(counts, is_new, values[f"count {age}"])
             largest = np.maximum(largest, counts)

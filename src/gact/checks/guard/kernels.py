@@ -169,10 +169,10 @@ def _add_source(state: IntArray, offset: int, block_round: int, source: int) -> 
 
 
 def _add_block(
-    state: IntArray, offset: int, wait_counts: IntArray, block_index: int, view_round_count: int
+    state: IntArray, offset: int, wait_counts: IntArray, block_index: int, span_round_count: int
 ) -> None:
     is_sample = True
-    for age in range(view_round_count):
+    for age in range(span_round_count):
         is_sample = is_sample and state[offset + _SOURCES + age] != EXCLUDED
     start = block_index * WAIT_ROW_COUNT * GROUP_COUNT
     for group in range(GROUP_COUNT):

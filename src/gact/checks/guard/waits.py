@@ -36,7 +36,7 @@ class WaitMeter:
         self._wait_constants = constants
         group_count = min(spec.load.session_count, GROUP_COUNT)
         self._constants = np.array(
-            [self._protocol.view_round_count, group_count, *astuple(constants)], np.int64
+            [self._protocol.span_round_count, group_count, *astuple(constants)], np.int64
         )
         self._state = np.zeros(node_count * WAIT_STATE_WIDTH, np.int64)
         self._last_values = NodeValues(node_count)

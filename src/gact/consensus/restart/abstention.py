@@ -18,7 +18,6 @@ from gact.consensus.restart import poll as restart_poll
 from gact.core.effects import MarkRejoined, Multicast, Persist, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import read_exact
-from gact.core.views import get_last_round
 from gact.crypto.bitmaps import has_node
 from gact.crypto.hashing import hash_fields
 from gact.replication.messages.restart import LostDiskNotice, LostDiskQuery, PollQuery, RestartQuery
@@ -113,7 +112,7 @@ def finish_query(replica: Replica, max_view: int) -> None:
     """A quorum has answered, and none of them was in a later view than `max_view`."""
     state = replica.restart
     replica.environment[QUERY_TIMER] = NEVER
-    hold_round = max(state.hold_round, get_last_round(max_view + 1))
+    hold_round = max(state.hold_round, replica.config.views.get_last_round(max_view + 1))
     replica.restart = replace(
         state, nonce=None, hold_round=hold_round, stored_vote_round=None, is_rolled_back=False
     )

@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.environment import Signer
-from gact.core.views import get_view
 from gact.crypto.bitmaps import build_bitmap
 from gact.replication.blocks import Block, ExecutedBlock, extend_recent_leaders
 from gact.replication.messages.blocks import Certificates, Header, Proposal, QuorumCertificate
@@ -254,7 +253,7 @@ def build_initial_state(checkpoint: Checkpoint) -> RecoveredState:
 
 def _build_child(shared: SharedWork, parent: Header, parent_qc: QuorumCertificate) -> Header:
     round_number = parent.round + 1
-    proposer = shared.schedule.get_baseline_leader(get_view(round_number))
+    proposer = shared.schedule.get_baseline_leader(shared.config.views.get_view(round_number))
     return replace(
         parent,
         round=round_number,

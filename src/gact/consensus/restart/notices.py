@@ -6,7 +6,6 @@ the abstaining ones faster than those leave. journal/rolling-restart.md has the 
 
 from gact.core.effects import Broadcast, Multicast, Send, TraceEvent
 from gact.core.environment import NEVER, Register, Timer
-from gact.core.views import get_last_round
 from gact.replication.messages.rounds import AbstentionNotice
 from gact.replication.quorum.statements import build_abstention_statement, sign_statement
 from gact.replication.replica import Replica
@@ -50,8 +49,4 @@ def send_notice(replica: Replica) -> None:
 def is_abstaining(replica: Replica) -> bool:
     """Return whether the node may sign, but can vote in no further round of the current view."""
     state = replica.restart
-    return (
-        state.nonce is None
-        and state.may_sign
-        and get_last_round(replica.entry.view) <= state.hold_round
-    )
+    return state.nonce is None and state.may_sign and replica.entry.last_round <= state.hold_round

@@ -8,7 +8,6 @@ from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Effect, Multicast, Transmission
 from gact.core.environment import NEVER, MessageTable, Register, Timer
 from gact.core.local import get_maximum, look_up
-from gact.core.views import get_last_round
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input, Start
 from gact.replication.effects import Resend
@@ -63,7 +62,7 @@ class TimeoutFlooder(_Flooder):
     def build_flood(self, attack: Attack) -> Sequence[Effect]:
         environment, entry, targets = attack.environment, attack.replica.entry, self.targets
         count = int((environment.now_us - self.bounds_us[0]) // self._interval_us) + 1
-        last_round = get_last_round(entry.view + count % 2 * count)
+        last_round = self.config.views.get_last_round(entry.view + count % 2 * count)
         statement = build_timeout_statement(self.config.cluster_id, last_round, entry.high_qc.round)
         signatures = sign_statement(environment.share_signer, statement)
         if targets is None:

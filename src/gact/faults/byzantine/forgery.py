@@ -6,7 +6,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from gact.core.effects import Broadcast, Effect, Multicast, Transmission
-from gact.core.views import get_view
 from gact.faults.byzantine.wrapper import Attack, Behavior
 from gact.replication.block_tree import BlockTree
 from gact.replication.blocks import BlockValidator, extend_recent_leaders
@@ -187,7 +186,9 @@ class CommandForger(_Forger):
         if block is None or not block.proposal.requests:
             return None
         validator = self.logic.shared.validator
-        requests = _alter_requests(validator, block.proposal, get_view(original.round))
+        requests = _alter_requests(
+            validator, block.proposal, self.config.views.get_view(original.round)
+        )
         header = replace(original, **validator.describe_payload(requests, block.head_rows))
         return Proposal(header, validator.content.export_requests(requests))
 

@@ -8,7 +8,6 @@ from gact.core.effects import Broadcast, Effect
 from gact.core.environment import NEVER, Environment, Register, Timer
 from gact.core.local import get_maximum
 from gact.core.local_parameters import TIMEOUT_MS
-from gact.core.views import VIEW_ROUND_COUNT, get_view
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input
 from gact.replication.messages.rounds import Vote
@@ -32,7 +31,9 @@ class TimeoutStretcher(Behavior):
     def perform_action(self, attack: Attack) -> Sequence[Effect]:
         header, environment = attack.replica.pacemaker.header, attack.environment
         environment[self._heartbeat_timer] = NEVER
-        if get_view(header.round) != attack.replica.entry.view or not self.is_active(attack):
+        if self.config.views.get_view(
+            header.round
+        ) != attack.replica.entry.view or not self.is_active(attack):
             return ()
         self._schedule_heartbeat(environment)
         return (Broadcast(header),)
@@ -43,14 +44,14 @@ class TimeoutStretcher(Behavior):
             environment[self._heartbeat_timer] = environment.now_us + binding_us // 3
 
     def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
-        is_last_vote = isinstance(event, Vote) and event.round % VIEW_ROUND_COUNT == 0
+        is_last_vote = isinstance(event, Vote) and self.config.views.ends_view(event.round)
         if is_last_vote and self.is_active(attack):
             return []
         environment, previous_block = attack.environment, attack.replica.leader.block
         effects = step_inner(event)
         block = attack.replica.leader.block
         if block is not None and block is not previous_block and self.is_active(attack):
-            is_first_round = block.round % VIEW_ROUND_COUNT == 1
+            is_first_round = self.config.views.starts_view(block.round)
             start_us = environment[ROUND_START] if is_first_round else environment.now_us
             timeout_us = 1000 * environment[TIMEOUT_MS]
             environment[self._proposal_time] = start_us + timeout_us - self._margin_us

@@ -10,7 +10,6 @@ from gact.core.environment import Environment, Register, Table
 from gact.core.local import flag_different, look_up, read_exact
 from gact.core.record_cache import RecordCache
 from gact.core.tcp_model import IDLE_TIMEOUT_US
-from gact.core.views import get_view
 from gact.crypto.bitmaps import has_node
 from gact.replication import sources
 from gact.replication.messages.blocks import Header, Proposal
@@ -58,7 +57,9 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
 
 def count_uncommitted_views(replica: Replica) -> int:
     """Return the number of whole views since that of the last committed block."""
-    return max(replica.entry.view - get_view(replica.tree.committed.round) - 1, 0)
+    return max(
+        replica.entry.view - replica.config.views.get_view(replica.tree.committed.round) - 1, 0
+    )
 
 
 def record_query(replica: Replica, query: PieceQuery) -> None:

@@ -6,7 +6,6 @@ from itertools import accumulate, groupby
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.effects import Relay
 from gact.core.local import look_up, read_exact
-from gact.core.views import get_view
 from gact.replication.messages.blocks import Header
 from gact.replication.messages.unions import Message
 from gact.replication.payloads.stripe_layout import StripeLayout
@@ -103,7 +102,7 @@ class RelayTree:
         In the others the relay rotates by view. Any relay that is absent from the parent QC is
         skipped, so that crashed and silent nodes cost no fetch.
         """
-        view, proposer = get_view(header.round), header.proposer
+        view, proposer = self._config.views.get_view(header.round), header.proposer
         eligible_bits = int.from_bytes(header.parent_qc.voters, "little") & ~(1 << proposer)
         relays: dict[int, int] = {}
         for peer in advised_peers:

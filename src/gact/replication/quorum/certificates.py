@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from gact.core.config import NO_NODE, ClusterConfig
-from gact.core.views import get_last_round, get_view
 from gact.crypto.hashing import DIGEST_BYTES
 from gact.crypto.scheme import MAX_SIGNATURE_BYTES, SignatureScheme
 from gact.replication.messages.blocks import (
@@ -35,6 +34,7 @@ class RoundEntry(Struct, frozen=True, cache_hash=True, gc=False):
     certificates: Certificates
     round: int
     view: int
+    last_round: int  # of `view`
     leader: int
     # The leader as it was elected, or NO_NODE. Each block before the view's last one names it, and
     # every voter endorses it. So each QC names the next round's leader, whichever votes it has.
@@ -53,6 +53,7 @@ class Verifier:
         genesis_qc: QuorumCertificate,
     ) -> None:
         self._config = config
+        self._views = config.views
         self._scheme = scheme
         self._schedule = schedule
         self._genesis_qc = genesis_qc
@@ -113,7 +114,7 @@ class Verifier:
         entry = self.check_certificates(Certificates(header.parent_qc, header.entry_tc))
         if entry is None or (header.round, header.proposer) != (entry.round, entry.leader):
             return None
-        if header.round != get_last_round(entry.view):
+        if not self._views.ends_view(header.round):
             is_nominee_legal = header.nominee == entry.nominee
         else:
             is_nominee_legal = (
@@ -133,16 +134,20 @@ class Verifier:
         """Derive the entry of certificates that are verified, or come from the node's own disk."""
         qc = certificates.high_qc
         round_number = get_entered_round(certificates)
-        view, nominee = get_view(round_number), self._schedule.get_elected_nominee(certificates)
+        view, nominee = (
+            self._views.get_view(round_number),
+            self._schedule.get_elected_nominee(certificates),
+        )
         return RoundEntry(
             certificates=certificates,
             round=round_number,
             view=view,
+            last_round=self._views.get_last_round(view),
             leader=self._schedule.get_nominated_leader(view, nominee),
             nominee=nominee,
             is_advised=nominee != NO_NODE and not self._schedule.is_substitute(nominee),
             high_qc=qc,
-            failed_view_count=max(0, view - 1 - get_view(qc.round)),
+            failed_view_count=max(0, view - 1 - self._views.get_view(qc.round)),
         )
 
     def _is_quorum(self, signers: int) -> bool:
@@ -168,8 +173,7 @@ class Verifier:
 
     def _verify_tc(self, tc: TimeoutCertificate) -> bool:
         """The lowest group is 0: a signal or a notice must never count toward a TC."""
-        is_last_round = tc.round == get_last_round(get_view(tc.round))
-        return is_last_round and self._verify_groups(tc, 0, self._config.quorum)
+        return self._views.ends_view(tc.round) and self._verify_groups(tc, 0, self._config.quorum)
 
     def _verify_groups(
         self,
@@ -177,7 +181,10 @@ class Verifier:
         min_group: int,
         min_signer_count: int,
     ) -> bool:
-        all_signers, last_round = 0, get_last_round(get_view(certificate.round))
+        all_signers, last_round = (
+            0,
+            self._views.get_last_round(self._views.get_view(certificate.round)),
+        )
         for group, bitmap in certificate.groups:
             signers = int.from_bytes(bitmap, "little")
             if not signers or signers & all_signers or not min_group <= group < last_round:
@@ -187,7 +194,7 @@ class Verifier:
         if all_signers.bit_count() < min_signer_count or all_signers >> self._config.node_count:
             return False
         groups = [
-            (build_group_statement(self._config.cluster_id, certificate.round, group), bitmap)
+            (build_group_statement(self._config, certificate.round, group), bitmap)
             for group, bitmap in certificate.groups
         ]
         return self._scheme.verify_aggregate(groups, certificate.signature)

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
+from gact.core.config import ClusterConfig
 from gact.core.environment import Signer
-from gact.core.views import get_last_round, get_view
 from gact.crypto.hashing import hash_fields
 from gact.replication.messages.blocks import Header
 from gact.replication.messages.payloads import Piece
@@ -39,13 +39,14 @@ def build_abstention_statement(cluster_id: bytes, view: int) -> bytes:
     return hash_fields("abstention", cluster_id, view)
 
 
-def build_group_statement(cluster_id: bytes, round_number: int, group: int) -> bytes:
+def build_group_statement(config: ClusterConfig, round_number: int, group: int) -> bytes:
     """Return what one group of a TC or a signal certificate for `round_number` signed."""
+    cluster_id, view = config.cluster_id, config.views.get_view(round_number)
     if group == SIGNAL_GROUP:
         return build_signal_statement(cluster_id, round_number)
     if group == ABSTENTION_GROUP:
-        return build_abstention_statement(cluster_id, get_view(round_number))
-    return build_timeout_statement(cluster_id, get_last_round(get_view(round_number)), group)
+        return build_abstention_statement(cluster_id, view)
+    return build_timeout_statement(cluster_id, config.views.get_last_round(view), group)
 
 
 def build_poll_statement(cluster_id: bytes, root: bytes, view: int) -> bytes:

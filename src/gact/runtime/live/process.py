@@ -15,13 +15,11 @@ import uvloop
 
 from gact.advisors.hosting.live.link import AdvisorLink
 from gact.core.config import NO_NODE
-from gact.core.views import get_last_round, get_view
 from gact.errors import RunError
 from gact.evidence.layout import get_journal_path
 from gact.native.loader import load_declared_kernels
 from gact.replication.messages.launcher import TimeZero
 from gact.replication.messages.rounds import Vote
-from gact.replication.schedule import LeaderSchedule
 from gact.replication.shared import SharedWork
 from gact.runtime.live.construction import create_node
 from gact.runtime.live.cpu_throttle import CpuThrottle
@@ -112,7 +110,7 @@ async def _serve_node(
         await asyncio.sleep((1000 - clock.get_time_us()) / 1e6)
 
         def connect_before_leading(vote: Vote) -> None:
-            if _predict_next_leader(shared.schedule, vote) == node_id:
+            if _predict_next_leader(shared, vote) == node_id:
                 driver.connect_peers()
 
         throttle = CpuThrottle(
@@ -163,12 +161,12 @@ def create_clock(launch: NodeLaunch, time_zero_ns: int) -> Clock:
     return Clock(min(time_zero_ns, time.time_ns()) if is_standing else time_zero_ns)
 
 
-def _predict_next_leader(schedule: LeaderSchedule, vote: Vote) -> int:
+def _predict_next_leader(shared: SharedWork, vote: Vote) -> int:
     """Return who leads the next view if most nodes vote alike, or NO_NODE before a view's end."""
-    view = get_view(vote.round)
-    if vote.round != get_last_round(view):
+    views = shared.config.views
+    if not views.ends_view(vote.round):
         return NO_NODE
-    return schedule.get_nominated_leader(view + 1, vote.nominee)
+    return shared.schedule.get_nominated_leader(views.get_view(vote.round) + 1, vote.nominee)
 
 
 def _open_trace(

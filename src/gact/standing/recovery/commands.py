@@ -4,7 +4,7 @@ from collections.abc import Container, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
-from gact.core.views import get_last_round, get_view
+from gact.core.views import JOLTEON_VIEWS
 from gact.errors import InputError
 from gact.runtime.launcher.limits import raise_descriptor_limit
 from gact.runtime.launcher.process_locks import find_process, get_node_name, hold_process_lock
@@ -87,7 +87,7 @@ def recover_cluster(
             )
             raise InputError("\n".join(summary))
         # A later round needs a certificate with the signature of a node whose disk is intact.
-        max_round = get_last_round(get_view(kept.last_round) + 1)
+        max_round = JOLTEON_VIEWS.get_last_round(JOLTEON_VIEWS.get_view(kept.last_round) + 1)
         vote_limits = dict.fromkeys(range(len(statuses)), max_round) | voted_rounds
         epoch = cluster.membership.epoch
         return create_epoch(cluster, epoch, kept, summary, None if accepts_loss else vote_limits)

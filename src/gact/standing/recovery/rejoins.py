@@ -25,7 +25,7 @@ from collections.abc import Mapping
 
 from gact.consensus.restart.epochs import count_guaranteed_copies
 from gact.core.config import ClusterConfig
-from gact.core.views import get_view
+from gact.core.views import JOLTEON_VIEWS
 from gact.standing.health import name_nodes
 
 
@@ -36,7 +36,7 @@ def describe_rejoin_risk(
     early_nodes = [
         node
         for node, entered_round in entered_rounds.items()
-        if get_view(entered_round - 1) < get_view(last_round - 1) - 1
+        if JOLTEON_VIEWS.get_view(entered_round - 1) < JOLTEON_VIEWS.get_view(last_round - 1) - 1
     ]
     if count_guaranteed_copies(config, len(entered_rounds) - len(early_nodes)) > config.f:
         return None

@@ -7,7 +7,7 @@ from gact.consensus.restart.epochs import (
     count_guaranteed_copies,
 )
 from gact.core.config import ClusterConfig
-from gact.core.views import get_view
+from gact.core.views import JOLTEON_VIEWS
 from gact.spec.node_sets import format_node_set
 
 
@@ -46,7 +46,7 @@ def describe_risk(
             f"rollbacks have changed at least {copy_count} of the {intact_count} intact disks."
         )
     # A quorum had stored a round of the same or the previous view, and one of those disks is here.
-    if get_view(entered_round) > get_view(kept.last_round) + 1:
+    if JOLTEON_VIEWS.get_view(entered_round) > JOLTEON_VIEWS.get_view(kept.last_round) + 1:
         return (
             f"Acknowledged commands may be lost: the copies are not current. They end in round "
             f"{kept.last_round}, but a signing record shows round {entered_round}."
