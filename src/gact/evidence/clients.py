@@ -7,7 +7,6 @@ from pathlib import Path
 
 import numpy as np
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.crypto.scheme import ContentHash
@@ -83,13 +82,15 @@ class EvidenceWriter:
 
     def __init__(self, run_directory: Path, content_hash: ContentHash) -> None:
         self.acknowledged_height = 0
-        self._path = get_evidence_path(run_directory)
-        self._file = CompressedFrameWriter(self._path)
+        self._file = CompressedFrameWriter(get_evidence_path(run_directory))
         self._content_hash = content_hash
         self._content = create_content_scheme(content_hash)
         self._acknowledgements, self._results = _Rows(2), _Rows(3)
         self._expiries, self._stamps = _Rows(3), _Rows(2)
         self._result_digests: list[IntArray] = []
+        # Of the frames so far: all expiries, and each session's last acknowledgement.
+        self._written_expiries: list[IntArray] = []
+        self._last_acknowledgements = np.empty((0, len(ACKNOWLEDGEMENT_COLUMNS)), np.int64)
 
     def handle_acknowledgements(self, now_us: int, outcomes: IntArray, height: int) -> None:
         self._acknowledgements.add_rows(outcomes, height, now_us)
@@ -119,12 +120,12 @@ class EvidenceWriter:
             self._write_frame()
 
     def redirect_file(self, run_directory: Path) -> None:
-        """Continue in a new file. It repeats the expiries, which map sequences to requests."""
-        frames, self._path = _read_frames(self._path), get_evidence_path(run_directory)
-        self._file = CompressedFrameWriter(self._path)
-        for frame in frames:
-            if frame.expiries:
-                self._append_frame(replace(frame, acknowledgements=b"", results=b"", stamps=b""))
+        """Continue in a new file, which starts with what its reader needs of the earlier rows."""
+        self._file = CompressedFrameWriter(get_evidence_path(run_directory))
+        expiries = np.concatenate(
+            [np.empty((0, len(EXPIRY_COLUMNS)), int), *self._written_expiries]
+        )
+        self._append_frame(_encode_table(self._last_acknowledgements), b"", _encode_table(expiries))
 
     def close(self, signed_counts: list[int]) -> None:
         self._write_frame(signed_counts)
@@ -133,20 +134,27 @@ class EvidenceWriter:
         results = self._results.take_rows()
         if self._result_digests:
             results = np.insert(results, 3, np.concatenate(self._result_digests), axis=1)
-        frame = _Frame(
-            _encode_table(self._acknowledgements.take_rows()),
-            _encode_table(results),
-            _encode_table(self._expiries.take_rows()),
-            signed_counts,
-            _encode_table(self._stamps.take_rows()),
-            self._content_hash,
-            has_value_pool=True,
-            has_session_phases=True,
-        )
         self._result_digests = []
-        self._append_frame(frame)
+        acknowledgements, expiries = self._acknowledgements.take_rows(), self._expiries.take_rows()
+        if len(acknowledgements):
+            rows = np.concatenate((self._last_acknowledgements, acknowledgements))[::-1]
+            self._last_acknowledgements = rows[np.unique(rows[:, 0], return_index=True)[1]]
+        if len(expiries):
+            self._written_expiries.append(expiries)
+        tables = acknowledgements, results, expiries, self._stamps.take_rows()
+        self._append_frame(*map(_encode_table, tables), signed_counts=signed_counts)
 
-    def _append_frame(self, frame: _Frame) -> None:
+    def _append_frame(
+        self,
+        acknowledgements: bytes,
+        results: bytes,
+        expiries: bytes,
+        stamps: bytes = b"",
+        *,
+        signed_counts: list[int] | None = None,
+    ) -> None:
+        fields = acknowledgements, results, expiries, signed_counts, stamps, self._content_hash
+        frame = _Frame(*fields, has_value_pool=True, has_session_phases=True)
         self._file.append_frame(bytes([FORMAT_VERSION]) + msgpack.encode(frame))
 
 

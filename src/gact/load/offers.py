@@ -171,6 +171,9 @@ class Offers:
             if schedules.items:
                 self.next_due_us = min(self.next_due_us, schedules.items[0][0].due_us.item(0))
 
+    def list_address_arrays(self) -> tuple[IntArray, ...]:
+        return (self._cursors[:, offer_row.ROWS],)
+
     def take_requests(self, now_us: int, sessions: Sessions) -> RequestTable:
         """Return the due requests that fit their windows, unsigned and by ascending session."""
         cursors, expiry_us = self._cursors, now_us - self._timeout_us

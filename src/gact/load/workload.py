@@ -10,6 +10,7 @@ from math import ceil, sqrt
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
 from gact.arrays import IntArray
 from gact.evidence.clients import ClientEvidence
@@ -22,7 +23,7 @@ from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.load import KEY_BYTES
 from gact.state import request_row
 from gact.state.commands import COMMAND_OVERHEAD_BYTES, NO_VALUE, REQUEST_OVERHEAD_BYTES, Commands
-from gact.state.requests import read_columns
+from gact.state.requests import read_columns, view_addresses
 
 _KEY_LENGTH = KEY_BYTES.to_bytes(2, "little")
 _MAX_CHUNK_BYTES = 512 << 10
@@ -39,6 +40,12 @@ class CommandChunk(Struct, frozen=True, eq=False):
     rows: IntArray  # unsigned, with owner nonce 0: the generator is its sessions' only owner
     address: int  # of `rows`
     columns: tuple[object, ...]  # what the addresses in `rows` point into
+
+    def list_address_arrays(self) -> tuple[IntArray, ...]:
+        return (view_addresses(self.rows),)
+
+    def rebind_arrays(self) -> None:
+        force_setattr(self, "address", self.rows.ctypes.data)
 
     def get_commands(self, index: int) -> Commands:
         return read_columns(self.rows[index].tolist(), self)
@@ -96,23 +103,27 @@ class Workload:
         return REQUEST_OVERHEAD_BYTES + min(limits) * command_bytes
 
     def iterate_schedules(self, session: int) -> Iterator[RequestSchedule]:
-        share = self.population.session_shares[session]
+        """Unlike a generator, the result can be copied and pickled."""
+        return _ScheduleCursor(self, session)
+
+    def draw_schedule(self, cursor: "_ScheduleCursor") -> RequestSchedule | None:
+        """Return the schedule at `cursor` and advance it, or return None after the last one."""
+        session, share = cursor.session, self.population.session_shares[cursor.session]
         end_intensity = round(self._profile.total_intensity * share)
-        intensity = request_index = command_index = 0
-        while intensity < end_intensity:
-            expected_count = (end_intensity - intensity) // MEAN_GAP
-            count = min(self._chunk_command_limit, expected_count + expected_count // 8 + 16)
-            arrivals = self._draw_arrivals(session, command_index, intensity, count)
-            intensity = int(arrivals[-1])
-            arrivals = arrivals[: arrivals.searchsorted(end_intensity)]
-            if len(arrivals):
-                columns = self._profile.cut_requests(
-                    session, arrivals, share, self._request_command_limit
-                )
-                schedule = RequestSchedule(session, request_index, command_index, *columns)
-                yield schedule
-                request_index += len(schedule.due_us)
-                command_index += len(arrivals)
+        if cursor.intensity >= end_intensity:
+            return None
+        expected_count = (end_intensity - cursor.intensity) // MEAN_GAP
+        count = min(self._chunk_command_limit, expected_count + expected_count // 8 + 16)
+        arrivals = self._draw_arrivals(session, cursor.command_index, cursor.intensity, count)
+        cursor.intensity = int(arrivals[-1])
+        arrivals = arrivals[: arrivals.searchsorted(end_intensity)]
+        if not len(arrivals):
+            return None
+        columns = self._profile.cut_requests(session, arrivals, share, self._request_command_limit)
+        schedule = RequestSchedule(session, cursor.request_index, cursor.command_index, *columns)
+        cursor.request_index += len(schedule.due_us)
+        cursor.command_index += len(arrivals)
+        return schedule
 
     def build_chunk(self, schedule: RequestSchedule) -> CommandChunk:
         load, bounds = self._load, schedule.bounds
@@ -152,6 +163,18 @@ class Workload:
             return sampling.draw_arrivals(stream, start, count)
         phase = (MEAN_GAP // 2 + session * self._phase_step) % MEAN_GAP
         return start + (MEAN_GAP if command_index else phase) + MEAN_GAP * np.arange(count)
+
+
+class _ScheduleCursor(Iterator[RequestSchedule]):
+    def __init__(self, workload: Workload, session: int) -> None:
+        self.session = session
+        self.intensity = self.request_index = self.command_index = 0
+        self._workload = workload
+
+    def __next__(self) -> RequestSchedule:
+        if (schedule := self._workload.draw_schedule(self)) is None:
+            raise StopIteration
+        return schedule
 
 
 def build_recorded_workload(spec: ExperimentSpec, evidence: ClientEvidence) -> Workload:

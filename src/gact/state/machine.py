@@ -77,6 +77,11 @@ class State:
     def __copy__(self) -> "State":
         return self
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Omit the table, which is large and holds addresses."""
+        values = self.digests, self.snapshot, self._policy, self.results
+        return State, (*values, None, self._history, self._remaining)
+
     def execute(
         self, block_digest: bytes, requests: RequestTable, is_legacy: bool = False
     ) -> "State":

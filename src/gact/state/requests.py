@@ -67,6 +67,9 @@ class RequestTable(Sequence[Request]):
         """An address has no meaning in another process."""
         return tuple, (self[:],)
 
+    def list_address_arrays(self) -> tuple[IntArray, ...]:
+        return (view_addresses(self.rows),)
+
     def sum_column(self, column: int) -> int:
         return request_kernels.sum_column(self.rows, len(self.rows), column)
 
@@ -87,6 +90,10 @@ class RequestTable(Sequence[Request]):
 
 
 NO_REQUESTS = RequestTable(np.empty((0, request_row.WIDTH), np.int64), np.empty(0, object))
+
+
+def view_addresses(rows: IntArray) -> IntArray:
+    return rows[:, request_row.KEY_LENGTHS : request_row.VALUES + 1]
 
 
 def describe_requests(requests: Sequence[Request]) -> RequestTable:

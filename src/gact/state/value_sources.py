@@ -29,6 +29,9 @@ class ValueChunks:
         self.chunks = chunks
         self.addresses = struct.pack(f"{len(chunks)}q", *map(get_address, chunks))
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return ValueChunks, (self.chunks,)
+
 
 class ValueSource:
     """Keeps valid every location that a table assigns between two exports.
@@ -75,6 +78,9 @@ class _Values:
         self._source, self._lengths, self._locations = source, lengths, locations
         self.size_bytes = kernels.measure_results(lengths, len(lengths))
 
+    def list_address_arrays(self) -> tuple[IntArray, ...]:
+        return (self._locations,)
+
     @cached_property
     def _end_offsets(self) -> IntArray:
         return np.where(self._lengths == NO_VALUE, 0, self._lengths).cumsum(dtype=np.int64)
@@ -101,6 +107,9 @@ class Reads(Struct, frozen=True):
     lengths: NDArray[np.uint32]  # per result; NO_VALUE marks an absent key
     locations: IntArray
     source: ValueSource
+
+    def list_address_arrays(self) -> tuple[IntArray, ...]:
+        return (self.locations,)
 
     def defer_values(self, results: slice) -> bytes:
         """Return the joined values of `results`, which are copied at each use."""

@@ -15,7 +15,7 @@ from gact.replication.messages.clients import Refusal
 from gact.replication.shared import SharedWork
 from gact.state import head_row, request_row
 from gact.state.heads import HEAD_BYTES, view_heads
-from gact.state.requests import NO_REQUESTS, RequestTable
+from gact.state.requests import NO_REQUESTS, RequestTable, view_addresses
 
 if TYPE_CHECKING:
     from gact.replication.mempool import kernels
@@ -41,6 +41,9 @@ class _Storage:
         self.count = 0
         self.rows = np.empty((capacity, request_row.WIDTH), np.int64)
         self.owners = np.empty(capacity, object)
+
+    def list_address_arrays(self) -> tuple[IntArray, ...]:
+        return (view_addresses(self.rows[: self.count]),)
 
     def copy_rows(self, indexes: IntArray, capacity: int) -> "_Storage":
         storage = _Storage(capacity)

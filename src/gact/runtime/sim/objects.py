@@ -20,6 +20,10 @@ class ObjectTable:
         self._array_ids: dict[int, int] = {}  # by the `id` of a tuple, which `items` keeps alive
         self._constant_count = 0
 
+    def rebind_arrays(self) -> None:
+        """In another process, the tuples have other values of `id`."""
+        self._array_ids = {id(self.items[x]): x for x in self._array_ids.values()}
+
     def add_object(self, item: object) -> int:
         if self._free_ids:
             object_id = self._free_ids.pop()

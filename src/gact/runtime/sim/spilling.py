@@ -28,13 +28,16 @@ _FILE_BYTES = 256 << 20
 class _SpillFile:
     """It has no name, and is deleted with the last value that it holds."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path | None) -> None:
         self.size_bytes = 0
         self._file = TemporaryFile(dir=directory)  # noqa: SIM115
         weakref.finalize(self, self._file.close)
 
     def __copy__(self) -> "_SpillFile":
         return self
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return _restore_file, (self._read_bytes(self.size_bytes, 0),)
 
     def store_bytes(self, data: bytes) -> bytes:
         """Ignore the file's position, which the child process of a fork would share."""
@@ -46,6 +49,11 @@ class _SpillFile:
 
     def _read_bytes(self, size_bytes: int, offset: int) -> bytes:
         return os.pread(self._file.fileno(), size_bytes, offset)
+
+
+def _restore_file(content: bytes) -> _SpillFile:
+    (file := _SpillFile(None)).store_bytes(content)
+    return file
 
 
 class SpilledChunks(Sequence[bytes]):

@@ -1,0 +1,253 @@
+"""Pickles an object graph so that another process can continue with it.
+
+Unlike plain `pickle`, it preserves what a simulation relies on: the identity of module constants,
+views of arrays, weak references, and memory addresses that arrays hold. A class that stores
+addresses defines `list_address_arrays`, which returns writable views of them. One that derives
+anything else from an address or an `id` defines `rebind_arrays`. See journal/checkpoints.md.
+"""
+
+import copyreg
+import pickle
+import sys
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import fields, is_dataclass
+from enum import Enum
+from functools import lru_cache
+from importlib import import_module
+from itertools import count
+from types import FunctionType, ModuleType
+from typing import IO, Any, NamedTuple
+
+import cloudpickle
+import numpy as np
+from msgspec import NODEFAULT, Struct
+from msgspec.structs import asdict
+
+from gact.arrays import IntArray
+from gact.deferred import DeferredBytes
+
+_PACKAGE_PREFIX = "gact."
+_CACHE_LINE_BYTES = 64
+_BYTES_OFFSET = bytes.__basicsize__ - 1  # from the `id` of a `bytes` to its data
+_LRU_CACHE_TYPE: Any = type(lru_cache(print))
+_VALUE_TYPES = (type(None), int, float, str, bytes, range, Enum, type, FunctionType, ModuleType)
+
+_Buffer = bytes | bytearray | np.ndarray[Any, Any]
+_ConstantPath = tuple[Any, ...]  # a module's name, and then keys for `_tabulate_children`
+
+
+class RestoredGraph(NamedTuple):
+    root: Any
+    buffers: list[_Buffer]  # the relocated addresses are valid while this list is
+
+
+def dump_graph(root: object, file: IO[bytes], is_omitted: Callable[[object], bool]) -> None:
+    """An instance that `is_omitted` is loaded as None."""
+    pickler = _GraphPickler(file, is_omitted)
+    pickler.dump(root)
+    buffers = list(pickler.buffers.values())
+    addresses = np.fromiter(map(_get_address, buffers), np.int64, len(buffers)).tobytes()
+    # These objects are in the memo, so only references to them follow.
+    pickler.dump((buffers, addresses, pickler.relocated, pickler.rebound))
+
+
+def load_graph(file: IO[bytes]) -> RestoredGraph:
+    """`file` can execute any code, so the caller must have authenticated it."""
+    unpickler = _GraphUnpickler(file)
+    root = unpickler.load()
+    buffers, addresses, relocated, rebound = unpickler.load()
+    arrays = [array for item in relocated for array in item.list_address_arrays()]
+    _relocate_addresses(arrays, buffers, np.frombuffer(addresses, np.int64))
+    for item in rebound:
+        item.rebind_arrays()
+    return RestoredGraph(root, buffers)
+
+
+class _GraphPickler(cloudpickle.Pickler):  # type: ignore[misc]
+    def __init__(self, file: IO[bytes], is_omitted: Callable[[object], bool]) -> None:
+        super().__init__(file, pickle.HIGHEST_PROTOCOL)
+        self.buffers: dict[int, _Buffer] = {}  # by `id`
+        self.relocated: list[object] = []
+        self.rebound: list[object] = []
+        self._is_omitted = is_omitted
+        self._link_ids: set[int] = set()
+        self._constant_paths = _index_constants(len(sys.modules))
+
+    def persistent_id(self, item: object) -> object:
+        """Only this method is also called for `bytes`."""
+        if type(item) is bytes or type(item) is bytearray:
+            self.buffers[id(item)] = item
+        return self._constant_paths.get(id(item))
+
+    def reducer_override(self, item: Any) -> Any:
+        item_type = type(item)
+        if item_type is np.ndarray:
+            return NotImplemented if item.dtype.hasobject else self._reduce_array(item)
+        if self._is_omitted(item):
+            return type(None), ()
+        if item_type is count:  # Python 3.14 cannot pickle it
+            return count, (int(repr(item)[len("count(") : -1]),)
+        if item_type is memoryview:
+            return memoryview, (np.asarray(item),)
+        if item_type is weakref.ref:
+            return _create_reference, (item(),)
+        if item_type is weakref.WeakValueDictionary:
+            return item_type, (), None, None, iter(list(item.items()))
+        if item_type is _LRU_CACHE_TYPE and _find_global(item) is not item:
+            return _create_cache, (item.__wrapped__, item.cache_parameters())
+        if hasattr(item_type, "rebind_arrays"):
+            self.rebound.append(item)
+        if has_addresses := hasattr(item_type, "list_address_arrays"):
+            self.relocated.append(item)
+        if isinstance(item, DeferredBytes) or (has_addresses and not isinstance(item, Struct)):
+            # Their own `__reduce__` would copy all the bytes that they refer to.
+            return copyreg.__newobj__, (item_type,), item.__getstate__()  # type: ignore[attr-defined]
+        if isinstance(item, Struct) and (links := self._list_new_links(item)):
+            return _call_function, (links, *item.__reduce__())
+        if isinstance(item, Struct) and item.__struct_config__.omit_defaults:
+            return _create_struct, (item_type, _tabulate_explicit_fields(item))
+        return super().reducer_override(item)
+
+    def _list_new_links(self, item: Any) -> list[object]:
+        """Return the rest of a linked list in reverse, which `pickle` takes without recursion."""
+        links = []
+        while type(link := getattr(item, "previous", None)) is type(item):
+            if id(link) in self._link_ids:
+                break
+            self._link_ids.add(id(link))
+            links.append(item := link)
+        return links[::-1]
+
+    def _reduce_array(self, array: Any) -> Any:
+        owner = array
+        while (base := _get_base(owner)) is not None:
+            owner = base
+        address, is_writable = _get_address(array), array.flags.writeable
+        if owner is not array:
+            view = array.shape, array.dtype, owner, address - _get_address(owner), array.strides
+            return _create_view, (view, is_writable)
+        self.buffers[id(array)] = array
+        memory: Any = np.ndarray(array.nbytes, np.uint8, array) if array.size else b""
+        layout = array.shape, array.dtype, array.strides, address % _CACHE_LINE_BYTES
+        return _create_array, (pickle.PickleBuffer(memory), *layout, is_writable)
+
+
+class _GraphUnpickler(pickle.Unpickler):
+    def persistent_load(self, reference: _ConstantPath) -> object:
+        item = getattr(import_module(reference[0]), reference[1])
+        for key in reference[2:]:
+            item = _tabulate_children(item)[key]
+        return item
+
+
+def _get_base(item: object) -> Any:
+    return item.obj if isinstance(item, memoryview) else getattr(item, "base", None)
+
+
+def _get_address(buffer: _Buffer) -> int:
+    if type(buffer) is bytes:
+        return id(buffer) + _BYTES_OFFSET
+    array = buffer if isinstance(buffer, np.ndarray) else np.frombuffer(buffer, np.uint8)
+    return int(array.__array_interface__["data"][0])
+
+
+def _create_array(
+    data: bytes,
+    shape: tuple[int, ...],
+    dtype: Any,
+    strides: tuple[int, ...],
+    alignment: int,
+    is_writable: bool,
+) -> Any:
+    """Its views keep their positions in a cache line."""
+    memory = np.empty(len(data) + _CACHE_LINE_BYTES, np.uint8)
+    offset = (alignment - _get_address(memory)) % _CACHE_LINE_BYTES
+    memory[offset : offset + len(data)] = np.frombuffer(data, np.uint8)
+    return _create_view((shape, dtype, memory, offset, strides), is_writable)
+
+
+def _create_view(arguments: tuple[Any, ...], is_writable: bool) -> Any:
+    view = np.ndarray(*arguments)
+    view.flags.writeable = is_writable
+    return view
+
+
+def _call_function(
+    _: object, function: Callable[..., object], arguments: Iterable[object]
+) -> object:
+    return function(*arguments)
+
+
+def _tabulate_explicit_fields(item: Struct) -> dict[str, object]:
+    """An encoder omits a default only if it is the same object, so a copy of it would differ."""
+    names, values = reversed(item.__struct_fields__), reversed(item.__struct_defaults__)
+    defaults = dict(zip(names, values, strict=False))
+    return {name: x for name, x in asdict(item).items() if x is not defaults.get(name, NODEFAULT)}
+
+
+def _create_struct(struct_type: type[Struct], values: dict[str, object]) -> Struct:
+    return struct_type(**values)
+
+
+def _create_reference(target: object) -> weakref.ref[Any]:
+    return weakref.ref(set() if target is None else target)  # the set is freed at once
+
+
+def _create_cache(function: Callable[..., object], parameters: dict[str, Any]) -> object:
+    return lru_cache(**parameters)(function)
+
+
+def _find_global(function: Any) -> object:
+    item: object = sys.modules.get(getattr(function, "__module__", ""))
+    for name in getattr(function, "__qualname__", "").split("."):
+        item = getattr(item, name, None)
+    return item
+
+
+def _relocate_addresses(arrays: list[IntArray], buffers: list[_Buffer], old: IntArray) -> None:
+    """Two of `arrays` may be views of one memory. A value that is in no buffer stays."""
+    sizes = np.array([x.nbytes if isinstance(x, np.ndarray) else len(x) for x in buffers], np.int64)
+    new = np.fromiter(map(_get_address, buffers), np.int64, len(buffers))
+    order = np.lexsort((sizes, old))
+    starts, ends, offsets = old[order], (old + sizes)[order], (new - old)[order]
+
+    def convert_addresses(addresses: IntArray) -> IntArray:
+        indexes = starts.searchsorted(addresses, "right") - 1
+        is_inside = (indexes >= 0) & (addresses <= ends[indexes])
+        return np.where(is_inside, addresses + offsets[indexes], addresses)
+
+    for array, addresses in zip(arrays, list(map(convert_addresses, arrays)), strict=True):
+        if array.size:
+            array[...] = addresses
+
+
+@lru_cache(1)
+def _index_constants(module_count: int) -> dict[int, _ConstantPath]:
+    """Return the path of each object that an upper-case name of the package leads to, by `id`."""
+    paths: dict[int, _ConstantPath] = {}
+
+    def add_constants(items: Iterable[tuple[Any, object]], path: _ConstantPath) -> None:
+        for key, item in items:
+            if id(item) not in paths and not isinstance(item, _VALUE_TYPES):
+                paths[id(item)] = *path, key
+                add_constants(_tabulate_children(item).items(), (*path, key))
+
+    for name, module in list(sys.modules.items()):
+        if name.startswith(_PACKAGE_PREFIX):
+            add_constants(_iterate_upper_case(module), (name,))
+    return paths
+
+
+def _iterate_upper_case(module: ModuleType) -> Iterator[tuple[str, object]]:
+    return ((name, item) for name, item in list(vars(module).items()) if name.isupper())
+
+
+def _tabulate_children(item: Any) -> Mapping[Any, object]:
+    if isinstance(item, tuple | list):
+        return dict(enumerate(item))
+    if isinstance(item, dict):
+        return dict(enumerate(item.values()))
+    if isinstance(item, Struct):
+        return asdict(item)
+    return {x.name: getattr(item, x.name) for x in fields(item)} if is_dataclass(item) else {}

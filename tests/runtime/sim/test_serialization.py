@@ -1,0 +1,132 @@
+"""A pickled simulation continues in another process exactly as the original does."""
+
+import io
+import subprocess
+import sys
+import weakref
+from itertools import accumulate
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec import Struct
+
+from gact.advisors.answers import AnswerWriter
+from gact.evidence.manifest import hash_evidence_files
+from gact.runtime.sim import spilling
+from gact.runtime.sim.experiment import create_simulation
+from gact.runtime.sim.kernel.machine import load_entry_point
+from gact.runtime.sim.serialization import dump_graph, load_graph
+from gact.spec.loading import build_experiment
+from gact.trace.archive import ArchiveRecorder
+
+NODE_COUNT, START_US, END_US = 10, 9_100_000, 22_000_000
+TABLES = {
+    "duration_s": 20,
+    "cluster": {"node_count": NODE_COUNT, "snapshot_interval_bytes": 400_000},
+    "load": {"rate_per_s": 1000, "session_count": 3, "key_count": 500},
+    "advisor": {"kind": "good"},
+}
+SCENARIOS = {
+    "restarts": {
+        "faults": [
+            {"nodes": "0", "window_s": [3, 12], "restart_disk": "empty"},
+            {"nodes": "1", "window_s": [7, 11], "restart_disk": "old", "rollback_s": 3},
+            {"kind": "power_loss", "nodes": "all", "window_s": [16, 17]},
+        ]
+    },
+    "backlog": {
+        "network": {"preset": "wan"},
+        "advisor": {"kind": "split"},
+        "faults": [{"kind": "partition", "groups": ["50%", "50%-100%"], "window_s": [5, 11]}],
+    },
+    "byzantine": {
+        "advisor": {"kind": "flood"},
+        "byzantine": [
+            {"behavior": behavior, "nodes": str(node), "window_s": [4, 15]}
+            for node, behavior in enumerate(("equivocate", "withhold-payload", "replay-messages"))
+        ],
+    },
+    "stripes": {
+        "network": {"preset": "wan"},
+        "load": {"rate_per_s": 8000, "session_count": 3},
+        "faults": [
+            {"kind": "packet_loss", "nodes": "2", "window_s": [6, 13], "loss_fraction": 0.1}
+        ],
+    },
+}
+
+
+def finish_simulation(simulation, directory):
+    recorder = ArchiveRecorder(directory, NODE_COUNT)
+    simulation.redirect_evidence(recorder, directory)
+    simulation.advisor.redirect_evidence(directory)
+    simulation.run_until(END_US)
+    simulation.close()
+    assert recorder.close().record_count > 500
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_restored_simulation_records_the_same_evidence(name, tmp_path, monkeypatch):
+    monkeypatch.setattr(spilling, "MAX_RESIDENT_BYTES", 0)
+    recorder = ArchiveRecorder(tmp_path, NODE_COUNT)
+    simulation = create_simulation(build_experiment(TABLES | SCENARIOS[name]), tmp_path, recorder)
+    simulation.run_until(START_US)
+
+    def is_omitted(item):
+        return item is recorder or item is load_entry_point() or type(item) is AnswerWriter
+
+    with (tmp_path / "pickle").open("wb") as file:
+        dump_graph(simulation, file, is_omitted)
+    finish_simulation(simulation, tmp_path / "original")
+    root = Path(__file__).parents[3]
+    subprocess.run([sys.executable, "-m", __spec__.name, tmp_path], check=True, cwd=root)
+    assert hash_evidence_files(tmp_path / "restored") == hash_evidence_files(tmp_path / "original")
+
+
+class AddressTable:
+    def __init__(self, addresses, owners):
+        self.addresses, self.owners = addresses, owners
+
+    def list_address_arrays(self):
+        return (self.addresses,)
+
+
+def copy_graph(root):
+    file = io.BytesIO()
+    dump_graph(root, file, lambda item: False)
+    file.seek(0)
+    return load_graph(file).root
+
+
+def test_views_and_weak_references_keep_their_targets():
+    array, target = np.arange(12).reshape(3, 4), AddressTable(np.zeros(0, int), ())
+    array, column, target, reference = copy_graph(
+        (array, array[1:, 2], target, weakref.ref(target))
+    )
+    column[:] = -1
+    assert array[:, 2].tolist() == [2, -1, -1] and reference() is target
+
+
+def test_shared_addresses_are_relocated_once():
+    data = np.arange(100)
+    addresses = np.array([data.ctypes.data + 16, -5])
+    first, second = copy_graph([AddressTable(addresses, data), AddressTable(addresses[:], data)])
+    assert second.addresses.tolist() == [first.owners.ctypes.data + 16, -5]
+
+
+class Link(Struct, frozen=True):
+    value: int
+    previous: "Link | None"
+
+
+def test_long_linked_list_does_not_exceed_the_recursion_limit():
+    links = list(accumulate(range(5000), lambda link, value: Link(value, link), initial=None))
+    last, middle = copy_graph([links[-1], links[-2]])
+    assert last.previous is middle and middle.value == 4998
+
+
+if __name__ == "__main__":
+    with Path(sys.argv[1], "pickle").open("rb") as pickle_file:
+        graph = load_graph(pickle_file)
+    finish_simulation(graph.root, Path(sys.argv[1], "restored"))
