@@ -3,9 +3,10 @@
 import pytest
 
 from gact.consensus import safety_rules as rules
-from gact.consensus.safety_rules import SafetyState, SigningRefusedError
+from gact.consensus.safety_rules import SigningRefusedError
 from gact.replication.messages.blocks import Certificates
 from gact.replication.records import SafetyRecord
+from gact.replication.safety_state import SafetyState
 from tests.replication.builders import (
     CLUSTER_ID,
     NETWORK,

@@ -6,7 +6,7 @@ from itertools import count
 import numpy as np
 from msgspec.structs import replace
 
-from gact.consensus import safety_rules
+from gact.consensus import safety_rules, voting
 from gact.consensus.restart import abstention as restart
 from gact.core.config import ClusterConfig
 from gact.core.effects import Persist
@@ -14,7 +14,7 @@ from gact.guard import budgets, control, decision, waits
 from gact.guard.mode import STREAK_COUNT
 from gact.guard.policy import build_policy
 from gact.node.step import CorrectLogic
-from gact.replication import block_tree, blocks, chain
+from gact.replication import block_tree, blocks
 from gact.replication.mempool.requests import Mempool
 from gact.replication.schedule import LeaderSchedule
 from gact.state import request_row
@@ -27,15 +27,15 @@ def use_quorum_of_2f_plus_1(patch):
 
 
 def vote_before_fsync(patch):
-    patch.setattr(chain, "Persist", lambda record, sync: Persist(record, False))
+    patch.setattr(voting, "Persist", lambda record, sync: Persist(record, False))
 
 
 def commit_on_one_chain(patch):
-    def certify_block(tree, block, qc, validator):
+    def certify_block(protocol, validator, tree, block, qc):
         if block.round <= tree.tip.round:
             return tree, ()
         tree = replace(tree, tip=block, tip_qc=qc)
-        return block_tree._commit_block(tree, block, tree.commit_proof, validator)
+        return block_tree.commit_block(validator, tree, block, tree.commit_proof)
 
     patch.setattr(block_tree, "certify_block", certify_block)
 

@@ -2,9 +2,8 @@
 
 import pytest
 
-from gact.consensus import pacemaker, suspicion
+from gact.consensus import pacemaker, suspicion, voting
 from gact.core.config import NO_NODE
-from gact.replication import chain
 from gact.replication.schedule import LeaderSchedule
 from tests.defects.experiments import inject_fault, script_advice
 
@@ -50,7 +49,7 @@ def elect_substitute_without_votes(patch):
 
 
 def endorse_any_substitute(patch):
-    patch.setattr(chain, "_endorse_nominee", lambda replica, nominee: True)
+    patch.setattr(voting, "_endorse_nominee", lambda replica, nominee: True)
 
 
 def wait_without_heartbeats(patch):

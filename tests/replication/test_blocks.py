@@ -12,6 +12,7 @@ from gact.replication.messages.blocks import Proposal
 from tests.replication.builders import GENESIS, NETWORK, build_block, build_qc
 from tests.support.scripted_network import ScriptedNetwork
 
+JOLTEON = NETWORK.shared.protocol
 REQUEST = NETWORK.build_request(command_count=2)
 
 
@@ -52,7 +53,7 @@ def build_tree(*blocks):
 
 def certify_block(tree, block):
     qc = build_qc(block.round, digest=block.digest)
-    return block_tree.certify_block(tree, block, qc, create_validator())
+    return block_tree.certify_block(JOLTEON, create_validator(), tree, block, qc)
 
 
 @pytest.mark.parametrize("qc_round", [0, 1])
@@ -75,10 +76,10 @@ def test_only_a_child_of_the_next_round_commits():
     third = build_child(second, 6)
     tree, effects = certify_block(build_tree(first, second, third), second)
     assert (tree.tip, tree.committed, effects) == (second, GENESIS, ())
-    assert tree.get_committed_block(1) is tree.get_child_execution(third) is None
+    assert tree.get_committed_block(1) is JOLTEON.get_child_execution(tree, third) is None
     tree, effects = certify_block(tree, third)
     assert [effect.proposal for effect in effects] == [first.proposal, second.proposal]
-    assert effects[-1] == Commit(second.proposal, tree.get_child_execution(third))
+    assert effects[-1] == Commit(second.proposal, JOLTEON.get_child_execution(tree, third))
     assert tree.commit_proof == (third.header, tree.build_generation().last_qc)
     assert block_tree.prune_abandoned_blocks(tree).blocks == (second, third)
 
@@ -89,7 +90,7 @@ def test_commit_on_another_branch_is_reported_and_not_executed():
     tree, _ = certify_block(build_tree(first, second, rival, rival_child), second)
     tree, effects = certify_block(tree, rival_child)
     assert (tree.committed, effects) == (first, (TraceEvent("commit_conflict", 1),))
-    assert tree.get_child_execution(rival_child) is None
+    assert JOLTEON.get_child_execution(tree, rival_child) is None
 
 
 def test_checkpoint_is_built_once_and_keeps_the_last_pruned_blocks():

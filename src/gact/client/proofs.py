@@ -1,6 +1,5 @@
 """Verification of the proofs in replies. A client trusts no single node."""
 
-from gact.replication.messages.blocks import Header, QuorumCertificate
 from gact.replication.messages.clients import Acknowledgement, ReadResults
 from gact.replication.shared import SharedWork
 from gact.state import head_row
@@ -10,15 +9,13 @@ from gact.state.result_chains import verify_results
 
 
 def verify_acknowledgement(shared: SharedWork, reply: Acknowledgement) -> bool:
-    header, child, content = reply.header, reply.child, shared.validator.content
+    header, content = reply.header, shared.validator.content
     count, remainder = divmod(len(reply.heads), HEAD_BYTES)
     return (
         count > 0
         and not remainder
         and len(reply.paths) == count * count_path_bytes(shared.config.session_count)
-        and child.round == header.round + 1
-        and child.parent_qc.block_digest == header.digest
-        and _is_certified(shared, child, reply.child_qc)
+        and shared.protocol.is_valid_proof(shared.verifier, header, (reply.child, reply.child_qc))
         and content.verify_paths(
             view_heads(reply.heads)[:, head_row.SESSION].copy(),
             content.hash_heads(reply.heads),
@@ -31,11 +28,6 @@ def verify_acknowledgement(shared: SharedWork, reply: Acknowledgement) -> bool:
 def verify_read_results(shared: SharedWork, reply: ReadResults) -> bool:
     """The entries of `reply` must be well-formed."""
     root = reply.header.execution.results_root
-    return _is_certified(shared, reply.header, reply.qc) and verify_results(
+    return shared.verifier.is_certified(reply.header, reply.qc) and verify_results(
         shared.validator.content, reply.proof, shared.config.session_count, root
     )
-
-
-def _is_certified(shared: SharedWork, header: Header, qc: QuorumCertificate) -> bool:
-    is_matching = qc.round == header.round and qc.block_digest == header.digest
-    return is_matching and shared.verifier.is_valid_qc(qc)

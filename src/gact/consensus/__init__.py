@@ -1,1 +1,1 @@
-"""Two-chain HotStuff with four-round views, as a deterministic state machine."""
+"""The protocols, and what they share: rounds with one leader, view changes and restarts."""

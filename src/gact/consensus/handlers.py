@@ -1,15 +1,11 @@
 """What a replica does at each timer, and with each message of a peer. Bad input is dropped."""
 
-from collections.abc import Callable
-from typing import Any
-
 from gact.consensus import leader, pacemaker, rounds, suspicion, view_change
 from gact.consensus.restart import abstention as restart
 from gact.consensus.restart import notices
 from gact.consensus.restart import poll as restart_poll
 from gact.consensus.restart.query_limit import admit_query
 from gact.core.effects import Send
-from gact.core.environment import Timer
 from gact.replication import chain
 from gact.replication.messages.blocks import Certificates, Header, Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
@@ -36,6 +32,7 @@ from gact.replication.messages.rounds import (
 from gact.replication.payloads import dissemination, piece_receiver, piece_repair, piece_sender
 from gact.replication.payloads import server as payload_server
 from gact.replication.payloads.piece_collections import REPAIR_TIMER, is_round_open
+from gact.replication.protocol import Handlers, Timers
 from gact.replication.quorum import shares
 from gact.replication.quorum.certificates import RoundEntry
 from gact.replication.replica import Replica
@@ -54,7 +51,7 @@ def _propose_block(replica: Replica) -> None:
         chain.add_proposal(replica, proposal)
 
 
-TIMERS: dict[Timer, Callable[[Replica], None]] = {
+TIMERS: Timers = {
     leader.LEADER_TIMER: _propose_block,
     pacemaker.ROUND_TIMER: rounds.handle_view_timeout,
     leader.HEADER_TIMER: leader.resend_header,
@@ -74,7 +71,7 @@ TIMERS: dict[Timer, Callable[[Replica], None]] = {
 
 def handle_timers(replica: Replica) -> None:
     environment = replica.environment
-    for timer, handle_expiry in TIMERS.items():
+    for timer, handle_expiry in replica.shared.protocol.timers.items():
         if environment.now_us >= environment[timer]:
             handle_expiry(replica)
     if replica.pacemaker.is_stalled:
@@ -166,10 +163,8 @@ def _handle_vote(replica: Replica, vote: Vote) -> None:
         entry = replica.shared.verifier.get_entry(Certificates(qc, None))
         is_current = entry.round > replica.entry.round
         rounds.adopt_entry(replica, entry)
-        if is_current and entry.view != replica.config.views.get_view(qc.round):
-            leader.hand_over(replica)
-        elif is_current:
-            leader.announce_slow_qc(replica)
+        if is_current:
+            replica.shared.protocol.announce_qc(replica, qc)
 
 
 def _handle_timeout(replica: Replica, timeout: Timeout) -> None:
@@ -255,7 +250,7 @@ def _handle_poll_result(replica: Replica, result: PollResult) -> None:
             restart.finish_query(replica, max(view for view, _ in result.groups))
 
 
-HANDLERS: dict[type, Callable[[Replica, Any], None]] = {
+HANDLERS: Handlers = {
     Header: _handle_header,
     Proposal: _handle_proposal,
     Certificates: rounds.adopt_certificates,

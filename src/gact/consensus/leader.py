@@ -1,16 +1,17 @@
-"""A leader's duties: propose once per round, collect the votes, and hand the view over."""
+"""A leader's duties: propose once per round, and collect the votes."""
 
 from functools import partial
 
 from msgspec.structs import replace
 
 from gact.consensus import safety_rules
-from gact.consensus.pacemaker import ROUND_START, get_binding_timeout_us
+from gact.consensus.pacemaker import ROUND_START
 from gact.consensus.proposer import build_unsigned_proposal
 from gact.core.config import NO_NODE
-from gact.core.effects import Broadcast, Persist, Send
+from gact.core.effects import Broadcast, Persist
 from gact.core.environment import NEVER, Register, Timer
 from gact.core.local import get_maximum
+from gact.core.local_parameters import get_binding_timeout_us
 from gact.replication.messages.blocks import Proposal, QuorumCertificate
 from gact.replication.messages.rounds import Vote
 from gact.replication.payloads.piece_sender import resend_pieces
@@ -20,7 +21,7 @@ from gact.replication.replica import LeaderState, Replica
 
 LEADER_TIMER = Timer("leader")
 HEADER_TIMER = Timer("header_resend")
-_PROPOSAL_TIME = Register("proposal_time_us")
+PROPOSAL_TIME = Register("proposal_time_us")
 _HEADER_BYTES = 1 << 10  # with its certificates, approximately
 _RESEND_BANDWIDTH_DIVISOR = 8
 _VOTES = Accumulator("vote")  # grouped by nominee
@@ -42,18 +43,6 @@ def schedule_proposal(replica: Replica) -> None:
         environment[LEADER_TIMER] = get_maximum(environment[ROUND_START], ready_us)
 
 
-def hand_over(replica: Replica) -> None:
-    """Pass on the view's last QC: to the next leader now, to all at the round's start.
-
-    The next leader has time to collect the clients' requests, and every other node sees rounds of
-    equal length.
-    """
-    entry = replica.entry
-    replica.effects.append(Send(entry.leader, entry.certificates))
-    replica.leader = replace(replica.leader, handover=entry.certificates)
-    replica.environment[LEADER_TIMER] = replica.environment[ROUND_START]
-
-
 def handle_timer(replica: Replica) -> Proposal | None:
     """Return this round's proposal, if one is due. Its safety record is synced first."""
     environment, parent = replica.environment, replica.tree.tip
@@ -61,7 +50,7 @@ def handle_timer(replica: Replica) -> Proposal | None:
     if replica.leader.handover is not None:
         replica.effects.append(Broadcast(replica.leader.handover))
         replica.leader = replace(replica.leader, handover=None)
-    execution = replica.tree.get_child_execution(parent)
+    execution = replica.shared.protocol.get_child_execution(replica.tree, parent)
     if execution is None or not _may_propose(replica):
         return None
     unsigned = build_unsigned_proposal(replica, parent, execution)
@@ -74,7 +63,7 @@ def handle_timer(replica: Replica) -> Proposal | None:
     replica.leader = LeaderState(block)
     _VOTES.clear_shares(environment)
     replica.effects.append(Persist(record, sync=True))
-    environment[_PROPOSAL_TIME] = environment.now_us
+    environment[PROPOSAL_TIME] = environment.now_us
     delay_us = 2 * _get_resend_interval_us(replica)
     delay_us += replica.shared.relay_tree.estimate_path_us(header)
     environment[HEADER_TIMER] = environment.now_us + delay_us
@@ -90,16 +79,6 @@ def resend_header(replica: Replica) -> None:
     replica.effects.append(Broadcast(block.header))
     resend_pieces(replica, block.proposal)
     environment[HEADER_TIMER] = environment.now_us + _get_resend_interval_us(replica)
-
-
-def announce_slow_qc(replica: Replica) -> None:
-    """Broadcast the QC of a slow round at once, because the next header waits for a sync.
-
-    A view's first round would otherwise last one sync longer for the followers than for the leader.
-    """
-    environment = replica.environment
-    if 2 * (environment.now_us - environment[_PROPOSAL_TIME]) > replica.config.base_timeout_us:
-        replica.effects.append(Broadcast(replica.entry.certificates))
 
 
 def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:

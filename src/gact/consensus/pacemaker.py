@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Multicast, Send, TraceEvent
-from gact.core.environment import LONG_AGO, NEVER, Environment, Register, Timer
+from gact.core.environment import LONG_AGO, NEVER, Register, Timer
 from gact.core.local import flag_less, get_maximum, get_minimum, select_value
-from gact.core.local_parameters import BINDING_TIMEOUT_MS, TIMEOUT_MS
+from gact.core.local_parameters import TIMEOUT_MS, get_binding_timeout_us
 from gact.replication.messages.blocks import Header
 from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
 from gact.replication.replica import PacemakerState, Replica
@@ -47,13 +47,6 @@ def start_round(replica: Replica, is_new_view: bool) -> None:
     )
     is_shortened = flag_less(timeout_us, binding_us)
     environment[SIGNAL_TIMER] = select_value(is_shortened, start_us + timeout_us, NEVER)
-
-
-def get_binding_timeout_us(environment: Environment) -> int:
-    """Return how long the leader may be silent before the node gives up the view."""
-    binding_ms = environment[BINDING_TIMEOUT_MS]
-    timeout_ms = select_value(flag_less(0, binding_ms), binding_ms, environment[TIMEOUT_MS])
-    return get_maximum(timeout_ms, 1) * 1_000
 
 
 def record_heartbeat(replica: Replica) -> None:

@@ -42,7 +42,7 @@ def start_replica(replica: Replica, recovered: RecoveredState, nonce: bytes | No
     replica.environment[_VIEW_START] = replica.environment.now_us
     _update_parameters(replica, "start", replica.entry, 0)
     pacemaker.start_round(replica, is_new_view=True)
-    replica.environment[suspicion.COMMIT_TIME] = replica.environment.now_us
+    replica.environment[chain.COMMIT_TIME] = replica.environment.now_us
     suspicion.watch_leaders(replica, replica.entry)
     update_after_progress(replica)
 

@@ -4,7 +4,6 @@ Each rule returns the next state, the signed message, and the record that must b
 that message leaves the node.
 """
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.core.config import NO_NODE
@@ -21,6 +20,7 @@ from gact.replication.quorum.statements import (
     sign_statement,
 )
 from gact.replication.records import SafetyRecord
+from gact.replication.safety_state import SafetyState
 
 
 class SigningRefusedError(Exception):
@@ -29,19 +29,6 @@ class SigningRefusedError(Exception):
         self.rule = rule
         self.round = round_number
         self.bound_round = bound_round
-
-
-class SafetyState(Struct, frozen=True, gc=False):
-    voted_round: int = 0
-    proposed_round: int = 0
-    locked_round: int = 0  # the highest parent QC of a block that got this node's vote
-    is_suspended: bool = False  # the disk may have forgotten votes, and no bound is known yet
-
-    def may_propose(self, round_number: int) -> bool:
-        return round_number > self.proposed_round and not self.is_suspended
-
-    def build_record(self, certificates: Certificates) -> SafetyRecord:
-        return SafetyRecord(self.voted_round, self.proposed_round, certificates)
 
 
 def restore_record(state: SafetyState, record: SafetyRecord) -> SafetyState:

@@ -19,6 +19,7 @@ from gact.core.views import (
     is_reserved_view,
 )
 from gact.crypto.bitmaps import has_node
+from gact.replication.chain import COMMIT_TIME
 from gact.replication.messages.rounds import LeaderProbe, LeaderProbeAnswer
 from gact.replication.quorum.certificates import RoundEntry
 from gact.replication.replica import Replica
@@ -28,7 +29,6 @@ MAX_SKIPPED_LEADER_COUNT = 8
 _MAX_PROBE_GAP_INTERVAL_COUNT = 2  # a longer gap between two probes restarts the wait
 
 PROBE_TIMER = Timer("leader_probe")
-COMMIT_TIME = Register("last_commit_us")  # or the start
 _SOLE_PROBED_NODE = Register("sole_probed_node", NO_NODE)  # its answer stops PROBE_TIMER
 # The times in these tables count from LONG_AGO, so that 0 means none.
 LAST_PROBE_TIMES = Table("last_probe_us")

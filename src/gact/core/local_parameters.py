@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from gact.core.config import NO_NODE
 from gact.core.environment import Environment, Register
+from gact.core.local import flag_less, get_maximum, select_value
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.core.structs import add_hint_attributes, list_trace_attributes
 
@@ -67,3 +68,10 @@ def load_peers(parameters: SharedParameters, environment: Environment) -> tuple[
     """Return the advised peers, which may be local integers."""
     registers = _PEERS[: parameters.local_peer_count]
     return parameters.shared_peers or tuple([environment[register] for register in registers])
+
+
+def get_binding_timeout_us(environment: Environment) -> int:
+    """Return how long the leader may be silent before the node gives up the view."""
+    binding_ms = environment[BINDING_TIMEOUT_MS]
+    timeout_ms = select_value(flag_less(0, binding_ms), binding_ms, environment[TIMEOUT_MS])
+    return get_maximum(timeout_ms, 1) * 1_000

@@ -6,8 +6,6 @@ from typing import Any, Protocol, cast
 
 from msgspec import Struct
 
-from gact.consensus import rounds
-from gact.consensus.handlers import HANDLERS, handle_timers
 from gact.core.effects import Counters, Effect, TraceEvent
 from gact.core.environment import Environment, Routine, RoutineResult
 from gact.core.local_parameters import SharedParameters, split_parameters, store_local_values
@@ -84,15 +82,15 @@ class CorrectLogic:
 
         fields = _get_state_fields(previous)
         replica = Replica(shared, shared.config, environment, effects, get_parameters, *fields)
-        if (handler := HANDLERS.get(type(event))) is not None:
+        if (handler := shared.protocol.handlers.get(type(event))) is not None:
             handler(replica, event)
         elif isinstance(event, TimerExpiry):
             effects += _report_lateness(environment)
-            handle_timers(replica)
+            shared.protocol.handle_timers(replica)
         elif isinstance(event, Start):
             debts_ms = None if event.nonce is None else event.recovered.counters
             environment.call_routine(_GUARD, self._start_guard, debts_ms, ())
-            rounds.start_replica(replica, event.recovered, event.nonce)
+            shared.protocol.start_replica(replica, event.recovered, event.nonce)
         next_fields = _get_state_fields(replica)
         if mode == state.mode and all(map(is_, next_fields, fields)):
             return state, effects

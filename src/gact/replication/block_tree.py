@@ -1,4 +1,4 @@
-"""The blocks that a node holds, and the two-chain commit rule."""
+"""The blocks that a node holds, and their execution once they commit."""
 
 from bisect import bisect_left
 from collections.abc import Sequence
@@ -13,14 +13,17 @@ from gact.replication.blocks import Block, BlockValidator, ExecutedBlock
 from gact.replication.effects import Commit
 from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
 from gact.replication.messages.sync import SnapshotOffer
+from gact.replication.protocol import ConsensusProtocol
 from gact.replication.records import Checkpoint
-from gact.state.digests import ExecutionDigests
 
 PRUNED_PROPOSAL_COUNT = 6
 """Kept below a checkpoint, so that a node that lags by a few rounds needs no snapshot."""
 
 _ABANDONED_ROUND_COUNT = 12
 """A leader that has not seen the tip's QC extends a branch that ends a view or two before it."""
+
+CommitProof = tuple[Header, QuorumCertificate]
+"""A certificate, after the header that it names. The protocol defines which block they commit."""
 
 _get_height = attrgetter("block.height")
 
@@ -43,7 +46,7 @@ class BlockTree(Struct, frozen=True):
     executed: tuple[ExecutedBlock, ...]  # by height, up to `committed`; see `get_committed_block`
     history: tuple[Commit, ...]  # the committed blocks from the checkpoint on
     checkpoint: Checkpoint | None = None
-    commit_proof: tuple[Header, QuorumCertificate] | None = None  # a certified child
+    commit_proof: CommitProof | None = None  # of `committed`
     pruned_blocks: tuple[Proposal, ...] = ()  # up to the checkpoint
     retained_generations: tuple[Generation, ...] = ()  # that peers are fetching, oldest first
     pruned_tip_round: int = 0  # at the last pruning of abandoned blocks since a commit
@@ -75,15 +78,6 @@ class BlockTree(Struct, frozen=True):
 
     def has_view_block(self, views: ViewLayout, view: int) -> bool:
         return any(views.get_view(block.round) == view for block in reversed(self.blocks))
-
-    def get_child_execution(self, parent: Block) -> ExecutionDigests | None:
-        """Return the execution digests that a child of the certified block `parent` must carry."""
-        if not parent.commits_parent:
-            return parent.header.execution
-        commit = self.get_commit(parent.height - 1)
-        if commit is None or commit.proposal.header.digest != parent.parent_digest:
-            return None
-        return commit.execution
 
     def list_uncommitted(self, last: Block) -> list[Block]:
         """Return the held, uncommitted ancestors of `last`, and `last` itself, oldest first."""
@@ -120,23 +114,26 @@ def create_tree(
 
 
 def certify_block(
-    tree: BlockTree, block: Block, qc: QuorumCertificate, validator: BlockValidator
+    protocol: ConsensusProtocol,
+    validator: BlockValidator,
+    tree: BlockTree,
+    block: Block,
+    qc: QuorumCertificate,
 ) -> tuple[BlockTree, Sequence[Effect]]:
     """Commit what `qc` commits, even if a block of a later round is the tip."""
     if block.round > tree.tip.round:
         tree = replace(tree, tip=block, tip_qc=qc)
-    parent = tree.find_block(block.parent_digest) if block.commits_parent else None
-    if parent is None or parent is tree.committed:
+    if (commit := protocol.find_commit(tree, block, qc)) is None:
         return tree, ()
-    return _commit_block(tree, parent, (block.header, qc), validator)
+    return commit_block(validator, tree, *commit)
 
 
-def _commit_block(
-    tree: BlockTree,
-    target: Block,
-    proof: tuple[Header, QuorumCertificate],
-    validator: BlockValidator,
+def commit_block(
+    validator: BlockValidator, tree: BlockTree, target: Block, proof: CommitProof
 ) -> tuple[BlockTree, Sequence[Effect]]:
+    """Execute `target`, a block of the tree, and its uncommitted ancestors."""
+    if target is tree.committed:
+        return tree, ()
     chain = tree.list_uncommitted(target)
     if chain[0].parent_digest != tree.committed.digest:
         return tree, (TraceEvent("commit_conflict", target.height),)
@@ -157,7 +154,7 @@ def _commit_block(
     return tree, commits
 
 
-def has_conflict(tree: BlockTree, certified: Sequence[Header]) -> bool:
+def has_conflict(tree: BlockTree, certified: Sequence[Header], protocol: ConsensusProtocol) -> bool:
     """Return whether the verified chain `certified` proves that another log was committed.
 
     With at most f faults, each certified block of a later round extends the committed one.
@@ -169,7 +166,8 @@ def has_conflict(tree: BlockTree, certified: Sequence[Header]) -> bool:
     if parent is None or parent.proposal.header.digest == first.parent_qc.block_digest:
         return False
     return any(
-        item.round > committed.round or item.round == item.parent_qc.round + 1 for item in certified
+        item.round > committed.round or protocol.proves_commit(item, first.height - 1)
+        for item in certified
     )
 
 

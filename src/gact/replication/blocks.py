@@ -59,7 +59,6 @@ class Block(Struct, frozen=True, eq=False, weakref=True):
     sessions_tree: bytes  # over `head_rows`
     session_counts: bytes  # commands per session, up to 255
     wait_counts: WaitCounts
-    commits_parent: bool  # once it is certified
     ends_view: bool
 
     @property
@@ -205,7 +204,6 @@ class BlockValidator:
             sessions_tree=self._build_sessions_tree(summary.heads),
             session_counts=summary.session_counts,
             wait_counts=summary.wait_counts,
-            commits_parent=header.round == header.parent_qc.round + 1,
             ends_view=self._config.views.ends_view(header.round),
         )
         return block, summary

@@ -5,8 +5,8 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from gact.consensus import pacemaker, safety_rules, suspicion
-from gact.core.effects import Persist, Send, TraceEvent
+from gact.core.effects import Persist, TraceEvent
+from gact.core.environment import Register
 from gact.replication import block_tree
 from gact.replication.blocks import Block, may_carry_payload
 from gact.replication.effects import SaveCheckpoint
@@ -14,8 +14,9 @@ from gact.replication.mempool import requests as mempool
 from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
 from gact.replication.records import Checkpoint, RecoveredState
 from gact.replication.replica import Replica
-from gact.replication.result_limit import has_bounded_results
 from gact.replication.sync.retention import retire_generation
+
+COMMIT_TIME = Register("last_commit_us")  # or the start
 
 _PRUNING_BLOCK_COUNT = 16
 _MAX_BLOCKS_PER_ROUND = 2
@@ -57,7 +58,7 @@ def add_certified_proposal(replica: Replica, proposal: Proposal, qc: QuorumCerti
 
 def report_conflict(replica: Replica, certified: Sequence[Header]) -> bool:
     """Trace and return whether the verified chain `certified` contradicts the node's log."""
-    if is_conflict := block_tree.has_conflict(replica.tree, certified):
+    if is_conflict := block_tree.has_conflict(replica.tree, certified, replica.shared.protocol):
         replica.effects.append(TraceEvent("commit_conflict", certified[0].height))
     return is_conflict
 
@@ -82,13 +83,13 @@ def apply_qc(replica: Replica, qc: QuorumCertificate) -> None:
     if block is replica.tree.tip:
         return
     shared = replica.shared
-    tree, effects = shared.certify_block(replica.tree, block, qc, shared.validator)
+    tree, effects = shared.certify_block(replica.tree, block, qc)
     replica.tree = tree
     if block is tree.tip:
         replica.full_blocks = mempool.record_block(replica.full_blocks, block)
     if effects:
         replica.effects += effects
-        replica.environment[suspicion.COMMIT_TIME] = replica.environment.now_us
+        replica.environment[COMMIT_TIME] = replica.environment.now_us
         mempool.remove_committed(replica.environment, tree.committed.head_rows, tree.tip.head_rows)
     if (checkpoint := block_tree.build_checkpoint(tree)) is not None:
         replica.tree = block_tree.prune_to_checkpoint(tree, checkpoint, retire_generation(replica))
@@ -122,7 +123,7 @@ def _admit_proposal(replica: Replica, proposal: Proposal, qc: QuorumCertificate 
         return False
     replica.effects.append(Persist(block.proposal, sync=False))
     if block.round == replica.entry.round:
-        _send_vote(replica, block, parent)
+        replica.shared.protocol.send_vote(replica, block, parent)
     elif qc is not None:
         apply_qc(replica, qc)
     return True
@@ -137,32 +138,3 @@ def _link_block(replica: Replica, proposal: Proposal, parent: Block) -> Block | 
         if parent is not replica.tree.tip:
             apply_qc(replica, proposal.header.parent_qc)
     return block
-
-
-def _send_vote(replica: Replica, block: Block, parent: Block) -> None:
-    header, tree = block.header, replica.tree
-    # A node whose log has passed the parent cannot rely on having its execution digests.
-    if parent.round < tree.committed.round or header.execution != tree.get_child_execution(parent):
-        return
-    if not has_bounded_results(replica.config, tree, parent, block.requests):
-        return
-    is_endorsing = not block.ends_view or _endorse_nominee(replica, header.nominee)
-    signer, cluster_id = replica.environment.share_signer, replica.config.cluster_id
-    try:
-        replica.safety, vote, record = safety_rules.sign_vote(
-            replica.safety, signer, cluster_id, block, is_endorsing
-        )
-    except safety_rules.SigningRefusedError:
-        return
-    pacemaker.record_vote(replica, vote)
-    # One sync covers the payload, the parent QC and the vote, before the vote leaves.
-    replica.effects += (Persist(record, sync=True), Send(header.proposer, vote))
-
-
-def _endorse_nominee(replica: Replica, nominee: int) -> bool:
-    """Return whether this node would have named `nominee` for the next view too."""
-    if not replica.shared.schedule.is_substitute(nominee):
-        return nominee == replica.parameters.nominee
-    if is_endorsing := nominee == suspicion.select_substitute(replica):
-        replica.effects.append(TraceEvent("leader_suspected", replica.entry.view + 1))
-    return is_endorsing

@@ -1,10 +1,10 @@
 """A replica's state, and the working copy on which one step operates."""
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 from msgspec import Struct
 
-from gact.consensus.safety_rules import SafetyState
 from gact.core.config import ClusterConfig
 from gact.core.effects import Effect
 from gact.core.environment import Environment
@@ -17,6 +17,7 @@ from gact.replication.messages.blocks import Certificates, Header
 from gact.replication.messages.rounds import SignedShare, Timeout, TimeoutSignal, Vote
 from gact.replication.orphans import OrphanPool
 from gact.replication.quorum.certificates import RoundEntry
+from gact.replication.safety_state import SafetyState
 from gact.replication.shared import SharedWork
 
 
@@ -60,7 +61,8 @@ class ReplicaState(Struct, frozen=True, cache_hash=True):
     parameters: SharedParameters  # rounds, from the guard; the others are in registers
     tree: BlockTree  # chain
     pacemaker: PacemakerState  # pacemaker
-    safety: SafetyState = SafetyState()  # only the voting rules compute one
+    safety: SafetyState  # only the voting rules compute one
+    protocol_state: Any  # the protocol's own package
     orphans: OrphanPool = OrphanPool()  # chain, and the download of a snapshot
     full_blocks: FullBlocks = ()  # chain
     leader: LeaderState = LeaderState()  # leader
@@ -84,6 +86,7 @@ class Replica(Struct):
     tree: BlockTree
     pacemaker: PacemakerState
     safety: SafetyState
+    protocol_state: Any
     orphans: OrphanPool
     full_blocks: FullBlocks
     leader: LeaderState
@@ -98,4 +101,6 @@ def create_replica_state(shared: SharedWork) -> ReplicaState:
         parameters=SharedParameters(),
         tree=create_tree(shared.validator.genesis, shared.genesis_qc),
         pacemaker=PacemakerState(shared.validator.genesis.block.header),
+        safety=shared.protocol.initial_safety,
+        protocol_state=shared.protocol.initial_state,
     )

@@ -19,6 +19,7 @@ from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
 from gact.replication.observation import build_shared_observation
 from gact.replication.payloads.coders import create_piece_coder
 from gact.replication.payloads.relay_tree import RelayTree
+from gact.replication.protocol import load_protocol
 from gact.replication.quorum.certificates import RoundEntry, Verifier
 from gact.replication.records import Checkpoint
 from gact.replication.schedule import LeaderSchedule
@@ -114,6 +115,7 @@ class SharedWork:
     ) -> None:
         self.config = config
         self.scheme = scheme
+        self.protocol = load_protocol(config.protocol)
         self.schedule = LeaderSchedule(config)
         self.relay_tree = RelayTree(config)
         self.validator = CachingValidator(config, scheme)
@@ -127,7 +129,9 @@ class SharedWork:
         self.select_members = lru_cache(maxsize=4)(self._select_members)
         self.mark_nodes = lru_cache(maxsize=4)(self._mark_nodes)
         cache_trees = lru_cache(_TREE_CACHE_SIZE if has_many_nodes else 0)
-        self.certify_block = cache_trees(block_tree.certify_block)
+        self.certify_block = cache_trees(
+            partial(block_tree.certify_block, self.protocol, self.validator)
+        )
         self.build_observation = cache_trees(
             partial(build_shared_observation, config, self.schedule)
         )

@@ -3,11 +3,11 @@
 from collections.abc import Sequence
 
 from gact.consensus.leader import HEADER_TIMER, LEADER_TIMER
-from gact.consensus.pacemaker import ROUND_START, get_binding_timeout_us
+from gact.consensus.pacemaker import ROUND_START
 from gact.core.effects import Broadcast, Effect
 from gact.core.environment import NEVER, Environment, Register, Timer
 from gact.core.local import get_maximum
-from gact.core.local_parameters import TIMEOUT_MS
+from gact.core.local_parameters import TIMEOUT_MS, get_binding_timeout_us
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input
 from gact.replication.messages.rounds import Vote

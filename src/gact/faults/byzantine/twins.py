@@ -7,7 +7,6 @@ from typing import Any, TypeVar, cast
 from msgspec.structs import replace
 
 from gact.arrays import IntArray
-from gact.consensus.handlers import TIMERS
 from gact.consensus.leader import LEADER_TIMER
 from gact.consensus.pacemaker import ROUND_START, ROUND_TIMER
 from gact.core.effects import Broadcast, Effect, Transmission
@@ -210,7 +209,7 @@ class EquivocatingNode(Behavior):
         if attack.behaviors[self] is not None:
             attack.behaviors[self] = None
             for names in self._names:
-                for timer in TIMERS:
+                for timer in self.logic.shared.protocol.timers:
                     attack.environment[names[timer]] = NEVER
 
     def _route_input(self, attack: Attack, event: Input) -> list[Input | None]:

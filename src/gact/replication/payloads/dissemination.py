@@ -1,10 +1,10 @@
 """Sending, relaying and fetching the payload of the current round."""
 
-from gact.consensus.pacemaker import get_binding_timeout_us
 from gact.core.config import NO_NODE
 from gact.core.effects import Broadcast, Multicast, Relay, TraceEvent
 from gact.core.environment import NEVER, Register, Table, Timer
 from gact.core.local import flag_different, flag_less, get_maximum, get_minimum, select_value
+from gact.core.local_parameters import get_binding_timeout_us
 from gact.replication import sources
 from gact.replication.messages.blocks import Header, Proposal
 from gact.replication.messages.payloads import PayloadQuery

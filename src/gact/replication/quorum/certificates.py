@@ -69,6 +69,9 @@ class Verifier:
             and self._verify_qc(qc)
         )
 
+    def is_certified(self, header: Header, qc: QuorumCertificate) -> bool:
+        return (qc.round, qc.block_digest) == (header.round, header.digest) and self.is_valid_qc(qc)
+
     def is_valid_tc(self, tc: TimeoutCertificate) -> bool:
         return self._has_bounded_size(tc) and self._verify_tc(tc)
 

@@ -5,7 +5,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from gact.consensus import rounds
 from gact.core.effects import TraceEvent
 from gact.core.local import read_exact
 from gact.crypto.hashing import DIGEST_BYTES
@@ -30,7 +29,7 @@ from gact.replication.sync.snapshot_transfer import is_valid_offer
 
 
 def _handle_sync_query(replica: Replica, query: SyncQuery) -> None:
-    rounds.adopt_certificates(replica, query.certificates)
+    replica.shared.protocol.adopt_certificates(replica, query.certificates)
     if len(query.tip_digest) == DIGEST_BYTES:
         # The query may be queued, and the sender's certificates may be of any size.
         sync_server.serve_query(replica, replace(query, certificates=replica.entry.certificates))
@@ -64,7 +63,7 @@ def _handle_sync_response(replica: Replica, response: SyncResponse) -> None:
     if tree.tip is not previous_tip:
         if download is None:
             sync.continue_without_download(replica)
-        rounds.update_after_progress(replica)
+        replica.shared.protocol.update_after_progress(replica)
     elif (
         is_valid
         and download is not None
@@ -85,7 +84,7 @@ def _add_blocks(replica: Replica, response: SyncResponse) -> bool:
         is_certified = qc.block_digest == proposal.header.digest and verifier.is_valid_qc(qc)
         if not is_certified or not replica.shared.validator.has_matching_payload(proposal):
             return False
-        rounds.adopt_entry(replica, verifier.get_entry(Certificates(qc, None)))
+        replica.shared.protocol.adopt_entry(replica, verifier.get_entry(Certificates(qc, None)))
         chain.add_certified_proposal(replica, proposal, qc)
     return not chain.report_conflict(replica, [proposal.header for proposal in proposals])
 
@@ -115,12 +114,12 @@ def _handle_chunk_response(replica: Replica, response: ChunkResponse) -> None:
 def _install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
     chain.install_checkpoint(replica, checkpoint)
     replica.effects.append(TraceEvent("snapshot_installed", checkpoint.snapshot.height))
-    rounds.adopt_certificates(replica, Certificates(checkpoint.offer.qc, None))
+    replica.shared.protocol.adopt_certificates(replica, Certificates(checkpoint.offer.qc, None))
     record = replica.safety.build_record(replica.entry.certificates)
     # The blocks that follow are useless on the disk without this snapshot.
     replica.effects.append(SaveCheckpoint(checkpoint, record, sync=True))
     chain.link_orphans(replica)
-    rounds.update_after_progress(replica)
+    replica.shared.protocol.update_after_progress(replica)
 
 
 SYNC_HANDLERS: dict[type, Callable[[Replica, Any], None]] = {

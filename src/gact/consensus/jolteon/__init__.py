@@ -1,0 +1,1 @@
+"""Jolteon: two-chain HotStuff, with four rounds per leader."""

@@ -1,0 +1,37 @@
+"""A node's vote for the current round's block."""
+
+from gact.consensus import pacemaker, safety_rules, suspicion
+from gact.core.effects import Persist, Send, TraceEvent
+from gact.replication.blocks import Block
+from gact.replication.replica import Replica
+from gact.replication.result_limit import has_bounded_results
+
+
+def send_vote(replica: Replica, block: Block, parent: Block) -> None:
+    header, tree = block.header, replica.tree
+    execution = replica.shared.protocol.get_child_execution(tree, parent)
+    # A node whose log has passed the parent cannot rely on having its execution digests.
+    if parent.round < tree.committed.round or header.execution != execution:
+        return
+    if not has_bounded_results(replica.config, tree, parent, block.requests):
+        return
+    is_endorsing = not block.ends_view or _endorse_nominee(replica, header.nominee)
+    signer, cluster_id = replica.environment.share_signer, replica.config.cluster_id
+    try:
+        replica.safety, vote, record = safety_rules.sign_vote(
+            replica.safety, signer, cluster_id, block, is_endorsing
+        )
+    except safety_rules.SigningRefusedError:
+        return
+    pacemaker.record_vote(replica, vote)
+    # One sync covers the payload, the parent QC and the vote, before the vote leaves.
+    replica.effects += (Persist(record, sync=True), Send(header.proposer, vote))
+
+
+def _endorse_nominee(replica: Replica, nominee: int) -> bool:
+    """Return whether this node would have named `nominee` for the next view too."""
+    if not replica.shared.schedule.is_substitute(nominee):
+        return nominee == replica.parameters.nominee
+    if is_endorsing := nominee == suspicion.select_substitute(replica):
+        replica.effects.append(TraceEvent("leader_suspected", replica.entry.view + 1))
+    return is_endorsing
