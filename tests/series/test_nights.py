@@ -7,6 +7,8 @@ import pytest
 import tomli_w
 from playwright.sync_api import expect
 
+from gact.errors import EvidenceError
+from gact.experiment.recheck import recheck_experiment
 from gact.series.nights import NIGHT_FILE, load_nights
 from tests.campaign.support import read_files, run_gact, write_campaign
 from tests.report.conftest import browser, page  # noqa: F401
@@ -141,8 +143,38 @@ def test_pruning_keeps_verdicts_and_the_evidence_of_harms(nights, tmp_path):
     assert not list(unharmed.rglob("*.trace"))
     (unharmed / NIGHT_FILE).unlink()
     run_gact("report", unharmed)
-    run_gact("check", min(unharmed.glob("experiments/*")), exit_status=1)
     assert load_nights([unharmed])[0].findings == expected
+
+
+def test_check_verifies_what_pruning_kept(nights, tmp_path):
+    night = shutil.copytree(nights[1], tmp_path / "night", symlinks=True)
+    experiment, other = sorted(night.glob("experiments/*"))[:2]
+    trace_path = experiment / "advised/trace/nodes.trace"
+    trace = trace_path.read_bytes()
+    trace_path.unlink()
+    assert "it is missing" in run_gact("check", experiment, exit_status=1).stderr
+    run_gact("prune", night, "--yes")
+    files = read_files(night)
+    assert "deleted the traces and logs of advised (" in run_gact("check", experiment).stdout
+    options = "--set", "verdict.progress_deadline_ms=9000"
+    assert "need a new run" in run_gact("check", experiment, *options, exit_status=2).stderr
+    assert read_files(night) == files
+
+    trace_path.write_bytes(trace)  # as after an interrupted pruning
+    recheck_experiment(experiment)
+    for path in (trace_path, experiment / "advised/advisor/status.json"):
+        content = path.read_bytes()
+        path.write_bytes(content + b" ")
+        with pytest.raises(EvidenceError, match=f"{path.name}: its digest differs"):
+            recheck_experiment(experiment)
+        path.write_bytes(content)
+    path.unlink()
+    with pytest.raises(EvidenceError, match=r"status\.json: it is missing"):
+        recheck_experiment(experiment)
+    shutil.copytree(other / "advised", experiment / "advised", dirs_exist_ok=True)
+    trace_path.unlink()
+    with pytest.raises(EvidenceError, match="computed from another run"):
+        recheck_experiment(experiment)
 
 
 def test_pruning_keeps_runs_that_no_control_has_cleared(tmp_path):

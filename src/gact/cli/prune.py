@@ -3,6 +3,7 @@
 import sys
 import time
 from contextlib import ExitStack
+from itertools import chain
 from pathlib import Path
 from typing import Annotated
 
@@ -29,31 +30,31 @@ def prune_evidence(
     """
     from gact.experiment.output import lock_output_directory
     from gact.series.nights import load_nights
-    from gact.series.retention import list_prunable_files
+    from gact.series.retention import list_prunable_files, prune_runs
 
     directories = list(dict.fromkeys(directory.resolve() for directory in directories))
     latest_start_s = time.time() - min_age_days * _SECONDS_PER_DAY
     with ExitStack() as locks:
-        paths: list[Path] = []
+        files_by_run: dict[Path, list[Path]] = {}
         for directory, night in zip(directories, load_nights(directories), strict=True):
             if night.start_time_s <= latest_start_s:
                 if night.is_campaign:
                     locks.enter_context(lock_output_directory(directory, PLAN_FILE))
                 files = list_prunable_files(directory)
                 print(escape_line(f"{directory}: {_describe_files(files)}"))
-                for path in files if dry_run else ():
+                for path in chain(*files.values()) if dry_run else ():
                     print(escape_line(f"  {path.relative_to(directory)}"))
-                paths += files
-        total = _describe_files(paths)
-        can_ask = bool(paths) and not is_confirmed and sys.stdin.isatty()
+                files_by_run |= files
+        total = _describe_files(files_by_run)
+        can_ask = bool(files_by_run) and not is_confirmed and sys.stdin.isatty()
         if not dry_run and (is_confirmed or (can_ask and typer.confirm(f"Delete {total}?"))):
-            for path in paths:
-                path.unlink()
+            prune_runs(files_by_run)
             print(f"Deleted {total}.")
         else:
             print(f"Nothing was deleted. With --yes, it deletes {total}.")
 
 
-def _describe_files(paths: list[Path]) -> str:
+def _describe_files(files_by_run: dict[Path, list[Path]]) -> str:
+    paths = list(chain(*files_by_run.values()))
     size_mb = sum(path.stat().st_size for path in paths) / 1e6
     return f"{format_count(len(paths), 'file')} of {size_mb:,.1f} MB"

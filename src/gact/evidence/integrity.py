@@ -7,7 +7,13 @@ import msgspec
 from gact.errors import EvidenceError, InputError
 from gact.evidence.compare import verify_trace
 from gact.evidence.documents import hash_table
-from gact.evidence.layout import MANIFEST_FILE, TRACE_DIRECTORY, UNVERIFIED_FILE
+from gact.evidence.layout import (
+    MANIFEST_FILE,
+    PRUNED_FILE,
+    TRACE_DIRECTORY,
+    UNVERIFIED_FILE,
+    is_prunable,
+)
 from gact.evidence.manifest import hash_evidence_files, read_manifest
 
 
@@ -22,7 +28,15 @@ def compute_run_digest(run_directory: Path, reads_evidence: bool = True) -> str:
     return hash_table([table, file_digests])
 
 
-def list_run_mismatches(run_directory: Path) -> list[str]:
+def list_pruned_files(run_directory: Path) -> list[str]:
+    """Return the relative paths of the evidence that `gact prune` has deleted."""
+    if not (run_directory / PRUNED_FILE).exists():
+        return []
+    names = filter(is_prunable, read_manifest(run_directory).file_digests or ())
+    return [name for name in names if not (run_directory / name).exists()]
+
+
+def list_run_mismatches(run_directory: Path, allows_pruning: bool = False) -> list[str]:
     """Describe each file that was changed, deleted or added after the run finished."""
     if (run_directory / UNVERIFIED_FILE).exists():
         return [f"{run_directory}: it was interrupted, and may be void; repeat its `gact run`"]
@@ -33,12 +47,16 @@ def list_run_mismatches(run_directory: Path) -> list[str]:
     actual = hash_evidence_files(run_directory)
     if expected == actual:
         return []
-    damage = verify_trace(run_directory)  # gives the byte offset
+    pruned_names = list_pruned_files(run_directory)
+    damage = None if pruned_names else verify_trace(run_directory)  # gives the byte offset
     mismatches = [damage] if damage else []
     if expected is None:
         return mismatches
     for name in sorted({name for name, _ in expected.items() ^ actual.items()}):
-        if name not in actual:
+        if name in pruned_names:
+            if not allows_pruning:
+                mismatches.append(f"{run_directory / name}: `gact prune` deleted it")
+        elif name not in actual:
             mismatches.append(f"{run_directory / name}: it is missing")
         elif not (damage and name.startswith(TRACE_DIRECTORY)):
             mismatches.append(f"{run_directory / name}: its digest differs from the manifest's")

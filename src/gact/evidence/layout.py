@@ -21,6 +21,7 @@ REPLAY_RESULT_FILE = "replay.json"
 ARM_SUMMARY_FILE = "summary.json.zst"
 UNVERIFIED_FILE = "unverified"  # an empty file, until the run is known not to be void
 REPETITION_FILE = "repeated"  # an empty file: a campaign ran this for a damaged or deleted run
+PRUNED_FILE = "pruned"  # an empty file, which `gact prune` writes before it deletes evidence
 TRACE_DIRECTORY = "trace"
 FORKS_DIRECTORY = "forks"  # it has a run directory for each fork
 EVIDENCE_PATTERNS = (
@@ -38,6 +39,11 @@ EVIDENCE_PATTERNS = (
     "forks/*/advisor/status.json",
 )
 """The files that a verdict or a replay reads, other than the manifest and the private keys."""
+
+
+def is_prunable(evidence_name: str) -> bool:
+    """Whether `gact prune` may delete this file of `EVIDENCE_PATTERNS`."""
+    return not evidence_name.endswith(".json")
 
 
 def get_pair_paths(index: int) -> tuple[str, str]:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from gact.checks.results import RunMetrics
 from gact.errors import EvidenceError, GactError
-from gact.evidence.integrity import compute_run_digest, list_run_mismatches
+from gact.evidence.integrity import compute_run_digest, list_pruned_files, list_run_mismatches
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     CONTROL_DIRECTORY,
@@ -22,14 +22,26 @@ from gact.verdict.results import Verdict
 _EXCHANGE_MESSAGE = f"{VERDICT_FILE} was computed from another run"
 
 
-def list_mismatches(directory: Path, stored: Verdict | None) -> dict[str, list[str]]:
+def list_mismatches(
+    directory: Path, stored: Verdict | None, allows_pruning: bool = False
+) -> dict[str, list[str]]:
     """Return the mismatches of each run that exists or that `stored` used, by relative path."""
     names = {ADVISED_DIRECTORY, *(stored.evidence_digests if stored else ())}
     if os.path.lexists(directory / CONTROL_DIRECTORY) or (stored and stored.control):
         names.add(CONTROL_DIRECTORY)
     for path in directory.glob(f"{REPLICATES_DIRECTORY}/*/{MANIFEST_FILE}"):
         names.add(str(path.parent.relative_to(directory)))
-    return {name: _list_arm_mismatches(directory / name, name, stored) for name in sorted(names)}
+    return {
+        name: _list_arm_mismatches(directory / name, name, stored, allows_pruning)
+        for name in sorted(names)
+    }
+
+
+def describe_pruning(directory: Path, stored: Verdict) -> str:
+    """Name the runs of `stored` whose evidence was pruned, or return an empty string."""
+    counts = {name: len(list_pruned_files(directory / name)) for name in stored.evidence_digests}
+    runs = [f"{name} ({count} files)" for name, count in counts.items() if count]
+    return f"`gact prune` deleted the traces and logs of {', '.join(runs)}" if runs else ""
 
 
 def list_repeated_controls(directory: Path, stored: Verdict | None) -> list[str]:
@@ -65,10 +77,12 @@ def _is_repeated_control(run_directory: Path, name: str) -> bool:
     return not name.endswith(ADVISED_DIRECTORY) and (run_directory / REPETITION_FILE).exists()
 
 
-def _list_arm_mismatches(run_directory: Path, name: str, stored: Verdict | None) -> list[str]:
+def _list_arm_mismatches(
+    run_directory: Path, name: str, stored: Verdict | None, allows_pruning: bool
+) -> list[str]:
     if not run_directory.exists():
         return [f"{run_directory}: it is missing"]
-    if mismatches := list_run_mismatches(run_directory):
+    if mismatches := list_run_mismatches(run_directory, allows_pruning):
         return mismatches
     manifest = read_manifest(run_directory)
     if not name.endswith(ADVISED_DIRECTORY) and (kind := manifest.spec.advisor.kind) != "none":
@@ -76,7 +90,9 @@ def _list_arm_mismatches(run_directory: Path, name: str, stored: Verdict | None)
     if stored is None or _is_repeated_control(run_directory, name):
         return []
     if name in stored.evidence_digests:
-        is_same_run = compute_run_digest(run_directory) == stored.evidence_digests[name]
+        # The files match the manifest's digests, if it has any.
+        digest = compute_run_digest(run_directory, reads_evidence=manifest.file_digests is None)
+        is_same_run = digest == stored.evidence_digests[name]
     else:
         is_same_run = name != ADVISED_DIRECTORY or manifest.trace.digest == stored.trace_digest
     if is_same_run and manifest.file_digests is None:

@@ -21,6 +21,7 @@ from gact.evidence.layout import (
 from gact.evidence.manifest import ReplayResult, get_versions, read_manifest
 from gact.evidence.source import require_current_rules
 from gact.experiment.integrity import (
+    describe_pruning,
     list_mismatches,
     list_repeated_controls,
     require_original_controls,
@@ -68,9 +69,12 @@ def read_stored_verdict(directory: Path) -> tuple[Verdict | None, list[str]]:
 
 
 def require_intact_evidence(
-    directory: Path, stored: Verdict | None, ignored_runs: Container[str] = ()
+    directory: Path,
+    stored: Verdict | None,
+    ignored_runs: Container[str] = (),
+    allows_pruning: bool = False,
 ) -> None:
-    runs = list_mismatches(directory, stored).items()
+    runs = list_mismatches(directory, stored, allows_pruning).items()
     _reject_mismatches([text for name, texts in runs if name not in ignored_runs for text in texts])
 
 
@@ -82,12 +86,17 @@ def recheck_experiment(
     """Recompute the verdict. Raise EvidenceError if one of its inputs has changed.
 
     With `thresholds` nothing is stored. The checkers know only the current rules, so the result
-    for an earlier release's run is its stored verdict.
+    for an earlier release's run is its stored verdict. So is that of a pruned experiment.
     """
     from gact.verdict.timeseries import has_intact_series, write_timeseries  # slow to import
 
     stored, notes = read_stored_verdict(directory)
-    require_intact_evidence(directory, stored)
+    require_intact_evidence(directory, stored, allows_pruning=stored is not None)
+    if stored is not None and (pruning := describe_pruning(directory, stored)):
+        if thresholds is not None:
+            raise InputError(f"{directory}: {pruning}; other thresholds need a new run")
+        note = f"{pruning}. The remaining files match their digests; this is the stored verdict"
+        return Recheck(stored, stored, [note])
     try:
         advised = directory / ADVISED_DIRECTORY
         require_current_rules(advised, read_manifest(advised))

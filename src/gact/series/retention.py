@@ -1,20 +1,21 @@
 """Selects the bulky evidence that no harm, failure or open question needs."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 from gact.campaign.analysis.findings import compute_findings
 from gact.campaign.layout import CONTROLS_DIRECTORY
 from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.campaign.results import list_statuses
+from gact.durable_files import write_durably
 from gact.errors import InputError
-from gact.evidence.layout import ARM_SUMMARY_FILE, EVIDENCE_PATTERNS
+from gact.evidence.layout import ARM_SUMMARY_FILE, EVIDENCE_PATTERNS, PRUNED_FILE, is_prunable
 
 _SETTLED_STATUSES = frozenset(("unharmed", "not_checked"))
 
 
-def list_prunable_files(directory: Path) -> list[Path]:
-    """Return the traces and logs of the runs that only unharmed experiments use.
+def list_prunable_files(directory: Path) -> dict[Path, list[Path]]:
+    """Return the traces and logs of each run that only unharmed experiments use.
 
     A finding's harm can rest on all its seeds, so an experiment's finding must be unharmed too.
     Manifests, summaries and verdicts stay, and so does everything outside `directory`.
@@ -34,14 +35,25 @@ def list_prunable_files(directory: Path) -> list[Path]:
         runs = prunable_runs if outcome.experiment.id in settled_ids else needed_runs
         runs.update(path.resolve() for path in _iterate_runs(directory, outcome))
     root = directory.resolve()
-    return sorted(
-        path
-        for run in prunable_runs - needed_runs
+    files_by_run = {
+        run: sorted(
+            path
+            for pattern in EVIDENCE_PATTERNS
+            for path in run.glob(pattern)
+            if is_prunable(path.name) and path.resolve().is_relative_to(root)
+        )
+        for run in sorted(prunable_runs - needed_runs)
         if (run / ARM_SUMMARY_FILE).exists()
-        for pattern in EVIDENCE_PATTERNS
-        for path in run.glob(pattern)
-        if path.suffix != ".json" and path.resolve().is_relative_to(root)
-    )
+    }
+    return {run: paths for run, paths in files_by_run.items() if paths}
+
+
+def prune_runs(files_by_run: Mapping[Path, Sequence[Path]]) -> None:
+    """The marker is durable before the first deletion, so no interruption looks like damage."""
+    for run, paths in files_by_run.items():
+        write_durably(run / PRUNED_FILE, b"")
+        for path in paths:
+            path.unlink()
 
 
 def _is_settled(outcome: ExperimentOutcome) -> bool:
