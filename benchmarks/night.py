@@ -48,7 +48,7 @@ def main() -> None:
 
     command = [sys.executable, "-m", "gact", "campaign", arguments.campaign, "--output", directory]
     start_s = time.monotonic()
-    process = psutil.Popen([*command, *campaign_options])
+    process = psutil.Popen([*command, "--no-store", *campaign_options])  # it runs every control
     peak_bytes, samples = 0, [take_sample()]
     while process.poll() is None:
         peak_bytes = max(peak_bytes, measure_resident_bytes(process))

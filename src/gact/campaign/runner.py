@@ -32,6 +32,7 @@ from gact.campaign.retries import archive_failed_attempts
 from gact.campaign.run_links import SharedRuns
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
+from gact.campaign.store import open_store
 from gact.campaign.summary import CampaignSummary, write_results
 from gact.errors import EvidenceError, InputError
 from gact.evidence.source import store_source
@@ -49,11 +50,13 @@ def run_campaign(
     observer: CampaignObserver | None = None,
     store_fragment: Callable[..., object] | None = None,
     retry_failed: bool = False,
+    store_directory: str | Path | None = None,
 ) -> CampaignSummary:
     """Run the jobs of `plan` that `output_directory` has no results for, and write the tables.
 
     After each verdict, its worker calls `store_fragment(directory, spec=spec)`, which is pickled.
     With `retry_failed`, it repeats the experiments whose advisor died or hung.
+    Campaigns with the same `store_directory` share equal controls and advisor files.
     """
     require_worker_count(worker_count)
     directory = Path(output_directory).absolute()
@@ -83,6 +86,9 @@ def run_campaign(
             write_plan(directory, plan)
             store_variables(directory, list_unused_variable_names(plan, directory))
             store_source(directory)
+            store = open_store(Path(store_directory), directory) if store_directory else None
+            restore_run = store.restore_run if store else lambda job: False
+            jobs = [job for job in jobs if not restore_run(job)]
             observer.handle_start(sum(job.kind == "verdict" for job in jobs))
             try:
                 if jobs:
@@ -101,14 +107,19 @@ def run_campaign(
                         if job := scheduler.graph.unfinished.get(job_id):
                             observer.handle_failure(job, failure, False)
                             scheduler.abandon_job(job_id, failure)
-                    Supervisor(scheduler, backend, directory, observer).run_jobs()
+                    Supervisor(
+                        scheduler, backend, directory, observer, restore_run=restore_run
+                    ).run_jobs()
             except BaseException:
                 with suppress(OSError):  # a full disk must not replace the original error
                     call_with_polars(partial(write_results, directory))
                 raise
         summary = call_with_polars(partial(write_results, directory))
+        mismatch_paths = sorted(directory.glob(f"{LOGS_DIRECTORY}/*{MISMATCH_SUFFIX}"))
+        if store and not mismatch_paths:
+            store.share_outputs()
         SharedRuns(directory, read_outcomes(directory).outcomes).delete_unused_pairs()
-        for path in sorted(directory.glob(f"{LOGS_DIRECTORY}/*{MISMATCH_SUFFIX}")):
+        for path in mismatch_paths:
             raise EvidenceError(
                 f"{path}: {path.read_text().strip()}; expected equal digests. A host may be "
                 "defective. Run `gact replay` on the stored run, then delete that file and resume"

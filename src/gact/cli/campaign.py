@@ -40,6 +40,17 @@ def run_campaign_file(
     retry_failed: Annotated[
         bool, typer.Option("--retry-failed", help="Repeat experiments whose advisor died or hung.")
     ] = False,
+    store_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--store",
+            metavar="DIR",
+            help="Share equal controls and advisor files here. The default is beside the output.",
+        ),
+    ] = None,
+    no_store: Annotated[
+        bool, typer.Option("--no-store", help="Run every control, and share no file.")
+    ] = False,
     runtime: Annotated[Runtime | None, typer.Option(help="Override every runtime.")] = None,
     assignments: SetOption = None,
     control: Annotated[bool, typer.Option(help="Also run without the advisor.")] = True,
@@ -55,6 +66,7 @@ def run_campaign_file(
     from gact.campaign.outcomes import read_outcomes
     from gact.campaign.plan import load_campaign
     from gact.campaign.runner import run_campaign
+    from gact.campaign.store import get_default_store_directory
     from gact.cli.campaign_output import (
         TerminalObserver,
         execute_dry_run,
@@ -66,6 +78,7 @@ def run_campaign_file(
     from gact.report.explanations import explain_worst_harms
     from gact.report.fragments import compute_max_point_count, store_chart_fragment
     from gact.report.page import write_report
+    from gact.report.refresh import refresh_report
     from gact.series.gate import CAMPAIGN_CONDITIONS, list_gate_cases, parse_conditions, write_junit
     from gact.series.nights import summarize_night
     from gact.spec.overrides import parse_assignments
@@ -80,7 +93,13 @@ def run_campaign_file(
         raise typer.Exit(execute_dry_run(plan, output_directory, worker_count, ray_address))
     if output_directory is None:
         raise InputError("missing option --output DIR")
-    with show_progress(plan.name) as display, redirect_stdout(sys.stderr):  # Ray prints
+    store_directory = store_directory or get_default_store_directory(output_directory)
+    has_live_runs = any(experiment.runtime == "live" for experiment in plan.experiments)
+    with (
+        show_progress(plan.name) as display,
+        redirect_stdout(sys.stderr),  # Ray prints
+        refresh_report(output_directory, worker_count, has_live_runs),
+    ):
         observer = TerminalObserver(plan, display)
         store_fragment = partial(
             store_chart_fragment, max_point_count=compute_max_point_count(len(plan.experiments))
@@ -93,6 +112,7 @@ def run_campaign_file(
             observer,
             store_fragment,
             retry_failed,
+            store_directory=None if no_store else store_directory,
         )
     outcome_set = read_outcomes(output_directory)
     if summary.harmed and explanation_count:

@@ -28,6 +28,7 @@ def prune_evidence(
     It first shows what it would delete. Every verdict stays, and so does the evidence of harms,
     failures and undecided results.
     """
+    from gact.campaign.store import delete_unused_entries, get_default_store_directory
     from gact.experiment.output import lock_output_directory
     from gact.series.nights import load_nights
     from gact.series.retention import list_prunable_files, prune_runs
@@ -49,6 +50,8 @@ def prune_evidence(
         can_ask = bool(files_by_run) and not is_confirmed and sys.stdin.isatty()
         if not dry_run and (is_confirmed or (can_ask and typer.confirm(f"Delete {total}?"))):
             prune_runs(files_by_run)
+            for store_directory in set(map(get_default_store_directory, directories)):
+                delete_unused_entries(store_directory)
             print(f"Deleted {total}.")
         else:
             print(f"Nothing was deleted. With --yes, it deletes {total}.")

@@ -1,5 +1,6 @@
 """Renders the self-contained HTML report."""
 
+import time
 from functools import partial
 from importlib import resources
 from itertools import chain
@@ -63,13 +64,20 @@ _EXPERIMENTS_PER_PROCESS = 40  # they take about as long as its start
 Payloads = dict[str, str | None]  # of one experiment: "charts", and in a campaign "html"
 
 
-def write_report(directory: Path, outcome_set: OutcomeSet | None = None) -> Path:
-    """Write the report of a run or of a campaign, finished or not, and return its path."""
+def write_report(
+    directory: Path, outcome_set: OutcomeSet | None = None, is_interim: bool = False
+) -> Path:
+    """Write the report of a run or of a campaign, finished or not, and return its path.
+
+    An interim report takes only one core, and its page reloads itself.
+    """
     outcome_set = outcome_set or read_outcomes(directory)
     labels = build_labels(outcome.experiment for outcome in outcome_set.outcomes)
     environment = create_environment(labels)
     if outcome_set.is_campaign:
-        context = _build_campaign_context(outcome_set, labels)
+        context = _build_campaign_context(
+            outcome_set, labels, 1 if is_interim else count_available_cores()
+        )
     else:
         outcome = redact_outcome(outcome_set.outcomes[0])
         charts = _load_charts(outcome, compute_max_point_count(1))
@@ -77,6 +85,7 @@ def write_report(directory: Path, outcome_set: OutcomeSet | None = None) -> Path
     page = environment.get_template("page.html").render(
         context,
         name=outcome_set.name,
+        refresh_time=time.strftime("%Y-%m-%d %H:%M:%S %Z") if is_interim else None,
         is_campaign=outcome_set.is_campaign,
         plotly=encode_payload(
             (resources.files("plotly") / "package_data/plotly.min.js").read_bytes()
@@ -85,7 +94,9 @@ def write_report(directory: Path, outcome_set: OutcomeSet | None = None) -> Path
     return store_page(directory / REPORT_FILE, page)
 
 
-def _build_campaign_context(outcome_set: OutcomeSet, labels: dict[str, Labels]) -> dict[str, Any]:
+def _build_campaign_context(
+    outcome_set: OutcomeSet, labels: dict[str, Labels], core_count: int
+) -> dict[str, Any]:
     """`labels` precede the redaction, so they distinguish advisors with different options."""
     outcomes = rank_outcomes(map(redact_outcome, outcome_set.outcomes))
     finished = [outcome for outcome in outcomes if outcome.verdict]
@@ -105,15 +116,18 @@ def _build_campaign_context(outcome_set: OutcomeSet, labels: dict[str, Labels]) 
             item.experiment.id: build_filter_fields(item, labels.get(item.experiment.id))
             for item in outcomes
         },
-        "payloads": _encode_in_parallel(finished, labels, len(outcomes)),
+        "payloads": _encode_in_parallel(finished, labels, len(outcomes), core_count),
     }
 
 
 def _encode_in_parallel(
-    outcomes: list[ExperimentOutcome], labels: dict[str, Labels], planned_count: int
+    outcomes: list[ExperimentOutcome],
+    labels: dict[str, Labels],
+    planned_count: int,
+    core_count: int,
 ) -> dict[str, Payloads]:
     encode_payloads = partial(_encode_payloads, compute_max_point_count(planned_count))
-    count = min(count_available_cores(), len(outcomes) // _EXPERIMENTS_PER_PROCESS) or 1
+    count = min(core_count, len(outcomes) // _EXPERIMENTS_PER_PROCESS) or 1
     parts = [
         [(item, labels[item.experiment.id]) for item in outcomes[index::count]]
         for index in range(count)

@@ -5,6 +5,7 @@ from collections.abc import Container
 from pathlib import Path
 
 LOCK_FILE = ".lock"
+STORE_MARKER_FILE = "gact-store.tag"  # in the store that campaigns share
 # An output directory has all names of one of these sets.
 _OUTPUT_MARKERS = (
     (LOCK_FILE, "identity.json"),
@@ -17,6 +18,7 @@ _OUTPUT_MARKERS = (
     ("manifest.json", "trace"),
     ("cluster.json", "keys"),
     ("standing.json",),
+    (STORE_MARKER_FILE,),
 )
 # A result that is passed on may have lost its traces and its hidden files.
 _RESULT_FILES = ("verdict.json", "identity.json", "advised/manifest.json")

@@ -1,6 +1,7 @@
 """Turns a verdict's request for replicate pairs into jobs, and gives it those that finished."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from hashlib import sha256
 from pathlib import Path
 
@@ -19,7 +20,10 @@ from gact.evidence.manifest import get_versions
 
 
 class PairPlanner:
-    def __init__(self, graph: JobGraph, directory: Path) -> None:
+    def __init__(
+        self, graph: JobGraph, directory: Path, restore_run: Callable[[Job], bool] | None = None
+    ) -> None:
+        self._restore_run = restore_run
         self._graph = graph
         self._directory = directory
         self._deleted_runs = list_deleted_runs(directory)
@@ -106,6 +110,9 @@ class PairPlanner:
         is_known = any(
             run.id in ids for ids in (graph.finished_ids, graph.unfinished, graph.speculative)
         )
-        if not is_known and is_replicate_finished(run, self._directory):
+        if not is_known and (
+            is_replicate_finished(run, self._directory)
+            or (self._restore_run is not None and self._restore_run(run))
+        ):
             graph.finished_ids.add(run.id)
         return run.id in graph.finished_ids

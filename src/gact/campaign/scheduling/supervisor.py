@@ -57,13 +57,14 @@ class Supervisor:
         directory: Path,
         observer: CampaignObserver,
         writes_progress: bool = True,
+        restore_run: Callable[[Job], bool] | None = None,
     ) -> None:
         self._scheduler = scheduler
         self._backend = backend
         self._directory = directory
         self._observer = observer
         self._writes_progress = writes_progress
-        self._pairs = PairPlanner(scheduler.graph, directory)
+        self._pairs = PairPlanner(scheduler.graph, directory, restore_run)
         self._forecast = Forecast(scheduler)
         self._executions: dict[Attempt, Execution] = {}
         self._storing: dict[Attempt, Future[None]] = {}

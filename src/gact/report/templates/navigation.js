@@ -1,5 +1,7 @@
 const getElement = (id) => document.getElementById(id);
 const campaignTitle = document.title;
+const RELOAD_DELAY_MS = 30_000;
+let reloadTimer;
 
 function decompressElement(element) {
   const bytes = Uint8Array.from(atob(element.textContent), (character) => character.charCodeAt(0));
@@ -45,6 +47,17 @@ async function showCurrentLocation() {
 
 function saveScrollPosition() {
   if (!location.hash && !getElement("overview").hidden) saveViewState({ scrollY });
+}
+
+// The URL keeps the view state. A reload waits until the overview is shown and the user is idle.
+function scheduleReload() {
+  clearTimeout(reloadTimer);
+  reloadTimer = setTimeout(() => (getElement("overview").hidden ? scheduleReload() : location.reload()), RELOAD_DELAY_MS);
+}
+
+if (getElement("refresh-time")) {
+  for (const type of ["pointermove", "keydown", "scroll"]) addEventListener(type, scheduleReload);
+  scheduleReload();
 }
 
 if (getElement("overview")) {
