@@ -1,5 +1,6 @@
 import csv
 import os
+import re
 import shlex
 from xml.etree import ElementTree
 
@@ -10,6 +11,7 @@ from playwright.sync_api import expect
 from gact.evidence.documents import write_document
 from gact.report.formatting import format_number, format_ratio
 from gact.report.page import write_report
+from gact.verdict.results import ScreenedDifference
 from tests.report.support import MARKUP, scale_metrics
 
 
@@ -165,6 +167,38 @@ def test_timeout_and_batch_limit_are_charted_and_exported_with_their_data(page, 
     assert data == download_text(page, "#export-csv")
     rows = [row for row in csv.DictReader(data.splitlines()) if row["start_s"] == "8"]
     assert {row["series"]: row["value"] for row in rows} == {"advised": "100", "control": "2000"}
+
+
+def test_each_chart_has_a_time_axis_and_exports_as_vectors(page, report_uri):
+    page.goto(f"{report_uri}#0002-storm")
+    page.wait_for_selector("#export-svg")
+    chart_count = page.locator("#exported-chart option").count() - 1
+    ticks = page.locator("#timeline .xaxislayer-above text")
+    expect(ticks.filter(has_text=re.compile("^10 s$"))).to_have_count(chart_count)
+    page.evaluate("Plotly.relayout('timeline', {'xaxis3.range': [2, 6]}).then(() => null)")
+    expect(ticks.filter(has_text=re.compile("^10 s$"))).to_have_count(0)
+    page.select_option("#exported-chart", label="Mode by node")
+    svg = ElementTree.fromstring(download_text(page, "#export-svg"))
+    assert svg.find(".//{*}image") is None
+    styles = " ".join(item.get("style", "") for item in svg.findall(".//{*}path"))
+    assert "fill: rgb(31, 95, 191)" in styles  # of advised mode
+    assert max(float(x["start_s"]) for x in csv.DictReader(svg[0].text.splitlines())) <= 6
+
+
+def test_trace_command_shows_the_undecided_difference(page, campaign_copy, outcomes):
+    cleared = ScreenedDifference(
+        **{"dimension": "liveness", "metric": "stall_time_ms", "table": None, "pairs": ()},
+        **{"advised": 9000, "control": 10, "threshold": 100, "window_s": (1, 2)},
+        **{"result": "cleared", "description": ""},
+    )
+    undecided = replace(
+        cleared, metric="max_node_lag_ms", result="undecided", node=1, window_s=(13, 16)
+    )
+    verdict = replace(outcomes[0].verdict, differences=(cleared, undecided))
+    write_document(campaign_copy / "experiments/0000-good-seed1/verdict.json", verdict)
+    page.goto(f"{write_report(campaign_copy).as_uri()}#0000-good-seed1")
+    expect(page.locator("#commands")).to_contain_text("--node 1 --time 8-23")
+    expect(page.locator("#commands")).to_contain_text("--metric max_node_lag_ms")
 
 
 def test_experiment_view_has_the_budget_byzantine_actions_and_response_times(

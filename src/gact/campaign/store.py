@@ -48,8 +48,8 @@ from gact.spec.output_directories import STORE_MARKER_FILE
 _DEFAULT_NAME = ".gact-store"
 _RUNS_DIRECTORY = "runs"
 _INDEX_FILE = "index.json"
-# They describe what one campaign did with a run, or are temporary.
-_UNSHARED_NAMES = (PRUNED_FILE, REPETITION_FILE, REPLAY_RESULT_FILE, "checkpoints")
+# A campaign adds them to a finished run.
+_UNSHARED_NAMES = (PRUNED_FILE, REPETITION_FILE, REPLAY_RESULT_FILE, "checkpoints", "trials")
 _logger = logging.getLogger(__name__)
 
 

@@ -1,7 +1,7 @@
 """`gact report` and `gact compare`."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
@@ -27,8 +27,11 @@ def compare_results(
         typer.Argument(help="One; with --by any number, and with --by policy searches too."),
     ] = None,
     by: Annotated[
-        Literal["advisor", "policy"] | None,
-        typer.Option(help="Compare the advisors or the guard policies, paired by seed."),
+        str | None,
+        typer.Option(
+            metavar="advisor|policy|KEY",
+            help="Compare the advisors, the guard policies or a key's values, paired by seed.",
+        ),
     ] = None,
     baseline: Annotated[
         str | None,
@@ -72,7 +75,8 @@ def compare_results(
         elif not designs.contrasts:
             raise InputError(
                 f"--by {by}: expected finished experiments that differ only in their {by}, "
-                "with the same scenario, runtime, seed and version of gact"
+                "with the same scenario, runtime, seed and version of gact. --by takes advisor, "
+                "policy, or a key of the scenario such as cluster.base_timeout_ms"
             )
         text = format_designs(designs)
     elif len(directories) == 2 and baseline is None:

@@ -9,23 +9,34 @@ from gact.errors import GactError
 from gact.evidence.layout import ADVISED_DIRECTORY, get_pair_paths
 from gact.evidence.manifest import read_manifest
 from gact.spec.experiment import ExperimentSpec
-from gact.verdict.results import Harm
+from gact.verdict.results import Harm, ScreenedDifference, Verdict
 
 
 def format_shell_path(path: Path) -> str:
     return shlex.quote(str(path.absolute()))
 
 
-def format_trace_arguments(directory: Path, spec: ExperimentSpec, harms: Sequence[Harm]) -> str:
-    """Select the run and time of `harms[0]`, and a correct node that ran longest then."""
-    time_s, run_directory = 5, directory / ADVISED_DIRECTORY
-    if harms:
-        if pair_index := harms[0].find_pair_index():
+def rank_differences(verdict: Verdict) -> list[ScreenedDifference]:
+    """Those that keep the verdict inconclusive come first."""
+    return sorted(verdict.differences or (), key=lambda x: x.result not in ("undecided", "outlier"))
+
+
+def format_trace_arguments(
+    directory: Path, spec: ExperimentSpec, subjects: Sequence[Harm | ScreenedDifference]
+) -> str:
+    """Select the run, time and node of `subjects[0]`, or else a correct node that ran longest."""
+    time_s, run_directory, named_node = 5, directory / ADVISED_DIRECTORY, None
+    for subject in subjects[:1]:
+        if isinstance(subject, Harm):
+            pair_index = subject.find_pair_index()
+            peak_s = subject.advice_in_force.time_s if subject.advice_in_force else None
+        else:
+            pair_index, peak_s = subject.pair_index, subject.peak_s
+        if pair_index:
             directory = run_directory = directory / get_pair_paths(pair_index)[0]
-        if fork_id := harms[0].fork_id:
+        if fork_id := subject.fork_id:
             directory = run_directory = fork_id.get_directory(run_directory)
-        advice = harms[0].advice_in_force
-        time_s = int(advice.time_s if advice else harms[0].window_s[0])
+        time_s, named_node = int(subject.window_s[0] if peak_s is None else peak_s), subject.node
     start_s, end_s = max(time_s - 5, 0), time_s + 10
     stopped_us = dict.fromkeys(reversed(range(spec.cluster.node_count)), 0)
     try:
@@ -38,5 +49,5 @@ def format_trace_arguments(directory: Path, spec: ExperimentSpec, harms: Sequenc
         for node in stop.nodes:
             stopped_us[node] += max(overlap_us, 0)
     byzantine_nodes = set(spec.list_byzantine_nodes())
-    node = min(stopped_us, key=lambda node: (node in byzantine_nodes, stopped_us[node]))
+    node = min(stopped_us, key=lambda x: (x != named_node, x in byzantine_nodes, stopped_us[x]))
     return f"{format_shell_path(directory)} --node {node} --time {start_s}-{end_s}"

@@ -1,9 +1,10 @@
-"""Compares advisors, or guard policies, on the experiments that differ in nothing else."""
+"""Compares advisors, guard policies or the values of one key, on the experiments that differ in nothing else."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import islice
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -38,17 +39,21 @@ from gact.search.results import (
     SearchIdentity,
     SearchSummary,
 )
+from gact.spec.data.urls import abbreviate_data_url, is_data_url
+from gact.spec.overrides import flatten_table
 from gact.verdict.caveats import CONTROL_COLLAPSES
 from gact.verdict.results import Verdict
 
-DesignKind = Literal["advisor", "policy"]
+DesignKind = str  # "advisor", "policy", or a dotted key of the experiment file
+_BASELINE_PREFIX = "cluster."  # of the keys that set the protocol without advice
+_MAX_SELECTABLE_BASELINE_COUNT = 16  # each adds up to one pair per experiment
 TRADE_OFF_METRICS = ("latency_mean_ms", "latency_p999_ms", "max_commit_gap_ms")
 
 
 class Contrast(Struct, frozen=True, kw_only=True):
     design: str
     baseline: str
-    context: str  # the policy that two advisors share, or the advisor that two policies share
+    context: str  # what the two designs share; see `DesignComparison.context_kind`
     runtime: str
     scenario: str | None  # None: pooled over several
     pair_count: int
@@ -84,6 +89,10 @@ class DesignComparison(Document, kw_only=True):
     trade_offs: list[TradeOff]  # of policies
     unpaired_count: int  # the experiments that are in no contrast
     version_count: int  # of gact's code; both runs of a pair have the same version
+
+    @property
+    def context_kind(self) -> str:
+        return {"advisor": "policy", "policy": "advisor"}.get(self.kind, "advisor and policy")
 
 
 class _Run(NamedTuple):
@@ -179,18 +188,11 @@ def compare_designs(
             )
         policy_searches[policy].append(search)
     names = list(designs)
+    if f"{kind} = {baseline}" in names:
+        baseline = f"{kind} = {baseline}"
     if baseline is not None and baseline not in names:
         raise InputError(f"--baseline {baseline!r}: expected one of {names}")
-    contrasts: list[Contrast] = []
-    paired: set[tuple[str, _RunKey]] = set()
-    for index, name in enumerate(names):
-        for reference in names[:index] if baseline is None else {baseline} - {name}:
-            if keys := _pair_keys(designs[reference], designs[name]):
-                pairs = [(designs[reference][old], designs[name][new]) for old, new in keys]
-                contrasts += _iterate_contrasts(name, reference, pairs)
-                for old, new in keys:
-                    paired |= {(reference, old), (name, new)}
-                break
+    contrasts, paired_count = _list_contrasts(designs, baseline)
     failures: dict[str, set[str]] = defaultdict(set)  # by policy, also of untested experiments
     for outcome in outcomes:
         if outcome.verdict and (promises := outcome.verdict.list_failed_promises()):
@@ -206,9 +208,39 @@ def compare_designs(
             for name in dict.fromkeys([*designs, *failures])
             if kind == "policy"
         ],
-        unpaired_count=len(outcomes) - len(paired),
+        unpaired_count=len(outcomes) - paired_count,
         version_count=len({outcome.code_digest for outcome in outcomes}),
     )
+
+
+def list_baseline_keys(outcomes: Sequence[ExperimentOutcome]) -> list[str]:
+    """Return the swept settings of the protocol. Effects are pooled across node counts instead."""
+    keys = {key for outcome in outcomes for key in outcome.experiment.parameters}
+    return sorted(x for x in keys - {"cluster.node_count"} if x.startswith(_BASELINE_PREFIX))
+
+
+def list_contrasts_by_baseline(
+    outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels], kind: DesignKind
+) -> dict[str, list[Contrast]]:
+    """Cover the first `_MAX_SELECTABLE_BASELINE_COUNT` designs that have a counterpart."""
+    designs = _index_runs(outcomes, labels, kind)
+    results = ((name, _list_contrasts(designs, name)[0]) for name in designs)
+    return dict(islice((item for item in results if item[1]), _MAX_SELECTABLE_BASELINE_COUNT))
+
+
+def _list_contrasts(designs: dict[str, _Runs], baseline: str | None) -> tuple[list[Contrast], int]:
+    """Also return the number of runs that are in a pair."""
+    names, contrasts = list(designs), list[Contrast]()
+    paired: set[tuple[str, _RunKey]] = set()
+    for index, name in enumerate(names):
+        for reference in names[:index] if baseline is None else {baseline} - {name}:
+            if keys := _pair_keys(designs[reference], designs[name]):
+                pairs = [(designs[reference][old], designs[name][new]) for old, new in keys]
+                contrasts += _iterate_contrasts(name, reference, pairs)
+                for old, new in keys:
+                    paired |= {(reference, old), (name, new)}
+                break
+    return contrasts, len(paired)
 
 
 def _index_runs(
@@ -221,11 +253,19 @@ def _index_runs(
         if spec and outcome.verdict and has_comparable_verdict(outcome, kind == "advisor"):
             label = labels[experiment.id]
             names = label.advisor, describe_policy(experiment, label)
-            design, context = names if kind == "advisor" else names[::-1]
             settings = remove_design(spec) | {"name": None, "code_digest": outcome.code_digest}
-            settings["advisor"] = spec.advisor.seed if kind == "policy" else None
+            settings["advisor"] = None if kind == "advisor" else spec.advisor.seed
+            scenario = label.scenario
+            if kind in ("advisor", "policy"):
+                design, context = names if kind == "advisor" else names[::-1]
+            else:
+                settings = flatten_table(msgspec.to_builtins(settings))
+                value = settings.pop(kind, None)
+                text = abbreviate_data_url(value) if is_data_url(value) else value
+                design, context = f"{kind} = {msgspec.json.encode(text).decode()}", ", ".join(names)
+                scenario = scenario.replace(f", {kind} = {experiment.parameters.get(kind)}", "")
             key = hash_bytes(msgspec.json.encode((experiment.runtime, context, settings)))
-            run = _Run(label.scenario, context, spec.seed, outcome.verdict)
+            run = _Run(scenario, context, spec.seed, outcome.verdict)
             designs[design][key, spec.advisor.seed, counts[design, key, spec.advisor.seed]] = run
             counts[design, key, spec.advisor.seed] += 1
     return designs

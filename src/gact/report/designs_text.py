@@ -23,9 +23,8 @@ def format_designs(comparison: DesignComparison) -> str:
         )
     for trade_off in comparison.trade_offs:
         lines += ["", *_format_trade_off(trade_off)]
-    context_kind = "policy" if comparison.kind == "advisor" else "advisor"
     for contrast in comparison.contrasts:
-        lines += ["", *_format_contrast(contrast, context_kind)]
+        lines += ["", *_format_contrast(contrast, comparison.context_kind)]
     return "\n".join(map(escape_line, lines))
 
 

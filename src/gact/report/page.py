@@ -18,8 +18,8 @@ from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.summary import summarize_outcomes
 from gact.checks.results import RECOVERY_METRICS
 from gact.explain.results import read_explanation
-from gact.report.commands import format_shell_path, format_trace_arguments
-from gact.report.designs import compare_designs
+from gact.report.commands import format_shell_path, format_trace_arguments, rank_differences
+from gact.report.designs import compare_designs, list_baseline_keys, list_contrasts_by_baseline
 from gact.report.effect_text import describe_harm, format_effect_change, format_interval
 from gact.report.filters import build_filter_fields
 from gact.report.formatting import (
@@ -109,8 +109,9 @@ def _build_campaign_context(
             for title, columns in GROUPINGS.items()
         },
         "design_comparisons": [
-            compare_designs(outcome_set.outcomes, "policy"),
-            compare_designs(outcome_set.outcomes, "advisor"),
+            (comparison, list_contrasts_by_baseline(outcome_set.outcomes, labels, kind))
+            for kind in ("policy", "advisor", *list_baseline_keys(outcome_set.outcomes))
+            if (comparison := compare_designs(outcome_set.outcomes, kind)).contrasts
         ],
         "filter_fields": {
             item.experiment.id: build_filter_fields(item, labels.get(item.experiment.id))
@@ -185,6 +186,8 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         trace_arguments=format_trace_arguments,
         described=describe_harm,
         ranked_harms=rank_harms,
+        ranked_differences=rank_differences,
+        payload=lambda html: encode_payload(html.encode(errors="backslashreplace")),
         trade_off_svg=render_figure,
         trade_off_csv=format_figure_csv,
         explanation=lambda outcome: read_explanation(outcome.directory, outcome.verdict),

@@ -1,5 +1,5 @@
 const COLORS = { advised: "#1f5fbf", control: "#e0892b", baseline: "#d5dae1", fault: "#6b5b8c", harm: "#c0352b" };
-const PANEL_GAP = 0.034;
+const PANEL_GAP = 0.04;
 
 function buildLines(arms, column, unit, options = {}) {
   const { suffix = "", dash = "solid", shape = "linear" } = options;
@@ -142,7 +142,7 @@ function buildPanels({ arms, modes, faults, harm_windows_s, step_s }) {
   ].filter((panel) => panel.weight > 0);
 }
 
-function buildFigure(charts, panels) {
+function buildFigure(charts, panels, rangeS = [0, charts.end_s]) {
   const totalWeight = panels.reduce((sum, panel) => sum + panel.weight, 0);
   const layout = {
     font: { family: getComputedStyle(document.body).fontFamily, size: 11, color: "#5d6877" },
@@ -150,7 +150,6 @@ function buildFigure(charts, panels) {
     hovermode: "x unified",
     barmode: "overlay",
     legend: { orientation: "h", x: 1, xanchor: "right", y: 1, yanchor: "bottom", font: { size: 13 } },
-    xaxis: { anchor: `y${panels.length}`, range: [0, charts.end_s], ticksuffix: " s", zeroline: false },
     annotations: [],
     shapes: charts.faults.map((fault) => ({
       type: "rect", x0: fault.start_s, x1: fault.end_s, yref: "paper", y0: 0, y1: 1,
@@ -163,13 +162,19 @@ function buildFigure(charts, panels) {
     const axisSuffix = index ? index + 1 : "";
     const height = ((1 - PANEL_GAP * (panels.length - 1)) * panel.weight) / totalWeight;
     const domain = [Math.max(top - height, 0), top];
-    layout[`yaxis${axisSuffix}`] = { domain, rangemode: "tozero", fixedrange: true, automargin: true, ...panel.axis };
+    const [xaxis, yaxis] = [`x${axisSuffix}`, `y${axisSuffix}`];
+    layout[`xaxis${axisSuffix}`] = {
+      anchor: yaxis, range: [...rangeS], ticksuffix: " s", zeroline: false, ...(index ? { matches: "x" } : {}),
+    };
+    layout[`yaxis${axisSuffix}`] = {
+      anchor: xaxis, domain, rangemode: "tozero", fixedrange: true, automargin: true, ...panel.axis,
+    };
     layout.annotations.push({
       text: panel.title, xref: "paper", x: 0, xanchor: "left", yref: "paper", y: top, yanchor: "bottom",
       showarrow: false, font: { size: 13, color: "#1b2430", weight: 600 },
     });
     top -= height + PANEL_GAP;
-    return panel.traces.map((trace) => ({ showlegend: panel === legendPanel, yaxis: `y${axisSuffix}`, ...trace }));
+    return panel.traces.map((trace) => ({ showlegend: panel === legendPanel, xaxis, yaxis, ...trace }));
   });
   return { data: traces, layout };
 }

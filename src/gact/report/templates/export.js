@@ -32,15 +32,37 @@ function formatCsv(element, charts, panels) {
   return [CSV_HEADER, ...rows].map((row) => `${row.map(formatCell).join(",")}\n`).join("");
 }
 
+// Plotly draws a heat map as a bitmap. A bar covers consecutive equal cells of one row instead.
+function convertHeatMap({ z, y, dx, zmin, zmax, colorscale }) {
+  const cells = z.flatMap((percents, rowIndex) => {
+    const starts = [...percents.keys()].filter((index) => percents[index] !== percents[index - 1]);
+    return starts
+      .map((start, index) => ({ rowIndex, start, end: starts[index + 1] ?? percents.length, percent: percents[start] }))
+      .filter(({ percent }) => percent !== null);
+  });
+  return {
+    type: "bar",
+    orientation: "h",
+    base: cells.map(({ start }) => start * dx),
+    x: cells.map(({ start, end }) => (end - start) * dx),
+    y: cells.map(({ rowIndex }) => (y[rowIndex] + y[rowIndex + 1]) / 2),
+    width: cells.map(({ rowIndex }) => y[rowIndex + 1] - y[rowIndex]),
+    marker: { color: cells.map(({ percent }) => percent), cmin: zmin, cmax: zmax, colorscale, line: { width: 0 } },
+    showlegend: false,
+  };
+}
+
 async function buildSvg(element, charts, panels) {
-  const figure = buildFigure(charts, panels);
-  figure.layout.xaxis.range = [...element.layout.xaxis.range];
+  const convertTrace = (trace) => (trace.type === "heatmap" ? convertHeatMap(trace) : trace);
+  const vectorPanels = panels.map((panel) => ({ ...panel, traces: panel.traces.map(convertTrace) }));
+  const figure = buildFigure(charts, vectorPanels, element.layout.xaxis.range);
   const size = { width: element.clientWidth, height: panels.length > 1 ? element.clientHeight : 400 };
   const source = await Plotly.toImage(figure, { format: "svg", imageDataOnly: true, ...size });
   const svg = new DOMParser().parseFromString(source, "image/svg+xml").documentElement;
   const metadata = document.createElementNS(svg.namespaceURI, "metadata");
   metadata.textContent = formatCsv(element, charts, panels);
   svg.prepend(metadata);
+  for (const layer of svg.querySelectorAll(".barlayer")) layer.setAttribute("shape-rendering", "crispEdges"); // no seams
   return new XMLSerializer().serializeToString(svg);
 }
 

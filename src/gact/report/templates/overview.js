@@ -1,6 +1,10 @@
 // The URL's query has the view state, so it can be shared and survives Back, Forward and a reload.
 const EMPTY_FILTER = { text: "", list: "", fields: {} };
-const DEFAULT_OPTIONS = { text: "", list: "", sort: "", order: "ascending", by: "value", grouping: "" };
+const baselineSelects = [...document.querySelectorAll("select[data-baseline]")];
+const DEFAULT_OPTIONS = {
+  text: "", list: "", sort: "", order: "ascending", by: "value", grouping: "",
+  ...Object.fromEntries(baselineSelects.map(({ name }) => [name, ""])),
+};
 const FIELD_PREFIX = "field.";
 const collator = new Intl.Collator("en", { numeric: true });
 let viewState;
@@ -54,8 +58,22 @@ function renderOverview() {
       table.hidden = index !== grouping.selectedIndex;
     });
   }
+  baselineSelects.forEach(showContrasts);
   filterRows(viewState);
   sortRows(viewState);
+}
+
+// The section has a payload for each option of `select`.
+async function showContrasts(select) {
+  const index = Math.max(0, [...select.options].findIndex(({ value }) => value === viewState[select.name]));
+  const section = select.closest("section");
+  const details = section.querySelector("details");
+  select.selectedIndex = index;
+  if (index === Number(details.dataset.index ?? 0)) return;
+  const html = await decompressElement(section.querySelectorAll("script")[index]);
+  if (index !== select.selectedIndex) return;
+  Object.assign(details, { innerHTML: html, open: true }); // escaped when it was rendered
+  details.dataset.index = index;
 }
 
 // A term matches the start of a word, so that "harmed" does not match "unharmed".
@@ -120,6 +138,9 @@ function initializeOverview() {
   getElement("filter").addEventListener("input", ({ target }) => updateOverview({ text: target.value }));
   getElement("clear-filter").addEventListener("click", () => updateOverview(EMPTY_FILTER));
   getElement("grouping")?.addEventListener("change", ({ target }) => updateOverview({ grouping: target.value }));
+  for (const select of baselineSelects) {
+    select.addEventListener("change", () => updateOverview({ [select.name]: select.value }));
+  }
   for (const header of document.querySelectorAll("#experiments th")) {
     header.addEventListener("click", () =>
       updateOverview({ sort: header.dataset.key, order: header.ariaSort === "ascending" ? "descending" : "ascending" }),
