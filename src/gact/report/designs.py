@@ -1,4 +1,4 @@
-"""Compares advisors, guard policies or the values of one key, on the experiments that differ in nothing else."""
+"""Compares advisors, guard policies or a key's values on otherwise equal experiments."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence

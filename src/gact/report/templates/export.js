@@ -33,7 +33,11 @@ function formatCsv(element, charts, panels) {
 }
 
 // Plotly draws a heat map as a bitmap. A bar covers consecutive equal cells of one row instead.
-function convertHeatMap({ z, y, dx, zmin, zmax, colorscale }) {
+function convertHeatMap({ z, y, dx }) {
+  const getChannel = (color, index) => parseInt(color.slice(1 + 2 * index, 3 + 2 * index), 16);
+  const mixChannel = (percent, index) =>
+    Math.round((percent * getChannel(COLORS.advised, index) + (100 - percent) * getChannel(COLORS.baseline, index)) / 100);
+  const formatColor = ({ percent }) => `rgb(${[0, 1, 2].map((index) => mixChannel(percent, index))})`;
   const cells = z.flatMap((percents, rowIndex) => {
     const starts = [...percents.keys()].filter((index) => percents[index] !== percents[index - 1]);
     return starts
@@ -47,7 +51,7 @@ function convertHeatMap({ z, y, dx, zmin, zmax, colorscale }) {
     x: cells.map(({ start, end }) => (end - start) * dx),
     y: cells.map(({ rowIndex }) => (y[rowIndex] + y[rowIndex + 1]) / 2),
     width: cells.map(({ rowIndex }) => y[rowIndex + 1] - y[rowIndex]),
-    marker: { color: cells.map(({ percent }) => percent), cmin: zmin, cmax: zmax, colorscale, line: { width: 0 } },
+    marker: { color: cells.map(formatColor), line: { width: 0 } },
     showlegend: false,
   };
 }

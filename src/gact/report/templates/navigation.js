@@ -45,12 +45,6 @@ async function showCurrentLocation() {
   scrollTo(0, viewState.scrollY);
 }
 
-function markOverflowingPanels() {
-  for (const panel of document.querySelectorAll(".panel")) {
-    panel.classList.toggle("overflowing", panel.scrollWidth > panel.clientWidth);
-  }
-}
-
 function saveScrollPosition() {
   if (!location.hash && !getElement("overview").hidden) saveViewState({ scrollY });
 }
@@ -60,10 +54,6 @@ function scheduleReload() {
   clearTimeout(reloadTimer);
   reloadTimer = setTimeout(() => (getElement("overview").hidden ? scheduleReload() : location.reload()), RELOAD_DELAY_MS);
 }
-
-markOverflowingPanels();
-// A change of the view, of a table or of the window changes the body's size.
-new ResizeObserver(() => requestAnimationFrame(markOverflowingPanels)).observe(document.body);
 
 if (getElement("refresh-time")) {
   for (const type of ["pointermove", "keydown", "scroll"]) addEventListener(type, scheduleReload);
