@@ -3,9 +3,11 @@
 from pathlib import Path
 
 from msgspec import Struct, convert, to_builtins
+from msgspec.structs import replace
 
 from gact.evidence.layout import FORKS_DIRECTORY, MANIFEST_FILE
 from gact.evidence.manifest import Manifest, read_manifest
+from gact.units import convert_to_us
 
 _DETAILS_KEY = "fork"
 REFUSAL_KEY = "fork_refusal"  # in the `runtime_details` of a run that could not be forked
@@ -17,10 +19,13 @@ class ForkId(Struct, frozen=True, order=True):
     start_s: int  # of its episode
     has_faulty_leader: bool
     draw_index: int
+    # 0: it continues its run's advisor. Otherwise it has a new one, with that replicate's seed.
+    advisor_draw: int = 0
 
     @property
     def name(self) -> str:
-        return f"{self.start_s}s-{'faulty-leader-' * self.has_faulty_leader}{self.draw_index}"
+        name = f"{self.start_s}s-{'faulty-leader-' * self.has_faulty_leader}{self.draw_index}"
+        return f"{name}-advisor-{self.advisor_draw}" if self.advisor_draw else name
 
     def get_directory(self, run_directory: Path) -> Path:
         return run_directory / FORKS_DIRECTORY / self.name
@@ -33,9 +38,28 @@ class ForkRecord(Struct, frozen=True, kw_only=True):
     first_view: int
     leaders: tuple[int, ...]  # of the views from `first_view` on, in place of the baseline order
     heights: tuple[int, ...]  # committed, by node; 0 for one that was down or is Byzantine
+    start_us: int = 0
+    delay_us: int = 0  # of the faults and Byzantine windows after `start_us`
 
-    def build_details(self) -> dict[str, object]:
-        return {_DETAILS_KEY: to_builtins(self)}
+    @property
+    def delay_s(self) -> int:
+        """By how much the measured window is later than the episode's."""
+        return round(self.delay_us / 1e6)
+
+    def complete_manifest(self, manifest: Manifest) -> Manifest:
+        """Add this record to the fork's `manifest`, and delay its Byzantine windows."""
+
+        def delay_time(time_s: float) -> float:
+            return time_s + self.delay_us / 1e6 * (convert_to_us(time_s) > self.start_us)
+
+        records = (
+            replace(
+                item, windows_s=tuple((delay_time(x), delay_time(y)) for x, y in item.windows_s)
+            )
+            for item in manifest.byzantine
+        )
+        details = {_DETAILS_KEY: to_builtins(self)}
+        return replace(manifest, byzantine=tuple(records), runtime_details=details)
 
 
 def get_fork_record(manifest: Manifest) -> ForkRecord | None:

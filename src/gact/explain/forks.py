@@ -32,8 +32,7 @@ def _rebuild_fork(run_directory: Path, fork_id: ForkId, output_directory: Path) 
         simulation.run_until(max(1_000_000 * episode.fork_time_s, STEP_US))
         replay_answers(simulation, spec, fork_id.get_directory(run_directory))
         record = redraw_simulation(simulation, spec, episode, fork_id)
-        simulation.run_until(min(1_000_000 * episode.deadline_s, get_stop_time_us(spec)))
+        deadline_us = 1_000_000 * episode.deadline_s + record.delay_us
+        simulation.run_until(min(deadline_us, get_stop_time_us(spec)))
         manifest = run.finish_run()
-    write_manifest(
-        output_directory, replace(manifest, spec=spec, runtime_details=record.build_details())
-    )
+    write_manifest(output_directory, record.complete_manifest(replace(manifest, spec=spec)))

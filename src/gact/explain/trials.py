@@ -23,6 +23,7 @@ from gact.explain.measures import measure_window
 from gact.explain.planning import TrialPlan
 from gact.explain.rejections import RecordedRejections
 from gact.runtime.sim.copying import GraphCopier
+from gact.runtime.sim.draws import delay_advisor
 from gact.runtime.sim.experiment import SimRun
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
@@ -95,12 +96,15 @@ class TrialRunner:
         if spec.guard.level == "full":  # no other level has forbid rules
             run_directory = directory / ADVISED_DIRECTORY
             self._rejections = RecordedRejections(run_directory, plan.fork_s, plan.end_s)
-        if uses_recorded_hints(spec.advisor):
+        if is_recorded := uses_recorded_hints(spec.advisor):
             spec = replace(spec, advisor=AdvisorSpec(kind="recorded", source=str(directory)))
         advisor = create_builtin_advisor(spec, build_context(spec, build_cluster_config(spec)))
         start = _Checkpoint(SimRun(spec, self._create_directory()), advisor)
         if record := get_fork_record(read_manifest(directory / ADVISED_DIRECTORY)):
             start.run.simulation.replace_leaders(record.first_view, record.leaders)
+            start.run.simulation.delay_schedule(record.start_us, record.delay_us)
+            if not is_recorded:
+                start = start._replace(compute_answer=delay_advisor(advisor, record))
         prefix = self._fork_checkpoint(start, None)
         self._advance_run(prefix.run, plan.fork_s)
         # By time. They have no hints after `plan.fork_s`.

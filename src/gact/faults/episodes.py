@@ -5,7 +5,7 @@ An interior episode lies within a long disturbance of few nodes, and lets one of
 depend only on the specification, so both arms have the same ones. journal/episodes.md has why.
 """
 
-from bisect import bisect
+from bisect import bisect, bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import cache
@@ -63,6 +63,8 @@ class Episode(NamedTuple):
     exposures: tuple[Exposure, ...]  # empty if it has no stratum in which a faulty node leads
     fork_time_s: int
     probe_view_count: int = 0  # between `fork_time_s` and its window
+    # Each fork delays the schedule, so that it does not inherit its run's position in the views.
+    can_delay: bool = False
 
     @property
     def start_s(self) -> int:
@@ -83,6 +85,10 @@ class Episode(NamedTuple):
         return not all(item.is_end for item in self.transitions)
 
     @property
+    def ends_earlier_disturbance(self) -> bool:
+        return any(x.is_end and x.window_s[0] <= self.fork_time_s for x in self.transitions)
+
+    @property
     def faulty_leader_probability(self) -> float:
         return max((item.probability for item in self.exposures), default=0)
 
@@ -97,7 +103,23 @@ def list_episodes(spec: ExperimentSpec) -> list[Episode]:
         episode = _build_episode(spec, start_s, group)
         if episode.exposures:
             episodes[start_s] = episode._replace(transitions=())
-    return list(_add_probe_times(spec, transitions, sorted(episodes.values())))
+    times_s = [item.time_s for item in transitions]
+    return [
+        episode._replace(can_delay=_can_delay(spec, times_s, episode))
+        for episode in _add_probe_times(spec, transitions, sorted(episodes.values()))
+    ]
+
+
+def _can_delay(spec: ExperimentSpec, times_s: list[float], episode: Episode) -> bool:
+    """A delay must not move a start past the load, or change the gap to another transition."""
+    if episode.is_interior:
+        return bisect(times_s, episode.fork_time_s) == bisect(times_s, episode.start_s)
+    first = episode.transitions[0]
+    return (
+        bisect(times_s, episode.fork_time_s) == bisect_left(times_s, first.time_s)
+        and first.time_s + get_cycle_duration_s(spec) < spec.duration_s
+        and all(item.kind != "burst" for item in episode.transitions)
+    )
 
 
 def _add_probe_times(
@@ -237,8 +259,10 @@ def plan_forks(spec: ExperimentSpec) -> tuple[ForksSpec, ...]:
 def estimate_fork_duration_s(spec: ExperimentSpec) -> int:
     """Return the simulated time of all forks of the run `spec`, if each recovers at once."""
     episodes = {episode.start_s: episode for episode in list_episodes(spec)}
+    delay_s = round(get_cycle_duration_s(spec) / 2)
     return sum(
         item.count * (episode.get_end_s(item.has_faulty_leader) - episode.fork_time_s)
+        + item.count * episode.can_delay * delay_s
         for item in plan_forks(spec)
         if (episode := episodes.get(item.start_s))
     )
@@ -247,6 +271,11 @@ def estimate_fork_duration_s(spec: ExperimentSpec) -> int:
 def get_view_duration_s(spec: ExperimentSpec) -> float:
     """Return the shortest possible one."""
     return VIEW_ROUND_COUNT * spec.cluster.min_round_interval_ms / 1000
+
+
+def get_cycle_duration_s(spec: ExperimentSpec) -> float:
+    """Return the shortest time from one reserved view to the next."""
+    return RESERVED_VIEW_PERIOD * get_view_duration_s(spec)
 
 
 def _iterate_transitions(spec: ExperimentSpec) -> Iterator[Transition]:

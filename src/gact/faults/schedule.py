@@ -77,6 +77,27 @@ class FaultSchedule:
             self._conditions = self._conditions.apply_change(fault, is_start=phase == "start")
         return FaultTransition(time_us, phase, fault, self._conditions)
 
+    def delay_transitions(self, after_us: int, delay_us: int) -> FaultConditions:
+        """Delay the transitions after `after_us`, and return the conditions with the new ends."""
+
+        def delay_time(time_us: int) -> int:
+            return time_us + delay_us * (time_us > after_us)
+
+        def delay_fault(fault: ActiveFault) -> ActiveFault:
+            start_us, end_us = map(delay_time, (fault.start_us, fault.end_us))
+            return replace(fault, start_us=start_us, end_us=end_us)
+
+        self._faults = list(map(delay_fault, self._faults))
+        self._events = sorted(
+            (time_us if phase == "poll" else delay_time(time_us), phase, index)
+            for time_us, phase, index in self._events
+        )
+        for index, fault in self._active.items():
+            self._active[index] = delayed = delay_fault(fault)
+            conditions = self._conditions.apply_change(fault, is_start=False)
+            self._conditions = conditions.apply_change(delayed, is_start=True)
+        return self._conditions
+
     def _schedule_poll(self, fault: ActiveFault, now_us: int) -> None:
         if fault.spec.follow_leader and now_us + LEADER_POLL_INTERVAL_US < fault.end_us:
             heapq.heappush(self._events, (now_us + LEADER_POLL_INTERVAL_US, "poll", fault.index))

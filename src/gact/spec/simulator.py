@@ -11,6 +11,8 @@ class ForksSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     start_s: Annotated[int, Meta(ge=0)] = 0  # of the episode's window
     has_faulty_leader: bool = False
     count: Annotated[int, Meta(ge=1, le=10_000)] = 1
+    # 0: the run's own advisor. Otherwise a new one, with the seed that it has in that replicate.
+    advisor_draw: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
 
 
 class SimulatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

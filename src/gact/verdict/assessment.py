@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gact.checks.results import SAFETY_PROMISES, PromiseResult
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, get_pair_paths
 from gact.load.capacity import describe_capacity_warning
+from gact.spec.simulator import ForksSpec
 from gact.spec.verdict import MAX_REPLICATE_COUNT, VerdictSpec
 from gact.verdict import caveats
 from gact.verdict.comparison import Comparison, Pair
@@ -75,6 +76,7 @@ class Assessment:
         self.harms = {dimension: self._list_harms(dimension) for dimension in DIMENSIONS}
         self.results = {dimension: self._decide_status(dimension) for dimension in DIMENSIONS}
         self.pair_request = None
+        self.fork_request: dict[int, tuple[ForksSpec, ...]] = {}  # the totals, by pair index
         if not self._is_at_limit and any(result.is_undecided for result in self.results.values()):
             self.pair_request = PairRequest(len(pairs) + 1, limit, advised.manifest.spec.duration_s)
             # Only a complete pair can show that a symptom does not recur.

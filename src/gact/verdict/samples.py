@@ -13,7 +13,7 @@ from gact.checks.forks import CheckedFork
 from gact.checks.metrics.disturbances import QuorumClock
 from gact.checks.results import RECOVERY_METRICS, Recovery
 from gact.checks.scanning.faults import list_outages
-from gact.evidence.forks import ForkId
+from gact.evidence.forks import ForkId, get_fork_record
 from gact.faults.episodes import Episode, list_episodes
 
 _MAX_LIVE_LEAD_TIMEOUT_FRACTION = 0.1  # by which a live transition may precede its scheduled time
@@ -49,7 +49,9 @@ def _iterate_samples(
     source: CheckedRun | CheckedFork, fork_id: ForkId | None, episodes: list[Episode]
 ) -> Iterator[EpisodeSample]:
     manifest, latencies, lags = source.manifest, source.latencies, source.node_lags
-    second_count = max(len(lags.lags_us), *(episode.window_s[1] for episode in episodes))
+    record = get_fork_record(manifest)
+    delay_s, exact_delay_s = (record.delay_s, record.delay_us / 1e6) if record else (0, 0)
+    second_count = delay_s + max(len(lags.lags_us), *(x.get_end_s(True) for x in episodes))
 
     def compute_maximums(times_us: IntArray, values: IntArray) -> IntArray:
         maximums = np.zeros(second_count, np.int64)
@@ -63,14 +65,12 @@ def _iterate_samples(
         "max_commit_gap_ms": compute_maximums(edges_us[:-1], gaps_us),
         "latency_p999_ms": compute_maximums(sent_us, latencies.finished_us - sent_us),
     }
-    recoveries = _assign_recoveries(source, episodes)
+    recoveries = _assign_recoveries(source, episodes, exact_delay_s)
     for index, episode in enumerate(episodes):
         if fork_id is not None and fork_id.start_s != episode.start_s:
             continue
-        start_s, end_s = (
-            episode.start_s,
-            episode.get_end_s(bool(fork_id and fork_id.has_faulty_leader)),
-        )
+        start_s = episode.start_s + delay_s
+        end_s = episode.get_end_s(bool(fork_id and fork_id.has_faulty_leader)) + delay_s
         peaks = {}
         for metric, column in columns.items():
             second = start_s + int(column[start_s:end_s].argmax())
@@ -89,12 +89,12 @@ def _iterate_samples(
 
 
 def _assign_recoveries(
-    source: CheckedRun | CheckedFork, episodes: list[Episode]
+    source: CheckedRun | CheckedFork, episodes: list[Episode], delay_s: float
 ) -> dict[int, list[tuple[str, Recovery]]]:
     """Return the recovery times by the index of the last episode that began before them."""
     lead_s = _MAX_LIVE_LEAD_TIMEOUT_FRACTION * source.manifest.spec.cluster.base_timeout_ms / 1000
     indexes = [index for index, episode in enumerate(episodes) if not episode.is_interior]
-    times_s = [episodes[index].transitions[0].time_s - lead_s for index in indexes]
+    times_s = [episodes[index].transitions[0].time_s + delay_s - lead_s for index in indexes]
     recoveries = defaultdict(list)
     for recovery in source.recoveries:
         for metric in filter(recovery.has_metric, RECOVERY_METRICS):

@@ -59,6 +59,36 @@ def test_both_arms_get_one_order_and_meet_the_faulty_leader(directory):
         assert len(gaps_ms) == 2 and min(gaps_ms) > 2000
 
 
+@pytest.mark.parametrize(
+    "tables",
+    [
+        {"faults": [{"nodes": "leader", "window_s": [16, 22]}]},
+        {"byzantine": [{"behavior": "silent", "nodes": "f", "window_s": [16, 22]}], "faults": []},
+    ],
+    ids=["fault", "byzantine"],
+)
+def test_forks_inherit_no_position_in_the_views(tmp_path, tables):
+    """A stall that the manifest omits puts the second run in other rounds than the first."""
+    table = TABLES | tables | {"duration_s": 30, "advisor": {"kind": "none"}}
+    spec = build_experiment(table | {"cluster": {"leader_schedule": "round-robin"}})
+    pause = {"kind": "pause", "nodes": "all", "window_s": [2, 3.1]}
+    stalled = build_experiment(table | {"faults": [*table["faults"], pause]}).faults
+    gaps_ms, delays_us = [], []
+    for name, faults in (("first", spec.faults), ("second", stalled)):
+        run_sim(
+            replace(spec, faults=faults), tmp_path / name, None, [ForksSpec(start_s=12, count=8)]
+        )
+        samples = [x for x in compute_summary(tmp_path / name).samples if x.fork_id]
+        gaps_ms.append([x.peaks["max_commit_gap_ms"].value_ms for x in samples])
+        delays_us.append([record.delay_us for record, _ in read_forks(tmp_path / name)])
+        for record, manifest in read_forks(tmp_path / name):
+            starts_us = [x.start_us for x in manifest.faults if x.kind == "crash"]
+            starts_us += [round(1e6 * x.windows_s[0][0]) for x in manifest.byzantine]
+            assert starts_us == [16_000_000 + record.delay_us]
+    assert len(set(delays_us[0])) == 8 and delays_us[0] != delays_us[1]
+    assert max(gaps_ms[0]) > 2000 and gaps_ms[0] == pytest.approx(gaps_ms[1], abs=150)
+
+
 def test_fork_traces_every_decision_from_its_start_on(directory):
     record, manifest = read_forks(directory / "advised")[0]
     records = read_records(record.id.get_directory(directory / "advised"))[0]
@@ -73,6 +103,7 @@ def test_fork_that_draws_nothing_measures_what_its_run_does(tmp_path, monkeypatc
     """Commands expire before the fork, and a node catches up in it."""
     monkeypatch.setattr("gact.runtime.sim.simulation.Simulation.replace_leaders", lambda *_: None)
     monkeypatch.setattr("gact.runtime.sim.simulation.Simulation.reseed_delays", lambda *_: None)
+    monkeypatch.setattr("gact.runtime.sim.draws._delay_episode", lambda *_: 0)
     faults = [{"nodes": "all", "window_s": [2, 22]}, {"nodes": "1", "window_s": [26, 50]}]
     load = {"rate_per_s": 500, "timeout_ms": 1000}
     table = {"duration_s": 60, "load": load, "faults": faults, "advisor": {"kind": "none"}}
@@ -127,7 +158,7 @@ def test_conflict_in_a_fork_fails_its_run_and_damage_is_lost_evidence(directory,
 
 
 def test_failure_of_a_fork_fails_its_run(tmp_path, monkeypatch):
-    monkeypatch.setattr(forks, "redraw_simulation", lambda *_: 1 / 0)
+    monkeypatch.setattr(forks, "run_fork_episode", lambda *_: 1 / 0)
     with pytest.raises(RunError, match="ZeroDivisionError"):
         run_sim(SPEC, tmp_path, None, ONE_FORK)
     assert not (tmp_path / "manifest.json").exists()

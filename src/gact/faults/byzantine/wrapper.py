@@ -149,6 +149,16 @@ class ByzantineLogic:
         self.policy = logic.policy
         self._logic = logic
         self._behaviors = behaviors
+        self._index_windows()
+
+    def delay_windows(self, after_us: int, delay_us: int) -> None:
+        """Delay each start and end after `after_us`. A timer that expires early is set again."""
+        for item in self._behaviors:
+            item.bounds_us = [x + delay_us * (x > after_us) for x in item.bounds_us]
+        self._index_windows()
+
+    def _index_windows(self) -> None:
+        behaviors = self._behaviors
         self._bounds_us = sorted({time_us for x in behaviors for time_us in x.bounds_us})
         # The behaviors whose windows are open before the first bound, and from each bound on.
         self._open_behaviors = [

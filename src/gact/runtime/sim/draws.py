@@ -1,4 +1,4 @@
-"""The new random draws of a fork: its leader order, its delays and its advisor's numbers.
+"""The new random draws of a fork: its start, leader order, delays and advisor's numbers.
 
 They depend on the run's timing seed and the fork's id, and not on the arm.
 """
@@ -13,17 +13,21 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from gact.advisors.answers import Answer
 from gact.advisors.hosting.builtin import AnswerFunction
-from gact.core.views import VIEW_ROUND_COUNT, get_last_round, get_view, is_reserved_view
+from gact.advisors.observation import Observation
+from gact.core.views import RESERVED_VIEW_PERIOD, ViewLayout, is_reserved_view
 from gact.crypto.hashing import hash_fields
 from gact.evidence.forks import ForkId, ForkRecord
 from gact.faults.episodes import LEAD_IN_VIEW_COUNT, Episode, Exposure, get_view_duration_s
 from gact.replication.schedule import LeaderSchedule
+from gact.runtime.drain import get_stop_time_us
 from gact.runtime.sim.copying import GraphCopier
-from gact.runtime.sim.simulation import Simulation
+from gact.runtime.sim.simulation import STEP_US, Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 
 _MAX_VIEW_COUNT = 1024  # later views follow the baseline order again
+_POLL_COUNT = 4  # per round, while a fork waits for its position
 
 
 def compute_fork_seed(spec: ExperimentSpec, fork_id: ForkId) -> int:
@@ -31,38 +35,121 @@ def compute_fork_seed(spec: ExperimentSpec, fork_id: ForkId) -> int:
     return int.from_bytes(hash_fields("fork", spec.compute_timing_seed(), *labels)[:7])
 
 
+def run_fork_episode(
+    simulation: Simulation, spec: ExperimentSpec, episode: Episode, fork_id: ForkId
+) -> ForkRecord:
+    """Redraw `simulation`, and run until all that began in the episode's window has ended.
+
+    `simulation` must be at `episode.fork_time_s`. It stops at the episode's deadline in any case.
+    """
+    record = redraw_simulation(simulation, spec, episode, fork_id)
+    deadline_us = min(1_000_000 * episode.deadline_s + record.delay_us, get_stop_time_us(spec))
+    end_s = episode.get_end_s(fork_id.has_faulty_leader) + record.delay_s
+    end_us = min(1_000_000 * end_s, deadline_us)
+    has_recovery = any(item.is_end for item in episode.transitions)
+    simulation.run_until(end_us)
+    while simulation.now_us < deadline_us and not (
+        simulation.generator.has_answered_until(end_us, simulation.now_us)
+        and (not has_recovery or simulation.are_nodes_caught_up())
+    ):
+        simulation.run_until(min(simulation.now_us + STEP_US, deadline_us))
+    return record
+
+
 def redraw_simulation(
     simulation: Simulation, spec: ExperimentSpec, episode: Episode, fork_id: ForkId
 ) -> ForkRecord:
-    """Give `simulation` the leader order and the delays of the fork `fork_id` from now on.
+    """Give `simulation` the schedule, the leader order and the delays of the fork `fork_id`.
 
     The order is indexed from the fork, because the two arms are in different views.
     """
     seed, statuses = compute_fork_seed(spec, fork_id), simulation.get_statuses()
-    random, node_count = Random(seed), spec.cluster.node_count
+    random, node_count, start_us = Random(seed), spec.cluster.node_count, simulation.now_us
+    exposures = episode.exposures if fork_id.has_faulty_leader else ()
+    exposure = exposures[fork_id.draw_index % len(exposures)] if exposures else None
+    simulation.reseed_delays(seed)
+    delay_us = _delay_episode(simulation, spec, episode, exposure, random)
     round_number = max(simulation.find_highest_round(), 1)
     view_s = get_view_duration_s(spec)
-    first_view = get_view(round_number) + LEAD_IN_VIEW_COUNT + episode.probe_view_count
+    layout = build_cluster_config(spec).views
+    first_view = layout.get_view(round_number) + LEAD_IN_VIEW_COUNT + episode.probe_view_count
     schedule = LeaderSchedule(replace(build_cluster_config(spec), seed=seed))
     view_count = ceil((episode.deadline_s - episode.start_s) / view_s)
     offset = random.randrange(node_count**2)
     views = range(offset, offset + min(view_count, _MAX_VIEW_COUNT))
     leaders = list(map(schedule.get_baseline_leader, views))
-    if fork_id.has_faulty_leader and episode.exposures:
-        exposure = episode.exposures[fork_id.draw_index % len(episode.exposures)]
+    if exposure is not None:
         # A further faulty leader could set the longest gap of both arms, and hide a difference.
         others = sorted(set(range(node_count)).difference(exposure.nodes))
         leaders = [random.choice(others) if node in exposure.nodes else node for node in leaders]
         views = range(first_view, first_view + len(leaders))
-        list_views = partial(_list_overlapping_views, views, round_number, simulation.now_us / 1e6)
+        list_views = partial(_list_overlapping_views, layout, views, round_number, start_us / 1e6)
         for view in _select_faulty_views(exposure, list_views, spec.cluster.base_timeout_ms / 1000):
             leaders[view - first_view] = random.choice(exposure.nodes)
     simulation.replace_leaders(first_view, tuple(leaders))
-    simulation.reseed_delays(seed)
     heights = (statuses[x].committed_height if x in statuses else 0 for x in range(node_count))
-    return ForkRecord(
-        id=fork_id, first_view=first_view, leaders=tuple(leaders), heights=tuple(heights)
+    record = ForkRecord(
+        id=fork_id,
+        first_view=first_view,
+        leaders=tuple(leaders),
+        heights=tuple(heights),
+        start_us=start_us,
+        delay_us=delay_us,
     )
+    if (advisor := simulation.advisor) and not spec.advisor.is_external:
+        advisor.source.compute_answer = delay_advisor(advisor.source.compute_answer, record)
+    return record
+
+
+def _delay_episode(
+    simulation: Simulation,
+    spec: ExperimentSpec,
+    episode: Episode,
+    exposure: Exposure | None,
+    random: Random,
+) -> int:
+    """Run without the schedule for up to one cycle of views, and return for how long.
+
+    Both arms wait for one random position in the cycle, so equal advice gives equal results. A
+    disturbance that the episode ends must last equally long in both, so they wait equally long.
+    """
+    if not episode.can_delay:
+        return 0
+    start_us, round_us = simulation.now_us, 1000 * spec.cluster.min_round_interval_ms
+    layout = build_cluster_config(spec).views
+    cycle_count = RESERVED_VIEW_PERIOD * layout.round_count
+    target_round = random.randrange(cycle_count)
+    if exposure is not None:  # a reserved view then begins with the exposure
+        lead_count = round(1e6 * (exposure.window_s[0] - episode.fork_time_s) / round_us)
+        first_round = layout.get_last_round(RESERVED_VIEW_PERIOD - 1) + 1
+        target_round = first_round - lead_count - target_round % layout.round_count
+    delay_us = random.randrange(cycle_count * round_us)
+    # Rounds can take longer than their minimum interval.
+    max_delay_us = delay_us // 2 + (cycle_count + 2) * round_us
+    simulation.delay_schedule(start_us, max_delay_us)
+    if not episode.ends_earlier_disturbance:
+        last_us, is_due = start_us + max_delay_us - round_us, True
+        while simulation.now_us < last_us:
+            was_due = is_due
+            is_due = (simulation.find_highest_round() - target_round) % cycle_count == 0
+            if is_due and not was_due:
+                break
+            simulation.run_until(min(simulation.now_us + round_us // _POLL_COUNT, last_us))
+        delay_us = simulation.now_us - start_us + delay_us % round_us
+    simulation.run_until(start_us + delay_us)
+    simulation.delay_schedule(start_us, delay_us - max_delay_us)
+    return delay_us
+
+
+def delay_advisor(compute_answer: AnswerFunction, record: ForkRecord) -> AnswerFunction:
+    """Stop a built-in advisor's clock during the fork's delay, because it knows the schedule."""
+
+    def compute_delayed_answer(observation: Observation) -> Answer:
+        now_us = observation.time_us
+        time_us = min(now_us, max(record.start_us, now_us - record.delay_us))
+        return replace(compute_answer(replace(observation, time_us=time_us)), time_us=now_us)
+
+    return compute_delayed_answer
 
 
 def _select_faulty_views(
@@ -79,12 +166,14 @@ def _select_faulty_views(
 
 
 def _list_overlapping_views(
-    views: range, round_number: int, now_s: float, start_s: float, end_s: float
+    layout: ViewLayout, views: range, round_number: int, now_s: float, start_s: float, end_s: float
 ) -> list[int]:
     """Return at least one. Views are expected to continue at the run's mean rate of rounds."""
     round_s = now_s / round_number
-    starts_s = {x: now_s + (get_last_round(x - 1) + 0.5 - round_number) * round_s for x in views}
-    first_s = start_s - VIEW_ROUND_COUNT * round_s / 2
+    starts_s = {
+        x: now_s + (layout.get_last_round(x - 1) + 0.5 - round_number) * round_s for x in views
+    }
+    first_s = start_s - layout.round_count * round_s / 2
     inside = [view for view in views if first_s <= starts_s[view] < end_s - round_s]
     return inside or [max((x for x in views if starts_s[x] <= start_s), default=views[0])]
 

@@ -20,10 +20,9 @@ from gact.evidence.forks import ForkId
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.evidence.protocol import ProtocolConstants
 from gact.faults.episodes import Episode, list_episodes
-from gact.runtime.drain import get_stop_time_us
 from gact.runtime.protocol import describe_protocol
-from gact.runtime.sim.draws import compute_fork_seed, redraw_simulation, reseed_advisor
-from gact.runtime.sim.simulation import STEP_US, Simulation
+from gact.runtime.sim.draws import compute_fork_seed, reseed_advisor, run_fork_episode
+from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.simulator import ForksSpec
 from gact.trace.archive import ArchiveRecorder
@@ -34,7 +33,8 @@ Branch = AbstractContextManager[Callable[[], None] | None]
 
 def iterate_fork_ids(forks: Iterable[ForksSpec]) -> Iterator[ForkId]:
     for item in forks:
-        yield from (ForkId(item.start_s, item.has_faulty_leader, x) for x in range(item.count))
+        for index in range(item.count):
+            yield ForkId(item.start_s, item.has_faulty_leader, index, item.advisor_draw)
 
 
 def branch_advisor(spec: ExperimentSpec, advisor: SimAdvisor | None, fork_id: ForkId) -> Branch:
@@ -47,21 +47,6 @@ def branch_advisor(spec: ExperimentSpec, advisor: SimAdvisor | None, fork_id: Fo
         source.compute_answer = reseed_advisor(source.compute_answer, seed)
 
     return source.open_branch(seed) if spec.advisor.is_external else nullcontext(reseed_source)
-
-
-def _advance_fork(
-    simulation: Simulation, spec: ExperimentSpec, episode: Episode, end_s: int
-) -> None:
-    """Run until all that began before `end_s` has ended, or until the episode's deadline."""
-    deadline_us = min(1_000_000 * episode.deadline_s, get_stop_time_us(spec))
-    end_us = min(1_000_000 * end_s, deadline_us)
-    has_recovery = any(item.is_end for item in episode.transitions)
-    simulation.run_until(end_us)
-    while simulation.now_us < deadline_us and not (
-        simulation.generator.has_answered_until(end_us, simulation.now_us)
-        and (not has_recovery or simulation.are_nodes_caught_up())
-    ):
-        simulation.run_until(min(simulation.now_us + STEP_US, deadline_us))
 
 
 class ForkRunner:
@@ -123,8 +108,7 @@ class ForkRunner:
             advisor.redirect_evidence(directory)
         if prepare_advisor is not None:
             prepare_advisor()
-        record = redraw_simulation(simulation, spec, episode, fork_id)
-        _advance_fork(simulation, spec, episode, episode.get_end_s(fork_id.has_faulty_leader))
+        record = run_fork_episode(simulation, spec, episode, fork_id)
         simulation.generator.close()
         if advisor:
             advisor.close_evidence()
@@ -135,9 +119,8 @@ class ForkRunner:
             end_us=simulation.now_us,
             trace=recorder.close(),
             faults=simulation.fault_log.list_records(),
-            runtime_details=record.build_details(),
         )
-        write_manifest(directory, manifest)
+        write_manifest(directory, record.complete_manifest(manifest))
 
 
 def _call_in_child(function: Callable[[], None]) -> struct_rusage:

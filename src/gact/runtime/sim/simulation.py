@@ -18,6 +18,7 @@ from gact.crypto.hashing import hash_fields
 from gact.crypto.tokens import TokenScheme
 from gact.errors import InputError
 from gact.faults.byzantine.build import LogicFactory
+from gact.faults.byzantine.wrapper import ByzantineLogic
 from gact.faults.conditions import FaultConditions
 from gact.faults.log import FaultLog
 from gact.faults.schedule import FaultSchedule
@@ -177,6 +178,20 @@ class Simulation:
         for shared in {logic.shared for logic in self._logics} | {self._shared}:
             shared.schedule.replace_leaders(first_view, leaders)
         self.steps.code.drop_programs()  # probes and timeouts go to the leaders of later views
+
+    def delay_schedule(self, after_us: int, delay_us: int) -> None:
+        """Delay what the faults and the Byzantine windows do after `after_us`. Bursts stay.
+
+        This also affects the Byzantine windows of this simulation's copies.
+        """
+        self._conditions = self._schedule.delay_transitions(after_us, delay_us)
+        for fault in self._conditions.faults:
+            self._network.update_nodes(fault.nodes, self._conditions)
+        self._transition_us = self.now_us
+        for logic in set(self._logics):
+            if isinstance(logic, ByzantineLogic):
+                logic.delay_windows(after_us, delay_us)
+        self.steps.code.drop_programs()  # they compare the clock with the windows
 
     def reseed_delays(self, seed: int) -> None:
         streams = self._kernel.arrays.streams
