@@ -88,7 +88,7 @@ def test_fork_lets_no_node_lead_that_reputation_would_have_skipped(tmp_path):
     [episode] = list_episodes(spec)
     forks = [ForksSpec(start_s=episode.start_s, has_faulty_leader=True, count=2)]
     run_sim(build_control_spec(spec), tmp_path, None, forks)
-    assert all(7 in record.leaders[:5] for record, _ in read_forks(tmp_path))
+    assert all(7 in record.leaders[:10] for record, _ in read_forks(tmp_path))
     gaps_ms = [x.peaks["max_commit_gap_ms"].value_ms for x in compute_summary(tmp_path).samples]
     assert len(gaps_ms) == 3 and max(gaps_ms) < spec.cluster.base_timeout_ms / 2
 

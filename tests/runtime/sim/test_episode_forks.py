@@ -48,7 +48,8 @@ def test_forks_differ_from_each_other_and_leave_their_run_unchanged(directory, t
 
 def test_both_arms_get_one_order_and_meet_the_faulty_leader(directory):
     advised, control = (read_forks(directory / arm) for arm in ("advised", "control"))
-    assert [record.leaders for record, _ in advised] == [record.leaders for record, _ in control]
+    # Each order starts with the views of its fork's delay.
+    assert [x.leaders[-20:] for x, _ in advised] == [x.leaders[-20:] for x, _ in control]
     for arm in ("advised", "control"):
         samples = compute_summary(directory / arm).samples
         gaps_ms = [

@@ -5,7 +5,7 @@ They depend on the run's timing seed and the fork's id, and not on the arm.
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import count
+from itertools import count, cycle, islice
 from math import ceil
 from pathlib import Path
 from random import Random
@@ -27,7 +27,7 @@ from gact.runtime.sim.simulation import STEP_US, Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 
 _MAX_VIEW_COUNT = 1024  # later views follow the baseline order again
-_POLL_COUNT = 4  # per round, while a fork waits for its position
+_POLL_COUNT = 25  # in the last round for which a fork waits
 
 
 def compute_fork_seed(spec: ExperimentSpec, fork_id: ForkId) -> int:
@@ -68,24 +68,20 @@ def redraw_simulation(
     exposures = episode.exposures if fork_id.has_faulty_leader else ()
     exposure = exposures[fork_id.draw_index % len(exposures)] if exposures else None
     simulation.reseed_delays(seed)
+    layout = build_cluster_config(spec).views
+    lead_count = LEAD_IN_VIEW_COUNT + episode.probe_view_count
+    first_view = layout.get_view(max(simulation.find_highest_round(), 1)) + lead_count
+    earlier, leaders = (_draw_leaders(spec, episode, exposure, random) for _ in range(2))
+    simulation.replace_leaders(first_view, tuple(earlier))  # for the views of the delay
     delay_us = _delay_episode(simulation, spec, episode, exposure, random)
     round_number = max(simulation.find_highest_round(), 1)
-    view_s = get_view_duration_s(spec)
-    layout = build_cluster_config(spec).views
-    first_view = layout.get_view(round_number) + LEAD_IN_VIEW_COUNT + episode.probe_view_count
-    schedule = LeaderSchedule(replace(build_cluster_config(spec), seed=seed))
-    view_count = ceil((episode.deadline_s - episode.start_s) / view_s)
-    offset = random.randrange(node_count**2)
-    views = range(offset, offset + min(view_count, _MAX_VIEW_COUNT))
-    leaders = list(map(schedule.get_baseline_leader, views))
+    delayed_view = layout.get_view(round_number) + lead_count
     if exposure is not None:
-        # A further faulty leader could set the longest gap of both arms, and hide a difference.
-        others = sorted(set(range(node_count)).difference(exposure.nodes))
-        leaders = [random.choice(others) if node in exposure.nodes else node for node in leaders]
-        views = range(first_view, first_view + len(leaders))
+        views = range(delayed_view, delayed_view + len(leaders))
         list_views = partial(_list_overlapping_views, layout, views, round_number, start_us / 1e6)
         for view in _select_faulty_views(exposure, list_views, spec.cluster.base_timeout_ms / 1000):
-            leaders[view - first_view] = random.choice(exposure.nodes)
+            leaders[view - delayed_view] = random.choice(exposure.nodes)
+    leaders = [*islice(cycle(earlier), delayed_view - first_view), *leaders]
     simulation.replace_leaders(first_view, tuple(leaders))
     heights = (statuses[x].committed_height if x in statuses else 0 for x in range(node_count))
     record = ForkRecord(
@@ -99,6 +95,21 @@ def redraw_simulation(
     if (advisor := simulation.advisor) and not spec.advisor.is_external:
         advisor.source.compute_answer = delay_advisor(advisor.source.compute_answer, record)
     return record
+
+
+def _draw_leaders(
+    spec: ExperimentSpec, episode: Episode, exposure: Exposure | None, random: Random
+) -> list[int]:
+    """Omit the nodes of `exposure`: a further one could set the longest gap of both arms."""
+    node_count = spec.cluster.node_count
+    schedule = LeaderSchedule(replace(build_cluster_config(spec), seed=random.getrandbits(56)))
+    view_count = ceil((episode.deadline_s - episode.start_s) / get_view_duration_s(spec))
+    offset = random.randrange(node_count**2)
+    views = range(offset, offset + min(view_count, _MAX_VIEW_COUNT))
+    excluded = frozenset(exposure.nodes if exposure else ())
+    others = [node for node in range(node_count) if node not in excluded]
+    leaders = map(schedule.get_baseline_leader, views)
+    return [random.choice(others) if node in excluded else node for node in leaders]
 
 
 def _delay_episode(
@@ -128,13 +139,14 @@ def _delay_episode(
     max_delay_us = delay_us // 2 + (cycle_count + 2) * round_us
     simulation.delay_schedule(start_us, max_delay_us)
     if not episode.ends_earlier_disturbance:
-        last_us, is_due = start_us + max_delay_us - round_us, True
+        last_us, distance = start_us + max_delay_us - round_us, 0
         while simulation.now_us < last_us:
-            was_due = is_due
-            is_due = (simulation.find_highest_round() - target_round) % cycle_count == 0
-            if is_due and not was_due:
+            previous_distance = distance
+            distance = (target_round - simulation.find_highest_round()) % cycle_count
+            if distance == 0 != previous_distance:
                 break
-            simulation.run_until(min(simulation.now_us + round_us // _POLL_COUNT, last_us))
+            step_us = round_us // (_POLL_COUNT if distance == 1 else 2)
+            simulation.run_until(min(simulation.now_us + step_us, last_us))
         delay_us = simulation.now_us - start_us + delay_us % round_us
     simulation.run_until(start_us + delay_us)
     simulation.delay_schedule(start_us, delay_us - max_delay_us)
