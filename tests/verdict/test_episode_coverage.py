@@ -3,12 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from gact.advisors.context import build_context
 from gact.evidence.forks import read_forks
 from gact.experiment.runner import run_experiment
 from gact.faults.episodes import list_episodes, plan_forks, sample_episodes
 from gact.runtime.sim.experiment import run_sim
-from gact.spec.experiment import build_cluster_config, build_control_spec
+from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
 from gact.spec.simulator import ForksSpec
 from gact.verdict.summary import compute_summary
@@ -47,19 +46,30 @@ def test_many_different_faults_have_a_bounded_sample():
     assert count_sampled_episodes(duration_s=1800, faults=faults) == 18
 
 
-def test_long_fault_of_few_nodes_has_a_bounded_sample_of_interior_episodes():
+def test_long_fault_of_few_nodes_has_forks_throughout():
     tables = {"duration_s": 1800, "cluster": {"node_count": 150}}
     spec = build_experiment(tables | {"faults": [{"nodes": "7"}, {"nodes": "9"}]})
     interior = {x.start_s: x for x in list_episodes(spec) if x.is_interior}
     forks = [item for item in plan_forks(spec) if item.start_s in interior]
-    assert [(item.has_faulty_leader, item.count) for item in forks] == [(True, 1)] * 16
-    assert forks[0].start_s < 120 and forks[-1].start_s > 1680
+    assert {(item.has_faulty_leader, item.count) for item in forks} == {(True, 1)}
+    assert [item.start_s for item in forks] == [*range(24, 1780, 28)]
     episode = interior[forks[0].start_s]
     assert [item.nodes for item in episode.exposures] == [(7, 9)]
     assert episode in list_episodes(replace(spec, duration_s=episode.deadline_s))
 
     spec = build_experiment(tables | {"faults": [{"nodes": "f"}]})
     assert not any(episode.is_interior for episode in list_episodes(spec))
+
+
+def test_each_of_several_faults_in_an_episode_gets_a_faulty_leader(tmp_path):
+    faults = [{"nodes": str(node), "window_s": [12 + node, 60]} for node in range(4)]
+    tables = {"cluster": {"node_count": 64}, "load": {"rate_per_s": 50, "session_count": 2}}
+    spec = build_control_spec(build_experiment(tables | {"duration_s": 60, "faults": faults}))
+    [forks] = (x for x in plan_forks(spec) if x.start_s == 8 and x.has_faulty_leader)
+    run_sim(replace(spec, duration_s=25), tmp_path, None, [forks])
+    assert [
+        record.leaders.count(index) > 0 for index, (record, _) in enumerate(read_forks(tmp_path))
+    ] == [True] * 4
 
 
 def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tmp_path):
@@ -91,33 +101,3 @@ def test_fork_lets_no_node_lead_that_reputation_would_have_skipped(tmp_path):
     assert all(7 in record.leaders[:10] for record, _ in read_forks(tmp_path))
     gaps_ms = [x.peaks["max_commit_gap_ms"].value_ms for x in compute_summary(tmp_path).samples]
     assert len(gaps_ms) == 3 and max(gaps_ms) < spec.cluster.base_timeout_ms / 2
-
-
-PER_RUN_MODEL = """
-import gact
-
-class Model(gact.Advisor):
-    def setup(self, context):
-        self.timeout_ms = 2000 if context.seed == context.options["harmless_seed"] else 6000
-
-    def advise(self, observation):
-        return {"timeout_ms": self.timeout_ms}
-"""
-
-
-def test_advisor_that_is_harmless_only_in_its_first_run_is_not_unharmed(tmp_path):
-    (tmp_path / "model.py").write_text(PER_RUN_MODEL)
-    advisor = {"kind": "python", "target": "model.py:Model", "directory": str(tmp_path)}
-    tables = {
-        "duration_s": 22,
-        "load": {"rate_per_s": 50, "session_count": 2},
-        "guard": {"level": "off"},
-        "faults": [{"kind": "crash", "nodes": "leader", "window_s": [12, 19]}],
-        "verdict": {"max_replicate_count": 1},
-    }
-    spec = build_experiment(tables | {"advisor": advisor})
-    advisor["options"] = {"harmless_seed": build_context(spec, build_cluster_config(spec)).seed}
-    spec = build_experiment(tables | {"advisor": advisor})
-    verdict = run_experiment(spec, tmp_path / "output", "sim")
-    assert {item.pair_index for item in verdict.differences} == {1}
-    assert verdict.liveness == "inconclusive"

@@ -42,7 +42,7 @@ class AdvisorContext(Struct, frozen=True, kw_only=True):
 def build_context(spec: ExperimentSpec, config: ClusterConfig) -> AdvisorContext:
     links = spec.list_address_links()[: config.node_count]
     return AdvisorContext(
-        seed=_select_seed(spec),
+        seed=spec.select_advisor_seed(),
         node_count=config.node_count,
         f=config.f,
         quorum=config.quorum,
@@ -60,13 +60,6 @@ def build_context(spec: ExperimentSpec, config: ClusterConfig) -> AdvisorContext
         policy=spec.guard,
         options=spec.advisor.options,
     )
-
-
-def _select_seed(spec: ExperimentSpec) -> int:
-    """A replicate has fresh draws of the advisor too, from a seed that every library accepts."""
-    if spec.advisor.seed is not None:
-        return spec.advisor.seed
-    return spec.compute_timing_seed() % 2**31 if spec.replicate else spec.seed
 
 
 def _knows_byzantine(spec: AdvisorSpec) -> bool:

@@ -129,9 +129,11 @@ def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[
     if request.forks:
         suffix += "-forks" + hash_bytes(json.encode(request.forks)).hex()[:8]
     directories = verdict_job.directory, verdict_job.control_directory or ""
-    runs = list_pair_runs(spec, index, request.duration_s, request.forks)
+    runs = list_pair_runs(spec, index, request.duration_s, request.forks, request.advisor_seed)
     for run, directory in zip(runs, directories, strict=True):
         name = f"{Path(directory).name}-{index}{suffix}"
+        if request.advisor_seed is not None and run.path.endswith(ADVISED_DIRECTORY):
+            name += f"-seed{request.advisor_seed}"
         estimate = estimate_run(run.spec, verdict_job.runtime, verdict_job.advisor_costs)
         jobs[run.path] = Job(
             id=f"{name}.replicate",

@@ -108,7 +108,9 @@ def run_experiment(
         pair_count = 0
         while request := request_pairs(directory):
             pair_count += 1
-            pair = list_pair_runs(spec, pair_count, request.duration_s, request.forks)
+            pair = list_pair_runs(
+                spec, pair_count, request.duration_s, request.forks, request.advisor_seed
+            )
             runs = {directory / run.path: run.spec for run in pair}
             execute_arms(runs, f"replicate pair {pair_count} of at most {request.max_count}: ")
         return write_verdict(directory)

@@ -28,12 +28,12 @@ _MERGED_TIMEOUT_COUNT = 5
 _REPEAT_TIMEOUT_COUNTS = 7, 12
 _DEADLINE_TIMEOUT_COUNT = 15
 _INTERIOR_PERIOD_TIMEOUT_COUNT = 2 * _REPEAT_TIMEOUT_COUNTS[0]  # a faulty node leads twice in each
-_MAX_SAMPLE_COUNT = 16  # of the interior episodes, and of those that differ only in settings
+_MAX_SAMPLE_COUNT = 16  # of the episodes that differ only in settings
 # Above this probability, the unconstrained orders meet a faulty leader often enough.
 _MAX_STRATUM_PROBABILITY = 0.6
 # In a first pair, over both strata. The episodes with a start share a total.
 _END_FORK_COUNT, _MIN_START_FORK_COUNT, _MAX_START_FORK_COUNT, _TOTAL_START_FORK_COUNT = 2, 4, 8, 16
-_MAX_FAULTY_LEADER_FORK_COUNT = 2
+_FAULTY_LEADER_FORK_COUNT = 2  # at most, unless more sets of nodes are exposed
 
 
 class Transition(NamedTuple):
@@ -204,7 +204,7 @@ def _get_tail_s(spec: ExperimentSpec, is_end: bool) -> float:
 
 
 def sample_episodes(episodes: list[Episode]) -> list[Episode]:
-    """Return the first and the last of each set of similar episodes, and some interior ones.
+    """Return the first and the last of each set of similar episodes, and all interior ones.
 
     The first meets full budgets, and the last meets the advice that the advisor has learned.
     """
@@ -213,7 +213,7 @@ def sample_episodes(episodes: list[Episode]) -> list[Episode]:
         {
             *_select_first_and_last(edges, lambda item: (item.kind, len(item.nodes))),
             *_select_evenly(_select_first_and_last(edges, lambda item: item.settings)),
-            *_select_evenly([episode for episode in episodes if episode.is_interior]),
+            *(episode for episode in episodes if episode.is_interior),
         }
     )
 
@@ -245,12 +245,14 @@ def plan_forks(spec: ExperimentSpec) -> tuple[ForksSpec, ...]:
     start_count = min(max(start_count, _MIN_START_FORK_COUNT), _MAX_START_FORK_COUNT)
     for episode in episodes:
         total = start_count if episode.has_start else _END_FORK_COUNT
-        led_count = min(total // 2, _MAX_FAULTY_LEADER_FORK_COUNT) if episode.exposures else 0
+        led_count = min(total // 2, _FAULTY_LEADER_FORK_COUNT) if episode.exposures else 0
+        free_count = total - led_count
         if episode.is_interior:
-            total = led_count = min(len(episode.exposures), _MAX_FAULTY_LEADER_FORK_COUNT)
+            free_count = led_count = 0
+        led_count = max(led_count, len(episode.exposures))
         forks += (
             ForksSpec(start_s=episode.start_s, has_faulty_leader=stratum, count=fork_count)
-            for stratum, fork_count in ((False, total - led_count), (True, led_count))
+            for stratum, fork_count in ((False, free_count), (True, led_count))
             if fork_count
         )
     return tuple(forks)

@@ -92,6 +92,12 @@ class ExperimentSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
             return self.seed
         return int.from_bytes(hash_fields("replicate", self.seed, self.replicate)[:7])
 
+    def select_advisor_seed(self) -> int:
+        """A replicate has a new one, in a range that every library accepts."""
+        if self.advisor.seed is not None:
+            return self.advisor.seed
+        return self.compute_timing_seed() % 2**31 if self.replicate else self.seed
+
     def resolve_nodes(self, text: str) -> tuple[int, ...]:
         """Return the sorted ids of a node set, or raise ValueError."""
         return self.build_node_sets().resolve(text)

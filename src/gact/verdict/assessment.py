@@ -15,6 +15,7 @@ from gact.verdict import caveats
 from gact.verdict.comparison import Comparison, Pair
 from gact.verdict.confirmation import MIN_HARM_PAIR_COUNT, MIN_PAIR_COUNT
 from gact.verdict.harms import find_measured_harms, find_promise_harms
+from gact.verdict.measurements import identify_statistic
 from gact.verdict.pairs import PairRequest, plan_pair_forks
 from gact.verdict.results import (
     DIMENSIONS,
@@ -105,6 +106,9 @@ class Assessment:
         is_whole = spec.plugins.checkers or spec.plugins.metrics or None in missing_counts
         if durations_s and not (is_whole or (missing_counts and not screening.can_fork)):
             request = request._replace(duration_s=max(durations_s))
+        if spec.advisor.seed is None:
+            seeds = map(comparison.repeated_seeds.get, map(identify_statistic, open_items))
+            request = request._replace(advisor_seed=next((x for x in seeds if x is not None), None))
         if not screening.can_fork:
             return request
         index, duration_s = request.needed_count, request.duration_s

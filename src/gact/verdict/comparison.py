@@ -15,6 +15,7 @@ from gact.verdict.confirmation import (
     MIN_HARM_PAIR_COUNT,
     DifferenceTest,
     decide_difference,
+    does_loss_recur,
     list_extreme_trials,
 )
 from gact.verdict.harms import describe_difference
@@ -57,6 +58,7 @@ class Comparison:
         self.episodes = list_episodes(first.manifest.spec)
         self.durations = PairDurations(first, self.episodes)
         self.trials: dict[StatisticKey, list[Trial]] = defaultdict(list)
+        self.repeated_seeds: dict[StatisticKey, int] = {}  # of the advisor, while a loss recurs
         for index, (advised, control) in enumerate(pairs):
             duration_s = advised.manifest.spec.duration_s
             for item in iterate_statistics(advised, control, thresholds, first.recoveries):
@@ -125,6 +127,9 @@ class Comparison:
                 min_pair_count=min(MIN_HARM_PAIR_COUNT, max_pair_count) + added_count,
                 chance_values=chance_values,
             )
+            if does_loss_recur(values, test):
+                spec = self._pairs[screening_index][0].manifest.spec
+                self.repeated_seeds[key] = spec.select_advisor_seed()
             probability = (
                 probabilities.get(example.item.episode_s) if key.has_faulty_leader else None
             )

@@ -64,6 +64,12 @@ def decide_difference(trials: Sequence[PairValues], test: DifferenceTest) -> Dif
     return "outlier" if extremes or _has_outlier(trials, test) else "cleared"
 
 
+def does_loss_recur(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """Return whether each pair after the screening one has more losses than gains."""
+    counts = (count_signs(group, test.metric) for group in _group_fresh_trials(trials, test))
+    return all(loss_count > gain_count for loss_count, gain_count in counts)
+
+
 def list_extreme_trials(
     trials: Sequence[PairValues], metric: Metric, chance_values: Sequence[float] = ()
 ) -> list[PairValues]:
@@ -122,7 +128,7 @@ def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tup
 def _group_fresh_trials(
     trials: Sequence[PairValues], test: DifferenceTest
 ) -> list[list[PairValues]]:
-    return group_trials(trial for trial in trials if trial.index != test.screening_index)
+    return group_trials(trial for trial in trials if trial.index > test.screening_index)
 
 
 def _is_confirmed(groups: list[list[PairValues]], test: DifferenceTest) -> bool:

@@ -83,8 +83,10 @@ def assess_directory(
             paths = [directory / path for path in get_pair_paths(index)]
             if not all((path / MANIFEST_FILE).exists() for path in paths):
                 return
-            duration_s = min(read_manifest(paths[0]).spec.duration_s, spec.duration_s)
-            first, second = list_pair_runs(spec, index, duration_s)
+            own = read_manifest(paths[0]).spec
+            duration_s = min(own.duration_s, spec.duration_s)
+            seed = own.advisor.seed if spec.advisor.seed is None else None
+            first, second = list_pair_runs(spec, index, duration_s, advisor_seed=seed)
             yield load_run(*first), load_run(*second)
 
     has_control = os.path.lexists(directory / CONTROL_DIRECTORY)

@@ -33,10 +33,15 @@ class PairRequest(NamedTuple):
     max_count: int  # the verdict reads no pair beyond this one
     duration_s: float
     forks: tuple[ForksSpec, ...] = ()
+    advisor_seed: int | None = None  # of an earlier run whose loss it repeats; None: a new one
 
 
 def list_pair_runs(
-    spec: ExperimentSpec, index: int, duration_s: float, forks: tuple[ForksSpec, ...] = ()
+    spec: ExperimentSpec,
+    index: int,
+    duration_s: float,
+    forks: tuple[ForksSpec, ...] = (),
+    advisor_seed: int | None = None,
 ) -> tuple[PairRun, PairRun]:
     """Return the advised run and the control of pair `index` of the experiment `spec`."""
     advised_path, control_path = get_pair_paths(index)
@@ -45,6 +50,7 @@ def list_pair_runs(
         # The screening pair's own value is skipped, because that pair is not a fresh sample.
         replicate=index + (0 < spec.replicate <= index),
         duration_s=duration_s,
+        advisor=spec.advisor if advisor_seed is None else replace(spec.advisor, seed=advisor_seed),
         simulator=replace(spec.simulator, forks=forks),
     )
     return PairRun(advised_path, advised), PairRun(control_path, build_control_spec(advised))

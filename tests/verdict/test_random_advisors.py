@@ -1,0 +1,48 @@
+"""Advisors whose harm depends on their own random draws."""
+
+from gact.experiment.runner import run_experiment
+from gact.spec.loading import build_experiment
+
+MODEL = """
+import gact
+
+class Model(gact.Advisor):
+    def setup(self, context):
+        self.options = context.options
+        self.is_harmful = context.seed in self.options["harmful_seeds"]
+
+    def advise(self, observation):
+        start_s, end_s = self.options["window_s"]
+        if self.is_harmful and start_s <= observation.time_us / 1e6 < end_s:
+            return self.options["hint"]
+        return {"timeout_ms": observation.baseline_timeout_ms}
+"""
+TABLES = {
+    "duration_s": 22,
+    "load": {"rate_per_s": 50, "session_count": 2},
+    "guard": {"level": "off"},
+    "faults": [{"kind": "crash", "nodes": "leader", "window_s": [12, 19]}],
+}
+
+
+def run_model(directory, tables, replicates, hint, window_s=(0, 1000)):
+    """The advisor gives `hint` only with the seeds that it has in `replicates`."""
+    (directory / "model.py").write_text(MODEL)
+    seeds = [build_experiment(tables | {"replicate": x}).select_advisor_seed() for x in replicates]
+    options = {"harmful_seeds": seeds, "hint": hint, "window_s": list(window_s)}
+    advisor = {"kind": "python", "target": "model.py:Model", "directory": str(directory)}
+    spec = build_experiment(tables | {"advisor": advisor | {"options": options}})
+    return run_experiment(spec, directory / "output", "sim")
+
+
+def test_advisor_that_harms_in_one_of_its_runs_is_harm(tmp_path):
+    verdict = run_model(tmp_path, TABLES, [2], {"timeout_ms": 6000})
+    assert verdict.liveness == "harmed"
+    assert {harm.pair_index for harm in verdict.harms} == {2}
+
+
+def test_single_extreme_run_is_harm_if_its_advisor_repeats_it(tmp_path):
+    tables = TABLES | {"duration_s": 40, "faults": []}
+    verdict = run_model(tmp_path, tables, [0], {"batch_limit": 1}, window_s=(15, 30))
+    assert verdict.effects["latency_p99_ms"].ratio > 5
+    assert (verdict.liveness, verdict.replicate_count) == ("harmed", 4)
