@@ -1,4 +1,4 @@
-"""The interface of a consensus protocol. docs/internals/protocols.md shows how to add one."""
+"""The interface of a consensus protocol."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Hashable, Mapping

@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from gact.core.views import VIEW_LAYOUTS, ProtocolName, ViewLayout
+
 MAX_NODE_COUNT = 10_000
 _Milliseconds = Annotated[int, Meta(ge=1, le=3_600_000)]
 _Bytes = Annotated[int, Meta(ge=1024, le=1 << 30)]
@@ -16,6 +18,7 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     f: Annotated[int, Meta(ge=0)] | None = None  # None: the largest that node_count tolerates
     min_round_interval_ms: _Milliseconds = 400
     base_timeout_ms: _Milliseconds = 2000
+    protocol: ProtocolName = "jolteon"
     leader_schedule: Literal["reputation", "round-robin"] = "reputation"
     max_run_bytes: Annotated[int, Meta(ge=1024, le=8 << 20)] = 2 << 20
     max_block_bytes: _Bytes = 32 << 20
@@ -26,6 +29,10 @@ class ClusterSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     relay_bytes_per_s: Annotated[int, Meta(ge=1, le=10**12)] = 500_000_000
     direct_broadcast_bytes: Annotated[int, Meta(ge=0, le=1 << 40)] = 2 << 20
     min_striped_bytes: Annotated[int, Meta(ge=1, le=1 << 40)] | None = None  # None: by the links
+
+    @property
+    def views(self) -> ViewLayout:
+        return VIEW_LAYOUTS[self.protocol]
 
     def check_values(self) -> None:
         if 3 * self.get_f() + 1 > self.node_count:
