@@ -195,18 +195,23 @@ async def test_sync_response_is_not_repeated_while_it_is_in_transit(directory, l
     network = ScriptedNetwork()
     network.run_until_commits(2)
     first, second = (
-        SyncResponse((proposal,), proposal.header.parent_qc, 2, 0)
+        SyncResponse(
+            (Proposal(replace(proposal.header, signature=bytes(5000)), ()),),
+            proposal.header.parent_qc,
+            2,
+            0,
+        )
         for proposal in network.list_sent(Proposal)[:2]
     )
-    sender.send(0, build_message(0))
+    sender.send(0, build_message(0, 5000))
     await node.received.get()
-    node._inbound[1].stream.pause_reading()
+    node._inbound[1 | tcp.DATA_FLAG].stream.pause_reading()
     messages = [build_message(1, 6 << 20), first, replace(first, query_id=1), second]
     for message in messages:
         sender.send(0, message)
-    node._inbound[1].stream.resume_reading()
+    node._inbound[1 | tcp.DATA_FLAG].stream.resume_reading()
     assert [(await node.received.get())[1] for _ in range(3)] == [messages[0], first, second]
-    node.send(1, build_message(2))  # this carries the TCP acknowledgement, as a query would
+    node.send(1, build_message(2, 5000))  # this carries the TCP acknowledgement, as a query would
     await sender.received.get()
     sender.send(0, first)
     assert await asyncio.wait_for(node.received.get(), 10) == (1, first)

@@ -35,7 +35,7 @@ def build_results(state, session, sequence):
 
 async def connect_reader(directory, node, address):
     reader = Member(directory, address)
-    reader.send(0, build_message(0))
+    reader.send(0, build_message(0, 5000))  # opens the connection that results take
     await node.received.get()
     reader.pause_reading()
     return reader

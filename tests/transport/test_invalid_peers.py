@@ -126,7 +126,9 @@ async def test_incomplete_frames_of_many_nodes_share_one_bound(directory, listen
 @run_in_event_loop
 async def test_unauthenticated_connections_are_bounded_and_expire(directory, listeners):
     node = await start_node(directory, listeners, 0)
-    limit = len(directory.membership.public_keys) + tcp.SPARE_HANDSHAKE_COUNT
+    limit = (
+        len(directory.membership.public_keys) + node.config.node_count + tcp.SPARE_HANDSHAKE_COUNT
+    )
     peers = [await RawPeer.connect(directory) for _ in range(limit + 30)]
     assert (node.connection_count, node.rejected_connection_count) == (limit, 30)
     await assert_only_members_are_heard(directory, node)

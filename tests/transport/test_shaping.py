@@ -152,6 +152,16 @@ def test_held_bytes_are_bounded_per_destination(create_sender):
     assert other is not None
 
 
+def test_control_packet_overtakes_a_packet_of_the_round(create_sender):
+    sender = create_sender(network={"bandwidth_mbit_per_s": 8})
+    times_us = []
+    for size_bytes in (1_000_000, 1_000):
+        packet = encode_packet(Refusal(0, 0, "x" * size_bytes))
+        sender.shaper.schedule_packet(1, packet, lambda *_: times_us.append(sender.time_us))
+    sender.measure_delays_ms(0, [])
+    assert times_us == pytest.approx([1_000, 1_000_000], abs=2000)
+
+
 def test_bulk_packet_yields_the_link_to_a_later_packet_of_the_round(create_sender):
     sender = create_sender(network={"bandwidth_mbit_per_s": 8})
     times_us = {}

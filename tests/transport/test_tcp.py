@@ -12,14 +12,37 @@ SESSION_ADDRESS = 8
 
 
 @run_in_event_loop
-async def test_messages_of_all_sizes_arrive_in_order(directory, listeners):
-    receiver, sender = await start_node(directory, listeners, 0), Member(directory, 1)
+async def test_messages_of_all_sizes_from_a_session_arrive_in_order(directory, listeners):
+    receiver, sender = await start_node(directory, listeners, 0), Member(directory, SESSION_ADDRESS)
     sizes = [0, 1 << 20, *range(SMALL_BODY_BYTES - 12, SMALL_BODY_BYTES + 2), 40_000, 2 << 20, 3]
     messages = [build_message(index, size) for index, size in enumerate(sizes)]
     for message in messages:
         sender.send(0, message)
     for message in messages:
-        assert await receiver.received.get() == (1, message)
+        assert await receiver.received.get() == (SESSION_ADDRESS, message)
+
+
+@run_in_event_loop
+async def test_control_messages_overtake_a_blocked_data_connection(directory, listeners):
+    receiver, sender = await start_node(directory, listeners, 0), Member(directory, 1)
+    sender.send(0, build_message(0, 5000))
+    await receiver.received.get()
+    stream = receiver._inbound[1 | tcp.DATA_FLAG].stream
+    stream.pause_reading()
+    messages = [build_message(index, size) for index, size in enumerate([4 << 20, 0, 5000, 4000])]
+    for message in messages:
+        sender.send(0, message)
+    assert [(await receiver.received.get())[1] for _ in range(2)] == messages[1::2]
+    stream.resume_reading()
+    assert [(await receiver.received.get())[1] for _ in range(2)] == messages[::2]
+
+
+@run_in_event_loop
+async def test_session_cannot_open_a_data_connection(directory, listeners):
+    node = await start_node(directory, listeners, 0)
+    Member(directory, SESSION_ADDRESS).connect_peer(0, is_data=True)
+    await wait_until(lambda: node.rejected_connection_count)
+    assert not node.connection_count
 
 
 @run_in_event_loop
@@ -60,7 +83,7 @@ async def test_sender_reconnects_after_a_refused_connection(directory, listeners
 @run_in_event_loop
 async def test_idle_close_loses_no_concurrent_message(directory, listeners):
     first, second = [await start_node(directory, listeners, node) for node in (0, 1)]
-    first.send(1, build_message(1))
+    first.send(1, build_message(1, 5000))
     await second.received.get()
     for _ in range(tcp.IDLE_SWEEP_COUNT + 1):
         first._sweep_connections()
@@ -74,13 +97,13 @@ async def test_idle_close_loses_no_concurrent_message(directory, listeners):
 @run_in_event_loop
 async def test_queue_to_a_peer_that_does_not_read_is_bounded(directory, listeners):
     receiver, sender = await start_node(directory, listeners, 0), Member(directory, 1)
-    sender.send(0, build_message(0))
+    sender.send(0, build_message(0, 5000))
     await receiver.received.get()
     receiver.pause_reading()
     for index in range(1, 100):
         sender.send(0, build_message(index, 1 << 20))
         await asyncio.sleep(0)
-    queued_bytes = sender._routes[0].stream.get_write_buffer_size()
+    queued_bytes = sender._routes[tcp.DATA_FLAG].stream.get_write_buffer_size()
     assert SEND_QUEUE_BYTES - (4 << 20) < queued_bytes < SEND_QUEUE_BYTES + (2 << 20)
     assert receiver.received.empty()
     receiver.resume_reading()

@@ -41,6 +41,9 @@ from gact.transport.scheduler import PeerScheduler
 from gact.transport.send_queue import SMALL_BODY_BYTES, SendQueue
 
 UNKNOWN_PEER = -1
+DATA_FLAG = 1 << 31
+"""A *route* is a peer's address, plus this flag for a data connection. A hello has it likewise."""
+
 SEND_QUEUE_BYTES = 8 << 20
 """A bulk message is dropped if more than this is already queued for its destination."""
 
@@ -98,9 +101,10 @@ class Connection(asyncio.BufferedProtocol):
     stream: asyncio.Transport
     send_queue: SendQueue
 
-    def __init__(self, owner: ConnectionOwner, peer: int = UNKNOWN_PEER) -> None:
-        self.peer = peer
-        self.is_inbound = peer == UNKNOWN_PEER
+    def __init__(self, owner: ConnectionOwner, route: int = UNKNOWN_PEER) -> None:
+        self.route = route
+        self.is_inbound = route == UNKNOWN_PEER
+        self.peer = UNKNOWN_PEER if self.is_inbound else route & ~DATA_FLAG
         self.is_closed = False
         self.idle_sweep_count = 0
         self.silent_sweep_count = 0  # since the first message that no received byte has followed
@@ -372,13 +376,17 @@ class Connection(asyncio.BufferedProtocol):
     def _complete_handshake(self, received: bytes) -> None:
         owner = self._owner
         if self.is_inbound:
-            peer = get_claimed_address(received)
+            route = get_claimed_address(received)
+            peer = route & ~DATA_FLAG
+            if route != peer and max(peer, owner.address) >= owner.config.node_count:
+                raise ProtocolError(f"address {peer} may not open a data connection")
             self.channel = verify_hello(self._challenge, owner.get_pair_key(peer), received)
-            self.peer = peer
+            self.peer, self.route = peer, route
             owner.register_peer(self)
         else:
             pair_key = owner.get_pair_key(self.peer)
-            hello, self.channel = answer_challenge(received, pair_key, owner.address)
+            address = owner.address | self.route & DATA_FLAG
+            hello, self.channel = answer_challenge(received, pair_key, address)
             self.stream.write(hello)
         self._set_options(min(time.monotonic() - self._handshake_start_s, owner.max_round_trip_s))
         self._expected_bytes = FRAME_HEADER_BYTES

@@ -26,7 +26,7 @@ class EgressLink(Generic[_Item]):
     """The owner calls `pop_departed_items` at `bulk_end_us`, if `bulk_items` has any."""
 
     def __init__(self) -> None:
-        self.busy_until_us = self.bulk_end_us = self.bulk_queued_us = 0.0
+        self.control_end_us = self.busy_until_us = self.bulk_end_us = self.bulk_queued_us = 0.0
         self.bulk_items: deque[tuple[float, float, _Item]] = deque()  # start, duration and item
 
     def queue_bulk_item(self, start_us: float, duration_us: float, item: _Item) -> None:

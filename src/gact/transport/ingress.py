@@ -10,7 +10,7 @@ from gact.transport.clock import Clock
 from gact.transport.connection import get_frame_bytes
 from gact.transport.egress import BULK_TYPES
 from gact.transport.fault_tracker import FaultTracker
-from gact.transport.link_time import CURSOR_COUNT, DROPPED, pass_link
+from gact.transport.link_time import CURSOR_COUNT, DROPPED, is_control_message, pass_link
 from gact.transport.packets import Packet
 
 
@@ -22,6 +22,7 @@ class IngressLink:
         bytes_per_us: float,
         sender_links: Sequence[Link],
         address: int,
+        node_count: int,
         faults: FaultTracker,
         clock: Clock,
         on_packet: Callable[[int, Packet], None],
@@ -29,6 +30,7 @@ class IngressLink:
         self._bytes_per_us = bytes_per_us
         self._sender_links = sender_links
         self._address = address
+        self._node_count = node_count
         self._faults = faults
         self._clock = clock
         self._on_packet = on_packet
@@ -45,6 +47,7 @@ class IngressLink:
             now_us - int(size_bytes / self._sender_links[sender].egress_bytes_per_us),
             now_us,
             size_bytes,
+            is_control_message(sender, self._address, self._node_count, size_bytes),
             type(packet.message) in BULK_TYPES,
             MAX_EGRESS_DELAY_US,
         )

@@ -33,7 +33,7 @@ class NodeReserve:
         self._reserved.pop(connection, None)
 
     def _select_rejected_connection(self) -> Connection:
-        """A node can have an inbound, an outbound and a half-closed connection at once."""
+        """A node can have an inbound, an outbound and a half-closed connection per route."""
         peer_bytes: Counter[int] = Counter()
         for connection, body_bytes in self._reserved.items():
             peer_bytes[connection.peer] += body_bytes

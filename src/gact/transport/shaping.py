@@ -36,10 +36,15 @@ class _Copy(NamedTuple):
     send_us: int
     link_us: float
     delay_us: float
+    is_control: bool
+
+    @property
+    def route(self) -> tuple[int, bool]:
+        return self.destination, self.is_control
 
 
 class LinkShaper:
-    """Holds each packet until its modelled arrival. Packets to one destination keep their order."""
+    """Holds each packet until its modelled arrival. Those of one connection keep their order."""
 
     def __init__(
         self,
@@ -51,6 +56,7 @@ class LinkShaper:
     ) -> None:
         self._spec = spec
         self._address = address
+        self._node_count = spec.cluster.node_count
         self._clock = clock
         self._faults = FaultTracker(spec, cluster_directory)
         settings, is_real = spec.network.resolve_settings(), not spec.live.emulate_network
@@ -69,9 +75,9 @@ class LinkShaper:
         self._random = random.Random(hash_fields("shaping", spec.compute_timing_seed(), address))
         self._max_body_bytes = build_cluster_config(spec).max_message_bytes
         self._egress: EgressLink[_Copy] = EgressLink()
-        self._last_release_us: dict[int, float] = {}
-        self._held_bytes: Counter[int] = Counter()
-        self._held: list[tuple[float, int, int, Packet, _Transmit]] = []
+        self._last_release_us: dict[tuple[int, bool], float] = {}  # by `_Copy.route`
+        self._held_bytes: Counter[tuple[int, bool]] = Counter()  # likewise
+        self._held: list[tuple[float, int, _Copy]] = []
         self._sequence = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_us = inf
@@ -85,7 +91,9 @@ class LinkShaper:
         rate = inf if self._has_real_links else self._links[self._address].ingress_bytes_per_us
         if rate == inf and not self._spec.has_ingress_fault():
             return on_packet
-        link = IngressLink(rate, self._links, self._address, self._faults, self._clock, on_packet)
+        link = IngressLink(
+            rate, self._links, self._address, self._node_count, self._faults, self._clock, on_packet
+        )
         return link.receive_packet
 
     def schedule_packet(self, destination: int, packet: Packet, transmit: _Transmit) -> None:
@@ -96,28 +104,33 @@ class LinkShaper:
             return
         fault = conditions.get_link_fault(self._address, destination)
         limit_bytes = get_queue_limit_bytes(packet, self._max_body_bytes)
-        if fault.is_blocked or self._held_bytes[destination] > limit_bytes:
+        egress, size_bytes = self._egress, get_frame_bytes(packet)
+        is_control = link_time.is_control_message(
+            self._address, destination, self._node_count, size_bytes
+        )
+        if fault.is_blocked or self._held_bytes[destination, is_control] > limit_bytes:
             return
         delay_us = self._draw_delay_us(destination, fault)
-        egress, size_bytes = self._egress, get_frame_bytes(packet)
-        is_bulk = link_time.is_bulk_message(
+        is_bulk = not is_control and link_time.is_bulk_message(
             type(packet.message) in BULK_TYPES, size_bytes, bool(egress.bulk_items)
         )
-        is_full = link_time.is_egress_full(egress, now_us, is_bulk, MAX_EGRESS_DELAY_US)
+        start_us = link_time.get_start_us(egress, now_us, is_control)
+        is_full = link_time.is_egress_full(egress, start_us - now_us, is_bulk, MAX_EGRESS_DELAY_US)
         if delay_us is None or is_full:
             return
-        start_us, bytes_per_us = max(egress.busy_until_us, now_us), self._bytes_per_us
+        bytes_per_us = self._bytes_per_us
         throttles = conditions.list_throttles("egress", self._address)
         duration_us = link_time.compute_link_us(throttles, bytes_per_us, start_us, size_bytes)
-        copy = _Copy(destination, packet, transmit, now_us, duration_us, delay_us)
-        self._held_bytes[destination] += size_bytes
+        copy = _Copy(destination, packet, transmit, now_us, duration_us, delay_us, is_control)
+        self._held_bytes[copy.route] += size_bytes
         if is_bulk:
             egress.queue_bulk_item(start_us, duration_us, copy)
         else:
-            link_time.send_priority_message(egress, start_us, duration_us)
+            send = link_time.send_control_message if is_control else link_time.send_priority_message
+            send(egress, start_us, duration_us)
             # A real link takes this time after the write, so the packet waits only for its turn.
             real_link_us = size_bytes / bytes_per_us if self._has_real_links else 0
-            self._hold_packet(egress.busy_until_us, copy, conditions, real_link_us)
+            self._hold_packet(start_us + duration_us, copy, conditions, real_link_us)
         if self._get_next_event_us() < self._timer_us:
             self._release_packets()
 
@@ -125,7 +138,7 @@ class LinkShaper:
         self, departure_us: float, copy: _Copy, conditions: FaultConditions, real_link_us: float = 0
     ) -> None:
         destination, size_bytes = copy.destination, get_frame_bytes(copy.packet)
-        if self._algorithm and size_bytes > tcp_model.SEGMENT_BYTES:
+        if self._algorithm and not copy.is_control and size_bytes > tcp_model.SEGMENT_BYTES:
             departure_us = tcp_model.send_message(
                 self._connections[destination],
                 self._algorithm,
@@ -137,13 +150,12 @@ class LinkShaper:
                 seed=self._random.randint(1, tcp_model.MAX_SEED),
             )
             if departure_us == tcp_model.DROPPED:
-                self._held_bytes[destination] -= size_bytes
+                self._held_bytes[copy.route] -= size_bytes
                 return
-        release_us = self._last_release_us[destination] = max(
-            departure_us - real_link_us + copy.delay_us, self._last_release_us.get(destination, 0)
+        release_us = self._last_release_us[copy.route] = max(
+            departure_us - real_link_us + copy.delay_us, self._last_release_us.get(copy.route, 0)
         )
-        entry = (release_us, next(self._sequence), destination, copy.packet, copy.transmit)
-        heapq.heappush(self._held, entry)
+        heapq.heappush(self._held, (release_us, next(self._sequence), copy))
 
     def _build_path(self, destination: int, conditions: FaultConditions) -> tcp_model.Path:
         fault = conditions.get_link_fault(self._address, destination)
@@ -176,9 +188,9 @@ class LinkShaper:
         for departure_us, copy in self._egress.pop_departed_items(due_us):
             self._hold_packet(departure_us, copy, self._faults.get_conditions(now_us))
         while held and held[0][0] < due_us:
-            _, _, destination, packet, transmit = heapq.heappop(held)
-            self._held_bytes[destination] -= get_frame_bytes(packet)
-            transmit(destination, packet)
+            _, _, copy = heapq.heappop(held)
+            self._held_bytes[copy.route] -= get_frame_bytes(copy.packet)
+            copy.transmit(copy.destination, copy.packet)
         self._timer_us = self._get_next_event_us()
         if self._timer_us < inf:
             delay_s = max(self._timer_us - now_us, _TIMER_RESOLUTION_US) / 1e6

@@ -1,4 +1,7 @@
-"""One member's connections: opened on first use, reopened after a failure, closed when idle."""
+"""One member's connections: opened on first use, reopened after a failure, closed when idle.
+
+Two nodes have a control and a data connection, so a small message never waits for a large one.
+"""
 
 import asyncio
 import math
@@ -12,8 +15,9 @@ from gact.crypto.hashing import hash_fields
 from gact.errors import RunError
 from gact.replication.messages.unions import Message
 from gact.transport.connecting import open_stream
-from gact.transport.connection import Connection
+from gact.transport.connection import DATA_FLAG, Connection, get_frame_bytes
 from gact.transport.host_names import get_host_addresses
+from gact.transport.link_time import is_control_message
 from gact.transport.listen_addresses import list_listen_hosts, resolve_listen_address
 from gact.transport.membership import ClusterDirectory, Endpoint
 from gact.transport.packets import (
@@ -106,7 +110,8 @@ class TcpTransport:
         self._shaper = shaper
         self._session_decoder = session_decoder
         self._loop = asyncio.get_running_loop()
-        self._max_handshake_count = len(self._membership.public_keys) + SPARE_HANDSHAKE_COUNT
+        route_count = len(self._membership.public_keys) + config.node_count
+        self._max_handshake_count = route_count + SPARE_HANDSHAKE_COUNT
         reserve_bytes = 4 * self.max_body_bytes
         faulty_bytes = config.f * self.max_body_bytes  # f nodes may never finish their frames
         self._node_reserve = NodeReserve(reserve_bytes + faulty_bytes, self.reject_connection)
@@ -115,7 +120,7 @@ class TcpTransport:
         self._connections: set[Connection] = set()
         self._unauthenticated: dict[Connection, None] = {}  # inbound ones, oldest first
         self._inbound: dict[int, Connection] = {}
-        self._routes: dict[int, Connection] = {}  # the newest connection with each peer
+        self._routes: dict[int, Connection] = {}  # the newest connection of each route
         self._draining: dict[int, Connection] = {}  # half-closed by either side
         self._written: set[Connection] = set()  # these may have unsent bytes
         self._host_addresses: dict[Connection, str] = {}  # of outbound connections
@@ -178,11 +183,12 @@ class TcpTransport:
         for connection in list(self._connections):
             connection.abort()
 
-    def connect_peer(self, peer: int) -> Connection | None:
+    def connect_peer(self, peer: int, is_data: bool = False) -> Connection | None:
         """Return the connection with `peer`, which is opened now unless `peer` is a session."""
-        connection = self._routes.get(peer)
+        route = peer | DATA_FLAG * is_data
+        connection = self._routes.get(route)
         if connection is None and not self._is_closed and peer in self._nodes:
-            connection = self._routes[peer] = Connection(self, peer)
+            connection = self._routes[route] = Connection(self, route)
             self._connections.add(connection)
             task = self._loop.create_task(self._open_connection(connection))
             self._connect_tasks.add(task)
@@ -201,14 +207,17 @@ class TcpTransport:
         return on_packet if receiver is schedule_packet else receiver
 
     def _transmit_packet(self, destination: int, packet: Packet) -> None:
-        connection = self.connect_peer(destination)
+        is_data = max(self.address, destination) in self._nodes and not is_control_message(
+            self.address, destination, len(self._nodes), get_frame_bytes(packet)
+        )
+        connection = self.connect_peer(destination, is_data)
         if connection is not None:
             connection.send_packet(packet)
             self._written.add(connection)
 
     async def _open_connection(self, connection: Connection) -> None:
         endpoint = self._membership.endpoints[connection.peer]
-        delay_s = self._retry_times.pop(connection.peer, 0.0) - self._loop.time()
+        delay_s = self._retry_times.pop(connection.route, 0.0) - self._loop.time()
         if delay_s > 0:
             await asyncio.sleep(delay_s)
         host = get_host_addresses(endpoint.host)
@@ -225,7 +234,7 @@ class TcpTransport:
                 host.prefer_address(address)
                 return
             host.record_failure(address, endpoint.port)
-        self._retry_times[connection.peer] = self._loop.time() + RECONNECT_DELAY_S
+        self._retry_times[connection.route] = self._loop.time() + RECONNECT_DELAY_S
         connection.abort()
 
     def _create_inbound_connection(self) -> Connection:
@@ -278,9 +287,9 @@ class TcpTransport:
 
     def register_peer(self, connection: Connection) -> None:
         del self._unauthenticated[connection]
-        if connection.peer in self._inbound:
-            self._inbound[connection.peer].abort()
-        self._inbound[connection.peer] = self._routes[connection.peer] = connection
+        if connection.route in self._inbound:
+            self._inbound[connection.route].abort()
+        self._inbound[connection.route] = self._routes[connection.route] = connection
 
     def reserve_body(self, connection: Connection, body_bytes: int, received_bytes: int) -> int:
         return self._get_reserve(connection).reserve_body(connection, body_bytes, received_bytes)
@@ -293,12 +302,12 @@ class TcpTransport:
         connection.abort()
 
     def drain_connection(self, connection: Connection) -> None:
-        """Send no more on a half-closed connection. Each peer keeps only its latest one."""
-        if self._routes.get(connection.peer) is connection:
-            del self._routes[connection.peer]
-        if (earlier := self._draining.get(connection.peer, connection)) is not connection:
+        """Send no more on a half-closed connection. Each route keeps only its latest one."""
+        if self._routes.get(connection.route) is connection:
+            del self._routes[connection.route]
+        if (earlier := self._draining.get(connection.route, connection)) is not connection:
             earlier.abort()
-        self._draining[connection.peer] = connection
+        self._draining[connection.route] = connection
 
     def remove_connection(self, connection: Connection) -> None:
         address = self._host_addresses.pop(connection, None)
@@ -309,6 +318,6 @@ class TcpTransport:
         self._written.discard(connection)
         self._unauthenticated.pop(connection, None)
         self.release_body(connection)
-        for connections_by_peer in (self._inbound, self._routes, self._draining):
-            if connections_by_peer.get(connection.peer) is connection:
-                del connections_by_peer[connection.peer]
+        for connections_by_route in (self._inbound, self._routes, self._draining):
+            if connections_by_route.get(connection.route) is connection:
+                del connections_by_route[connection.route]

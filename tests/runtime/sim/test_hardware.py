@@ -62,8 +62,8 @@ def test_bulk_message_does_not_delay_a_round_at_the_ingress():
     network = create_network(network={"ingress_mbit_per_s": 8})
     network.send_message(1, [0], ChunkResponse(1, 0, bytes(1_000_000)))
     network.send_message(2, [0], MEGABYTE, time_us=100_000)
-    network.send_message(1, [0], ChunkResponse(1, 0, b"small"), time_us=200_000)
-    assert list_arrivals_ms(network) == [1000, 1100, 2000]
+    network.send_message(1, [0], ChunkResponse(1, 0, bytes(5000)), time_us=200_000)
+    assert list_arrivals_ms(network) == [1000, 1100, 2005]
 
 
 @pytest.mark.parametrize(

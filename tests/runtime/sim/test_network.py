@@ -174,6 +174,17 @@ def test_queue_holds_ten_seconds_of_copies(message, expected_count):
     assert len(network.collect_arrivals()) == expected_count
 
 
+@pytest.mark.parametrize("link", ["bandwidth_mbit_per_s", "ingress_mbit_per_s"])
+@pytest.mark.parametrize("message", [ChunkResponse(1, 0, bytes(10**6)), Refusal(0, 0, "x" * 10**6)])
+def test_control_message_overtakes_data_on_its_link_and_its_path(link, message):
+    network = RecordedNetwork(network=WAN | {link: 8})
+    network.send_message(0, [2], message)
+    network.send_message(0, [2], time_us=900_000)
+    (control_us, *_, first), (data_us, *_) = network.collect_arrivals()
+    assert (first, control_us) == (REQUEST, pytest.approx(940_000, abs=500))
+    assert data_us > 1_000_000
+
+
 def test_bandwidth_fault_slows_a_message_only_until_its_end():
     network = RecordedNetwork(
         faults=[{"kind": "bandwidth", "bandwidth_mbit_per_s": 0.1, "window_s": [0, 2]}]

@@ -43,11 +43,12 @@ def check_host_limits(
 
 
 def raise_descriptor_limit(spec: ExperimentSpec) -> None:
-    """A leader may hold a connection in each direction to every node and session."""
+    """A leader may hold two connections in each direction to a node, and one to a session."""
     session_count = spec.load.session_count
     member_count = spec.cluster.node_count + session_count
+    route_count = member_count + spec.cluster.node_count
     load_count = session_count * min(spec.cluster.node_count, _SESSION_DESCRIPTOR_COUNT)
-    required_count = max(2 * member_count, load_count) + _SPARE_DESCRIPTOR_COUNT
+    required_count = max(2 * route_count, load_count) + _SPARE_DESCRIPTOR_COUNT
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if hard_limit < required_count:
         raise RunError(

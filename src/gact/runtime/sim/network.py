@@ -34,9 +34,8 @@ class Network:
         run["loss_fraction"] = settings.loss_fraction
         run["max_queue_us"] = MAX_EGRESS_DELAY_US
         run["congestion_control"] = ALGORITHMS[settings.congestion_control]
-        if run["congestion_control"]:
-            shape = len(processes) + spec.load.session_count, kernel.node_count
-            kernel.replace_array("connections", layout.allocate_array(shape, layout.CONNECTION))
+        shape = len(processes) + spec.load.session_count, kernel.node_count
+        kernel.replace_array("connections", layout.allocate_array(shape, layout.CONNECTION))
         if run["host_count"]:
             run["first_stage"] = layout.LEAVING
         elif spec.has_ingress_limit():

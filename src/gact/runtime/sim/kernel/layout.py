@@ -178,8 +178,8 @@ PROCESS = _create_dtype(
     # `state` is NONE while the node is down. `clock_us` is when it has finished its work so far,
     # and it starts no work at or after `hold_us`.
     "state clock_us hold_us deadline_us timer_us later_timer_us reported_round "
-    "unsynced_bytes fsync_delay_us busy_until_us last_arrival_us bulk_end_us bulk_queued_us "
-    "checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
+    "unsynced_bytes fsync_delay_us control_end_us busy_until_us last_arrival_us bulk_end_us "
+    "bulk_queued_us checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
     "evaluation_us report_end",
     "disk_bytes_per_us cpu_time_factor",
     "hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
@@ -192,7 +192,9 @@ EVENT = _create_dtype(
 )
 TRANSIT = _create_dtype("delay_us duration_us send_us")
 CONNECTION = _create_dtype(  # see `tcp_model.ConnectionState`
-    "flight_us", "", "window_bytes flight_bytes has_loss threshold_bytes peak_bytes growth_us"
+    "flight_us last_arrival_us",  # the latter only on a data connection
+    "",
+    "window_bytes flight_bytes has_loss threshold_bytes peak_bytes growth_us",
 )
 SERVER = _create_dtype("free_us node")
 # A hint's `size_bytes` is its omitted count. A `Call` has its routine's column as its `offset`, and
@@ -248,7 +250,7 @@ class Arrays(Struct):
     link_bytes_per_us: NDArray[np.float64]
     throttles: NDArray[np.float64]  # rows of (bytes per µs, end time), slowest first
     link_cursors: NDArray[np.int64]  # see `pass_link`
-    connections: NDArray[Any]  # a CONNECTION each, if there is congestion control: see `windows`
+    connections: NDArray[Any]  # a CONNECTION each: see `windows`
     servers: NDArray[Any]  # a SERVER each
     pool_bounds: NDArray[np.int64]  # the first server by host and resource, and the end
     closed_connections: NDArray[np.uint8]  # by node and peer, with shared hosts

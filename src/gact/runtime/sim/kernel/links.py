@@ -1,7 +1,7 @@
-"""The network: one in-order connection per pair of addresses, over up to four links.
+"""The network: in-order connections between addresses, over up to four links.
 
-They are the sender's, the sender's host's, the receiver's host's and the receiver's. Bulk messages
-use only the link time that other messages leave idle.
+They are the sender's, the sender's host's, the receiver's host's and the receiver's. `link_time`
+has the classes of messages, and which of them wait for which.
 """
 
 from gact.runtime.sim.kernel import layout
@@ -10,7 +10,7 @@ from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.propagation import draw_arrival_us, draw_delay_us
 from gact.runtime.sim.kernel.windows import pass_window
 from gact.transport import link_time
-from gact.transport.link_time import DROPPED, compute_link_us, pass_link
+from gact.transport.link_time import DROPPED, compute_link_us, is_control_message, pass_link
 
 
 def _compute_egress_us(arrays: Arrays, source: int, start_us: int, size_bytes: int) -> int:
@@ -26,10 +26,14 @@ def send_copy(
     arrays: Arrays, time_us: int, source: int, destination: int, message: int, signer: int
 ) -> None:
     run, process, costs = arrays.run[0], arrays.processes[source], arrays.objects[message]
-    start_us = max(time_us, process.busy_until_us)
+    is_control = is_control_message(source, destination, run.node_count, costs.size_bytes)
+    start_us = link_time.get_start_us(process, time_us, is_control)
     delay_us = draw_delay_us(arrays, source, destination)
-    is_bulk = link_time.is_bulk_message(costs.is_bulk, costs.size_bytes, process.bulk_first != NONE)
-    if delay_us == NONE or link_time.is_egress_full(process, time_us, is_bulk, run.max_queue_us):
+    is_bulk = not is_control and link_time.is_bulk_message(
+        costs.is_bulk, costs.size_bytes, process.bulk_first != NONE
+    )
+    is_full = link_time.is_egress_full(process, start_us - time_us, is_bulk, run.max_queue_us)
+    if delay_us == NONE or is_full:
         return
     duration_us = _compute_egress_us(arrays, source, start_us, costs.size_bytes)
     index = create_event(arrays, layout.MESSAGE, destination)
@@ -41,8 +45,11 @@ def send_copy(
         event.departure_us, arrays.transits[index].send_us = start_us, time_us
         _queue_bulk_copy(arrays, source, index)
     else:
-        link_time.send_priority_message(process, start_us, duration_us)
-        event.departure_us = process.busy_until_us
+        if is_control:
+            link_time.send_control_message(process, start_us, duration_us)
+        else:
+            link_time.send_priority_message(process, start_us, duration_us)
+        event.departure_us = start_us + duration_us
         _schedule_departure(arrays, index, time_us, duration_us, delay_us)
 
 
@@ -51,16 +58,18 @@ def _schedule_departure(
 ) -> None:
     """The event has the time at which its sender's link alone would let it leave."""
     event = arrays.events[index]
+    source, destination = event.sender, event.destination
     size_bytes = arrays.objects[event.message].size_bytes
-    event.departure_us = pass_window(
-        arrays, event.sender, event.destination, size_bytes, send_us, link_us, event.departure_us
-    )
+    if not is_control_message(source, destination, arrays.run[0].node_count, size_bytes):
+        event.departure_us = pass_window(
+            arrays, source, destination, size_bytes, send_us, link_us, event.departure_us
+        )
     if event.departure_us == NONE:
         free_event(arrays, index)
         return
     event.stage, time_us = arrays.run[0].first_stage, event.departure_us
     if event.stage != layout.LEAVING:
-        time_us = draw_arrival_us(arrays, event.sender, event.destination, time_us + delay_us)
+        time_us = draw_arrival_us(arrays, source, destination, size_bytes, time_us + delay_us)
     push_event(arrays, time_us, index)
 
 
@@ -122,6 +131,7 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
             first_byte_us,
             now_us,
             costs.size_bytes,
+            is_control_message(event.sender, event.destination, run.node_count, costs.size_bytes),
             costs.is_bulk != 0,
             run.max_queue_us,
         )
@@ -135,7 +145,7 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
             link_us = int(costs.size_bytes / arrays.link_bytes_per_us[host_link])
             transit.duration_us = max(transit.duration_us, link_us)
         end_us += transit.delay_us
-        end_us = draw_arrival_us(arrays, event.sender, event.destination, end_us)
+        end_us = draw_arrival_us(arrays, event.sender, event.destination, costs.size_bytes, end_us)
     event.stage = layout.ARRIVING if is_leaving else layout.DELIVERED
     push_event(arrays, end_us, index)
 
@@ -158,7 +168,10 @@ def transmit_submissions(arrays: Arrays, time_us: int, count: int) -> None:
         process.busy_until_us = end_us = start_us + link_us
         end_us = pass_window(arrays, source, destination, size_bytes, time_us, link_us, end_us)
         if end_us != NONE:
-            arrays.effects[row, 3] = draw_arrival_us(arrays, source, destination, end_us + delay_us)
+            end_us += delay_us
+            arrays.effects[row, 3] = draw_arrival_us(
+                arrays, source, destination, size_bytes, end_us
+            )
 
 
 def push_submissions(arrays: Arrays, time_us: int, node: int, submissions: int) -> None:

@@ -4,10 +4,10 @@ A step loads a few of its node's registers, and usually the same ones as the las
 input. `register_lines` has a bit per cache line of those, by a hash of the input.
 """
 
-from gact.core.tcp_model import SEGMENT_BYTES
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.intrinsics import count_trailing_zeros, prefetch_item
 from gact.runtime.sim.kernel.layout import NONE, Arrays
+from gact.transport.link_time import MAX_CONTROL_BYTES
 
 _LINE_COLUMN_COUNT = 8
 _LINE_COUNT = 32
@@ -44,8 +44,9 @@ def prefetch_event(arrays: Arrays, index: int) -> None:
 def prefetch_connection(arrays: Arrays, node: int, peer: int, message: int) -> None:
     """These tables have an entry per pair of nodes, which has left the cache since its last use."""
     run, process = arrays.run[0], arrays.processes[node]
+    if arrays.objects[message].size_bytes > MAX_CONTROL_BYTES:
+        prefetch_item(arrays.connections, node * run.node_count + peer)
+        return
     has_row = process.arrival_row != NONE and process.last_arrival_us > run.event_us
     row = process.arrival_row if has_row else run.spare_arrival_row
     prefetch_item(arrays.last_arrivals_us, row * arrays.last_arrivals_us.shape[1] + peer)
-    if run.congestion_control and arrays.objects[message].size_bytes > SEGMENT_BYTES:
-        prefetch_item(arrays.connections, node * run.node_count + peer)

@@ -138,6 +138,7 @@ def crash_nodes(arrays: Arrays, now_us: int, count: int) -> None:
         process = arrays.processes[node]
         stop_node(arrays, node)
         process.crash_us, process.busy_until_us, process.bulk_queued_us = now_us, 0, 0
+        process.control_end_us = 0
         while process.bulk_first != NONE:
             index = process.bulk_first
             process.bulk_first = arrays.events[index].next

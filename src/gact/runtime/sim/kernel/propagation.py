@@ -1,14 +1,16 @@
-"""The delay between two addresses, and the order of the messages on their connection.
+"""The delay between two addresses, and the order of the messages on each of their connections.
 
-A message never arrives before its predecessor. That needs the last arrival time of each pair, but
-only until it has passed: a node keeps its latest pair in its record, and borrows a row of
-`last_arrivals_us` while messages to other destinations are in flight. Each session owns a row.
+A message never arrives before its predecessor. A data connection has the last arrival time in its
+record. The others need it only until it has passed: a node keeps its latest pair in its record, and
+borrows a row of `last_arrivals_us` while messages to other destinations are in flight. Each session
+owns a row.
 """
 
 from gact.faults.links import combine_link_faults
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.randomness import draw_fraction
+from gact.transport.link_time import MAX_CONTROL_BYTES
 
 
 def get_link_fault(
@@ -52,10 +54,16 @@ def draw_delay_us(arrays: Arrays, source: int, destination: int) -> int:
     return delay_us
 
 
-def draw_arrival_us(arrays: Arrays, source: int, destination: int, time_us: int) -> int:
+def draw_arrival_us(
+    arrays: Arrays, source: int, destination: int, size_bytes: int, time_us: int
+) -> int:
     run, process = arrays.run[0], arrays.processes[source]
     jitter_us = arrays.region_jitters_us[process.region, arrays.processes[destination].region]
     arrival_us = time_us + int(jitter_us * draw_fraction(arrays, layout.JITTER_STREAM))
+    if size_bytes > MAX_CONTROL_BYTES and max(source, destination) < run.node_count:
+        connection = arrays.connections[source, destination]
+        connection.last_arrival_us = arrival_us = max(arrival_us, connection.last_arrival_us)
+        return arrival_us
     if process.last_arrival_us <= run.event_us and source < run.node_count:
         process.arrival_row, process.last_destination = NONE, destination
     elif process.arrival_row == NONE and destination != process.last_destination:

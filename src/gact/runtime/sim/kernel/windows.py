@@ -1,7 +1,8 @@
 """Applies `tcp_model` to the connections between addresses.
 
 `connections` has a column per node. Its rows are each address's connections to the nodes, and then
-the nodes' connections to each session.
+the nodes' connections to each session. Between two nodes it is the data connection: the messages
+of the control connection fit into TCP's initial window.
 """
 
 from gact.core import tcp_model
@@ -54,3 +55,4 @@ def close_connections(arrays: Arrays, node: int) -> None:
         connections[row, node].window_bytes = connections[row, node].flight_us = 0
     for column in range(connections.shape[1]):
         connections[node, column].window_bytes = connections[node, column].flight_us = 0
+        connections[node, column].last_arrival_us = 0
