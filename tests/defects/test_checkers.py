@@ -215,6 +215,7 @@ FETCHING = {
     "duration_s": 20,
     "cluster": {"node_count": 16, "direct_broadcast_bytes": 0},
     "faults": [{"kind": "crash", "nodes": "6-9", "window_s": [10.3, 16]}],
+    "byzantine": [{"behavior": "withhold-payload", "nodes": "1"}],
 }
 PEER_ADVISOR = {"kind": "scripted", "phases": [{"peers": [2, 3]}]}
 
