@@ -101,4 +101,4 @@ shares across states would remove most of that.
   runs exercise the real code.
 - A faulty leader can overstate `sent_count`, and so make later leaders send the parity of f withholding relays.
 - A region with one group has no neighbor nearby, so it relies on parity and on fetches from other regions.
-- Uploads go ahead only to the baseline leader, so an advised leader starts with cold connections.
+- Uploads went ahead only to the baseline leader, which was [unfair to advised ones](uploads-ahead.md).

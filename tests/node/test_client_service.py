@@ -128,3 +128,14 @@ def test_submit_has_a_bounded_number_of_requests():
     packet = encode_packet(Submit((requests[0],) * (MAX_DECODED_REQUEST_COUNT + 1), 0, 0, 0))
     with pytest.raises(ProtocolError, match="length"):
         decode_packet(packet.body, packet.digest, False)
+
+
+@pytest.mark.parametrize("is_continuation", [0, 1])
+def test_leader_repeats_an_acknowledgement_only_if_it_is_asked(is_continuation):
+    network = ScriptedNetwork()
+    leader = network.get_leader(1)
+    network.submit_requests(network.build_request(), nodes=[leader])
+    network.run_until(lambda: network.list_sent(Acknowledgement, leader))
+    submit = Submit((network.build_request(),), 1, 0, 0, is_continuation=is_continuation)
+    network.deliver(4, leader, submit)
+    assert len(network.list_sent(Acknowledgement, leader)) == 2 - is_continuation

@@ -17,6 +17,7 @@ from gact.client.session_row import (
     IS_HEAD_OWN,
     LIMIT_BYTES,
     LINK_FREE_US,
+    NOMINEE_COUNT,
     NOT_OWNED,
     OFFERED_COUNT,
     OPEN_BYTES,
@@ -132,7 +133,7 @@ def send_requests(
     max_queued_us: int,
     bytes_per_s: int,
     leader: int,
-    next_leader: int,
+    next_leaders: IntArray,
     view: int,
     submits: IntArray,
     deadline_us: IntArray,
@@ -140,8 +141,8 @@ def send_requests(
     """Return the number of `submits`. Lower `deadline_us[0]` to each new timer.
 
     A session sends the requests within UNSOLICITED_BYTES, and offers the rest of LIMIT_BYTES.
-    `next_leader` gets the former too, in full submits only. Its connection is then past slow start
-    when its view begins, and the backlog has already crossed it.
+    The two `next_leaders` get the former too, in full submits only. Their connections are then past
+    slow start when the next view begins, and the backlog has already crossed them.
     """
     count = end = awaited_end = 0
     for session in range(session_count):
@@ -180,6 +181,7 @@ def send_requests(
                 break
             submit, count = count * submit_row.WIDTH, count + 1
             _add_submit(sessions, session, heads, leader, view, submits, submit)
+            submits[submit + submit_row.IS_CONTINUATION] = index > start
             index = _fill_submit(requests, index, sent_stop, submits, submit)
             _occupy_link(
                 sessions, row, now_us, bytes_per_s, submits[submit + submit_row.SIZE_BYTES]
@@ -189,17 +191,18 @@ def send_requests(
             submit, count = count * submit_row.WIDTH, count + 1
             _add_submit(sessions, session, heads, leader, view, submits, submit)
             describe_offer(sessions, session, requests, index, stop, submits, submit)
-        ahead_index = start + sessions[row + AHEAD_COUNT]
-        while next_leader != NO_NODE and sessions[row + LINK_FREE_US] <= now_us + max_queued_us:
-            submit = count * submit_row.WIDTH
-            _add_submit(sessions, session, heads, next_leader, view, submits, submit)
-            ahead_index = _fill_submit(requests, ahead_index, unsolicited_stop, submits, submit)
-            if ahead_index >= unsolicited_stop:  # the submit is not full
-                break
-            _occupy_link(
-                sessions, row, now_us, bytes_per_s, submits[submit + submit_row.SIZE_BYTES]
-            )
-            sessions[row + AHEAD_COUNT], count = ahead_index - start, count + 1
+        for rank in range(2):
+            node, column = next_leaders[rank], row + AHEAD_COUNT + rank
+            while node != NO_NODE and sessions[row + LINK_FREE_US] <= now_us + max_queued_us:
+                submit, index = count * submit_row.WIDTH, start + sessions[column]
+                _add_submit(sessions, session, heads, node, view, submits, submit)
+                submits[submit + submit_row.IS_CONTINUATION] = 1
+                index = _fill_submit(requests, index, unsolicited_stop, submits, submit)
+                if index >= unsolicited_stop:  # the submit is not full
+                    break
+                size_bytes = submits[submit + submit_row.SIZE_BYTES]
+                _occupy_link(sessions, row, now_us, bytes_per_s, size_bytes)
+                sessions[column], count = index - start, count + 1
     return count
 
 
@@ -341,9 +344,8 @@ def acknowledge_requests(
                 start += count
                 sessions[row + OPEN_COUNT], sessions[row + IS_HEAD_OWN] = end - start, 1
                 sessions[row + OPEN_BYTES] -= size_bytes
-                sessions[row + SENT_COUNT] = max(sessions[row + SENT_COUNT] - count, 0)
-                sessions[row + AHEAD_COUNT] = max(sessions[row + AHEAD_COUNT] - count, 0)
-                sessions[row + OFFERED_COUNT] = max(sessions[row + OFFERED_COUNT] - count, 0)
+                for column in range(row + SENT_COUNT, row + NOMINEE_COUNT + 1):
+                    sessions[column] = max(sessions[column] - count, 0)
                 sessions[row + HAS_UNSENT] |= sessions[row + OFFERED_COUNT] < end - start
                 doubled_bytes = 2 * sessions[row + UNSOLICITED_BYTES]
                 sessions[row + UNSOLICITED_BYTES] = min(doubled_bytes, max_unsolicited_bytes)

@@ -108,7 +108,8 @@ class Router:
         self._listener = listener
         self._retry_limiter = RetryLimiter(sessions, retry_interval_us)
         self._tracker = LeaderTracker(shared)
-        self._sends_ahead, self._next_leader = is_slow_start_costly(shared.config), NO_NODE
+        self._next_leaders = np.full(2, NO_NODE)  # by column of AHEAD_COUNTS
+        self._select_next_leaders(NO_NODE)
         initial_bytes, *limits = compute_send_limits(shared.config)
         self._min_limit_bytes, self._max_limit_bytes = limits
         sessions.rows[:, session_row.LIMIT_BYTES] = initial_bytes
@@ -161,6 +162,7 @@ class Router:
         elif type(reply) is Redirect:
             if self._tracker.adopt_certificates(now_us, reply.certificates):
                 self._change_leader(now_us)
+                self._select_next_leaders(reply.nominee)
         elif isinstance(reply, SessionReply) and self._sessions.is_owned(reply.session):
             if isinstance(reply, ResultNotice):
                 self._get_downloads(reply.session).handle_notice(now_us, sender, reply)
@@ -251,15 +253,12 @@ class Router:
 
     def _send_requests(self, now_us: int) -> IntArray:
         sessions, tracker, requests = self._sessions, self._tracker, self._sessions.requests.rows
-        row_count = 2 * len(requests) + len(sessions.awaited) + 1
+        row_count = 4 * len(requests) + len(sessions.awaited) + 1
         submits = np.empty((row_count, submit_row.WIDTH), np.int64)
-        if self._sends_ahead and (node := tracker.get_fallback_leader()) != self._next_leader:
-            self._next_leader, sessions.rows[:, session_row.AHEAD_COUNT] = node, 0
-        next_leader = NO_NODE if self._next_leader == tracker.leader else self._next_leader
         deadline_us = np.array([self.deadline_us])
         tables = sessions.rows, len(sessions.rows), sessions.heads, requests, sessions.awaited
         times_us = now_us, now_us + self._retry_interval_us, self._refusal_delay_us
-        link = self._bytes_per_s, tracker.leader, next_leader, tracker.view
+        link = self._bytes_per_s, tracker.leader, self._next_leaders, tracker.view
         count = kernels.send_requests(*tables, *times_us, *link, submits, deadline_us)
         self.deadline_us, self._has_unsent = deadline_us.item(), False
         return submits[:count]
@@ -281,13 +280,21 @@ class Router:
             turns = (ranks + 89 * self._tracker.view) % ranks[-1]
             resume_us += rows[:, session_row.BACKOFF_US] * turns // ranks[-1]
         # The last request that went ahead goes again, so a leader that has lost them refuses it.
-        held_counts = (rows[:, session_row.AHEAD_COUNT] - 1).clip(0)
-        self._resume_sending(
-            rows, held_counts * (self._tracker.leader == self._next_leader), resume_us
-        )
-        rows[:, session_row.AHEAD_COUNT] = 0
+        counts = rows[:, session_row.AHEAD_COUNTS] @ (self._next_leaders == self._tracker.leader)
+        self._resume_sending(rows, np.maximum(counts - 1, 0), resume_us)
         if self._load.active_count:
             self._advance_result_queries(now_us)
+
+    def _select_next_leaders(self, nominee: int) -> None:
+        """The baseline leader follows a timeout, so an unproven `nominee` never replaces it."""
+        config, tracker = self._shared.config, self._tracker
+        if is_slow_start_costly(config):
+            fallback = tracker.get_fallback_leader()
+            self._next_leaders[:] = [
+                node if 0 <= node < config.node_count and node != tracker.leader else NO_NODE
+                for node in (fallback, NO_NODE if nominee == fallback else nominee)
+            ]
+            self._sessions.rows[:, session_row.AHEAD_COUNTS] = 0
 
     def _advance_result_queries(self, now_us: int) -> None:
         """A redirect has arrived, so a missing result is probably lost and not behind congestion.

@@ -72,8 +72,7 @@ class Sessions:
         open_requests = self.requests.select_rows(indexes[own])
         self.requests = self.requests.select_rows(np.delete(indexes, own))
         self.rows[session, [session_row.OPEN_COUNT, session_row.OPEN_BYTES]] = 0
-        columns = session_row.SENT_COUNT, session_row.OFFERED_COUNT, session_row.AHEAD_COUNT
-        self.rows[session, columns] = 0
+        self.rows[session, session_row.SENT_COUNT : session_row.NOMINEE_COUNT + 1] = 0
         return open_requests
 
     def _add_requests(self, new: RequestTable) -> None:

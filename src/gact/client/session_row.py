@@ -13,7 +13,8 @@
     HAS_NEW_LEADER,  # which does not know of this session yet
     SENT_COUNT,  # of the open requests, to the current leader
     OFFERED_COUNT,  # of the open requests, sent or offered to the current leader
-    AHEAD_COUNT,  # of the open requests, sent to the next leader before its view
+    AHEAD_COUNT,  # of the open requests, sent to the next baseline leader before its view
+    NOMINEE_COUNT,  # likewise, to the nominee for that view
     WAITING_VIEW,  # of the last acknowledgement, or of the first request after it
     RESUME_US,  # NEVER unless sending is suspended
     LINK_FREE_US,  # when the submitted requests have left, at the declared bandwidth
@@ -28,7 +29,8 @@
     RESULT_QUERY_COUNT,
     OVERDUE_SEQUENCE,  # the head at the first query for the oldest awaited result
     WIDTH,
-) = range(26)
+) = range(27)
 
+AHEAD_COUNTS = slice(AHEAD_COUNT, NOMINEE_COUNT + 1)
 NOT_OWNED = -1
 OUTCOME_WIDTH = 5  # see `OutcomeListener.handle_acknowledgements`

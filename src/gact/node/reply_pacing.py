@@ -111,10 +111,11 @@ class ReplyPacer:
     def _merge_acknowledgements(
         self, now_us: int, replies: list[list[int]], submits: IntArray
     ) -> dict[int, int]:
-        """A submit that causes no acknowledgement shows that its session has the waiting one."""
+        """A session that asks and causes no acknowledgement has the waiting one."""
         sort_keys_us = dict(self._load_backlog().sort_keys_us)
         due_sessions = [session for _, session, has_head, *_ in replies if has_head]
-        for session in set(submits[:, submit_row.SESSION].tolist()).difference(due_sessions):
+        asking = submits[submits[:, submit_row.IS_CONTINUATION] == 0, submit_row.SESSION]
+        for session in set(asking.tolist()).difference(due_sessions):
             sort_keys_us.pop(session, None)
         for session in due_sessions:
             rank = (session + read_exact(self._environment.node_id)) % RANK_COUNT

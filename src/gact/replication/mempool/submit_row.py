@@ -17,8 +17,9 @@
     WAITING_VIEW,
     ENDS_UPLOAD,
     KNOWN_ACTIVE_COUNT,
+    IS_CONTINUATION,
     WIDTH,
-) = range(17)
+) = range(18)
 
 # Flags of several submits.
 HAS_QUERIES = 1  # one names an overdue result

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from gact.core.config import NO_NODE
 from gact.replication.messages.blocks import Certificates, Header, QuorumCertificate
 from gact.replication.messages.encoding import WireStruct
 from gact.state.commands import Request
@@ -25,6 +26,8 @@ class Submit(WireStruct, frozen=True, tag=16):
     is above `view`. For the next few views it sends a `Redirect` at each view entry. It sends
     acknowledgements and results as blocks commit, if it leads or was sent the requests.
 
+    Only a leader acknowledges a continuation, and it repeats no acknowledgement for one.
+
     A client may offer requests instead of sending them. If the node lacks any, it answers with an
     `UploadGrant` when its link has room. A `ResultNotice` precedes or replaces large results.
     """
@@ -41,6 +44,7 @@ class Submit(WireStruct, frozen=True, tag=16):
     waiting_view: int = 0  # in which the session began to wait for its next acknowledgement
     ends_upload: int = 0  # 1: the last message in answer to an `UploadGrant`
     known_active_count: int = 0  # by a recent `LoadNotice`; a node that counts more sends another
+    is_continuation: int = 0  # 1: it only streams requests to the leader, or ahead to the next one
 
 
 class Acknowledgement(WireStruct, frozen=True, tag=17):
@@ -63,6 +67,7 @@ class Redirect(WireStruct, frozen=True, tag=19):
     """The certificates name the current round and its leader."""
 
     certificates: Certificates
+    nominee: int = NO_NODE  # of the sender's guard, for the following view; it has no proof
 
 
 class Refusal(WireStruct, frozen=True, tag=20):
