@@ -66,6 +66,8 @@ CASES = {
         script_advice({}),
         SEVEN_NODES,
         {"byzantine": [CENSOR]},
+        # A retry sends so small a request to several nodes. Of a larger one, only one gets a copy.
+        {"load": {"rate_per_s": 20, "session_count": 2, "key_count": 10}},
         {"guard": {"success_streak_round_count": 2, "max_pending_age_ms": 500}},
     ),
     "session-omitted": expect_alarm(

@@ -133,8 +133,8 @@ def send_requests(
     max_queued_us: int,
     bytes_per_s: int,
     leader: int,
-    next_leaders: IntArray,
     view: int,
+    next_leaders: IntArray,
     submits: IntArray,
     deadline_us: IntArray,
 ) -> int:

@@ -258,8 +258,10 @@ class Router:
         deadline_us = np.array([self.deadline_us])
         tables = sessions.rows, len(sessions.rows), sessions.heads, requests, sessions.awaited
         times_us = now_us, now_us + self._retry_interval_us, self._refusal_delay_us
-        link = self._bytes_per_s, tracker.leader, self._next_leaders, tracker.view
-        count = kernels.send_requests(*tables, *times_us, *link, submits, deadline_us)
+        link = self._bytes_per_s, tracker.leader, tracker.view
+        count = kernels.send_requests(
+            *tables, *times_us, *link, self._next_leaders, submits, deadline_us
+        )
         self.deadline_us, self._has_unsent = deadline_us.item(), False
         return submits[:count]
 
