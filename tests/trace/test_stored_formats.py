@@ -25,6 +25,7 @@ from gact.evidence.entries import (
     RecordedEvent,
     RequestSpan,
     SelectedSource,
+    SentFinalizeVote,
     SentPayload,
     SentPieces,
     SentProposal,
@@ -124,6 +125,7 @@ VERSION_6_RECORDS = [
         ),
         0,
     ],
+    [SentFinalizeVote(round=10, block_digest=b"digest"), 0],
 ]
 
 

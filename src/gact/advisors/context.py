@@ -23,6 +23,8 @@ class AdvisorContext(Struct, frozen=True, kw_only=True):
     round_interval_ms: int
     base_timeout_ms: int
     baseline_batch_limit: int
+    protocol: str = "jolteon"
+    view_round_count: int = 4  # the consecutive rounds of one leader
     regions: tuple[str, ...]
     node_regions: tuple[int, ...]  # each node's index in `regions`
     # By node, as configured. They do not show faults.
@@ -46,6 +48,8 @@ def build_context(spec: ExperimentSpec, config: ClusterConfig) -> AdvisorContext
         node_count=config.node_count,
         f=config.f,
         quorum=config.quorum,
+        protocol=config.protocol,
+        view_round_count=config.views.round_count,
         round_interval_ms=config.round_interval_us // 1000,
         base_timeout_ms=config.base_timeout_us // 1000,
         baseline_batch_limit=spec.guard.get_baseline_batch_limit(),

@@ -39,7 +39,6 @@ FEATURE_NAMES = (
 )
 MAX_FEATURE = 10.0
 ACTION_NAMES = ("timeout_ms", "batch_limit", "leader_order", "peers")
-_VIEW_ROUND_COUNT = 4
 _ORDER_LENGTH = 16
 
 
@@ -59,13 +58,14 @@ class PolicyAdapter:
     def compute_features(self, observation: Mapping[str, Any]) -> Any:
         """Return a member of the observation space. `observation` may be an exported row."""
         clients, views = observation["clients"] or {}, observation["leader_outcomes"]
+        round_count = self.context.view_round_count
         fractions = (
             observation["trigger"] == "timeout",
             observation["trigger"] == "tc",
             observation["mode"] == "advised",
             observation["leader"] in observation["live_nodes"],
             observation["is_block_full"],
-            (observation["round"] - 1) % _VIEW_ROUND_COUNT / (_VIEW_ROUND_COUNT - 1),
+            (observation["round"] - 1) % round_count / max(round_count - 1, 1),
             len(observation["live_nodes"]) / observation["node_count"],
             sum(view["has_failed"] for view in views) / max(len(views), 1),
             sum(view["was_advised"] for view in views) / max(len(views), 1),
@@ -124,7 +124,7 @@ class PolicyAdapter:
 
     def _rank_nodes(self, observation: Record) -> list[int]:
         """The costs are coarse, because most guards must hold the same order."""
-        slow_us = 1500 * _VIEW_ROUND_COUNT * max(self.context.round_interval_ms, 1)
+        slow_us = 1500 * self.context.view_round_count * max(self.context.round_interval_ms, 1)
         for view in observation.leader_outcomes:
             self._view_costs[view.leader] = view.duration_us // slow_us + 1000 * view.has_failed
         return sorted(observation.live_nodes, key=lambda node: self._view_costs.get(node, 0))

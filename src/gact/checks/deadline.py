@@ -5,6 +5,7 @@ from itertools import groupby
 
 import numpy as np
 
+from gact.checks.protocol.registry import COMMIT_RULE_CHECKERS
 from gact.evidence.entries import CommittedBlock
 from gact.evidence.protocol import ProtocolConstants
 from gact.spec.experiment import ExperimentSpec
@@ -33,22 +34,28 @@ class Deadlines:
             collection_ms *= 2 + cluster.node_count // self._protocol.collectors_per_base_timeout
         # A suspicion of a correct leader ends within the time of one more view.
         view_count = run_length + _EXTRA_VIEW_COUNT + (cluster.leader_schedule == "reputation")
+        if self._spec.byzantine and COMMIT_RULE_CHECKERS[cluster.protocol].can_withhold_commits:
+            # No view fails, so advice may name faulty leaders until a reserved one is correct.
+            view_count += self._count_views_to_reserved_leader(faulty_nodes)
         return 1000 * view_count * (self._round_ms + collection_ms)
 
     def compute_session_deadline_us(self, faulty_nodes: frozenset[int]) -> int:
         deadline_us = 2 * self.compute_commit_deadline_us(faulty_nodes)
         deadline_us += 1000 * self._spec.load.retry_interval_ms
         if self._spec.byzantine:
-            period = self._protocol.reserved_view_period
-            reserved_leaders = self._leaders[period - 1 :: period]
-            run_length = _measure_longest_run(reserved_leaders, faulty_nodes)
-            view_count = period * (run_length + 1)
+            view_count = self._count_views_to_reserved_leader(faulty_nodes)
             deadline_us += 1000 * view_count * self._protocol.view_round_count * self._round_ms
         return deadline_us
 
     def compute_turn_delay_us(self, full_block_count: int) -> int:
         """Sessions take turns in full blocks, and up to half of a view's blocks are empty."""
         return 2000 * self._round_ms * min(self._spec.load.session_count - 1, full_block_count)
+
+    def _count_views_to_reserved_leader(self, faulty_nodes: frozenset[int]) -> int:
+        period = self._protocol.reserved_view_period
+        return period * (
+            _measure_longest_run(self._leaders[period - 1 :: period], faulty_nodes) + 1
+        )
 
 
 class SessionTurns:

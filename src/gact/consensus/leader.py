@@ -50,10 +50,12 @@ def handle_timer(replica: Replica) -> Proposal | None:
     if replica.leader.handover is not None:
         replica.effects.append(Broadcast(replica.leader.handover))
         replica.leader = replace(replica.leader, handover=None)
-    execution = replica.shared.protocol.get_child_execution(replica.tree, parent)
+    protocol = replica.shared.protocol
+    commit_qc = protocol.select_commit_qc(replica.tree, parent)
+    execution = protocol.get_child_execution(replica.tree, parent, commit_qc)
     if execution is None or not _may_propose(replica):
         return None
-    unsigned = build_unsigned_proposal(replica, parent, execution)
+    unsigned = build_unsigned_proposal(replica, parent, execution, commit_qc)
     replica.safety, header, record = safety_rules.sign_header(
         replica.safety, environment.get_signer(), replica.config.cluster_id, unsigned.header
     )
@@ -64,7 +66,7 @@ def handle_timer(replica: Replica) -> Proposal | None:
     _VOTES.clear_shares(environment)
     replica.effects.append(Persist(record, sync=True))
     environment[PROPOSAL_TIME] = environment.now_us
-    delay_us = 2 * _get_resend_interval_us(replica)
+    delay_us = 2 * get_resend_interval_us(replica)
     delay_us += replica.shared.relay_tree.estimate_path_us(header)
     environment[HEADER_TIMER] = environment.now_us + delay_us
     return block.proposal
@@ -78,7 +80,7 @@ def resend_header(replica: Replica) -> None:
         return
     replica.effects.append(Broadcast(block.header))
     resend_pieces(replica, block.proposal)
-    environment[HEADER_TIMER] = environment.now_us + _get_resend_interval_us(replica)
+    environment[HEADER_TIMER] = environment.now_us + get_resend_interval_us(replica)
 
 
 def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:
@@ -110,7 +112,7 @@ def collect_vote(replica: Replica, vote: Vote) -> QuorumCertificate | None:
     return QuorumCertificate(block.round, block.digest, nominee, voters, endorsers, signature)
 
 
-def _get_resend_interval_us(replica: Replica) -> int:
+def get_resend_interval_us(replica: Replica) -> int:
     """It grows with the timeout, and leaves most of the link to the payload."""
     config = replica.config
     timeout_us = get_maximum(config.base_timeout_us, get_binding_timeout_us(replica.environment))

@@ -2,13 +2,15 @@
 
 from functools import partial
 
+from msgspec.structs import asdict
+
 from gact.consensus import suspicion
 from gact.core.config import NO_NODE
 from gact.core.local import read_exact
 from gact.core.local_parameters import BATCH_LIMIT
 from gact.replication.blocks import Block, extend_recent_leaders, may_carry_payload
 from gact.replication.mempool.requests import load_mempool
-from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.blocks import CommittingHeader, Header, Proposal, QuorumCertificate
 from gact.replication.replica import Replica
 from gact.replication.result_limit import limit_results
 from gact.state import snapshots
@@ -17,7 +19,10 @@ from gact.state.requests import NO_REQUESTS
 
 
 def build_unsigned_proposal(
-    replica: Replica, parent: Block, execution: ExecutionDigests
+    replica: Replica,
+    parent: Block,
+    execution: ExecutionDigests,
+    commit_qc: QuorumCertificate | None,
 ) -> Proposal:
     entry, parameters = replica.entry, replica.parameters
     # The parent's digest varies the first session without a period that leaders could share.
@@ -47,6 +52,8 @@ def build_unsigned_proposal(
         snapshot_version=snapshots.FORMAT_VERSION,
         **validator.describe_payload(requests, parent.head_rows),
     )
+    if commit_qc is not None:
+        header = CommittingHeader(**asdict(header), commit_qc=commit_qc)
     return Proposal(header, validator.content.export_requests(requests))
 
 

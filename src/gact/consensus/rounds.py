@@ -91,6 +91,7 @@ def adopt_entry(replica: Replica, entry: RoundEntry) -> None:
 
 def update_after_progress(replica: Replica) -> None:
     """Update what depends on the round, the highest QC or the tip."""
+    replica.shared.protocol.handle_progress(replica)
     sync.update_timer(replica)
     restart.update_progress(replica)
     leader.schedule_proposal(replica)
@@ -111,6 +112,7 @@ def _enter_round(replica: Replica, previous: RoundEntry) -> None:
         replica.environment[_VIEW_START] = replica.environment[ROUND_START]
         suspicion.watch_leaders(replica, previous)
     shares.broadcast_proofs(replica)
+    replica.shared.protocol.handle_entry(replica, previous)
 
 
 def _measure_since(replica: Replica, start: Register) -> int:

@@ -33,8 +33,7 @@ class SigningRefusedError(Exception):
 
 def restore_record(state: SafetyState, record: SafetyRecord) -> SafetyState:
     return replace(
-        state,
-        voted_round=max(state.voted_round, record.voted_round),
+        state.give_up_rounds(record.voted_round),
         proposed_round=max(state.proposed_round, record.proposed_round),
         locked_round=max(state.locked_round, record.certificates.high_qc.round),
     )
@@ -46,8 +45,8 @@ def suspend_voting(state: SafetyState) -> SafetyState:
 
 def resume_after(state: SafetyState, round_number: int) -> SafetyState:
     """Allow votes and proposals again, in rounds above `round_number` only."""
-    voted_round = max(state.voted_round, round_number)
-    return replace(leave_round(state, round_number), voted_round=voted_round, is_suspended=False)
+    state = leave_round(state, round_number).give_up_rounds(round_number)
+    return replace(state, is_suspended=False)
 
 
 def leave_round(state: SafetyState, round_number: int) -> SafetyState:
@@ -92,7 +91,7 @@ def sign_timeout(
 ) -> tuple[SafetyState, Timeout, SafetyRecord]:
     _check_lock(entry.high_qc.round, state.locked_round)
     last_round = entry.last_round
-    state = replace(state, voted_round=max(state.voted_round, last_round))
+    state = state.give_up_rounds(last_round)
     statement = build_timeout_statement(cluster_id, last_round, entry.high_qc.round)
     timeout = Timeout(last_round, entry.certificates, *sign_statement(signer, statement))
     return state, timeout, state.build_record(entry.certificates)

@@ -9,7 +9,7 @@ from gact.replication.result_limit import has_bounded_results
 
 def send_vote(replica: Replica, block: Block, parent: Block) -> None:
     header, tree = block.header, replica.tree
-    execution = replica.shared.protocol.get_child_execution(tree, parent)
+    execution = replica.shared.protocol.get_child_execution(tree, parent, header.get_commit_qc())
     # A node whose log has passed the parent cannot rely on having its execution digests.
     if parent.round < tree.committed.round or header.execution != execution:
         return

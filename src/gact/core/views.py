@@ -48,10 +48,6 @@ VIEW_LAYOUTS: dict[ProtocolName, ViewLayout] = {"jolteon": JOLTEON_VIEWS}
 SPAN_ROUND_COUNT = 4
 """The guard smooths its measurements over a span of rounds, whatever the length of a view."""
 
-VIEW_ROUND_COUNT = JOLTEON_VIEWS.round_count
-get_view, get_last_round = JOLTEON_VIEWS.get_view, JOLTEON_VIEWS.get_last_round
-count_lookahead_views = JOLTEON_VIEWS.count_lookahead_views
-
 
 def is_reserved_view(view: int) -> bool:
     return view % RESERVED_VIEW_PERIOD == 0

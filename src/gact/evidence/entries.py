@@ -282,6 +282,13 @@ class SentPieces(Stored, frozen=True, tag=21):
     attempt: Integer
 
 
+class SentFinalizeVote(Stored, frozen=True, tag=22):
+    """The runtime released a finalize vote. Value: 0."""
+
+    round: Integer
+    block_digest: bytes
+
+
 Entry = (
     Delivery
     | Arrival
@@ -305,6 +312,7 @@ Entry = (
     | AdvisedWord
     | EffectiveWord
     | SentPieces
+    | SentFinalizeVote
 )
 WORD_TYPES = DeliveredWord, AdvisedWord, EffectiveWord
 ENTRY_TYPES: tuple[type[Entry], ...] = get_args(Entry)

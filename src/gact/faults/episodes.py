@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from gact.core.views import RESERVED_VIEW_PERIOD, VIEW_ROUND_COUNT, count_lookahead_views
+from gact.core.views import RESERVED_VIEW_PERIOD
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 from gact.spec.faults import ByzantineSpec, FaultSpec
 from gact.spec.simulator import ForksSpec
@@ -132,7 +132,9 @@ def _add_probe_times(
     cluster, view_s = spec.cluster, get_view_duration_s(spec)
     wait_ms = max(cluster.base_timeout_ms, spec.guard.timeout_envelope_ms[1])
     times_ms = wait_ms, cluster.base_timeout_ms, cluster.min_round_interval_ms
-    view_count = count_lookahead_views(*(1000 * x for x in times_ms)) + 1 - LEAD_IN_VIEW_COUNT
+    view_count = (
+        cluster.views.count_lookahead_views(*(1000 * x for x in times_ms)) + 1 - LEAD_IN_VIEW_COUNT
+    )
     has_probes = cluster.leader_schedule == "reputation"
     windows_s = sorted(x.window_s for x in transitions if has_probes and x.kind != "burst")
     last_ends_s = [0, *accumulate((end_s for _, end_s in windows_s), max)]
@@ -272,7 +274,7 @@ def estimate_fork_duration_s(spec: ExperimentSpec) -> int:
 
 def get_view_duration_s(spec: ExperimentSpec) -> float:
     """Return the shortest possible one."""
-    return VIEW_ROUND_COUNT * spec.cluster.min_round_interval_ms / 1000
+    return spec.cluster.views.round_count * spec.cluster.min_round_interval_ms / 1000
 
 
 def get_cycle_duration_s(spec: ExperimentSpec) -> float:

@@ -86,6 +86,9 @@ class BuiltinBaseline(Struct, frozen=True):
         elif facts.trigger == "qc" and self.window.views.starts_view(facts.round):
             failure_count, delay_exponent = 0, delay_exponent + _DELAY_STEP_COUNT
             exponent = self._revoke_backoff(window.samples, exponent)
+            if self.window.views.round_count == 1 and _is_qc_late(state.view):
+                # In a longer view a TC would follow. Here only the commit is lost.
+                exponent = min(state.timeout_exponent + 1, len(self.timeouts_ms) - 1)
         else:
             view = self._advance_view(state.view, facts)
         # Rounds that are slow at any block size lengthen the timeout before a view fails.
@@ -146,6 +149,10 @@ class BuiltinBaseline(Struct, frozen=True):
         timeouts_ms = self.timeouts_ms
         max_exponent = min(exponent, len(timeouts_ms) - 1)
         return bisect_left(timeouts_ms, _TIMEOUT_ROUND_COUNT * round_ms, hi=max_exponent)
+
+
+def _is_qc_late(view: ViewProgress) -> bool:
+    return view.expiry_count > 0 and not view.is_ended_early
 
 
 def _is_timeout_too_short(state: BaselineState, facts: Facts) -> bool:

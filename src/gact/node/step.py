@@ -95,7 +95,11 @@ class CorrectLogic:
         if mode == state.mode and all(map(is_, next_fields, fields)):
             return state, effects
         current, view = ReplicaState(*next_fields), replica.entry.view
-        has_progressed = current.tree.tip is not previous.tree.tip or view != previous.entry.view
+        has_progressed = (
+            current.tree.tip is not previous.tree.tip
+            or current.tree.committed is not previous.tree.committed
+            or view != previous.entry.view
+        )
         if has_progressed and handler is not None and environment[PUBLISHING_VIEW] <= view:
             ClientService(shared, current, environment, effects).publish_progress()
         return NodeState(current, mode), effects

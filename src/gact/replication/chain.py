@@ -5,7 +5,7 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from gact.core.effects import Persist, TraceEvent
+from gact.core.effects import Effect, Persist, TraceEvent
 from gact.core.environment import Register
 from gact.replication import block_tree
 from gact.replication.blocks import Block, may_carry_payload
@@ -87,14 +87,25 @@ def apply_qc(replica: Replica, qc: QuorumCertificate) -> None:
     replica.tree = tree
     if block is tree.tip:
         replica.full_blocks = mempool.record_block(replica.full_blocks, block)
-    if effects:
-        replica.effects += effects
-        replica.environment[COMMIT_TIME] = replica.environment.now_us
-        mempool.remove_committed(replica.environment, tree.committed.head_rows, tree.tip.head_rows)
+    _record_commits(replica, effects)
     if (checkpoint := block_tree.build_checkpoint(tree)) is not None:
         replica.tree = block_tree.prune_to_checkpoint(tree, checkpoint, retire_generation(replica))
         record = replica.safety.build_record(replica.entry.certificates)
         replica.effects.append(SaveCheckpoint(checkpoint, record, sync=False))
+
+
+def commit_block(replica: Replica, block: Block, proof: block_tree.CommitProof) -> None:
+    """Commit `block`, which is the tip or one of its ancestors, on the verified `proof`."""
+    replica.tree, effects = replica.shared.commit_block(replica.tree, block, proof)
+    _record_commits(replica, effects)
+
+
+def _record_commits(replica: Replica, effects: Sequence[Effect]) -> None:
+    tree = replica.tree
+    if effects:
+        replica.effects += effects
+        replica.environment[COMMIT_TIME] = replica.environment.now_us
+        mempool.remove_committed(replica.environment, tree.committed.head_rows, tree.tip.head_rows)
 
 
 def _admit_proposal(replica: Replica, proposal: Proposal, qc: QuorumCertificate | None) -> bool:
@@ -137,4 +148,5 @@ def _link_block(replica: Replica, proposal: Proposal, parent: Block) -> Block | 
         replica.tree = replace(replica.tree, blocks=tuple(blocks))
         if parent is not replica.tree.tip:
             apply_qc(replica, proposal.header.parent_qc)
+        replica.shared.protocol.handle_block(replica, block)
     return block

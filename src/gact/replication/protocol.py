@@ -54,6 +54,10 @@ class ConsensusProtocol(ABC):
     def update_after_progress(self, replica: "Replica") -> None:
         """The round, the highest QC or the tip has changed."""
 
+    def handle_block(self, replica: "Replica", block: Block) -> None:
+        """`block` has joined the tree, from a peer or the disk, and its parent is certified."""
+        return
+
     @abstractmethod
     def send_vote(self, replica: "Replica", block: Block, parent: Block) -> None:
         """Vote if the rules allow it. `block` is of the current round, and has joined the tree."""
@@ -64,6 +68,14 @@ class ConsensusProtocol(ABC):
     def announce_qc(self, replica: "Replica", qc: QuorumCertificate) -> None:
         """This node has formed `qc` from the votes for its block, and has adopted it."""
 
+    def handle_entry(self, replica: "Replica", previous: RoundEntry) -> None:
+        """The node has left the round of `previous`, and has the new round's parameters."""
+        return
+
+    def handle_progress(self, replica: "Replica") -> None:
+        """This begins each `update_after_progress`, and so precedes a leader's proposal."""
+        return
+
     # The commit rule.
 
     @abstractmethod
@@ -72,8 +84,14 @@ class ConsensusProtocol(ABC):
     ) -> "tuple[Block, CommitProof] | None":
         """Return the held block that `qc`, which certifies `block`, commits."""
 
+    def select_commit_qc(self, tree: "BlockTree", parent: Block) -> QuorumCertificate | None:
+        """Return the `commit_qc` of this node's proposal."""
+        return None
+
     @abstractmethod
-    def get_child_execution(self, tree: "BlockTree", parent: Block) -> ExecutionDigests | None:
+    def get_child_execution(
+        self, tree: "BlockTree", parent: Block, commit_qc: QuorumCertificate | None
+    ) -> ExecutionDigests | None:
         """Return the digests that a child of the certified `parent` must carry, if known."""
 
     @abstractmethod

@@ -1,6 +1,9 @@
 """The rounds in which a node may no longer sign. Only the voting rules compute a next state."""
 
+from typing import Self
+
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.replication.messages.blocks import Certificates
 from gact.replication.records import SafetyRecord
@@ -14,6 +17,10 @@ class SafetyState(Struct, frozen=True, gc=False):
 
     def may_propose(self, round_number: int) -> bool:
         return round_number > self.proposed_round and not self.is_suspended
+
+    def give_up_rounds(self, last_round: int) -> Self:
+        """The node has signed a timeout for the rounds through `last_round`, or may have."""
+        return replace(self, voted_round=max(self.voted_round, last_round))
 
     def build_record(self, certificates: Certificates) -> SafetyRecord:
         return SafetyRecord(self.voted_round, self.proposed_round, certificates)

@@ -40,7 +40,7 @@ class CachingVerifier(Verifier):
         super().__init__(config, scheme, schedule, genesis_qc)
         self._header_entries: dict[bytes, RoundEntry | None] = {}
         # Only values of bounded size reach these methods.
-        for name in ("_verify_qc", "_verify_groups", "get_entry"):
+        for name in ("_verify_qc", "_verify_commit_qc", "_verify_groups", "get_entry"):
             setattr(self, name, lru_cache(_CACHE_SIZE)(getattr(self, name)))
 
     def check_header(self, header: Header) -> RoundEntry | None:
@@ -132,6 +132,7 @@ class SharedWork:
         self.certify_block = cache_trees(
             partial(block_tree.certify_block, self.protocol, self.validator)
         )
+        self.commit_block = cache_trees(partial(block_tree.commit_block, self.validator))
         self.build_observation = cache_trees(
             partial(build_shared_observation, config, self.schedule)
         )

@@ -286,6 +286,7 @@ def build_cluster_config(
         preload=spec.load.build_preload(),
         max_value_bytes=max(size.size_bytes for size in spec.load.list_command_sizes()),
         has_leader_reputation=cluster.leader_schedule == "reputation",
+        protocol=cluster.protocol,
     )
     weights = spec.load.get_region_weights(network.regions)
     delays_us = compute_leader_delays_us(network, weights, config.node_count, config.quorum)

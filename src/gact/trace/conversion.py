@@ -31,6 +31,7 @@ from gact.evidence.entries import (
     PendingSince,
     RecordedOutcome,
     RequestSpan,
+    SentFinalizeVote,
     SentPayload,
     SentPieces,
     SentProposal,
@@ -41,6 +42,7 @@ from gact.evidence.entries import (
 from gact.guard import records
 from gact.replication.effects import Commit
 from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.finalization import FinalizeVote
 from gact.replication.messages.payloads import Piece
 from gact.replication.messages.rounds import Timeout, Vote
 from gact.replication.messages.unions import Message
@@ -154,10 +156,12 @@ def convert_commit(commit: Commit) -> CommittedBlock:
 
 def convert_sent_message(
     message: Message,
-) -> tuple[SentVote | SentTimeout | SentProposal | None, int]:
+) -> tuple[SentVote | SentFinalizeVote | SentTimeout | SentProposal | None, int]:
     """Return the entry, if any, and the only node that records it, or NO_NODE for any sender."""
     if isinstance(message, Vote):
         return SentVote(message.round, message.block_digest, message.nominee), NO_NODE
+    if isinstance(message, FinalizeVote):
+        return SentFinalizeVote(message.round, message.block_digest), NO_NODE
     if isinstance(message, Timeout):
         return SentTimeout(message.round), NO_NODE
     header = message.header if isinstance(message, Proposal | Piece) else message

@@ -17,6 +17,7 @@ from gact.evidence.entries import (
     Entry,
     Observation,
     RecordedEvent,
+    SentFinalizeVote,
     SentProposal,
     SentTimeout,
     SentVote,
@@ -80,7 +81,7 @@ class Recorder(ABC):
         entry, author = conversion.convert_sent_message(message)
         if entry is None or author not in (NO_NODE, node):
             return False
-        if not isinstance(entry, SentVote):
+        if not isinstance(entry, SentVote | SentFinalizeVote):
             if self._last_sent.get((node, type(entry))) == entry:
                 return False
             self._last_sent[node, type(entry)] = entry

@@ -13,7 +13,6 @@ from msgspec import Struct
 from gact.advisors.context import AdvisorContext
 from gact.advisors.observation import Observation
 from gact.arrays import IntArray
-from gact.core.views import VIEW_ROUND_COUNT
 from gact.guard.omissions import SessionActivity, add_block, take_omission
 
 _LEADER_COUNT = 24
@@ -113,7 +112,7 @@ class Estimator:
         outcomes = observation.leader_outcomes
         usual_us = max(
             min((item.duration_us for item in outcomes if not item.has_failed), default=0),
-            VIEW_ROUND_COUNT * self._context.round_interval_ms * 1000,
+            self._context.view_round_count * self._context.round_interval_ms * 1000,
         )
         for outcome in outcomes:
             if outcome.view <= self._last_view:

@@ -24,6 +24,7 @@ from gact.checks.protocol.choices import ChoiceChecker
 from gact.checks.protocol.elections import ElectionChecker
 from gact.checks.protocol.proposals import ProposalChecker
 from gact.checks.protocol.quorums import QuorumChecker
+from gact.checks.protocol.registry import COMMIT_RULE_CHECKERS
 from gact.checks.protocol.restarts import RestartChecker
 from gact.checks.protocol.suspicions import SuspicionChecker
 from gact.checks.protocol.syncs import SyncChecker
@@ -71,6 +72,9 @@ class TraceScan:
         self._rollbacks = RollbackTracker(manifest)
         self._undetected_rollbacks: list[FaultRecord] = []
         self._quorums = QuorumChecker(manifest, findings["agreement"])
+        self._commit_rule = COMMIT_RULE_CHECKERS[spec.cluster.protocol](
+            manifest, findings, self._quorums
+        )
         self._restarts = RestartChecker(manifest, findings["agreement"])
         self._elections = ElectionChecker(manifest, findings["envelope"])
         self._proposals = ProposalChecker(manifest, findings["trace"])
@@ -78,6 +82,7 @@ class TraceScan:
         self._segment_checks = [
             VotingChecker(manifest, findings["agreement"]).check_segment,
             self._quorums.check_segment,
+            self._commit_rule.check_segment,
             self._restarts.check_segment,
             self._elections.check_segment,
             self._view_ends.check_segment,
@@ -160,6 +165,7 @@ class TraceScan:
         durability.check_log(log, lost_tail_nodes)
         count_unobserved = partial(durability.count_unobserved_nodes, lost_tail_nodes)
         self._quorums.check_log(log, count_unobserved)
+        self._commit_rule.check_log(log, count_unobserved)
         self._restarts.check_log(log, self.agreement.first_commit_us)
         self._elections.check_elections(count_unobserved)
         unobserved_nodes = lost_tail_nodes.union(self._manifest.spec.list_byzantine_nodes())

@@ -23,7 +23,9 @@ class Jolteon(RoundProtocol):
         parent = tree.find_block(block.parent_digest) if _commits_parent(block.header) else None
         return None if parent is None else (parent, (block.header, qc))
 
-    def get_child_execution(self, tree: BlockTree, parent: Block) -> ExecutionDigests | None:
+    def get_child_execution(
+        self, tree: BlockTree, parent: Block, commit_qc: QuorumCertificate | None = None
+    ) -> ExecutionDigests | None:
         if not _commits_parent(parent.header):
             return parent.header.execution
         commit = tree.get_commit(parent.height - 1)

@@ -12,6 +12,7 @@ from gact.replication.blocks import BlockValidator, extend_recent_leaders
 from gact.replication.effects import Resend
 from gact.replication.messages.blocks import Certificates, Header, Proposal
 from gact.replication.messages.clients import ReadResults
+from gact.replication.messages.finalization import FinalizeVote
 from gact.replication.messages.payloads import PayloadResponse, Piece
 from gact.replication.messages.restart import PollAnswer, PollResult, RestartAnswer
 from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
@@ -21,6 +22,7 @@ from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmis
 from gact.replication.payloads.stripe_plans import StripePlan
 from gact.replication.quorum.statements import (
     build_attribution,
+    build_finalize_statement,
     build_header_statement,
     build_signal_statement,
     build_timeout_statement,
@@ -86,7 +88,7 @@ class InvalidSigner(_Forger):
     each collector has to detect it again.
     """
 
-    outgoing_types = (Header, Proposal, Piece, Vote, Timeout, TimeoutSignal)
+    outgoing_types = (Header, Proposal, Piece, Vote, FinalizeVote, Timeout, TimeoutSignal)
 
     def forge_message(self, attack: Attack, message: Message) -> Message:
         if isinstance(message, Header):
@@ -99,6 +101,8 @@ class InvalidSigner(_Forger):
             statement = build_vote_statement(
                 cluster_id, message.round, message.block_digest, message.nominee
             )
+        elif isinstance(message, FinalizeVote):
+            statement = build_finalize_statement(cluster_id, message.round, message.block_digest)
         elif isinstance(message, Timeout):
             qc_round = message.certificates.high_qc.round
             statement = build_timeout_statement(cluster_id, message.round, qc_round)

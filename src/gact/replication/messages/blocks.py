@@ -43,7 +43,7 @@ class Header(WireStruct, frozen=True, cache_hash=True, dict=True, tag=1):
     command_count: int
     is_full: bool  # the proposer's claim that a limit left commands out
     sessions_root: bytes  # Merkle root of the session heads after this block
-    execution: ExecutionDigests  # of the highest block that `parent_qc` and its chain commit
+    execution: ExecutionDigests  # of the highest block that this header and its chain commit
     signature: bytes
     # The snapshot format in force. It never decreases along a chain.
     snapshot_version: int = LEGACY_FORMAT_VERSION
@@ -51,6 +51,9 @@ class Header(WireStruct, frozen=True, cache_hash=True, dict=True, tag=1):
     @property
     def is_legacy(self) -> bool:
         return self.snapshot_version == LEGACY_FORMAT_VERSION
+
+    def get_commit_qc(self) -> QuorumCertificate | None:
+        return None
 
     def get_hashed_value(self) -> object:
         """A legacy header was hashed and signed without the field `snapshot_version`."""
@@ -62,10 +65,26 @@ class Header(WireStruct, frozen=True, cache_hash=True, dict=True, tag=1):
         return hash_fields("block", self.get_hashed_value())
 
 
+class CommittingHeader(Header, frozen=True, cache_hash=True, dict=True, kw_only=True, tag=83):
+    """Carries the commit QC of an ancestor, in a protocol whose QCs alone commit nothing."""
+
+    commit_qc: QuorumCertificate
+
+    def get_commit_qc(self) -> QuorumCertificate:
+        return self.commit_qc
+
+    def get_hashed_value(self) -> object:
+        return self
+
+
+AnyHeader = Header | CommittingHeader
+"""A message names this union, because a decoder accepts no subclass."""
+
+
 class Proposal(WireStruct, frozen=True, dict=True, tag=2):
     """A header with its payload. Commands run in the order of `requests`, grouped by session."""
 
-    header: Header
+    header: AnyHeader
     requests: tuple[Request, ...]  # see `ContentScheme.export_requests`
 
     def __hash__(self) -> int:

@@ -1,6 +1,6 @@
 """The peers' messages that carry the payload of the current round."""
 
-from gact.replication.messages.blocks import Header, Proposal
+from gact.replication.messages.blocks import AnyHeader, Proposal
 from gact.replication.messages.encoding import WireStruct
 
 
@@ -16,7 +16,7 @@ class PayloadResponse(WireStruct, frozen=True, tag=8):
 class Piece(WireStruct, frozen=True, cache_hash=True, dict=True, tag=60):
     """A part of a striped payload: of the sender's stripe or, from a leader, of the receiver's."""
 
-    header: Header
+    header: AnyHeader
     data_count: int  # any this many pieces restore the payload
     sent_count: int  # in the leader's first attempt
     attempt: int

@@ -1,6 +1,11 @@
 """The peers' messages of catch-up."""
 
-from gact.replication.messages.blocks import Certificates, Header, Proposal, QuorumCertificate
+from gact.replication.messages.blocks import (
+    AnyHeader,
+    Certificates,
+    Proposal,
+    QuorumCertificate,
+)
 from gact.replication.messages.encoding import WireStruct
 from gact.state.commands import SessionHead
 
@@ -25,7 +30,7 @@ class SyncResponse(WireStruct, frozen=True, tag=10):
 class SyncNotice(WireStruct, frozen=True, tag=48):
     """Precedes a `SyncResponse` with a large block, and proves that block's size."""
 
-    header: Header  # of the response's largest block
+    header: AnyHeader  # of the response's largest block
     qc: QuorumCertificate  # certifies `header`
     query_id: int
 
@@ -33,10 +38,10 @@ class SyncNotice(WireStruct, frozen=True, tag=48):
 class SnapshotOffer(WireStruct, frozen=True, tag=11):
     """Describes the snapshot after block `anchor`, whose digest is in `certified_header`."""
 
-    anchor: Header
+    anchor: AnyHeader
     heads: tuple[SessionHead, ...]
     chunk_digests: tuple[bytes, ...]
-    certified_header: Header
+    certified_header: AnyHeader
     qc: QuorumCertificate
 
 

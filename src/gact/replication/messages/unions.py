@@ -1,8 +1,9 @@
 """The unions of messages that runtimes decode."""
 
-from gact.replication.messages.blocks import Certificates, Header, Proposal
+from gact.replication.messages.blocks import AnyHeader, Certificates, Proposal
 from gact.replication.messages.clients import Reply, Submit
 from gact.replication.messages.encoding import WireStruct
+from gact.replication.messages.finalization import Finalization, FinalizeQuery, FinalizeVote
 from gact.replication.messages.launcher import TimeZero
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.restart import (
@@ -34,14 +35,14 @@ from gact.replication.messages.sync import (
     SyncResponse,
 )
 
-ShareMessage = Vote | Timeout | TimeoutSignal | AbstentionNotice | PollAnswer
+ShareMessage = Vote | Timeout | TimeoutSignal | AbstentionNotice | PollAnswer | FinalizeVote
 
 
 FetchQuery = PayloadQuery | SyncQuery | ChunkQuery
 
 
 PeerMessage = (
-    Header
+    AnyHeader
     | Proposal
     | Vote
     | Certificates
@@ -70,6 +71,9 @@ PeerMessage = (
     | Poll
     | PollAnswer
     | PollResult
+    | FinalizeVote
+    | FinalizeQuery
+    | Finalization
 )
 
 

@@ -20,6 +20,8 @@ from gact.replication.quorum.statements import build_piece_statement
 from gact.replication.replica import Replica
 from gact.replication.shared import SharedWork
 
+_COMMIT_ROUND_COUNT = 2  # without faults, a node's last committed block is at most this old
+
 PIECE_ORIGINS = RecordCache[tuple[Proposal, int]]("origin")
 """The proposal and the index of a piece that this process has encoded, for a replay's recording."""
 
@@ -56,10 +58,10 @@ def send_pieces(replica: Replica, proposal: Proposal) -> None:
 
 
 def count_uncommitted_views(replica: Replica) -> int:
-    """Return the number of whole views since that of the last committed block."""
-    return max(
-        replica.entry.view - replica.config.views.get_view(replica.tree.committed.round) - 1, 0
-    )
+    """Return the views since the last committed block, but not those that a commit takes."""
+    views = replica.config.views
+    view_count = replica.entry.view - views.get_view(replica.tree.committed.round)
+    return max(view_count - views.get_view(_COMMIT_ROUND_COUNT), 0)
 
 
 def record_query(replica: Replica, query: PieceQuery) -> None:

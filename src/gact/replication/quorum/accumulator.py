@@ -86,6 +86,9 @@ class Accumulator:
     def count_group(self, environment: Environment, group: int) -> int:
         return int((environment.read_table(self._groups) == group - NO_GROUP).sum())
 
+    def list_missing_senders(self, environment: Environment) -> tuple[int, ...]:
+        return tuple((environment.read_table(self._groups) == 0).nonzero()[0].tolist())
+
     def aggregate_quorum(
         self,
         replica: Replica,

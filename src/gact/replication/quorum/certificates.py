@@ -16,6 +16,7 @@ from gact.replication.messages.blocks import (
 )
 from gact.replication.messages.rounds import SIGNAL_GROUP, SignalCertificate
 from gact.replication.quorum.statements import (
+    build_finalize_statement,
     build_group_statement,
     build_header_statement,
     build_vote_statement,
@@ -71,6 +72,15 @@ class Verifier:
 
     def is_certified(self, header: Header, qc: QuorumCertificate) -> bool:
         return (qc.round, qc.block_digest) == (header.round, header.digest) and self.is_valid_qc(qc)
+
+    def is_valid_commit_qc(self, qc: QuorumCertificate) -> bool:
+        return (
+            len(qc.voters) == self._bitmap_bytes
+            and (qc.nominee, qc.endorsers) == (NO_NODE, b"")
+            and len(qc.block_digest) == DIGEST_BYTES
+            and len(qc.signature) <= MAX_SIGNATURE_BYTES
+            and self._verify_commit_qc(qc)
+        )
 
     def is_valid_tc(self, tc: TimeoutCertificate) -> bool:
         return self._has_bounded_size(tc) and self._verify_tc(tc)
@@ -130,6 +140,7 @@ class Verifier:
             is_nominee_legal
             and 0 <= header.payload_bytes <= self._config.max_block_bytes
             and self._scheme.verify(header.proposer, statement, header.signature)
+            and self._has_legal_commit_qc(header)
         )
         return entry if is_valid else None
 
@@ -153,6 +164,11 @@ class Verifier:
             failed_view_count=max(0, view - 1 - self._views.get_view(qc.round)),
         )
 
+    def _has_legal_commit_qc(self, header: Header) -> bool:
+        """Each certified block from the round of a commit on extends the committed block."""
+        qc = header.get_commit_qc()
+        return qc is None or (qc.round <= header.parent_qc.round and self.is_valid_commit_qc(qc))
+
     def _is_quorum(self, signers: int) -> bool:
         return signers.bit_count() >= self._config.quorum and not signers >> self._config.node_count
 
@@ -173,6 +189,11 @@ class Verifier:
             if signers
         ]
         return self._scheme.verify_aggregate(groups, qc.signature)
+
+    def _verify_commit_qc(self, qc: QuorumCertificate) -> bool:
+        statement = build_finalize_statement(self._config.cluster_id, qc.round, qc.block_digest)
+        is_quorum = self._is_quorum(int.from_bytes(qc.voters, "little"))
+        return is_quorum and self._scheme.verify_aggregate([(statement, qc.voters)], qc.signature)
 
     def _verify_tc(self, tc: TimeoutCertificate) -> bool:
         """The lowest group is 0: a signal or a notice must never count toward a TC."""

@@ -27,6 +27,10 @@ def build_vote_statement(
     return hash_fields("vote", cluster_id, round_number, block_digest, nominee)
 
 
+def build_finalize_statement(cluster_id: bytes, round_number: int, block_digest: bytes) -> bytes:
+    return hash_fields("finalize", cluster_id, round_number, block_digest)
+
+
 def build_timeout_statement(cluster_id: bytes, last_round: int, high_qc_round: int) -> bytes:
     return hash_fields("timeout", cluster_id, last_round, high_qc_round)
 

@@ -11,6 +11,7 @@ from msgspec.msgpack import encode
 from gact.crypto.scheme import SignatureScheme
 from gact.replication.messages.blocks import Certificates, Header, Proposal
 from gact.replication.messages.clients import Acknowledgement, ReadResults, Redirect
+from gact.replication.messages.finalization import Finalization, FinalizeQuery, FinalizeVote
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.restart import RestartAnswer, RestartQuery
 from gact.replication.messages.rounds import (
@@ -71,9 +72,12 @@ class CostModel:
         qc_bytes = 140 + node_count // 4
         self._header_bytes = header_bytes = FRAME_BYTES + 300 + qc_bytes
         self._certificate_bytes = header_bytes + qc_bytes  # a header with its QC
+        self._qc_bytes, self._header_us = qc_bytes, round(cpu.receive_us + cpu.verify_us)
         self.fixed_costs: dict[type, tuple[int, int]] = {
-            Header: (header_bytes, round(cpu.receive_us + cpu.verify_us)),
             Vote: (FRAME_BYTES + 40 + _SIGNATURES_BYTES, share_us),
+            FinalizeVote: (FRAME_BYTES + 40 + _SIGNATURES_BYTES, share_us),
+            FinalizeQuery: (FRAME_BYTES + qc_bytes, receive_us),
+            Finalization: (FRAME_BYTES + qc_bytes, receive_us + self.round_entry_us),
             Timeout: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
             TimeoutSignal: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
             AbstentionNotice: (FRAME_BYTES + qc_bytes + _SIGNATURES_BYTES, share_us),
@@ -93,11 +97,14 @@ class CostModel:
         if fixed_costs := self.fixed_costs.get(type(message)):
             return fixed_costs
         match message:
+            case Header():
+                return self._count_header_bytes(message), self._header_us
             case Proposal():
-                size_bytes = self._header_bytes + message.header.payload_bytes
+                size_bytes = self._count_header_bytes(message.header) + message.header.payload_bytes
                 return self._measure_payload(size_bytes, _count_sessions(message.requests))
             case Piece():  # the receiver's check of its signature is metered
-                return self._measure_payload(self._header_bytes + 80 + len(message.data), 0)
+                size_bytes = self._count_header_bytes(message.header) + 80 + len(message.data)
+                return self._measure_payload(size_bytes, 0)
             case Acknowledgement():
                 size_bytes = self._certificate_bytes + len(message.heads) + len(message.paths)
                 return self._measure_payload(self._header_bytes + size_bytes, 0)
@@ -123,6 +130,9 @@ class CostModel:
         size_bytes, bytes_per_us = proposal.header.payload_bytes, self.payload_rates[1]
         _, cost_us = self._measure_payload(size_bytes, _count_sessions(proposal.requests))
         return cost_us, round(size_bytes / bytes_per_us)
+
+    def _count_header_bytes(self, header: Header) -> int:
+        return self._header_bytes + self._qc_bytes * (header.get_commit_qc() is not None)
 
     def _measure_payload(self, size_bytes: int, signature_count: int) -> tuple[int, int]:
         receive_us, bytes_per_us, verify_us = self.payload_rates

@@ -1,0 +1,9 @@
+"""The checker of each protocol's commit rule."""
+
+from gact.checks.protocol.commit_rules import CommitRuleChecker
+from gact.checks.protocol.jolteon import TwoChainChecker
+from gact.core.views import ProtocolName
+
+COMMIT_RULE_CHECKERS: dict[ProtocolName, type[CommitRuleChecker]] = {
+    "jolteon": TwoChainChecker,
+}
