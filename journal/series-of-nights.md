@@ -18,6 +18,7 @@ Over ten nights, `gact compare` printed 127 lines about "variant 1" to "variant 
 
 With synthetic summaries of 100 nights, 40 findings and 400 verdict files each, `gact trend` took 9.3 s on a host with a load
 of 50 on 32 cores, and its page of 1.9 MB opened in 1.1 s. The page has no script: its 440 charts are four SVG paths each.
+With 100 copies of a real campaign of 400 short experiments and a load of 24, it took 4.9 to 5.6 s, and the page opened in 0.6 s.
 Nights without a summary are read in parallel, once.
 
 ## What a regression is
@@ -36,3 +37,6 @@ are never in force by design, and their `unharmed` is a result about the guard.
 
 A pooled harm rests on experiments that are each `unharmed`, so pruning by experiment would delete its evidence. An experiment
 is pruned only with its whole finding, and a control only with all experiments that the plan gives it.
+
+`gact check` first took pruned traces for lost evidence. Accepting any missing trace would hide a real loss, so pruning marks a run
+before it deletes a file.

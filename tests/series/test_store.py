@@ -160,7 +160,7 @@ def test_later_night_runs_no_control_of_a_pair_again(tmp_path):
         gact.run_campaign(
             gact.load_campaign(path), tmp_path / name, 2, store_directory=tmp_path / "s"
         )
-        runs = (tmp_path / name).glob("replicates/*")
+        runs = (tmp_path / name).glob("experiments/*/replicates/*")
         manifests.append({x.name: read_manifest(x) for x in runs})
     is_reused = {
         item.spec.advisor.kind: item == manifests[0][name] for name, item in manifests[1].items()

@@ -27,7 +27,7 @@ def refresh_report(
     directory: Path, worker_count: int | None, has_live_runs: bool
 ) -> Iterator[None]:
     """Refresh the report while the block runs. No refresh outlives the block or this process."""
-    is_stopped, pool = Event(), WorkerPool(1)
+    is_stopped, pool = Event(), WorkerPool(1, reuses_workers=True)
     core_count = min(filter(None, (worker_count, count_available_cores())))
 
     def refresh_periodically() -> None:
@@ -69,8 +69,9 @@ def _read_state(directory: Path) -> tuple[int, int] | None:
 
 
 def _write_interim_report(directory: Path, has_live_runs: bool) -> float:
-    """Return the CPU time of this process."""
+    """Return its CPU time. The worker is reused, so it imports its modules only once."""
+    start_s = time.process_time()
     if has_live_runs:  # their nodes must not wait for a core
         os.nice(_MAX_NICENESS)
     write_report(directory, is_interim=True)
-    return time.process_time()
+    return time.process_time() - start_s
