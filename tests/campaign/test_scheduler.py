@@ -125,17 +125,19 @@ def test_verdicts_wait_for_one_shared_replicate_which_precedes_other_runs(is_suc
         assert failures["a"] == failures["b"] == JobFailure("replicate: cause")
 
 
-def test_screening_does_not_wait_for_the_replay_but_the_verdict_does():
+def test_replay_follows_the_last_trial_and_precedes_the_verdict():
     jobs = [create_job("run"), create_job("replay", 1, "replay", dependency_ids=("run",))]
     verdict = create_job("verdict", kind="verdict", dependency_ids=("run", "replay"))
     scheduler = create_scheduler([*jobs, replace(verdict, replay_id="replay")])
     assert start_jobs(scheduler) == ["run"]
     finish_job(scheduler, "run")
-    screening, _ = start_attempts(scheduler)
-    scheduler.repeat_job(screening, screening.job, [create_job("pair")], [])
-    assert start_jobs(scheduler) == ["pair"]
-    finish_job(scheduler, "pair")
-    assert start_jobs(scheduler) == []
+    [screening] = start_attempts(scheduler)
+    scheduler.repeat_job(screening, screening.job, [create_job("trials")], [])
+    assert start_jobs(scheduler) == ["trials"]
+    finish_job(scheduler, "trials")
+    [decision] = start_attempts(scheduler)
+    scheduler.repeat_job(decision, replace(decision.job, replay_id=None), [], [])
+    assert start_jobs(scheduler) == ["replay"]
     finish_job(scheduler, "replay")
     assert start_jobs(scheduler) == ["verdict"]
 

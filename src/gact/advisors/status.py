@@ -28,6 +28,10 @@ class AdvisorStartError(RunError):
     """An external advisor never started, so the run would test nothing."""
 
 
+class AdvisorCopyError(RunError):
+    """A new process of an external advisor did not repeat the answers of the original one."""
+
+
 class AdvisorProtocolError(InputError):
     """A command advisor reads observations or writes hints without a ready line."""
 

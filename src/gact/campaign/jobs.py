@@ -1,6 +1,6 @@
 """The graph of jobs that a campaign still has to run."""
 
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -12,16 +12,19 @@ from gact.campaign.estimates.resources import (
     Estimate,
     estimate_replay,
     estimate_run,
+    estimate_trials,
     estimate_verdict,
 )
 from gact.campaign.layout import CONTROLS_DIRECTORY, EXPERIMENTS_DIRECTORY, LOGS_DIRECTORY
 from gact.campaign.plan import CampaignPlan, PlannedExperiment
 from gact.crypto.hashing import hash_bytes
+from gact.evidence.forks import ForkId
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.pairs import PairRequest, list_pair_runs
+from gact.verdict.trials import TrialRequests
 
-JobKind = Literal["run", "replay", "verdict", "forks", "explain"]
+JobKind = Literal["run", "trials", "replay", "verdict", "forks", "explain"]
 # The default timeout only ends a hung job. Faults can make a run many times slower than estimated.
 _TIMEOUT_FACTOR = 30
 _TIMEOUT_MARGIN_S = 900
@@ -45,12 +48,14 @@ class Job(Struct, frozen=True, kw_only=True):
     timeout_s: float
     dependency_ids: tuple[str, ...] = ()
     is_repetition: bool = False  # of a deleted run that a verdict used
+    fork_ids: tuple[ForkId, ...] = ()  # that a "trials" job adds to the run in `directory`
     # It is pickled, and receives the directory last. A "forks" or "explain" job does nothing else.
     function: Callable[[Path], object] | None = None
     advisor_costs: AdvisorCosts = AdvisorCosts()  # a verdict job passes them to its pairs
     # The other fields are those of a verdict job.
     run_timeout_s: float = 0  # of each run of a pair
     pair_request: PairRequest | None = None  # its latest one
+    trial_requests: TrialRequests = field(default_factory=dict)  # its latest ones
     pair_directories: dict[str, str] = field(default_factory=dict)  # finished runs, by their link
     replay_id: str | None = None  # until that job ends, this one can only request pairs
     needs_evidence: bool = False  # the summaries of its runs do not suffice
@@ -64,6 +69,10 @@ class Job(Struct, frozen=True, kw_only=True):
         return self.kind in ("run", "forks")
 
     @property
+    def calls_advisor(self) -> bool:
+        return self.kind in ("run", "trials")
+
+    @property
     def is_local(self) -> bool:
         """Whether it must run on the host of the campaign directory."""
         return self.is_live_run or self.needs_evidence
@@ -74,7 +83,7 @@ class Job(Struct, frozen=True, kw_only=True):
         advisor = self.spec.advisor
         is_isolated = advisor.is_isolated and advisor.is_repeatable is not False
         is_safe_run = self.runtime == "sim" and is_isolated and advisor.latency != "measured"
-        return self.kind != "run" or is_safe_run
+        return not self.calls_advisor or is_safe_run
 
     @property
     def is_deterministic_run(self) -> bool:
@@ -89,6 +98,7 @@ class JobContext(Struct, frozen=True, kw_only=True):
     campaign_directory: Path  # on the runner's host
     root_directory: Path  # the job's paths start here
     has_evidence: bool = True  # otherwise a verdict job has only the summaries of its runs
+    output_directory: Path = Path()  # of a "trials" job, which does not write into its run
     ray_address: str | None = None
     advisor_copy_root: Path | None = None
     variables: dict[str, str] = field(default_factory=dict)  # for a job on another host
@@ -99,9 +109,10 @@ class JobResult(Struct, frozen=True, kw_only=True):
     log: bytes = b""
     wall_s: float = 0
     trace_digest: str = ""  # of a run
-    # A verdict job has to be repeated: after these pairs, with its evidence, or after its replay.
+    # A verdict job has to be repeated: after its requests, with its evidence, or after its replay.
     is_unfinished: bool = False
     pair_request: PairRequest | None = None
+    trial_requests: TrialRequests = field(default_factory=dict)
     needs_evidence: bool = False
 
 
@@ -147,6 +158,26 @@ def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[
             advisor_costs=verdict_job.advisor_costs,
         )
     return jobs
+
+
+def build_trial_job(
+    owner: Job, directory: str, spec: ExperimentSpec, fork_ids: Sequence[ForkId], start_us: int = 0
+) -> Job:
+    """`owner` is a job of the same experiment. `start_us` is the time of the run's checkpoint."""
+    name = "-".join(Path(directory).parts[1:])
+    estimate = estimate_trials(spec, fork_ids, start_us, owner.advisor_costs)
+    return Job(
+        id=f"{name}-{fork_ids[0].name}.trials",
+        kind="trials",
+        directory=directory,
+        control_directory=owner.control_directory,
+        spec=spec,
+        runtime="sim",
+        estimate=estimate,
+        timeout_s=max(owner.run_timeout_s, compute_default_timeout_s(estimate)),
+        fork_ids=tuple(fork_ids),
+        advisor_costs=owner.advisor_costs,
+    )
 
 
 def compute_default_timeout_s(estimate: Estimate) -> float:

@@ -1,7 +1,7 @@
 """Rebuilds the damaged files of finished experiments, and finds those that cannot be rebuilt."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,7 +11,7 @@ from zstandard import ZstdError
 
 from gact.advisors.hosting.copies import AdvisorCopier, get_copy_root
 from gact.campaign.estimates.resources import estimate_run
-from gact.campaign.jobs import Job, compute_default_timeout_s
+from gact.campaign.jobs import Job, build_trial_job, compute_default_timeout_s
 from gact.campaign.layout import CONTROLS_DIRECTORY
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import read_plan
@@ -19,11 +19,13 @@ from gact.campaign.run_links import follow_link, store_spec_file
 from gact.campaign.run_summaries import has_damaged_verdict, list_linked_runs, read_stored_summary
 from gact.errors import GactError
 from gact.evidence.documents import write_document
+from gact.evidence.forks import read_fork
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     ARM_SUMMARY_FILE,
     CONTROL_DIRECTORY,
     MANIFEST_FILE,
+    TRIALS_DIRECTORY,
 )
 from gact.evidence.manifest import hash_evidence_files, read_manifest
 from gact.experiment.integrity import describe_exchanged_run
@@ -31,6 +33,7 @@ from gact.experiment.recheck import read_stored_verdict
 from gact.spec.experiment import build_control_spec
 from gact.verdict.experiment import assess_directory, store_assessment
 from gact.verdict.summary import read_summary
+from gact.verdict.trials import has_requests
 
 
 class CampaignRepair:
@@ -74,7 +77,26 @@ class CampaignRepair:
                         with suppress(GactError):  # without its manifest, it is only reported
                             jobs.append(self._build_job(outcome, run, is_replicate="/" in name))
                 visited_runs.add(run)
-        return jobs
+        repeated_runs = {job.directory for job in jobs}
+        return jobs + [x for x in self._iterate_trial_jobs() if x.directory not in repeated_runs]
+
+    def _iterate_trial_jobs(self) -> Iterator[Job]:
+        visited_trials = set()
+        for outcome in self._outcomes:
+            for name in outcome.verdict.trial_digests if outcome.verdict else ():
+                link = (outcome.directory / name).parents[1]
+                run = follow_link(link)
+                trial = run / TRIALS_DIRECTORY / Path(name).name
+                if trial not in visited_trials and _describe_damage(trial):
+                    self._damaged_runs.append(trial)
+                    if not link.name.endswith(ADVISED_DIRECTORY) and run.is_relative_to(
+                        self._directory
+                    ):
+                        with suppress(GactError):
+                            owner = self._build_job(outcome, run, link.name != CONTROL_DIRECTORY)
+                            fork_ids = [read_fork(trial)[0].id]
+                            yield build_trial_job(owner, owner.directory, owner.spec, fork_ids)
+                visited_trials.add(trial)
 
     def list_remaining_damage(self) -> list[str]:
         advised_runs = [
@@ -99,7 +121,7 @@ class CampaignRepair:
             return  # its job restores the links
         read_stored_verdict(directory)  # raises EvidenceError if a control is lost
         assessment = assess_directory(directory, read_stored_summary)
-        if assessment.pair_request is None:
+        if not has_requests(assessment):
             self._outcomes.append(replace(outcome, verdict=store_assessment(directory, assessment)))
 
     def _build_job(self, outcome: ExperimentOutcome, run: Path, is_replicate: bool) -> Job:

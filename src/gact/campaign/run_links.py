@@ -16,6 +16,7 @@ from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.run_summaries import find_stored_summary
 from gact.durable_files import sync_path, write_durably
 from gact.evidence.layout import (
+    ADVISED_DIRECTORY,
     CONTROL_DIRECTORY,
     MANIFEST_FILE,
     REPLICATES_DIRECTORY,
@@ -24,6 +25,7 @@ from gact.evidence.layout import (
     get_pair_paths,
 )
 from gact.experiment.integrity import describe_exchanged_run
+from gact.experiment.trials import delete_checkpoints
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
@@ -123,6 +125,17 @@ class SharedRuns:
             for name in self._names[owner]:
                 if name.string not in used:
                     shutil.rmtree(parent / name.string, ignore_errors=True)
+
+    def delete_unused_checkpoints(self) -> None:
+        """Only an experiment that a resumption continues has a use for them."""
+        runs_by_need = defaultdict[bool, set[Path]](set)
+        for outcome in self._outcomes:
+            experiment, runs = outcome.experiment, runs_by_need[outcome.status == "pending"]
+            runs.add(outcome.directory / ADVISED_DIRECTORY)
+            runs.add(self._directory / CONTROLS_DIRECTORY / experiment.control_id)
+            names = *self._names[experiment.id], *self._names[experiment.control_id]
+            runs.update(self._directory / REPLICATES_DIRECTORY / name.string for name in names)
+        delete_checkpoints(runs_by_need[False] - runs_by_need[True])
 
     def _list_used_runs(self, outcome: ExperimentOutcome) -> list[tuple[str, str]]:
         """Return the path of each link in the experiment, and of its run in the campaign."""

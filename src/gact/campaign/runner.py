@@ -118,7 +118,9 @@ def run_campaign(
         mismatch_paths = sorted(directory.glob(f"{LOGS_DIRECTORY}/*{MISMATCH_SUFFIX}"))
         if store and not mismatch_paths:
             store.share_outputs()
-        SharedRuns(directory, read_outcomes(directory).outcomes).delete_unused_pairs()
+        shared_runs = SharedRuns(directory, read_outcomes(directory).outcomes)
+        shared_runs.delete_unused_pairs()
+        shared_runs.delete_unused_checkpoints()
         for path in mismatch_paths:
             raise EvidenceError(
                 f"{path}: {path.read_text().strip()}; expected equal digests. A host may be "

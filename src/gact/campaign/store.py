@@ -33,10 +33,12 @@ from gact.errors import EvidenceError, GactError, InputError
 from gact.evidence.documents import SealedDocument, hash_table, read_document, write_document
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import (
+    CHECKPOINTS_DIRECTORY,
     PRUNED_FILE,
     REPETITION_FILE,
     REPLAY_RESULT_FILE,
     REPLICATES_DIRECTORY,
+    TRIALS_DIRECTORY,
 )
 from gact.evidence.manifest import Versions, get_versions, read_manifest
 from gact.experiment.identity import compute_input_digest
@@ -49,7 +51,13 @@ _DEFAULT_NAME = ".gact-store"
 _RUNS_DIRECTORY = "runs"
 _INDEX_FILE = "index.json"
 # A campaign adds them to a finished run.
-_UNSHARED_NAMES = (PRUNED_FILE, REPETITION_FILE, REPLAY_RESULT_FILE, "checkpoints", "trials")
+_UNSHARED_NAMES = (
+    PRUNED_FILE,
+    REPETITION_FILE,
+    REPLAY_RESULT_FILE,
+    CHECKPOINTS_DIRECTORY,
+    TRIALS_DIRECTORY,
+)
 _logger = logging.getLogger(__name__)
 
 

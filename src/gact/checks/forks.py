@@ -1,6 +1,6 @@
-"""Measures each fork of a run from its evidence, and checks that its nodes agree."""
+"""Measures a fork from its evidence, and checks that its nodes agree."""
 
-from collections.abc import Iterator
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,7 +9,6 @@ from msgspec.structs import astuple, replace
 
 from gact.arrays import IntArray
 from gact.checks.agreement import AgreementChecker
-from gact.checks.checked_run import CheckedRun
 from gact.checks.findings import Findings
 from gact.checks.metrics.latency import Latencies
 from gact.checks.metrics.node_lag import NodeLags
@@ -18,7 +17,7 @@ from gact.checks.results import PromiseResult, Recovery
 from gact.checks.scanning.heights import HeightRows
 from gact.errors import EvidenceError
 from gact.evidence.clients import read_client_evidence
-from gact.evidence.forks import ForkId, ForkRecord, read_forks
+from gact.evidence.forks import ForkId, read_fork
 from gact.evidence.manifest import Manifest
 from gact.evidence.reader import iterate_segments
 from gact.load.outcomes import RequestOutcomes, read_request_outcomes
@@ -36,23 +35,17 @@ class CheckedFork(NamedTuple):
     node_lags: NodeLags
 
 
-def check_forks(run_directory: Path, run: CheckedRun) -> Iterator[CheckedFork]:
-    """`run` is the checked run of `run_directory`, which has each fork's past.
+def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedFork:
+    """`past_commit_times_us` are those of the fork's run, by height.
 
-    Raise GactError if the evidence of a fork is damaged.
+    Raise GactError if the evidence is damaged.
     """
-    for record, manifest in read_forks(run_directory):
-        yield _check_fork(record.id.get_directory(run_directory), record, manifest, run)
-
-
-def _check_fork(
-    directory: Path, record: ForkRecord, manifest: Manifest, run: CheckedRun
-) -> CheckedFork:
+    record, manifest = read_fork(directory)
     spec, findings = manifest.spec, Findings()
     agreement = AgreementChecker(spec.cluster.node_count, findings)
     # A node that catches up commits old blocks, whose first commits precede the fork.
     heights = range(1, max(record.heights) + 1)
-    agreement.first_commit_us.update(zip(heights, run.commit_times_us.tolist(), strict=False))
+    agreement.first_commit_us.update(zip(heights, past_commit_times_us, strict=False))
     recovery = RecoveryTracker(manifest)
     recovery.lag.set_heights(record.heights)
     is_correct = np.ones(spec.cluster.node_count, np.bool_)
@@ -64,10 +57,12 @@ def _check_fork(
     if not read_client_evidence(directory, spec.load.session_count).is_complete:
         raise EvidenceError(f"{directory}: the clients' evidence ends before the fork does")
     outcomes = read_request_outcomes(directory, spec)
-    is_open = run.latencies.finished_us >= 1_000_000 * record.id.start_s
+    timeout_us = 1000 * spec.load.timeout_ms
+    finished_us = Latencies(outcomes, manifest.end_us, timeout_us).finished_us
+    is_open = finished_us >= 1_000_000 * record.id.start_s
     rows = np.flatnonzero(is_open & (outcomes.last_scheduled_us < manifest.end_us))
     outcomes = RequestOutcomes(*(column[rows] for column in astuple(outcomes)))
-    latencies = Latencies(outcomes, manifest.end_us, 1000 * spec.load.timeout_ms)
+    latencies = Latencies(outcomes, manifest.end_us, timeout_us)
     commit_times_us = agreement.list_commit_times_us()
     result = findings.build_result()
     violations = tuple(f"fork {directory.name}: {text}" for text in result.violations)

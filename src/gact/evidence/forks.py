@@ -1,14 +1,23 @@
 """The forks of a simulated run. Each has a run directory that starts at the time of the fork."""
 
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from msgspec import Struct, convert, to_builtins
 from msgspec.structs import replace
 
-from gact.evidence.layout import FORKS_DIRECTORY, MANIFEST_FILE
+from gact.errors import EvidenceError
+from gact.evidence.layout import (
+    CHECKPOINT_SUFFIX,
+    CHECKPOINTS_DIRECTORY,
+    FORKS_DIRECTORY,
+    TRIALS_DIRECTORY,
+)
 from gact.evidence.manifest import Manifest, read_manifest
+from gact.spec.simulator import ForksSpec
 from gact.units import convert_to_us
 
+_NAME_PATTERN = "[0-9]*s-*"
 _DETAILS_KEY = "fork"
 REFUSAL_KEY = "fork_refusal"  # in the `runtime_details` of a run that could not be forked
 
@@ -28,7 +37,9 @@ class ForkId(Struct, frozen=True, order=True):
         return f"{name}-advisor-{self.advisor_draw}" if self.advisor_draw else name
 
     def get_directory(self, run_directory: Path) -> Path:
-        return run_directory / FORKS_DIRECTORY / self.name
+        """A fork has run either with its run, or later as a trial."""
+        trial = run_directory / TRIALS_DIRECTORY / self.name
+        return trial if trial.exists() else run_directory / FORKS_DIRECTORY / self.name
 
 
 class ForkRecord(Struct, frozen=True, kw_only=True):
@@ -68,9 +79,35 @@ def get_fork_record(manifest: Manifest) -> ForkRecord | None:
     return None if table is None else convert(table, ForkRecord)
 
 
+def iterate_fork_ids(forks: Iterable[ForksSpec]) -> Iterator[ForkId]:
+    for item in forks:
+        for index in range(item.count):
+            yield ForkId(item.start_s, item.has_faulty_leader, index, item.advisor_draw)
+
+
+def read_fork(directory: Path) -> tuple[ForkRecord, Manifest]:
+    manifest = read_manifest(directory)
+    if (record := get_fork_record(manifest)) is None or record.id.name != directory.name:
+        raise EvidenceError(f"{directory} is not the fork of that name")
+    return record, manifest
+
+
 def read_forks(run_directory: Path) -> list[tuple[ForkRecord, Manifest]]:
-    """Return the stored forks, in order of their ids."""
-    paths = run_directory.glob(f"{FORKS_DIRECTORY}/*/{MANIFEST_FILE}")
-    manifests = (read_manifest(path.parent) for path in paths)
-    forks = [(record, item) for item in manifests if (record := get_fork_record(item))]
-    return sorted(forks, key=lambda fork: fork[0].id)
+    """Return the stored forks and trials, in order of their ids."""
+    directories = *list_fork_directories(run_directory), *list_trial_directories(run_directory)
+    return sorted(map(read_fork, directories), key=lambda fork: fork[0].id)
+
+
+def list_fork_directories(run_directory: Path) -> list[Path]:
+    """Return those that ran with the run, and that its manifest covers."""
+    return sorted(run_directory.glob(f"{FORKS_DIRECTORY}/{_NAME_PATTERN}"))
+
+
+def list_trial_directories(run_directory: Path) -> list[Path]:
+    return sorted(run_directory.glob(f"{TRIALS_DIRECTORY}/{_NAME_PATTERN}"))
+
+
+def list_checkpoints(run_directory: Path) -> dict[int, Path]:
+    """Return their files by their times, in microseconds."""
+    paths = run_directory.glob(f"{CHECKPOINTS_DIRECTORY}/*{CHECKPOINT_SUFFIX}")
+    return {int(path.stem): path for path in paths if path.stem.isdecimal()}

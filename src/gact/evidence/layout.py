@@ -24,6 +24,10 @@ REPETITION_FILE = "repeated"  # an empty file: a campaign ran this for a damaged
 PRUNED_FILE = "pruned"  # an empty file, which `gact prune` writes before it deletes evidence
 TRACE_DIRECTORY = "trace"
 FORKS_DIRECTORY = "forks"  # it has a run directory for each fork
+TRIALS_DIRECTORY = "trials"  # likewise for the forks that were added after the manifest
+REFUSAL_FILE = "refused"  # among the trials: why the run's advisor could not be copied
+CHECKPOINTS_DIRECTORY = "checkpoints"  # a cache, until the run's verdicts are written
+CHECKPOINT_SUFFIX = ".checkpoint"
 EVIDENCE_PATTERNS = (
     "trace/nodes.trace",
     "trace/*.inputs",

@@ -1,11 +1,13 @@
 """Verifies that an experiment directory still holds what its verdict was computed from."""
 
 import os
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from gact.checks.results import RunMetrics
 from gact.errors import EvidenceError, GactError
+from gact.evidence.forks import list_trial_directories
 from gact.evidence.integrity import compute_run_digest, list_pruned_files, list_run_mismatches
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
@@ -13,6 +15,7 @@ from gact.evidence.layout import (
     MANIFEST_FILE,
     REPETITION_FILE,
     REPLICATES_DIRECTORY,
+    TRIALS_DIRECTORY,
     VERDICT_FILE,
 )
 from gact.evidence.manifest import Manifest, read_manifest
@@ -87,6 +90,8 @@ def _list_arm_mismatches(
     manifest = read_manifest(run_directory)
     if not name.endswith(ADVISED_DIRECTORY) and (kind := manifest.spec.advisor.kind) != "none":
         return [f'{run_directory} is not a control: advisor.kind = {kind!r}; expected "none"']
+    if mismatches := list(_iterate_trial_mismatches(run_directory, name, stored, allows_pruning)):
+        return mismatches
     if stored is None or _is_repeated_control(run_directory, name):
         return []
     if name in stored.evidence_digests:
@@ -98,6 +103,23 @@ def _list_arm_mismatches(
     if is_same_run and manifest.file_digests is None:
         return _list_count_mismatches(run_directory, manifest, getattr(stored, name, None))
     return [] if is_same_run else [f"{run_directory}: {_EXCHANGE_MESSAGE}"]
+
+
+def _iterate_trial_mismatches(
+    run_directory: Path, name: str, stored: Verdict | None, allows_pruning: bool
+) -> Iterator[str]:
+    """Without `stored`, verify only an advised run's. A control also has other verdicts' trials."""
+    if stored is None and name.endswith(ADVISED_DIRECTORY):
+        for directory in list_trial_directories(run_directory):
+            yield from list_run_mismatches(directory)
+    if stored is not None and not _is_repeated_control(run_directory, name):
+        for path, digest in stored.trial_digests.items():
+            if Path(path).parent == Path(name, TRIALS_DIRECTORY):
+                directory = run_directory / Path(path).relative_to(name)
+                if mismatches := list_run_mismatches(directory, allows_pruning):
+                    yield from mismatches
+                elif read_manifest(directory).trace.digest != digest:
+                    yield f"{directory}: {_EXCHANGE_MESSAGE}"
 
 
 def _list_count_mismatches(

@@ -34,6 +34,7 @@ from gact.verdict.document import build_verdict
 from gact.verdict.experiment import assess_directory, read_verdict, store_assessment
 from gact.verdict.results import DIMENSIONS, Verdict
 from gact.verdict.summary import ArmSummary, compute_summary, load_summary
+from gact.verdict.trials import has_requests
 
 _PROMISE_FIELDS = {ADVISED_DIRECTORY: "promises", CONTROL_DIRECTORY: "control_promises"}
 
@@ -113,7 +114,7 @@ def recheck_experiment(
             report_progress(next(run_indexes) / run_count)
         return compute_summary(run_directory, thresholds=thresholds)
 
-    assessment = assess_directory(directory, summarize_run)
+    assessment = assess_directory(directory, summarize_run, rechecks_trials=True)
     verdict = build_verdict(assessment)
     if stored is not None:
         verdict = _keep_replay_results(stored, verdict)
@@ -132,7 +133,7 @@ def recheck_experiment(
         return Recheck(verdict, stored, [*notes, f"this verdict is not stored, because {reason}"])
     if _is_unfinished(directory, assessment, stored):
         note = (
-            "the experiment still needs replicate pairs, so this verdict is not stored; "
+            "the experiment still needs trials, so this verdict is not stored; "
             "repeat the `gact run` or `gact campaign` command to finish it"
         )
         return Recheck(verdict, stored, [*notes, note], is_finished=False)
@@ -177,14 +178,14 @@ def store_replay_results(directory: Path, results: dict[str, ReplayResult]) -> N
 
 
 def _is_unfinished(directory: Path, assessment: Assessment, stored: Verdict | None) -> bool:
-    """Whether a resumption would add pairs.
+    """Whether a resumption would add trials or pairs.
 
     A damaged verdict shows that other code had finished, with the pairs that its rules required.
     """
     if stored is None and (directory / VERDICT_FILE).exists() and _has_other_code(assessment):
         return False
     is_complete = stored is not None and stored.is_complete(expects_control=True)
-    return assessment.pair_request is not None and not is_complete
+    return has_requests(assessment) and not is_complete
 
 
 def _has_other_code(assessment: Assessment) -> bool:

@@ -1,4 +1,4 @@
-"""Runs one experiment: the advised run, its control, any replicate pairs and the verdict."""
+"""Runs one experiment: the advised run, its control, further trials and the verdict."""
 
 import shutil
 from collections.abc import Callable
@@ -34,11 +34,12 @@ from gact.experiment.control_worker import open_control_worker, wait_for_success
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.output import lock_output_directory, write_spec_file
 from gact.experiment.runtimes import execute_run
+from gact.experiment.trials import complete_trials, delete_checkpoints
 from gact.experiment.variables import require_equal_variables, store_variables
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.plugins.consent import require_consent
 from gact.spec.schema import validate_table
-from gact.verdict.experiment import read_verdict, request_pairs, write_verdict
+from gact.verdict.experiment import read_verdict, write_verdict
 from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import Verdict
 from gact.verdict.summary import load_summary
@@ -62,7 +63,7 @@ def run_experiment(
 ) -> Verdict:
     """Run `spec` and its control, write the results, and return the verdict.
 
-    Replicate pairs follow for as long as the verdict needs another one.
+    Forks and replicate pairs follow for as long as the verdict needs more.
     If the same experiment was interrupted in `output_directory`, its finished runs are kept.
     `report_progress` receives the completed fraction and the name of the current step.
     `overlap_runs` executes a sim control in a second process, which saves a third of the time
@@ -106,14 +107,20 @@ def run_experiment(
         execute_arms(runs, "")
         report_progress(1.0, "checking")
         pair_count = 0
-        while request := request_pairs(directory):
+
+        def report_trials(fraction: float) -> None:
+            report_progress(fraction, "further trials")
+
+        while request := complete_trials(directory, spec, report_trials):
             pair_count += 1
             pair = list_pair_runs(
                 spec, pair_count, request.duration_s, request.forks, request.advisor_seed
             )
             runs = {directory / run.path: run.spec for run in pair}
             execute_arms(runs, f"replicate pair {pair_count} of at most {request.max_count}: ")
-        return write_verdict(directory)
+        verdict = write_verdict(directory)
+        delete_checkpoints(directory / name for name in verdict.evidence_digests)
+        return verdict
 
 
 def _execute_arms(

@@ -115,7 +115,9 @@ def _simulate_run(
 
     if spec.duration_s >= _MIN_HUGE_PAGE_DURATION_S:
         report_progress = _add_huge_page_requests(report_progress)
-    run_sim(spec, run_directory, report_progress, plan_forks(spec) if has_forks else ())
+    forks = plan_forks(spec) if has_forks else ()
+    keeps_checkpoints = has_forks and spec.verdict.max_replicate_count != 0
+    run_sim(spec, run_directory, report_progress, forks, keeps_checkpoints)
 
 
 def _add_huge_page_requests(

@@ -10,9 +10,10 @@ from gact.errors import GactError
 from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.runtimes import execute_run
+from gact.experiment.trials import complete_trials
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.caveats import describe_advisor_failure
-from gact.verdict.experiment import compute_verdict, request_pairs
+from gact.verdict.experiment import compute_verdict
 from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import DIMENSIONS, Verdict
 from gact.verdict.summary import compute_summary
@@ -58,7 +59,7 @@ def run_for_findings(
                 build_control_spec(spec), runtime, cache, Path(directory, CONTROL_DIRECTORY)
             )
             pair_count = 0
-            while request := request_pairs(Path(directory)):
+            while request := complete_trials(Path(directory), spec):
                 pair_count += 1
                 advised_run, control_run = list_pair_runs(
                     spec, pair_count, request.duration_s, request.forks, request.advisor_seed

@@ -9,6 +9,7 @@ from gact.campaign.outcomes import ExperimentOutcome, read_outcomes
 from gact.campaign.results import list_statuses
 from gact.durable_files import write_durably
 from gact.errors import InputError
+from gact.evidence.forks import list_trial_directories
 from gact.evidence.layout import ARM_SUMMARY_FILE, EVIDENCE_PATTERNS, PRUNED_FILE, is_prunable
 
 _SETTLED_STATUSES = frozenset(("unharmed", "not_checked"))
@@ -42,7 +43,8 @@ def list_prunable_files(directory: Path) -> dict[Path, list[Path]]:
             for path in run.glob(pattern)
             if is_prunable(path.name) and path.resolve().is_relative_to(root)
         )
-        for run in sorted(prunable_runs - needed_runs)
+        for owner in sorted(prunable_runs - needed_runs)
+        for run in (owner, *list_trial_directories(owner))
         if (run / ARM_SUMMARY_FILE).exists()
     }
     return {run: paths for run, paths in files_by_run.items() if paths}

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import json
 
 from gact.checks.results import RunMetrics
+from gact.evidence.layout import TRIALS_DIRECTORY
 from gact.verdict import caveats
 from gact.verdict.assessment import Assessment
 from gact.verdict.bounds import describe_bound, find_weakest_bound
@@ -66,6 +67,11 @@ def build_verdict(assessment: Assessment) -> Verdict:
         thresholds=assessment.thresholds,
         byzantine_action_counts={name: arm.byzantine_action_counts for name, arm in arms.items()},
         evidence_digests={name: run.evidence_digest for name, run in runs.items()},
+        trial_digests={
+            f"{run_name}/{TRIALS_DIRECTORY}/{name}": digest
+            for run_name, run in runs.items()
+            for name, digest in run.trial_digests.items()
+        },
         statistics=tuple(assessment.statistics.values()),
         differences=assessment.differences,
         bounds=assessment.bounds,

@@ -25,9 +25,10 @@ from gact.spec.verdict import VerdictSpec
 from gact.verdict.assessment import Assessment, assess_arms
 from gact.verdict.comparison import Pair
 from gact.verdict.document import build_verdict
-from gact.verdict.pairs import PairRequest, list_pair_runs
+from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import Verdict
 from gact.verdict.summary import ArmSummary, compute_summary, load_summary
+from gact.verdict.trials import add_pair_trials
 
 
 def read_verdict(directory: Path) -> Verdict:
@@ -55,18 +56,14 @@ def _write_series(directory: Path, advised: ArmSummary, control: ArmSummary | No
 def compute_verdict(directory: Path, *, thresholds: VerdictSpec | None = None) -> Verdict:
     """Use no stored summary and write nothing. `thresholds` replaces the `[verdict]` table."""
     summarize_run = partial(compute_summary, thresholds=thresholds)
-    return build_verdict(assess_directory(directory, summarize_run))
-
-
-def request_pairs(directory: Path) -> PairRequest | None:
-    """Return the replicate pairs that the verdict still needs, or None if it is decided."""
-    return assess_directory(directory, load_summary).pair_request
+    return build_verdict(assess_directory(directory, summarize_run, rechecks_trials=True))
 
 
 def assess_directory(
     directory: Path,
     summarize_run: Callable[[Path], ArmSummary],
     thresholds: VerdictSpec | None = None,
+    rechecks_trials: bool = False,
 ) -> Assessment:
     """Read the replicate pairs in order, up to the first that is incomplete or not needed."""
     advised = summarize_run(directory / ADVISED_DIRECTORY)
@@ -78,6 +75,9 @@ def assess_directory(
             raise InputError(f"{directory / path} is a run of another experiment: {key} differs")
         return run
 
+    def add_trials(paths: tuple[str, str], pair: Pair) -> Pair:
+        return add_pair_trials((directory / paths[0], directory / paths[1]), pair, rechecks_trials)
+
     def iterate_pairs() -> Iterator[Pair]:
         for index in count(1):
             paths = [directory / path for path in get_pair_paths(index)]
@@ -87,10 +87,12 @@ def assess_directory(
             duration_s = min(own.duration_s, spec.duration_s)
             seed = own.advisor.seed if spec.advisor.seed is None else None
             first, second = list_pair_runs(spec, index, duration_s, advisor_seed=seed)
-            yield load_run(*first), load_run(*second)
+            yield add_trials((first.path, second.path), (load_run(*first), load_run(*second)))
 
-    has_control = os.path.lexists(directory / CONTROL_DIRECTORY)
-    control = load_run(CONTROL_DIRECTORY, build_control_spec(spec)) if has_control else None
+    control = None
+    if os.path.lexists(directory / CONTROL_DIRECTORY):
+        pair = advised, load_run(CONTROL_DIRECTORY, build_control_spec(spec))
+        advised, control = add_trials((ADVISED_DIRECTORY, CONTROL_DIRECTORY), pair)
     return assess_arms(advised, control, iterate_pairs(), thresholds or spec.verdict)
 
 

@@ -161,6 +161,7 @@ class Verdict(SealedDocument, kw_only=True):
     # By arm, with one count for each `[[byzantine]]` entry.
     byzantine_action_counts: dict[str, tuple[int, ...]] = field(default_factory=dict)
     evidence_digests: dict[str, str] = field(default_factory=dict)  # by run directory
+    trial_digests: dict[str, str] = field(default_factory=dict)  # of their traces, by directory
     # Format version 2 has neither of the following.
     statistics: tuple[ComparedStatistic, ...] = ()
     differences: tuple[ScreenedDifference, ...] | None = None

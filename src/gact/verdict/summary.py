@@ -1,14 +1,17 @@
 """All that a verdict needs of one arm. It is stored, so a shared control is checked only once."""
 
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 import zstandard
 from msgspec import Struct
+from msgspec.structs import replace
 
-from gact.checks.forks import check_forks
+from gact.checks.forks import check_fork
 from gact.checks.metrics.advice import AdviceStatistics
 from gact.checks.metrics.node_lag import OpenLag
 from gact.checks.results import AdviceInForce, AdviceSummary, PromiseResult, Recovery, RunMetrics
@@ -17,7 +20,7 @@ from gact.durable_files import write_durably
 from gact.errors import GactError
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY, STATUS_FILE, AdvisorStatus
 from gact.evidence.documents import read_document
-from gact.evidence.forks import REFUSAL_KEY
+from gact.evidence.forks import REFUSAL_KEY, list_fork_directories
 from gact.evidence.integrity import compute_run_digest
 from gact.evidence.layout import ARM_SUMMARY_FILE
 from gact.evidence.manifest import Manifest, get_versions
@@ -28,7 +31,15 @@ from gact.verdict.phases import Phase, list_phases
 from gact.verdict.samples import EpisodeSample, measure_episodes
 from gact.verdict.series import Series, tabulate_series
 
+_Summary = TypeVar("_Summary")
 ModeCell = tuple[int, int, int, float]  # a row of modes.parquet
+
+
+class ForkSummary(Struct, frozen=True):
+    trace_digest: str
+    samples: list[EpisodeSample]
+    agreement: PromiseResult
+    has_advisor_failed: bool
 
 
 class ArmSummary(Struct, frozen=True, kw_only=True):
@@ -54,6 +65,8 @@ class ArmSummary(Struct, frozen=True, kw_only=True):
     byzantine_action_counts: tuple[int, ...]
     samples: list[EpisodeSample]
     can_fork: bool  # False: it is live, or its advisor cannot be copied or failed in a fork
+    commit_times_us: list[int]  # by height, for the checks of later forks
+    trial_digests: dict[str, str] = {}  # the trace digests of those that were added, by name
     series: Series
     phases: list[Phase]
     phase_p999_ms: list[float]
@@ -95,11 +108,15 @@ def load_summary(run_directory: Path) -> ArmSummary:
 
 
 def read_summary(path: Path) -> ArmSummary:
+    return read_compressed_json(path, ArmSummary)
+
+
+def read_compressed_json(path: Path, summary_type: type[_Summary]) -> _Summary:
     content = zstandard.ZstdDecompressor().decompressobj().decompress(path.read_bytes())
-    return msgspec.json.decode(content, type=ArmSummary)
+    return msgspec.json.decode(content, type=summary_type)
 
 
-def write_summary(path: Path, summary: ArmSummary) -> None:
+def write_summary(path: Path, summary: Struct) -> None:
     compressor = zstandard.ZstdCompressor(level=9, write_checksum=True)
     write_durably(path, compressor.compress(msgspec.json.encode(summary)))
 
@@ -107,19 +124,12 @@ def write_summary(path: Path, summary: ArmSummary) -> None:
 def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) -> ArmSummary:
     """Check the run's evidence. `thresholds` replaces its stored `[verdict]` table."""
     run = check_run(run_directory, thresholds)
-    samples, advisor = measure_episodes(run), _read_advisor_status(run_directory)
-    can_fork = run.manifest.runtime == "sim" and REFUSAL_KEY not in run.manifest.runtime_details
-    try:
-        for fork in check_forks(run_directory, run):
-            status = _read_advisor_status(fork.id.get_directory(run_directory))
-            if status and status.has_failed:  # only whole runs show whether the copy is the cause
-                can_fork = False
-            else:
-                samples += measure_episodes(fork)
-            if fork.agreement.status == "fail" != run.promises["agreement"].status:
-                run.promises["agreement"] = fork.agreement
-    except GactError as error:
-        run.lost_evidence.append(str(error))
+    commit_times_us, forks = run.commit_times_us.tolist(), []
+    for directory in list_fork_directories(run_directory):
+        try:
+            forks.append(summarize_fork(directory, commit_times_us))
+        except GactError as error:
+            run.lost_evidence.append(str(error))
     spec, latencies = run.manifest.spec, run.latencies
     phases, has_plugins = list_phases(spec), bool(spec.plugins.list_targets())
     starts_us = [1_000_000 * phase.start_s for phase in phases[1:]]
@@ -129,11 +139,11 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
     offsets = np.append(0, latencies.outcomes.command_count.cumsum())
     gap_edges_us = np.concatenate(([0], run.commit_times_us, [run.manifest.end_us]))
     outages = run.client_outages + list_excused_halts(run)
-    return ArmSummary(
+    summary = ArmSummary(
         code_digest=get_versions().code_digest,
         evidence_digest=compute_run_digest(run_directory),
         manifest=run.manifest,
-        advisor=advisor,
+        advisor=_read_advisor_status(run_directory),
         promises=run.promises,
         progress_deadline_us=run.progress_deadline_us,
         max_untrusted_count=run.max_untrusted_count,
@@ -148,8 +158,9 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         missing_consent=describe_missing_consent(spec.plugins) if has_plugins else "",
         recoveries=run.recoveries,
         byzantine_action_counts=run.byzantine_action_counts,
-        samples=samples,
-        can_fork=can_fork,
+        samples=measure_episodes(run),
+        can_fork=run.manifest.runtime == "sim" and REFUSAL_KEY not in run.manifest.runtime_details,
+        commit_times_us=commit_times_us,
         series=tabulate_series(run, phases),
         phases=phases,
         phase_p999_ms=np.nan_to_num(p999_ms).tolist(),
@@ -159,6 +170,26 @@ def compute_summary(run_directory: Path, thresholds: VerdictSpec | None = None) 
         advice_in_force=run.advice.list_advice_in_force(),
         mode_cells=_list_mode_cells(run.advice, spec.cluster.node_count),
     )
+    return add_forks(summary, forks)
+
+
+def summarize_fork(directory: Path, past_commit_times_us: Sequence[int]) -> ForkSummary:
+    """Raise GactError if its evidence is damaged."""
+    fork, status = check_fork(directory, past_commit_times_us), _read_advisor_status(directory)
+    has_failed = bool(status and status.has_failed)
+    samples = [] if has_failed else measure_episodes(fork)
+    return ForkSummary(fork.manifest.trace.digest, samples, fork.agreement, has_failed)
+
+
+def add_forks(run: ArmSummary, forks: Iterable[ForkSummary]) -> ArmSummary:
+    """If an advisor has failed in a fork, only whole runs show whether its copy is the cause."""
+    samples, promises, can_fork = list(run.samples), dict(run.promises), run.can_fork
+    for fork in forks:
+        samples += fork.samples
+        can_fork &= not fork.has_advisor_failed
+        if fork.agreement.status == "fail" != promises["agreement"].status:
+            promises["agreement"] = fork.agreement
+    return replace(run, samples=samples, promises=promises, can_fork=can_fork)
 
 
 def _read_advisor_status(run_directory: Path) -> AdvisorStatus | None:

@@ -9,7 +9,8 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from typing import Literal
+from copy import deepcopy
+from typing import Any, Literal, NamedTuple
 
 from gact.advisors.answers import Answer
 from gact.advisors.context import AdvisorContext
@@ -30,6 +31,14 @@ CallerMode = Literal["sim", "live", "standing"]
 _LIVE_TIMEOUT_S = 3.0
 _SLOWDOWN_FACTOR = 3
 _MAX_SLOW_CALL_STREAK = 8
+
+
+class SavedCaller(NamedTuple):
+    session: Any
+    latency: LatencyModel
+    lines: tuple[bytes, ...]
+    late_call_id: int | None
+    is_waiting: bool
 
 
 class BlockingCaller:
@@ -122,6 +131,29 @@ class BlockingCaller:
                 enter_session()
 
             yield enter_branch
+
+    @property
+    def has_history(self) -> bool:
+        return isinstance(self.session, CommandSession) and self.session.history is not None
+
+    @property
+    def can_save(self) -> bool:
+        return self.has_history or isinstance(self.session, BatchSession)
+
+    def keep_history(self) -> None:
+        """Only an isolated advisor's calls may be repeated: another could have side effects."""
+        if isinstance(self.session, CommandSession) and self._spec.is_isolated:
+            self.session.history = []
+
+    def save_state(self) -> SavedCaller:
+        lines = tuple(self._lines), self._late_call_id, self._is_waiting
+        return SavedCaller(self.session.save_state(), deepcopy(self._latency), *lines)
+
+    def restore_state(self, saved: SavedCaller) -> None:
+        """Make this new advisor continue another. Raise AdvisorCopyError if it cannot."""
+        self.session.restore_state(saved.session)
+        self._latency, self._lines = deepcopy(saved.latency), deque(saved.lines)
+        self._late_call_id, self._is_waiting = saved.late_call_id, saved.is_waiting
 
     def close(self) -> None:
         """Raise InputError if what the advisor reads in place has changed."""

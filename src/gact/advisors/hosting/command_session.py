@@ -3,8 +3,10 @@
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from typing import NamedTuple
 
 import psutil
+import zstandard
 
 from gact.advisors.context import AdvisorContext
 from gact.advisors.hosting import messages, worker_branches
@@ -12,13 +14,25 @@ from gact.advisors.hosting.encoding import encode_observation
 from gact.advisors.hosting.external import ExternalAdvisor
 from gact.advisors.hosting.messages import Output
 from gact.advisors.observation import Observation
-from gact.advisors.status import StatusTracker
+from gact.advisors.status import AdvisorCopyError, StatusTracker
+from gact.crypto.hashing import hash_bytes
 from gact.errors import RunError
 from gact.spec.advisor import AdvisorSpec
 from gact.system import Stopwatch
 
 _RETAINED_CALL_COUNT = 1024
 _BRANCH_END_TIMEOUT_S = 1.0  # after which its processes are killed
+
+
+class PastCall(NamedTuple):
+    round_and_time_us: tuple[int, int]
+    message: bytes  # compressed
+    line_count: int = 0  # of the output that was read before the next call
+    output_digest: bytes = b""
+
+    def add_line(self, line: bytes | None) -> "PastCall":
+        digest = hash_bytes(self.output_digest + (line or b""))
+        return self._replace(line_count=self.line_count + 1, output_digest=digest)
 
 
 class CommandSession:
@@ -45,6 +59,7 @@ class CommandSession:
         self._deadline_ms = context.policy.advice_deadline_ms
         self._call_id = -1
         self._calls = deque[tuple[int, int]](maxlen=_RETAINED_CALL_COUNT)  # round and time_us
+        self.history: list[PastCall] | None = None  # if a list, it collects the calls
 
     @property
     def is_running(self) -> bool:
@@ -53,7 +68,26 @@ class CommandSession:
     def start_call(self, observation: Observation) -> None:
         self._call_id += 1
         self._calls.append((observation.round, observation.time_us))
-        self._process.send_message(encode_observation(observation, self._call_id) + b"\n")
+        message = encode_observation(observation, self._call_id) + b"\n"
+        self._process.send_message(message)
+        if self.history is not None:
+            self.history.append(PastCall(self._calls[-1], zstandard.compress(message, 1)))
+
+    def save_state(self) -> list[PastCall]:
+        return list(self.history or ())
+
+    def restore_state(self, history: list[PastCall]) -> None:
+        """Repeat the calls to this new process. Raise AdvisorCopyError if an answer differs."""
+        for call in history:
+            self._call_id += 1
+            self._calls.append(call.round_and_time_us)
+            self._process.send_message(zstandard.decompress(call.message))
+            stopwatch, repeated = Stopwatch(), PastCall(call.round_and_time_us, call.message)
+            for _ in range(call.line_count):
+                repeated = repeated.add_line(self._process.read_line(stopwatch, self._timeout_s))
+            if repeated != call:
+                raise AdvisorCopyError(f"another process answered call {self._call_id} differently")
+        self.history = list(history)
 
     def read_output(self, stopwatch: Stopwatch) -> Output | None:
         """Return None if `stopwatch` exceeds the timeout, or the process has ended."""
@@ -61,6 +95,8 @@ class CommandSession:
             if self.is_running:
                 self._tracker.report_failure("unresponsive", describe_hang(self._timeout_s))
             return None
+        if self.history:
+            self.history[-1] = self.history[-1].add_line(line)
         if self._is_branch and line == worker_branches.EXIT_LINE:
             self._tracker.report_failure("crashed", "the advisor's copy exited in a fork")
             self.interrupt_call()

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, nullcontext
+from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
 
@@ -12,13 +13,13 @@ from gact.advisors.answers import Answer, AnswerWriter, read_answers
 from gact.advisors.calls.call import MIN_DELAY_US, Call, Deliveries
 from gact.advisors.calls.scheduler import CallQueue, CallScheduler
 from gact.advisors.context import build_context
-from gact.advisors.hosting.blocking import BlockingCaller
+from gact.advisors.hosting.blocking import BlockingCaller, SavedCaller
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
 from gact.advisors.hosting.line_budget import get_throttle_interval_us
 from gact.advisors.observation import Observation
 from gact.advisors.observation_log import ObservationWriter
 from gact.advisors.scripted.advisor import ScriptedFailure
-from gact.advisors.status import StatusTracker, reject_host_failure
+from gact.advisors.status import AdvisorCopyError, StatusTracker, reject_host_failure
 from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
 from gact.evidence.advisor_status import ADVISOR_DIRECTORY
@@ -36,9 +37,23 @@ class AnswerSource(Struct):
     def can_branch(self) -> bool:
         return self.process is None or self.process.session.can_branch
 
+    @property
+    def can_copy(self) -> bool:
+        """Whether a fork can continue it: in a branch, or in a new process."""
+        return self.process is None or self.can_branch or self.process.can_save
+
     def open_branch(self, seed: int) -> AbstractContextManager[Callable[[], None] | None]:
         """See `BlockingCaller.open_branch`. A fork itself copies a built-in advisor."""
         return nullcontext() if self.process is None else self.process.open_branch(seed)
+
+    def keep_history(self) -> None:
+        """Call this before the first call, if the advisor may be copied."""
+        if self.process is not None:
+            self.process.keep_history()
+
+
+class SavedProcess(NamedTuple):
+    caller: SavedCaller | None  # None: it has failed
 
 
 class OpenCall(NamedTuple):
@@ -95,6 +110,9 @@ class SimAdvisor:
         self._throttled_call: OpenCall | None = None
         self._throttled_round: int | None = None  # until an evaluation follows its last record
         self._is_partial = False  # of the latest answer
+        self._answer_count = 0
+        self._recorded_answers: Iterator[Answer] | None = None  # see `follow_recording`
+        self._inherited_source: AnswerSource | None = None  # in a fork, the parent's
 
     def observe_reports(
         self, reports: IntArray, decisions: Sequence[Decision]
@@ -131,8 +149,14 @@ class SimAdvisor:
             answer = answer or self.source.compute_answer(observation)
         else:
             answer = self._track_answer(evidence.tracker, observation, answer)
+        self._answer_count += 1
+        if recorded := self._recorded_answers and next(self._recorded_answers, None):
+            is_compared = self.source.process is not None and self.source.process.has_history
+            answer = replace(answer, latency_us=recorded.latency_us) if is_compared else recorded
         ready_us = start_us + max(MIN_DELAY_US, answer.latency_us)
         lines = self._scheduler.add_lines(call, answer.lines, ready_us)
+        if recorded and is_compared and replace(answer, lines=lines) != recorded:
+            raise AdvisorCopyError(f"another process answered round {answer.round} differently")
         if evidence is not None:
             evidence.writer.append_answer(replace(answer, lines=lines))
             if self._throttled_call is None:
@@ -150,17 +174,48 @@ class SimAdvisor:
         if self._evidence is not None:
             self._evidence.redirect_files(run_directory)
 
-    def close_evidence(self) -> None:
-        if self._evidence is not None:
-            self._evidence.tracker.status.truncated_round = self._throttled_round
-            self._evidence.close()
+    def follow_recording(self, run_directory: Path) -> None:
+        """Repeat the remaining answers of the run in `run_directory`, until a fork begins.
+
+        The advisor is still called, so that it learns. If it has no explicit state, it must give
+        the same answers, or else `answer_call` raises AdvisorCopyError.
+        """
+        self._recorded_answers = islice(read_answers(run_directory), self._answer_count, None)
+
+    def begin_fork(self) -> None:
+        """Call this in the fork's process. `close` then leaves the run's own advisor running."""
+        self._recorded_answers, self._inherited_source = None, self.source
+
+    def is_unsaved(self, item: object) -> bool:
+        """Whether a checkpoint omits `item`, which has open files or a process."""
+        is_external = item is self.source and self.source.process is not None
+        is_writer = isinstance(item, AnswerWriter | ObservationWriter)
+        return is_external or is_writer or item is self._recorded_answers
+
+    def save_process(self) -> SavedProcess | None:
+        if (process := self.source.process) is None:
+            return None
+        return SavedProcess(None if self.source.has_failed else process.save_state())
+
+    def start_source(
+        self, spec: ExperimentSpec, config: ClusterConfig, saved: SavedProcess | None = None
+    ) -> None:
+        """Replace the advisor by a new one, which continues `saved`."""
+        assert self._evidence is not None
+        self.source = AnswerSource(_build_empty_answer, has_failed=True)
+        if saved is None or saved.caller is not None:
+            self.source = _open_source(spec, config, self._evidence.tracker)
+        if saved and saved.caller and self.source.process:
+            self.source.process.restore_state(saved.caller)
 
     def close(self) -> None:
         try:
-            if self.source.process is not None:
+            if self.source.process is not None and self.source is not self._inherited_source:
                 self.source.process.close()
         finally:
-            self.close_evidence()
+            if self._evidence is not None:
+                self._evidence.tracker.status.truncated_round = self._throttled_round
+                self._evidence.close()
 
     def _start_call(self, now_us: int) -> None:
         if self.open_call is None:
@@ -227,15 +282,22 @@ def open_sim_advisor(
     if is_replay:
         source = AnswerSource(_ReplayedAdvisor(run_directory).compute_answer)
         return SimAdvisor(spec, config, source, None)
-    context, evidence = build_context(spec, config), _Evidence(spec.advisor.kind, run_directory)
+    evidence = _Evidence(spec.advisor.kind, run_directory)
     with ExitStack() as resources:
         resources.callback(evidence.close)
-        if spec.advisor.is_external:
-            caller = BlockingCaller(spec.advisor, context, evidence.tracker, "sim")
-            resources.callback(caller.close)
-            source = AnswerSource(caller.compute_answer, caller)
-        else:
-            source = AnswerSource(create_builtin_advisor(spec, context))
+        source = _open_source(spec, config, evidence.tracker)
+        if source.process is not None:
+            resources.callback(source.process.close)
         advisor = SimAdvisor(spec, config, source, evidence)
         resources.pop_all()
         return advisor
+
+
+def _open_source(
+    spec: ExperimentSpec, config: ClusterConfig, tracker: StatusTracker
+) -> AnswerSource:
+    context = build_context(spec, config)
+    if not spec.advisor.is_external:
+        return AnswerSource(create_builtin_advisor(spec, context))
+    caller = BlockingCaller(spec.advisor, context, tracker, "sim")
+    return AnswerSource(caller.compute_answer, caller)

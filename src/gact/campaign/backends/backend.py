@@ -14,6 +14,8 @@ from gact.campaign.estimates.resources import measure_local_capacity
 from gact.campaign.jobs import Job, JobContext, JobResult
 from gact.campaign.layout import LOGS_DIRECTORY
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
+from gact.experiment.trials import publish_trials
+from gact.runtime.checkpoint_key import build_key_variables
 from gact.runtime.workers.pool import WorkerPool
 
 
@@ -61,6 +63,7 @@ class LocalBackend:
             campaign_directory=directory.resolve(),
             root_directory=directory,
             ray_address=ray_address,
+            variables=build_key_variables(),
         )
         self._state = HostState(measure_local_capacity(), is_worker=ray_address is None)
         self._pool = WorkerPool()
@@ -82,7 +85,7 @@ class LocalBackend:
 
 def share_models(server: ModelServer, job: Job, context: JobContext) -> JobContext:
     """Return the context in which `job` uses the replicas of this host's `server`."""
-    if job.kind != "run" or job.spec.advisor.is_timed(job.runtime):
+    if not job.calls_advisor or job.spec.advisor.is_timed(job.runtime):
         return context
     return replace(context, variables=context.variables | server.build_variables(job.spec.advisor))
 
@@ -95,6 +98,9 @@ class _LocalExecution:
         if job.creates_directory:
             self._staging = create_staging_path(self._directory)
             context = replace(context, root_directory=self._staging)
+        elif job.kind == "trials":
+            self._staging = create_staging_path(self._directory)
+            context = replace(context, output_directory=self._staging)
         self._task = submit_job(pool, job, context)
         self.end = self.transfer = self._task.future
 
@@ -105,7 +111,9 @@ class _LocalExecution:
         return get_job_result(self._task)
 
     def store_outputs(self) -> None:
-        if self._staging is not None:
+        if self._staging is not None and self._job.kind == "trials":
+            publish_trials(self._staging, self._directory / self._job.directory)
+        elif self._staging is not None:
             publish_directory(self._job, self._staging / self._job.directory, self._directory)
 
     def close(self) -> None:

@@ -18,6 +18,7 @@ from gact.runtime.workers.pool import Task, WorkerPool
 # Each kind loads only its own code. Its own server also gives a replay other hash seeds.
 _MODULES = {
     "run": RUN_MODULES,
+    "trials": (*RUN_MODULES, "gact.experiment.trials", "gact.runtime.sim.trials"),
     "replay": ("gact.runtime.replay.experiment",),
     "forks": ("gact.search.branches",),
     "verdict": ("gact.campaign.backends.verdict_job", "scipy.special"),
@@ -67,6 +68,14 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
         if job.advisor_costs.lone_ms is not None and job.spec.advisor.is_external:
             reject_queued_run(job.spec, directory, job.advisor_costs.lone_ms)
         result = JobResult(trace_digest=read_manifest(directory).trace.digest)
+    elif job.kind == "trials":
+        from gact.advisors.hosting.copies import relocate_copy
+        from gact.experiment.trials import execute_trials
+
+        spec = job.spec
+        if context.advisor_copy_root is not None:
+            spec = replace(spec, advisor=relocate_copy(spec.advisor, context.advisor_copy_root))
+        execute_trials(spec, directory, job.fork_ids, context.output_directory, send_progress)
     elif job.kind == "replay":
         from gact.runtime.replay.experiment import replay_run
 

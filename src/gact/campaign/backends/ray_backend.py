@@ -21,6 +21,7 @@ from gact.campaign.backends.sealed_variables import seal_variables
 from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, HostState
+from gact.runtime.checkpoint_key import build_key_variables
 from gact.runtime.ray_head import is_head_lost
 from gact.spec.plugins.consent import build_consent_variables
 
@@ -70,14 +71,15 @@ class RayBackend:
 
     def _submit_job(self, job: Job, host: RemoteHost, key: int) -> _Submission:
         copies = []
-        if job.kind == "run" and (copy_root := get_copy_root(job.spec.advisor)):
+        if job.calls_advisor and (copy_root := get_copy_root(job.spec.advisor)):
             with self._copy_lock:
                 copies.append(self._store_copy(copy_root))
         (agent, public_key), inputs = host.get_agent(), pack_inputs(job, self._directory)
         sealed_variables = b""
-        if job.kind == "run" and (variables := select_sent_variables(job.spec.advisor)):
+        if job.calls_advisor and (variables := select_sent_variables(job.spec.advisor)):
             sealed_variables = seal_variables(variables, host.wait_for_key(agent, public_key))
-        context = replace(self._context, variables=build_consent_variables(job.spec.plugins))
+        variables = build_consent_variables(job.spec.plugins) | build_key_variables()
+        context = replace(self._context, variables=variables)
         arguments = key, job, context, inputs, copies, sealed_variables
         return _Submission(agent, *agent.execute_job.options(num_returns=2).remote(*arguments))
 

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+from collections.abc import Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory, gettempdir, mkdtemp
@@ -11,6 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 from nacl.public import PrivateKey
 
+from gact.advisors.answers import ANSWERS_FILE
 from gact.advisors.hosting.batching.connection import ModelServer
 from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.archives import Entry, pack_entries, unpack_entries
@@ -18,18 +20,25 @@ from gact.campaign.backends.backend import share_models
 from gact.campaign.backends.execution import get_job_result, submit_job
 from gact.campaign.backends.sealed_variables import unseal_variables
 from gact.campaign.jobs import Job, JobContext, JobResult
+from gact.evidence.advisor_status import ADVISOR_DIRECTORY
+from gact.evidence.forks import list_checkpoints, list_trial_directories
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     ARM_SUMMARY_FILE,
+    CHECKPOINTS_DIRECTORY,
     EXPLANATION_FILE,
     MANIFEST_FILE,
+    REFUSAL_FILE,
     REPLAY_RESULT_FILE,
+    TRIALS_DIRECTORY,
     VERDICT_FILE,
 )
+from gact.faults.fork_times import group_forks_by_time
 from gact.runtime.launcher.data_locks import iterate_abandoned_directories, lock_data_directory
 from gact.runtime.workers.pool import Task, WorkerPool
 
 _DIRECTORY_PREFIX = "gact-jobs-"
+_OUTPUT_DIRECTORY = "output"
 _OUTPUT_FILES = {"replay": REPLAY_RESULT_FILE, "explain": EXPLANATION_FILE}
 
 
@@ -67,7 +76,8 @@ class JobAgent:
         """`advisor_copies` is empty, or has the reference of the entries that jobs share."""
         root, task = Path(mkdtemp(dir=self._directory.name)), None
         try:
-            context = replace(context, root_directory=root, has_evidence=False)
+            paths = {"root_directory": root, "output_directory": root / _OUTPUT_DIRECTORY}
+            context = replace(context, **paths, has_evidence=False)
             if sealed_variables:
                 variables = unseal_variables(sealed_variables, self._private_key)
                 context = replace(context, variables=variables | context.variables)
@@ -112,20 +122,38 @@ class JobAgent:
 
 
 def pack_inputs(job: Job, campaign_directory: Path) -> list[Entry]:
-    names = [] if job.creates_directory else [job.directory]
-    if job.kind == "explain":  # it runs no external advisor, whose copy may be large
-        children = set(os.listdir(campaign_directory / job.directory)) - {COPIES_DIRECTORY}
-        names = [f"{job.directory}/{name}" for name in children]
-    elif job.kind == "verdict":
-        runs = [f"{job.directory}/{ADVISED_DIRECTORY}", *job.pair_directories.values()]
-        files = (MANIFEST_FILE, ARM_SUMMARY_FILE, REPLAY_RESULT_FILE)
-        names = [f"{run}/{name}" for run in (*runs, job.control_directory) if run for name in files]
-        names.append(f"{job.directory}/{VERDICT_FILE}")
+    paths = _iterate_input_paths(job, campaign_directory)
+    names = [str(path.relative_to(campaign_directory)) for path in paths]
     return list(pack_entries(campaign_directory, names, follows_links=True))
 
 
+def _iterate_input_paths(job: Job, campaign_directory: Path) -> Iterator[Path]:
+    directory = campaign_directory / job.directory
+    if job.kind in ("explain", "replay"):  # neither runs an advisor, whose copy may be large
+        omitted_names = COPIES_DIRECTORY, CHECKPOINTS_DIRECTORY
+        yield from (path for path in directory.iterdir() if path.name not in omitted_names)
+    elif job.kind == "trials":
+        yield from (directory / name for name in (MANIFEST_FILE, ARM_SUMMARY_FILE))
+        yield directory / ADVISOR_DIRECTORY / ANSWERS_FILE
+        time_us, checkpoints = (
+            min(group_forks_by_time(job.spec, job.fork_ids)),
+            list_checkpoints(directory),
+        )
+        yield from [path for key, path in sorted(checkpoints.items()) if key <= time_us][-1:]
+    elif job.kind == "verdict":
+        names = f"{job.directory}/{ADVISED_DIRECTORY}", job.control_directory
+        for name in filter(None, (*names, *job.pair_directories.values())):
+            run = campaign_directory / name
+            yield from (
+                run / name for name in (MANIFEST_FILE, ARM_SUMMARY_FILE, REPLAY_RESULT_FILE)
+            )
+            yield from (trial / ARM_SUMMARY_FILE for trial in list_trial_directories(run))
+            yield run / TRIALS_DIRECTORY / REFUSAL_FILE
+        yield directory / VERDICT_FILE
+
+
 def _pack_outputs(job: Job, root_directory: Path) -> list[Entry]:
-    directory = root_directory / job.directory
+    directory = root_directory / (_OUTPUT_DIRECTORY if job.kind == "trials" else job.directory)
     names = [name for name in os.listdir(directory) if name != ADVISED_DIRECTORY]
     if job.kind in _OUTPUT_FILES:
         names = [_OUTPUT_FILES[job.kind]]

@@ -26,9 +26,11 @@ from gact.evidence.layout import (
     MANIFEST_FILE,
     REPETITION_FILE,
     REPLICATES_DIRECTORY,
+    TRIALS_DIRECTORY,
     VERDICT_FILE,
 )
 from gact.evidence.manifest import Manifest, read_manifest
+from gact.experiment.trials import publish_trials
 from gact.verdict.summary import read_summary, write_summary
 
 
@@ -56,6 +58,8 @@ def publish_directory(job: Job, source: Path, campaign_directory: Path) -> None:
     if destination.is_dir():
         if not _restore_manifest(destination, source):
             write_durably(source / REPETITION_FILE, b"")
+        elif (destination / TRIALS_DIRECTORY).is_dir():  # other verdicts have used them
+            sync_tree(shutil.copytree(destination / TRIALS_DIRECTORY, source / TRIALS_DIRECTORY))
     elif job.is_repetition:
         write_durably(source / REPETITION_FILE, b"")
     try:
@@ -125,6 +129,10 @@ def publish_entries(job: Job, entries: Sequence[Entry], campaign_directory: Path
         unpack_entries(entries, staging, is_durable=True)
         if job.creates_directory:
             publish_directory(job, staging, campaign_directory)
+            return
+        if job.kind == "trials":
+            publish_trials(staging, destination)
+            shutil.rmtree(staging)
             return
         names = {entry.name for entry in entries if "/" not in entry.name}
         if job.kind == "verdict":

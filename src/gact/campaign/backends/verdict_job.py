@@ -29,6 +29,7 @@ from gact.experiment.recheck import (
 )
 from gact.verdict.experiment import assess_directory, read_verdict, store_assessment
 from gact.verdict.summary import ArmSummary, load_summary
+from gact.verdict.trials import list_trial_requests
 
 
 def decide_verdict(job: Job, context: JobContext) -> JobResult:
@@ -78,8 +79,11 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
         require_original_controls(directory)
     if stored is not None and stored.promises["replay"].status == "fail":
         assessment.promises["replay"] = stored.promises["replay"]  # its own file may be lost
-    if assessment.pair_request or job.replay_id:
-        return JobResult(is_unfinished=True, pair_request=assessment.pair_request)
+    pair_request, trial_requests = assessment.pair_request, list_trial_requests(assessment)
+    if pair_request or trial_requests or job.replay_id:
+        return JobResult(
+            is_unfinished=True, pair_request=pair_request, trial_requests=trial_requests
+        )
     store_spec_file(directory, root, job.spec)
     _unlink_pairs(directory, store_assessment(directory, assessment).evidence_digests)
     return JobResult()

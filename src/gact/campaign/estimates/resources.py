@@ -1,5 +1,6 @@
 """What a job is estimated to need, and what this machine has."""
 
+from collections.abc import Sequence
 from math import ceil
 
 import psutil
@@ -9,12 +10,15 @@ from msgspec.structs import replace
 from gact.campaign.estimates import costs
 from gact.campaign.estimates.spill import estimate_spill
 from gact.cgroups import list_available_memory_bytes
+from gact.evidence.forks import ForkId
 from gact.faults.episodes import estimate_fork_duration_s
+from gact.faults.fork_times import index_episodes
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.system import count_available_cores
 
 _MEGABYTE = 1_000_000
 _COPY_BYTES_PER_S = 200 * _MEGABYTE  # hashed, written and synced
+_RESTORATION_S = 0.5  # of a checkpoint, with the start of the process
 _MEMORY_HEADROOM = 1.15
 _DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
 _DATA_MEMORY_FACTOR = 20  # decoded
@@ -111,6 +115,22 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
         memory_bytes=(node_count + 4) * (80 * _MEGABYTE + 2 * state_bytes),
         retained_bytes=ceil(costs.LIVE_RETAINED_BYTES.compute_cost(quantities)),
         temporary_bytes=node_count * (40 * _MEGABYTE + 2 * state_bytes),
+    )
+
+
+def estimate_trials(
+    spec: ExperimentSpec, fork_ids: Sequence[ForkId], start_us: int, advisor_costs: AdvisorCosts
+) -> Estimate:
+    """Scale a run's costs to the time that the job simulates, from a checkpoint at `start_us`."""
+    spec = replace(spec, simulator=replace(spec.simulator, forks=()))
+    run, episodes = estimate_run(spec, "sim", advisor_costs), index_episodes(spec)
+    forked = [(episodes[item.start_s], item.has_faulty_leader) for item in fork_ids]
+    forked_s = sum(episode.get_end_s(flag) - episode.fork_time_s for episode, flag in forked)
+    prefix_s = max(episode.fork_time_s for episode, _ in forked) - start_us / 1e6
+    return replace(
+        run,
+        wall_s=_RESTORATION_S + run.wall_s * (forked_s + prefix_s) / spec.duration_s,
+        retained_bytes=ceil(run.retained_bytes * forked_s / spec.duration_s),
     )
 
 

@@ -1,4 +1,4 @@
-"""The jobs that remain, and their dependencies. Verdicts add replicate pairs as they go."""
+"""The jobs that remain, and their dependencies. Verdicts add trials and pairs as they go."""
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -14,6 +14,7 @@ class JobGraph:
         self.finished_ids: set[str] = set()
         self.failures: dict[str, JobFailure] = {}
         self.path_lengths_s: dict[str, float] = {}  # estimated, from its start to the last verdict
+        self.held_ids = {job.replay_id for job in jobs}  # a replay waits for its run's last trial
         self._dependent_ids: dict[str, set[str]] = defaultdict(set)
         self._speculative_ids: dict[str, set[str]] = {}  # by the id of the verdict job
         for job in reversed(jobs):
@@ -23,9 +24,10 @@ class JobGraph:
                 self._dependent_ids[dependency_id].add(job.id)
 
     def is_ready(self, job: Job) -> bool:
-        """The first screening does not wait for the replay, so that pairs run beside it."""
+        """A verdict job does not wait for its replay while it may request further runs."""
         waited_ids = set(job.dependency_ids).difference([job.replay_id])
-        return job.id in self.unfinished and self.unfinished.keys().isdisjoint(waited_ids)
+        is_waiting = job.id in self.unfinished and job.id not in self.held_ids
+        return is_waiting and self.unfinished.keys().isdisjoint(waited_ids)
 
     def finish_job(self, job_id: str) -> list[Job]:
         """Return the jobs that depend on it and are now ready."""

@@ -15,8 +15,9 @@ from gact.campaign.run_summaries import has_damaged_verdict
 from gact.campaign.scheduling.graph import JobGraph
 from gact.errors import GactError
 from gact.evidence.integrity import compute_run_digest
-from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
+from gact.evidence.layout import ADVISED_DIRECTORY, CONTROL_DIRECTORY, REPLICATES_DIRECTORY
 from gact.evidence.manifest import get_versions
+from gact.spec.experiment import ExperimentSpec, build_control_spec
 
 
 class PairPlanner:
@@ -52,6 +53,17 @@ class PairPlanner:
                 missing = (run for run in pair.values() if not self._is_finished(run))
                 (required if is_required else speculative).extend(missing)
         return required, speculative
+
+    def locate_runs(self, verdict_job: Job) -> dict[str, tuple[str, ExperimentSpec]]:
+        """Return the directory and the specification of each run, by its path in the experiment."""
+        runs = {
+            ADVISED_DIRECTORY: (f"{verdict_job.directory}/{ADVISED_DIRECTORY}", verdict_job.spec)
+        }
+        if control_directory := verdict_job.control_directory:
+            runs[CONTROL_DIRECTORY] = control_directory, build_control_spec(verdict_job.spec)
+        for pair in self._pairs.get(verdict_job.id, ()):
+            runs |= {link: (run.directory, run.spec) for link, run in pair.items()}
+        return runs
 
     def link_job(self, job: Job) -> Job:
         """Return a verdict job with the results that it may use now, and mark a repeated run."""

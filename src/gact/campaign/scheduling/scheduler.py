@@ -21,7 +21,7 @@ _LATENESS_MARGIN_S = 3
 
 class _Rank(IntEnum):
     VERDICT = auto()  # first, so that results appear while the campaign is running
-    PAIR = auto()  # more pairs may follow it
+    PAIR = auto()  # or trials; more may follow, and the run's checkpoints wait for them
     RUN = auto()
     SECOND_ATTEMPT = auto()  # this rank and the next use only idle cores
     SPECULATIVE_PAIR = auto()
@@ -159,14 +159,17 @@ class Scheduler:
     def repeat_job(
         self, attempt: Attempt, job: Job, required: Sequence[Job], speculative: Sequence[Job]
     ) -> None:
-        """Queue `job` in place of the job of `attempt`, after its replay and after `required`."""
+        """Queue `job` in place of the job of `attempt`, after `required`.
+
+        If only the latter has a `replay_id`, that replay starts, and `job` waits for it too.
+        """
         self._remove_attempt(attempt)
         self._cancel_attempts(job.id)
         self._entries.pop(job.id, None)
         if job.id not in self.graph.unfinished:  # its replay has failed meanwhile
             return
         dependency_ids = (*job.dependency_ids, *(item.id for item in required))
-        job = replace(job, dependency_ids=dependency_ids, replay_id=None)
+        job = replace(job, dependency_ids=dependency_ids)
         if failed_ids := self.graph.failures.keys() & dependency_ids:
             failure = self.graph.failures[min(failed_ids)]
             self.abandon_job(job.id, failure)
@@ -177,6 +180,9 @@ class Scheduler:
             self._pair_orders[item.id] = order
             if item.id not in self.attempts and self._get_job(item.id):
                 self._queue_job(item)
+        if job.replay_id is None and (replay := self._get_job(attempt.job.replay_id or "")):
+            self.graph.held_ids.remove(replay.id)
+            self._queue_job(replay, _Rank.PAIR)
         if self.graph.is_ready(job):
             self._queue_job(job)
 
@@ -188,7 +194,7 @@ class Scheduler:
         if (limit := _get_run_limit(job)) is None:
             return False
         runs = [item.job for items in self.attempts.values() for item in items]
-        runs = [run for run in runs if run.kind == "run" and run.spec.advisor.is_external]
+        runs = [run for run in runs if run.calls_advisor and run.spec.advisor.is_external]
         runs = [run for run in runs if run.spec.advisor.digest == job.spec.advisor.digest]
         return len(runs) >= min([limit, *filter(None, map(_get_run_limit, runs))])
 
@@ -314,7 +320,7 @@ class Scheduler:
 
 
 def _get_run_limit(job: Job) -> int | None:
-    return job.spec.advisor.get_run_limit(job.runtime) if job.kind == "run" else None
+    return job.spec.advisor.get_run_limit(job.runtime) if job.calls_advisor else None
 
 
 def _get_disk_bytes(job: Job, host: Host) -> int:

@@ -25,8 +25,10 @@ from gact.campaign.progress import CampaignProgress
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt
 from gact.campaign.scheduling.pairs import PairPlanner
 from gact.campaign.scheduling.scheduler import Scheduler
+from gact.campaign.scheduling.trials import TrialPlanner
 from gact.errors import RunError
 from gact.evidence.documents import write_document
+from gact.experiment.trials import delete_checkpoints
 
 _PROGRESS_INTERVAL_S = 1.0
 _STORAGE_THREAD_COUNT = 16  # the file system commits their concurrent syncs together
@@ -65,6 +67,7 @@ class Supervisor:
         self._observer = observer
         self._writes_progress = writes_progress
         self._pairs = PairPlanner(scheduler.graph, directory, restore_run)
+        self._trials = TrialPlanner(scheduler.graph, self._pairs, directory)
         self._forecast = Forecast(scheduler)
         self._executions: dict[Attempt, Execution] = {}
         self._storing: dict[Attempt, Future[None]] = {}
@@ -181,21 +184,30 @@ class Supervisor:
         elif result.failure:
             self._record_failure(attempt, result.failure)
         elif result.is_unfinished:
-            self._request_pairs(attempt, result)
+            self._serve_requests(attempt, result)
         else:
             if attempt.host.id != LOCAL_HOST_ID:  # its next job overlaps the transfer
                 attempt.host.remove_attempt(attempt)
             self._subscribe(execution.transfer, attempt, partial(self._handle_transfer, result))
 
-    def _request_pairs(self, attempt: Attempt, result: JobResult) -> None:
-        previous, request = attempt.job.pair_request, result.pair_request
-        if previous and request and request.needed_count <= previous.needed_count:
-            failure = JobFailure(f"replicate pair {request.needed_count} is missing after its runs")
-            self._record_failure(attempt, failure)
+    def _serve_requests(self, attempt: Attempt, result: JobResult) -> None:
+        previous, request, trials = attempt.job, result.pair_request, result.trial_requests
+        last_index = previous.pair_request.needed_count if previous.pair_request else 0
+        if trials and trials == previous.trial_requests:
+            message = f"the trials of the run {min(trials)} are missing after their jobs"
+        elif request and not trials and request.needed_count <= last_index:
+            message = f"replicate pair {request.needed_count} is missing after its runs"
+        else:
+            self._executions.pop(attempt).close()
+            replay_id = previous.replay_id if request or trials else None
+            job = replace(
+                previous, pair_request=request, trial_requests=trials, replay_id=replay_id
+            )
+            required, speculative = self._pairs.list_missing_runs(job)
+            required += self._trials.list_jobs(job)
+            self._scheduler.repeat_job(attempt, job, required, speculative)
             return
-        self._executions.pop(attempt).close()
-        job = replace(attempt.job, pair_request=request)
-        self._scheduler.repeat_job(attempt, job, *self._pairs.list_missing_runs(job))
+        self._record_failure(attempt, JobFailure(message))
 
     def _handle_transfer(self, result: JobResult, attempt: Attempt) -> None:
         job, execution = attempt.job, self._executions[attempt]
@@ -228,6 +240,7 @@ class Supervisor:
         del self._executions[attempt]
         self._scheduler.record_success(attempt)
         if attempt.job.kind == "verdict":
+            self._storage.submit(delete_checkpoints, self._trials.release_runs(attempt.job))
             self._observer.handle_verdict(self._directory / attempt.job.directory)
 
     def _record_failure(self, attempt: Attempt, failure: JobFailure) -> None:

@@ -1,20 +1,25 @@
 """One arm of an experiment in virtual time."""
 
+import shutil
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing
-from functools import partial
 from pathlib import Path
 from resource import RUSAGE_CHILDREN, RUSAGE_SELF, getrusage
 
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.sim import open_sim_advisor
+from gact.advisors.status import AdvisorCopyError
 from gact.errors import InputError
-from gact.evidence.forks import REFUSAL_KEY
+from gact.evidence.forks import REFUSAL_KEY, ForkId, iterate_fork_ids
+from gact.evidence.layout import CHECKPOINTS_DIRECTORY, FORKS_DIRECTORY
 from gact.evidence.manifest import Manifest, write_manifest
+from gact.faults.episodes import list_episodes
+from gact.faults.fork_times import group_forks_by_time
 from gact.runtime.protocol import describe_protocol
+from gact.runtime.sim.checkpoints import LIKELY_COST_RATIO, UNLIKELY_COST_RATIO, CheckpointWriter
 from gact.runtime.sim.copying import GraphCopier
-from gact.runtime.sim.forks import ForkRunner, branch_advisor, iterate_fork_ids
+from gact.runtime.sim.forks import ForkRunner, branch_advisor
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.simulator import ForksSpec
@@ -56,16 +61,48 @@ class SimRun(AbstractContextManager["SimRun"]):
         self,
         report_progress: Callable[[float], None] | None = None,
         forks: Sequence[ForksSpec] = (),
+        keeps_checkpoints: bool = False,
     ) -> Manifest:
-        """Also run `forks`, unless the advisor cannot be copied. They do not affect this run."""
-        spec, advisor = self._spec, self.simulation.advisor
-        if forks and advisor and not advisor.source.can_branch:
-            forks, self._details = (), {REFUSAL_KEY: True, "warnings": [_REFUSAL_WARNING]}
-        open_branch = partial(branch_advisor, spec, advisor)
-        runner = ForkRunner(self.simulation, spec, self.run_directory, open_branch)
-        runner.run_with_forks(iterate_fork_ids(forks), report_progress)
-        self._resources = {"fork_cpu_s": runner.cpu_s} if forks else {}
+        """Also run `forks`, unless the advisor cannot be copied. They do not affect this run.
+
+        With `keeps_checkpoints`, further forks can follow cheaply.
+        """
+        simulation, advisor = self.simulation, self.simulation.advisor
+        groups = group_forks_by_time(self._spec, iterate_fork_ids(forks))
+        if advisor and (groups or keeps_checkpoints):
+            advisor.source.keep_history()
+        try:
+            if advisor and (groups or keeps_checkpoints) and not advisor.source.can_copy:
+                raise AdvisorCopyError("the advisor is not isolated")
+            self._run_forks(groups, keeps_checkpoints, report_progress)
+        except AdvisorCopyError:
+            for name in (FORKS_DIRECTORY, CHECKPOINTS_DIRECTORY):
+                shutil.rmtree(self.run_directory / name, ignore_errors=True)
+            self._details = {REFUSAL_KEY: True, "warnings": [_REFUSAL_WARNING] * bool(groups)}
+        simulation.run_until_drained(report_progress)
         return self.finish_run()
+
+    def _run_forks(
+        self,
+        groups: dict[int, list[ForkId]],
+        keeps_checkpoints: bool,
+        report_progress: Callable[[float], None] | None,
+    ) -> None:
+        spec, simulation = self._spec, self.simulation
+        runner, checkpoints = ForkRunner(spec), CheckpointWriter(spec, self.run_directory)
+        episodes = list_episodes(spec) if keeps_checkpoints else []
+        for time_us in sorted({*groups, *(1_000_000 * item.fork_time_s for item in episodes)}):
+            simulation.run_steps(time_us, report_progress)
+            if keeps_checkpoints:
+                cost_ratio = LIKELY_COST_RATIO if time_us in groups else UNLIKELY_COST_RATIO
+                checkpoints.offer_simulation(simulation, cost_ratio)
+            for fork_id in groups.get(time_us, ()):
+                branch = branch_advisor(spec, simulation.advisor, fork_id)
+                directory = fork_id.get_directory(self.run_directory)
+                runner.run_fork(simulation, fork_id, directory, branch)
+                self._resources["fork_cpu_s"] = runner.cpu_s
+        if checkpoints.cpu_s:
+            self._resources["checkpoint_cpu_s"] = checkpoints.cpu_s
 
     def finish_run(self) -> Manifest:
         """End the run at the current time: complete the evidence, and write the manifest."""
@@ -93,10 +130,11 @@ def run_sim(
     run_directory: Path,
     report_progress: Callable[[float], None] | None = None,
     forks: Sequence[ForksSpec] = (),
+    keeps_checkpoints: bool = False,
 ) -> None:
     """Leave the run's evidence and manifest in `run_directory`."""
     with SimRun(spec, run_directory) as run:
-        run.run_to_end(report_progress, forks)
+        run.run_to_end(report_progress, forks, keeps_checkpoints)
 
 
 def open_simulation(

@@ -4,117 +4,100 @@ A fork changes the leader order, which the nodes' caches depend on. A child proc
 parent's caches, and so the run itself, exactly as they are without forks.
 """
 
+import gc
 import os
 import signal
 import traceback
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Callable
+from contextlib import AbstractContextManager, closing, nullcontext
 from functools import cached_property, partial
 from pathlib import Path
 from resource import struct_rusage
 
+from msgspec.structs import replace
+
 from gact.advisors.hosting.sim import SimAdvisor
-from gact.errors import InputError, RunError
+from gact.advisors.status import AdvisorCopyError
+from gact.errors import RunError
 from gact.evidence.forks import ForkId
 from gact.evidence.manifest import Manifest, write_manifest
 from gact.evidence.protocol import ProtocolConstants
-from gact.faults.episodes import Episode, list_episodes
+from gact.faults.episodes import Episode
+from gact.faults.fork_times import index_episodes
 from gact.runtime.protocol import describe_protocol
 from gact.runtime.sim.draws import compute_fork_seed, reseed_advisor, run_fork_episode
 from gact.runtime.sim.simulation import Simulation
-from gact.spec.experiment import ExperimentSpec
-from gact.spec.simulator import ForksSpec
+from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.trace.archive import ArchiveRecorder
 
 # An advisor's part of a fork. The parent enters it, and the child calls its value first.
 Branch = AbstractContextManager[Callable[[], None] | None]
 
-
-def iterate_fork_ids(forks: Iterable[ForksSpec]) -> Iterator[ForkId]:
-    for item in forks:
-        for index in range(item.count):
-            yield ForkId(item.start_s, item.has_faulty_leader, index, item.advisor_draw)
+_COPY_EXIT_STATUS = 2
 
 
 def branch_advisor(spec: ExperimentSpec, advisor: SimAdvisor | None, fork_id: ForkId) -> Branch:
-    """Continue the run's own advisor in a fork, with other random numbers."""
+    """Continue the run's own advisor in a fork, with other random numbers, or start a new one."""
     if advisor is None:
         return nullcontext()
     source, seed = advisor.source, compute_fork_seed(spec, fork_id)
+    config = build_cluster_config(spec)
 
     def reseed_source() -> None:
         source.compute_answer = reseed_advisor(source.compute_answer, seed)
 
-    return source.open_branch(seed) if spec.advisor.is_external else nullcontext(reseed_source)
+    def restart_source() -> None:
+        advisor.start_source(spec, config, advisor.save_process())
+
+    if fork_id.advisor_draw:
+        replicate_spec = replace(spec, replicate=fork_id.advisor_draw)
+        return nullcontext(partial(advisor.start_source, replicate_spec, config))
+    if not spec.advisor.is_external:
+        return nullcontext(reseed_source)
+    return source.open_branch(seed) if source.can_branch else nullcontext(restart_source)
 
 
 class ForkRunner:
-    def __init__(
-        self,
-        simulation: Simulation,
-        spec: ExperimentSpec,
-        run_directory: Path,
-        open_branch: Callable[[ForkId], Branch],
-    ) -> None:
+    def __init__(self, spec: ExperimentSpec) -> None:
         self.cpu_s = 0.0  # of the child processes
-        self._simulation = simulation
         self._spec = spec
-        self._run_directory = run_directory
-        self._open_branch = open_branch
 
-    def run_with_forks(
-        self, fork_ids: Iterable[ForkId], report_progress: Callable[[float], None] | None
+    def run_fork(
+        self, simulation: Simulation, fork_id: ForkId, directory: Path, branch: Branch
     ) -> None:
-        """Run the simulation to its end. A fork starts after the step that reaches its time."""
-        fork_ids = sorted(set(fork_ids))
-        if unknown := [item.start_s for item in fork_ids if item.start_s not in self._episodes]:
-            raise InputError(
-                f"simulator.forks has start_s = {unknown[0]}; expected the start of an episode: "
-                f"{', '.join(map(str, self._episodes)) or 'the experiment has none'}"
-            )
-        pending = deque(sorted((self._episodes[x.start_s].fork_time_s, x) for x in fork_ids))
-
-        def handle_step(fraction: float) -> None:
-            while pending and 1_000_000 * pending[0][0] <= self._simulation.now_us:
-                (_, fork_id), protocol = pending.popleft(), self._protocol
-                with self._open_branch(fork_id) as prepare:
-                    usage = _call_in_child(partial(self._run_fork, fork_id, protocol, prepare))
-                self.cpu_s += usage.ru_utime + usage.ru_stime
-            if report_progress is not None:
-                report_progress(fraction)
-
-        self._simulation.run_until_drained(handle_step)
-
-    @cached_property
-    def _episodes(self) -> dict[int, Episode]:
-        return {episode.start_s: episode for episode in list_episodes(self._spec)}
+        """Fork `simulation` now. Raise AdvisorCopyError if the advisor cannot be copied."""
+        episode = index_episodes(self._spec)[fork_id.start_s]
+        arguments = simulation, episode, fork_id, directory, self._protocol
+        with branch as prepare_advisor:
+            usage = _call_in_child(partial(self._record_fork, *arguments, prepare_advisor))
+        self.cpu_s += usage.ru_utime + usage.ru_stime
 
     @cached_property
     def _protocol(self) -> ProtocolConstants:
         return describe_protocol(self._spec, self._spec.list_simulated_hosts())
 
-    def _run_fork(
+    def _record_fork(
         self,
+        simulation: Simulation,
+        episode: Episode,
         fork_id: ForkId,
+        directory: Path,
         protocol: ProtocolConstants,
         prepare_advisor: Callable[[], None] | None,
     ) -> None:
-        simulation, spec, episode = self._simulation, self._spec, self._episodes[fork_id.start_s]
-        directory = fork_id.get_directory(self._run_directory)
-        recorder = ArchiveRecorder(directory, spec.cluster.node_count)
+        gc.disable()  # a collection would copy every page of the parent's objects
+        recorder = ArchiveRecorder(directory, self._spec.cluster.node_count)
         simulation.redirect_evidence(recorder, directory)
         if advisor := simulation.advisor:
             advisor.redirect_evidence(directory)
-        if prepare_advisor is not None:
-            prepare_advisor()
-        record = run_fork_episode(simulation, spec, episode, fork_id)
-        simulation.generator.close()
-        if advisor:
-            advisor.close_evidence()
+            advisor.begin_fork()
+        with closing(simulation):
+            if prepare_advisor is not None:
+                prepare_advisor()
+            record = run_fork_episode(simulation, self._spec, episode, fork_id)
         manifest = Manifest(
             runtime="sim",
-            spec=spec,
+            spec=self._spec,
             protocol=protocol,
             end_us=simulation.now_us,
             trace=recorder.close(),
@@ -131,6 +114,9 @@ def _call_in_child(function: Callable[[], None]) -> struct_rusage:
             try:
                 function()
                 os._exit(0)
+            except AdvisorCopyError as copy_error:
+                writer.write(str(copy_error).encode())
+                os._exit(_COPY_EXIT_STATUS)
             except BaseException:
                 writer.write(traceback.format_exc(limit=-3).encode())
             finally:
@@ -143,6 +129,8 @@ def _call_in_child(function: Callable[[], None]) -> struct_rusage:
             raise
         finally:
             _, status, usage = os.wait4(process_id, 0)
+    if os.waitstatus_to_exitcode(status) == _COPY_EXIT_STATUS:
+        raise AdvisorCopyError(error)
     if status:
         cause = error or f"its exit code is {os.waitstatus_to_exitcode(status)}"
         raise RunError(f"a fork of the simulation failed: {cause}")

@@ -10,12 +10,13 @@ from gact.advisors.hosting.sim import open_sim_advisor
 from gact.errors import InputError
 from gact.evidence.clients import get_evidence_path
 from gact.evidence.compare import find_first_difference
-from gact.evidence.forks import ForkId, get_fork_record, read_forks
+from gact.evidence.forks import get_fork_record, read_forks
 from gact.evidence.frames import FrameReader
 from gact.evidence.manifest import ReplayResult, read_manifest
 from gact.evidence.summary import TraceSummary
+from gact.faults.fork_times import group_forks_by_time
 from gact.runtime.sim.experiment import open_simulation
-from gact.runtime.sim.forks import Branch, ForkRunner
+from gact.runtime.sim.forks import ForkRunner
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.trace.archive import ArchiveRecorder
@@ -32,13 +33,16 @@ def replay_sim(
         output_directory = Path(name)
         recorder = ArchiveRecorder(output_directory, spec.cluster.node_count)
         with open_simulation(spec, output_directory, recorder, run_directory) as simulation:
-
-            def open_branch(fork_id: ForkId) -> Branch:
-                directory = fork_id.get_directory(run_directory)
-                return nullcontext(partial(replay_answers, simulation, spec, directory))
-
-            runner = ForkRunner(simulation, spec, output_directory, open_branch)
-            runner.run_with_forks((record.id for record, _ in forks), report_progress)
+            runner, fork_ids = ForkRunner(spec), (record.id for record, _ in forks)
+            for time_us, group in group_forks_by_time(spec, fork_ids).items():
+                simulation.run_steps(time_us, report_progress)
+                for fork_id in group:
+                    recorded, replayed = map(
+                        fork_id.get_directory, (run_directory, output_directory)
+                    )
+                    branch = nullcontext(partial(replay_answers, simulation, spec, recorded))
+                    runner.run_fork(simulation, fork_id, replayed, branch)
+            simulation.run_until_drained(report_progress)
         trace = recorder.close()
         difference = _compare_evidence(run_directory, manifest.trace, output_directory, trace)
         checked_count = trace.record_count

@@ -131,6 +131,12 @@ class Simulation:
         self._run_steps(report_progress, stops_at_call=False)
         self._record_rows()
 
+    def run_steps(
+        self, end_us: int, report_progress: Callable[[float], None] | None = None
+    ) -> None:
+        """Continue as `run_until_drained` does, up to the first step that ends from `end_us` on."""
+        self._run_steps(report_progress, stops_at_call=False, last_us=max(end_us, STEP_US))
+
     def run_until_call(self) -> Observation | None:
         """Run until an advisor call is open and return its observation, or None once drained."""
         self._run_steps(None, stops_at_call=True)
@@ -172,6 +178,7 @@ class Simulation:
         """Record only what follows, as a fork's child process does. No earlier file changes."""
         self._recorder, self._kernel.run["row_count"] = recorder, 0
         self.generator.redirect_evidence(run_directory)
+        self._spiller = Spiller(run_directory, self._shared.config.snapshot_interval_bytes)
 
     def replace_leaders(self, first_view: int, leaders: tuple[int, ...]) -> None:
         """This also affects the copies of this simulation, which share its schedule."""
@@ -234,7 +241,10 @@ class Simulation:
             raise InputError("the simulation is closed")
 
     def _run_steps(
-        self, report_progress: Callable[[float], None] | None, stops_at_call: bool
+        self,
+        report_progress: Callable[[float], None] | None,
+        stops_at_call: bool,
+        last_us: int = NEVER,
     ) -> None:
         self._check_open()
         duration_us = convert_to_us(self._spec.duration_s)
@@ -243,7 +253,7 @@ class Simulation:
         was_collector_enabled = gc.isenabled()
         gc.disable()
         try:
-            while not self._has_drained:
+            while not self._has_drained and self.now_us < last_us:
                 end_us = min(stop_us, (self.now_us // STEP_US + 1) * STEP_US)
                 self._advance_time(end_us, stops_at_call)
                 if self.now_us < end_us:

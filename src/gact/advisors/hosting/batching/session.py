@@ -89,6 +89,13 @@ class BatchSession:
         # Only the host's own records may contain a newline.
         return Output([line.replace(b"\n", b" ") for line in lines], ends_call=True)
 
+    def save_state(self) -> tuple[int, bytes]:
+        """The state is opaque: only a replica decodes it."""
+        return self._call_id, self._state
+
+    def restore_state(self, saved: tuple[int, bytes]) -> None:
+        self._call_id, self._state = saved
+
     def compute_batch(
         self, requests: list[Request], padded_size: int | None, timeout_s: float = inf
     ) -> list[Reply]:

@@ -1,0 +1,77 @@
+"""Runs further forks of a finished run, each from the latest checkpoint that precedes it."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import mkdtemp
+
+from gact.durable_files import open_unsynced_directory
+from gact.evidence.forks import ForkId
+from gact.evidence.layout import TRIALS_DIRECTORY
+from gact.evidence.manifest import read_manifest
+from gact.faults.fork_times import group_forks_by_time
+from gact.runtime.sim.checkpoints import (
+    LIKELY_COST_RATIO,
+    Checkpoint,
+    CheckpointWriter,
+    load_checkpoint,
+)
+from gact.runtime.sim.experiment import open_simulation
+from gact.runtime.sim.forks import ForkRunner, branch_advisor
+from gact.runtime.sim.simulation import Simulation
+from gact.spec.experiment import ExperimentSpec, build_cluster_config
+from gact.trace.archive import ArchiveRecorder
+
+
+def iterate_trials(
+    spec: ExperimentSpec, run_directory: Path, fork_ids: Sequence[ForkId], output_directory: Path
+) -> Iterator[Path]:
+    """Yield the directory of each fork once it is complete.
+
+    They and any new checkpoints have the same paths below `output_directory` as below their run.
+    `spec` is the run's, with the advisor's files on this host. Raise AdvisorCopyError if a new
+    process of the advisor does not repeat the run's answers.
+    """
+    stored_spec = read_manifest(run_directory).spec
+    runner, checkpoints = ForkRunner(stored_spec), CheckpointWriter(stored_spec, output_directory)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with open_unsynced_directory("scratch-", str(output_directory)) as name, ExitStack() as stack:
+        simulation = None
+        for time_us, group in group_forks_by_time(spec, fork_ids).items():
+            after_us = simulation.now_us if simulation else 0
+            checkpoint = load_checkpoint(stored_spec, run_directory, after_us, time_us)
+            if checkpoint or simulation is None:
+                stack.close()
+                simulation = _open_simulation(spec, Path(mkdtemp(dir=name)), checkpoint, stack)
+                is_computed = not spec.advisor.is_external and spec.advisor.latency != "measured"
+                if simulation.advisor and not is_computed:
+                    simulation.advisor.follow_recording(run_directory)
+                checkpoints.restart_interval()
+            if simulation.now_us < max(time_us, 1):  # no fork precedes the first step
+                simulation.run_steps(time_us)
+                checkpoints.offer_simulation(simulation, LIKELY_COST_RATIO)
+            for fork_id in group:
+                directory = output_directory / TRIALS_DIRECTORY / fork_id.name
+                branch = branch_advisor(spec, simulation.advisor, fork_id)
+                runner.run_fork(simulation, fork_id, directory, branch)
+                yield directory
+
+
+def _open_simulation(
+    spec: ExperimentSpec, directory: Path, checkpoint: Checkpoint | None, resources: ExitStack
+) -> Simulation:
+    recorder = ArchiveRecorder(directory, spec.cluster.node_count)
+    if checkpoint is None:
+        simulation = resources.enter_context(open_simulation(spec, directory, recorder))
+        if simulation.advisor:
+            simulation.advisor.source.keep_history()
+        return simulation
+    resources.callback(lambda: checkpoint.buffers)  # they live until then
+    simulation = checkpoint.simulation
+    simulation.redirect_evidence(recorder, directory)
+    if advisor := simulation.advisor:
+        advisor.redirect_evidence(directory)
+        if checkpoint.process:
+            resources.callback(advisor.close)
+            advisor.start_source(spec, build_cluster_config(spec), checkpoint.process)
+    return simulation
