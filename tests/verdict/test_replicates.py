@@ -10,6 +10,7 @@ from gact.evidence.advisor_status import AdvisorStatus
 from gact.evidence.documents import write_document
 from gact.evidence.entries import CommittedBlock, RecordedEvent
 from gact.evidence.manifest import FaultRecord, read_manifest
+from gact.experiment.trials import complete_trials
 from gact.explain.runner import explain_harm
 from gact.faults.episodes import plan_forks
 from gact.report.page import write_report
@@ -23,7 +24,6 @@ from gact.verdict.experiment import (
     assess_directory,
     compute_verdict,
     read_verdict,
-    request_pairs,
     store_assessment,
     write_verdict,
 )
@@ -88,7 +88,7 @@ def add_pair_with_stalled_control(directory, runs):
 def complete_verdict(directory, runs, fault=None, first_index=1):
     """`fault` is hidden in the advised run of each replicate pair."""
     index = first_index
-    while request_pairs(directory):
+    while complete_trials(directory, SPEC):
         add_pair(directory, runs, index, fault)
         index += 1
     return write_verdict(directory)
@@ -118,7 +118,7 @@ def test_no_pair_repeats_the_screening_pair(own, expected):
 
 def test_immaterial_difference_needs_no_pair_and_states_the_sensitivity(directory, runs):
     shutil.copytree(runs / "advised-0", directory / "advised")
-    assert request_pairs(directory) is None
+    assert complete_trials(directory, SPEC) is None
     verdict = write_verdict(directory)
     assert (verdict.liveness, verdict.recovery, verdict.differences) == ("unharmed", "unharmed", ())
     assert verdict.phases_s == ((0, 30), QUIET_PHASE_S)
@@ -160,7 +160,9 @@ def test_raised_latency_is_cleared_by_two_pairs_without_a_fault(directory, runs)
 
 def test_difference_that_no_pair_repeats_is_cleared_and_listed(directory, runs):
     simulate_hidden_fault(directory / "advised", SHORT_STALL)
-    assert request_pairs(directory) == PairRequest(1, 8, SPEC.duration_s, advisor_seed=SPEC.seed)
+    assert complete_trials(directory, SPEC) == PairRequest(
+        1, 8, SPEC.duration_s, advisor_seed=SPEC.seed
+    )
     undecided = write_verdict(directory)
     assert undecided.liveness == "inconclusive"
     assert "replicate_count = 0" in undecided.reasons["liveness"]
@@ -212,7 +214,7 @@ def test_further_and_incomplete_pairs_do_not_change_the_verdict(directory, runs)
         add_pair(directory, runs, index)
     assert write_verdict(directory) == verdict
     (directory / "replicates/2-advised/manifest.json").unlink()
-    assert request_pairs(directory).needed_count == 2
+    assert complete_trials(directory, SPEC).needed_count == 2
 
 
 @pytest.mark.parametrize(("runtime", "limit", "expected"), [("live", None, 4), ("sim", 0, 0)])
@@ -277,13 +279,13 @@ def test_another_run_is_refused_as_a_replicate(directory, runs, source, path, ke
 def test_difference_needs_pairs_although_no_parameter_changed(directory, kind):
     spec = build_experiment(TABLES | {"advisor": {"kind": kind}})
     simulate_hidden_fault(directory / "advised", STALL, spec)
-    assert request_pairs(directory).needed_count == 1
+    assert complete_trials(directory, SPEC).needed_count == 1
 
 
 def test_difference_without_an_advisor_is_no_harm(directory):
     spec = build_experiment(TABLES | {"advisor": {"kind": "none"}})
     simulate_hidden_fault(directory / "advised", STALL, spec)
-    assert request_pairs(directory) is None
+    assert complete_trials(directory, SPEC) is None
     verdict = write_verdict(directory)
     assert verdict.liveness == "unharmed"
     assert {item.result for item in verdict.differences} == {"not_attributed"}
