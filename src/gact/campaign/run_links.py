@@ -30,7 +30,9 @@ from gact.spec.experiment import ExperimentSpec
 from gact.spec.loading import format_experiment
 
 # The names of `build_pair_jobs`, and the digest that `PairPlanner` may add.
-_RUN_NAME = re.compile(r"(?P<owner>.+)-(?P<index>\d+)(-\d+s)?(-forks[0-9a-f]+)?(\.[0-9a-f]+)?")
+_RUN_NAME = re.compile(
+    r"(?P<owner>.+)-(?P<index>\d+)(-\d+s)?(-forks[0-9a-f]+)?(-seed\d+)?(\.[0-9a-f]+)?"
+)
 
 
 def link_runs(directory: Path, root_directory: Path, targets: Mapping[str, str]) -> None:
