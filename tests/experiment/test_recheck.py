@@ -280,8 +280,8 @@ def test_verdict_that_is_stored_meanwhile_is_kept(directory, monkeypatch, comman
     write_document(directory / "verdict.json", replace(compute_verdict(directory), warnings=("x",)))
     execute_step = resolve_name(slow_step)
 
-    def finish_experiment(*arguments):
-        result = execute_step(*arguments)
+    def finish_experiment(*arguments, **options):
+        result = execute_step(*arguments, **options)
         (directory / "hidden").rename(directory / "control")
         write_document(directory / "verdict.json", final)
         return result

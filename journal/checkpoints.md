@@ -1,0 +1,51 @@
+# Later trials start from stored checkpoints
+
+## The problem
+
+On a fifth of the night, [replicate pairs took 48,000 of 69,600 CPU-s](where-the-time-goes.md). Each repeated its run up to an episode, in both arms,
+only to fork there. A pair's name had a digest of its forks, so a changed request discarded the pairs that idle cores had started, and two advisors
+rarely shared a control's pair. The same discarded runs, and the sampled replays, were the 8,800 CPU-s that no manifest showed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Paused child processes | Not built. A run of 150 nodes is resident with 190 MB, and rewrites most of its 50 MB of state between two episodes. Ten for each of 32 running and as many waiting runs exceed 32 GB. They also end with their host or a resumption. |
+| Sequential trials inside the advised run | Not built. The control would still need stored states, the advised run would wait for it, and the rule needs the whole pair before it knows what to ask. |
+| One second pass of both arms in lockstep | Not built. It costs a whole pair for each experiment with a difference, and shares no control. |
+| A pickled simulation | Chosen. At 150 nodes it has 6,000 objects and 50 MB, which compress to 8.5 MB. Storing takes 0.25 s, as long as 19 simulated seconds; loading takes 0.12 s. |
+
+I expected a simulation to be too tangled to pickle. The objects were few, but four things did not survive plain `pickle`:
+
+- **Addresses.** Request rows, read results and the load's cursors hold raw addresses. Each class now lists the arrays that have them. The pickler
+  records where every buffer was, and the loader moves each address with its buffer. Scanning all integers for addresses would need no declarations,
+  but without address randomization the heap starts among the values of `time_us`. The first test crashed on the mempool, which I had missed.
+- **Identity.** Registers, tables and routines are keys by identity, so module constants are stored by name.
+- **Defaults.** msgspec omits a default only if it is the same object. A restored `nodes = "all"` appeared in the traced hints, and changed the digest.
+- **Linked lists** of blocks exceeded the recursion limit, and are stored oldest first.
+
+The key-value table is left out, because a state rebuilds it from its snapshot. That saves 10 of 59 MB. Zstandard's fast levels gained little:
+level 1 takes 0.15 s for 8.5 MB, and level -20 takes 0.10 s for 23 MB.
+
+## Which times get one
+
+No result depends on a checkpoint, so a run decides by its measured CPU time. At an episode that it forks, it stores one if the simulation since the last
+has cost five times as much as storing. At any other episode the factor is 40. Short runs therefore have none, and their trials repeat a cheap prefix.
+A job that had to run a prefix stores a checkpoint for the next request. They are deleted with the last verdict that can use them.
+
+## External advisors
+
+A `BatchAdvisor`'s state is bytes, which the checkpoint holds without decoding them. Any other isolated advisor is started again, and is sent the earlier
+calls. The observation log lacks the nodes' reports, so the checkpoint has the compressed messages. If the new process answers differently, it is not that
+run's advisor, and whole pairs replace the forks. The same method forks a command, which needed eight whole pairs before. It repeats the calls of the
+prefix for each fork, so for a command whose calls cost far more than the simulation, it is dearer than those pairs were.
+
+## Trust
+
+Loading a pickle runs code, and a result directory may come from anyone. Each checkpoint has a keyed BLAKE3 signature over the code, the specification,
+its time and its content. The key is in the user's state directory. A checkpoint that fails is ignored.
+
+## Scheduling
+
+A trial is identified by its run and its fork, so a job never becomes obsolete, and a control's trial serves every advisor. A sampled replay starts after
+its run's last trial, and runs every fork from time zero. It thereby also checks the checkpoints.
