@@ -14,7 +14,8 @@ from gact.guard.budgets import (
     restore_balances,
 )
 from gact.guard.charges import LeaderPace, list_charges
-from gact.guard.control import ControlState, advance_baselines
+from gact.guard.control import ControlState
+from gact.guard.controllers import advance_baselines
 from gact.guard.decision import evaluate_advice
 from gact.guard.hints import Hint, ReceivedHint
 from gact.guard.intervals import LocalUsage, Usage, describe_interval
@@ -51,7 +52,7 @@ class ContractEnvironment(dict):
         return self.arrived
 
     def call_routine(self, routine, function, item, arguments):
-        return function(None, item, arguments, self)[1:]
+        return function(routine.initial, item, arguments, self)[1:]
 
     def load_value(self, table, index):
         return 0

@@ -9,6 +9,7 @@ from gact.crypto.bitmaps import build_bitmap
 from gact.guard.budgets import USES
 from gact.guard.hints import decode_hint
 from gact.guard.history import BlockEvents
+from gact.guard.intervals import load_usage
 from gact.guard.limits import apply_hint
 from gact.guard.measurements import measure_interval
 from gact.guard.mode import STREAK_COUNT, WINDOW_WORDS
@@ -128,8 +129,8 @@ def test_epoch_without_a_certified_round_or_an_interval_has_no_longest_round():
     policy = replace(guard.policy, round_interval_us=0)
     observation = replace(OBSERVATION, trigger="tc", round=9)
     events = BlockEvents(False, False, 0, None)
-    usage, environment = guard.state.usage, guard.environment
-    measurement = measure_interval(policy, usage, events, observation, False, environment)
+    usages = guard.state.usage, load_usage(guard.environment)
+    measurement = measure_interval(policy, *usages, events, observation, False, guard.environment)
     assert measurement.facts.longest_round_ms == 0
 
 

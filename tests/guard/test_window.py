@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from gact.guard.controllers import CONTROLLERS
 from gact.guard.window import STEP_BYTES
 from tests.guard.builders import GuardDriver
 
@@ -24,7 +25,8 @@ class BackloggedCluster:
     @property
     def window_bytes(self):
         """The window of the next round, in case this one is a probe."""
-        return deepcopy(self.driver).evaluate("start").parameters.window_bytes
+        driver = deepcopy(self.driver, {id(CONTROLLERS): CONTROLLERS})
+        return driver.evaluate("start").parameters.window_bytes
 
     def run_view(self, leader, delay_ms=1, bytes_per_ms=10**6, size_bytes=None):
         for index in range(4):

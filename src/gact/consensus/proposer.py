@@ -7,7 +7,7 @@ from msgspec.structs import asdict
 from gact.consensus import suspicion
 from gact.core.config import NO_NODE
 from gact.core.local import read_exact
-from gact.core.local_parameters import BATCH_LIMIT
+from gact.core.local_parameters import BATCH_LIMIT, WINDOW_BYTES, load_nominee
 from gact.replication.blocks import Block, extend_recent_leaders, may_carry_payload
 from gact.replication.mempool.requests import load_mempool
 from gact.replication.messages.blocks import CommittingHeader, Header, Proposal, QuorumCertificate
@@ -24,15 +24,15 @@ def build_unsigned_proposal(
     execution: ExecutionDigests,
     commit_qc: QuorumCertificate | None,
 ) -> Proposal:
-    entry, parameters = replica.entry, replica.parameters
+    entry, environment = replica.entry, replica.environment
     # The parent's digest varies the first session without a period that leaders could share.
     rotation = int.from_bytes(parent.digest[:2], "little")
     requests, is_full, validator = NO_REQUESTS, False, replica.shared.validator
     if may_carry_payload(replica.config, parent.header, entry.round, execution):
-        max_bytes = min(parameters.window_bytes, replica.config.max_block_bytes)
+        max_bytes = min(read_exact(environment[WINDOW_BYTES]), replica.config.max_block_bytes)
         limit_batch = partial(limit_results, replica.config, replica.tree, parent)
-        limits = read_exact(replica.environment[BATCH_LIMIT]), max_bytes
-        requests, is_full = load_mempool(replica.environment).select_batch(
+        limits = read_exact(environment[BATCH_LIMIT]), max_bytes
+        requests, is_full = load_mempool(environment).select_batch(
             replica.full_blocks, parent.head_rows, *limits, rotation, limit_batch
         )
     header = Header(
@@ -58,11 +58,12 @@ def build_unsigned_proposal(
 
 
 def _select_nominee(replica: Replica) -> int:
-    entry, nominee = replica.entry, replica.parameters.nominee
+    entry = replica.entry
     if entry.round != entry.last_round:
         return entry.nominee
     # An advised leader that lacks a majority would leave the view to the suspected one.
     if (substitute := suspicion.select_substitute(replica)) != NO_NODE:
         return substitute
+    nominee = load_nominee(replica.environment)
     is_legal = replica.shared.schedule.may_nominate(entry.round, entry.leader, nominee)
     return nominee if is_legal else NO_NODE

@@ -132,4 +132,4 @@ def _update_parameters(
         trigger, replica.entry, previous, replica.tree, header, is_caught_up, is_forced
     )
     backlog, delays = measure_backlog(replica.environment), sources.list_peer_delays(replica)
-    replica.parameters = replica.get_parameters(observation, (round_us, view_us, *backlog, *delays))
+    replica.update_parameters(observation, (round_us, view_us, *backlog, *delays))

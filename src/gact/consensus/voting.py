@@ -2,6 +2,7 @@
 
 from gact.consensus import pacemaker, safety_rules, suspicion
 from gact.core.effects import Persist, Send, TraceEvent
+from gact.core.local_parameters import load_nominee
 from gact.replication.blocks import Block
 from gact.replication.replica import Replica
 from gact.replication.result_limit import has_bounded_results
@@ -31,7 +32,7 @@ def send_vote(replica: Replica, block: Block, parent: Block) -> None:
 def _endorse_nominee(replica: Replica, nominee: int) -> bool:
     """Return whether this node would have named `nominee` for the next view too."""
     if not replica.shared.schedule.is_substitute(nominee):
-        return nominee == replica.parameters.nominee
+        return nominee == load_nominee(replica.environment)
     if is_endorsing := nominee == suspicion.select_substitute(replica):
         replica.effects.append(TraceEvent("leader_suspected", replica.entry.view + 1))
     return is_endorsing

@@ -2,7 +2,7 @@
 
 A node is a function `step(state, input, environment) -> (state, effects)`. Its state is immutable
 and holds no clock reading and no own id, so that nodes which have seen the same messages have
-equal states. The runtime holds the rest in named registers, tables and slots.
+equal states. The runtime holds the rest in named registers, variables, tables and slots.
 """
 
 from abc import ABC, abstractmethod
@@ -66,6 +66,17 @@ class Slot(Generic[_ValueT]):
     initial: _ValueT
 
 
+@dataclass(frozen=True, eq=False)
+class Variable(Generic[_ValueT]):
+    """A per-node immutable, hashable value that many nodes share and few steps read.
+
+    Reading it is a query. So unlike a field of the state, it tells nodes apart only in those steps.
+    """
+
+    name: str
+    initial: _ValueT
+
+
 @dataclass(frozen=True, eq=False, slots=True)
 class Routine:
     """A part of a node with its own state, registers and tables. See `Environment.call_routine`.
@@ -121,14 +132,27 @@ class Environment(ABC):
 
     @abstractmethod
     def call_routine(
-        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+        self,
+        routine: Routine,
+        function: RoutineFunction,
+        item: Hashable,
+        arguments: Sequence[int],
+        output: Variable[Any] | None = None,
     ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
         """Keep the state that `function` returns, and return the rest of its result.
 
         `function` must equal that of other calls, as a bound method does and a closure does not.
         It has no timers. Its effects may only be records and `SaveCounters`, or none if another
         routine calls it. The caller passes them on without inspection.
+
+        With `output`, the plain value is stored there without a query, and None is returned for it.
         """
+
+    @abstractmethod
+    def load_variable(self, variable: Variable[_ValueT]) -> _ValueT: ...
+
+    @abstractmethod
+    def store_variable(self, variable: Variable[_ValueT], value: _ValueT) -> None: ...
 
     @abstractmethod
     def get_signer(self) -> Signer:

@@ -12,7 +12,7 @@ class RoundSample(Struct, frozen=True, gc=False):
     duration_ms: int  # 0 if the round ended in a TC
     leader: int
     index: int  # of a certified round within its view
-    is_own: bool  # this node led the round, and the round was not fast
+    is_own: int  # true if this node led the round, and the round was not fast
 
 
 class Facts(Struct, frozen=True, kw_only=True, gc=False):
@@ -35,8 +35,9 @@ class Facts(Struct, frozen=True, kw_only=True, gc=False):
     backlog_count: int  # from twice the lowest batch limit to twice the policy's baseline one
     round_sample: RoundSample | None
     slow_round_ms: int  # the previous round if it was certified and slow, else 0
-    # Among recent certified rounds, and at least the round interval. It and `backlog_count` differ
-    # between nodes, so they stay local integers unless the guard has a plug-in. The rest is plain.
+    # Among recent certified rounds, and at least the round interval. It, `backlog_count` and two
+    # fields of `round_sample` differ between nodes, so they stay local integers unless the guard
+    # has a plug-in. The rest is plain.
     longest_round_ms: int
     # For "timeout": other nodes ended the view before half of the baseline timeout had passed.
     is_view_ended_early: bool = False

@@ -5,8 +5,9 @@ does with them, and repeats that step for each node whose comparisons have the s
 operator, method and conversion of `int` gives the same result on both, at any magnitude. Only the
 simulator's speed depends on the choice:
 
-- `+`, `-`, `*`, `//`, `%`, `abs`, `get_minimum`, `get_maximum` and `look_up` tell no nodes apart
-  while their results fit 64 bits. Neither do the functions of *flags*, which are 0 or 1.
+- `+`, `-`, `*`, `//`, `%`, `&`, `<<`, `abs`, `bit_length`, `get_minimum`, `get_maximum` and
+  `look_up` tell no nodes apart while their results fit 64 bits. Neither do the functions of
+  *flags*, which are 0 or 1.
 - A comparison, `bool(x)` or `int(x)` is a *query*: each answer takes a separate step.
 - `read_exact` and any other operation make the step specific to one node.
 

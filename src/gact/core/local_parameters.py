@@ -1,7 +1,7 @@
-"""The parameters in force, divided between a node's state and its registers.
+"""The parameters in force, divided between a node's registers and one variable.
 
-Each node may have its own timeout, batch limit and peers. They are local integers, so that nodes
-which differ only in them still have equal states.
+None is in the state, so that nodes which differ only in them share their steps. The timeout, the
+batch limit, the window and per-node peers are local integers.
 """
 
 from collections.abc import Sequence
@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from gact.core.config import NO_NODE
-from gact.core.environment import Environment, Register
+from gact.core.environment import Environment, Register, Variable
 from gact.core.local import flag_less, get_maximum, select_value
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.core.structs import add_hint_attributes, list_trace_attributes
@@ -19,7 +19,8 @@ MAX_LOCAL_PEER_COUNT = 32
 TIMEOUT_MS = Register("timeout_ms")
 BINDING_TIMEOUT_MS = Register("binding_timeout_ms")
 BATCH_LIMIT = Register("batch_limit")
-_NUMBERS = TIMEOUT_MS, BINDING_TIMEOUT_MS, BATCH_LIMIT  # named as in `Parameters`
+WINDOW_BYTES = Register("window_bytes", UNLIMITED_BYTES)
+_NUMBERS = TIMEOUT_MS, BINDING_TIMEOUT_MS, BATCH_LIMIT, WINDOW_BYTES  # named as in `Parameters`
 _PEERS = tuple(Register(f"peer_{index}") for index in range(MAX_LOCAL_PEER_COUNT))
 _REGISTERS = _NUMBERS + _PEERS
 
@@ -35,18 +36,18 @@ class SharedParameters(Struct, frozen=True, gc=False):
     """The rest of `Parameters`."""
 
     nominee: int = NO_NODE
-    window_bytes: int = UNLIMITED_BYTES
     shared_peers: tuple[int, ...] = ()
     local_peer_count: int = 0  # if positive, the peers are in registers
 
 
+SHARED_PARAMETERS = Variable("shared_parameters", SharedParameters())
 _COPIED_NAMES = [
     name for name in SharedParameters.__struct_fields__ if name in Parameters.__struct_fields__
 ]
 
 
 def split_parameters(parameters: Parameters) -> tuple[SharedParameters, list[int]]:
-    """Return the part for the state, and the values for `store_local_values`."""
+    """Return the value for SHARED_PARAMETERS, and the values for `store_local_values`."""
     fields = {name: getattr(parameters, name) for name in _COPIED_NAMES}
     values = [getattr(parameters, register.name) for register in _NUMBERS]
     if isinstance(peers := parameters.peers, LocalPeers):
@@ -59,15 +60,23 @@ def store_local_values(values: Sequence[int], environment: Environment) -> None:
         environment[register] = value
 
 
-def load_local_values(parameters: SharedParameters, environment: Environment) -> list[int]:
-    registers = _REGISTERS[: len(_NUMBERS) + parameters.local_peer_count]
-    return [environment[register] for register in registers]
+def copy_parameters(source: Environment, target: Environment) -> None:
+    parameters = source.load_variable(SHARED_PARAMETERS)
+    target.store_variable(SHARED_PARAMETERS, parameters)
+    for register in _REGISTERS[: len(_NUMBERS) + parameters.local_peer_count]:
+        target[register] = source[register]
 
 
-def load_peers(parameters: SharedParameters, environment: Environment) -> tuple[int, ...]:
-    """Return the advised peers, which may be local integers."""
-    registers = _PEERS[: parameters.local_peer_count]
-    return parameters.shared_peers or tuple([environment[register] for register in registers])
+def load_nominee(environment: Environment) -> int:
+    return environment.load_variable(SHARED_PARAMETERS).nominee
+
+
+def load_peers(environment: Environment) -> tuple[int, ...]:
+    """Return the advised peers. They are `LocalPeers` if they may be local integers."""
+    parameters = environment.load_variable(SHARED_PARAMETERS)
+    if count := parameters.local_peer_count:
+        return LocalPeers([environment[register] for register in _PEERS[:count]])
+    return parameters.shared_peers
 
 
 def get_binding_timeout_us(environment: Environment) -> int:

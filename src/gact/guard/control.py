@@ -3,15 +3,13 @@
 from collections.abc import Callable, Hashable
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from gact.core.environment import Environment, Register
 from gact.core.facts import Facts
 from gact.core.local import flag_less, get_maximum
 from gact.core.parameters import Parameters
 from gact.guard.hints import ReceivedHint
-from gact.guard.history import BlockHistory
-from gact.guard.intervals import Usage, load_usage
+from gact.guard.intervals import Usage
 from gact.guard.measurements import Measurement
 from gact.guard.mode import STREAK_COUNT, ModeState, advance_mode, retract_miss
 from gact.guard.monitor import detect_alarm
@@ -29,12 +27,9 @@ _OVERTAKEN_STREAK_COUNT = Register("overtaken_streak_count")  # before that miss
 
 class ControlState(Struct, frozen=True, cache_hash=True, gc=False):
     mode: ModeState = ModeState()
-    # Those of `Policy.baselines` and of `Policy.rules`; empty before the first evaluation.
-    baseline_states: tuple[Hashable, ...] = ()
-    rule_states: tuple[Hashable, ...] = ()
+    rule_states: tuple[Hashable, ...] = ()  # of `Policy.rules`; empty before the first evaluation
     applied: ReceivedHint | None = None  # the hint in force, or its template
     usage: Usage = Usage()
-    history: BlockHistory = BlockHistory()
     is_timeout_held: bool = False  # a view timed out, and no block has committed since
 
 
@@ -46,18 +41,6 @@ class Review(Struct, frozen=True, gc=False):
     accepted_index: int  # of the last accepted hint, or -1
     observed_round: int  # of that hint, or 0
     has_rejection: bool
-
-
-def advance_baselines(
-    policy: Policy, states: tuple[Hashable, ...], facts: Facts
-) -> tuple[tuple[Hashable, ...], Parameters]:
-    """Each controller gets the result of the one before it as its default."""
-    parameters, next_states = policy.default_parameters, []
-    for index, baseline in enumerate(policy.baselines):
-        state = baseline.advance_state(states[index] if states else baseline.initial_state, facts)
-        parameters = replace(parameters, **baseline.get_parameters(state, parameters))
-        next_states.append(state)
-    return tuple(next_states), parameters
 
 
 def review_hints(
@@ -120,7 +103,7 @@ def select_mode(
 ) -> ModeState:
     if policy.spec.level == "off":
         return _UNGUARDED if review.accepted_index >= 0 else state.mode
-    was_shortened = flag_less(load_usage(environment).timeout_ms, state.usage.baseline_timeout_ms)
+    was_shortened = flag_less(measurement.previous_timeout_ms, state.usage.baseline_timeout_ms)
     alarm = detect_alarm(policy, measurement, was_shortened)
     highest_round = environment[_OBSERVED_ROUND]
     environment[_OBSERVED_ROUND] = get_maximum(highest_round, review.observed_round)
@@ -172,5 +155,4 @@ def build_usage(
         is_leader_advised=facts.is_leader_advised,
         is_leader_endorsed=is_leader_endorsed,
         omitted_block_count=omitted_block_count,
-        baseline_window_bytes=baseline.window_bytes,
     )

@@ -9,9 +9,10 @@ from gact.core.parameters import NodeObservation
 from gact.guard import control, measurements, nominees
 from gact.guard.budgets import USES
 from gact.guard.control import ControlState
+from gact.guard.controllers import compute_baseline
 from gact.guard.hints import BoundHint, bind_words
 from gact.guard.history import advance_history
-from gact.guard.intervals import store_usage
+from gact.guard.intervals import load_usage, store_usage
 from gact.guard.limits import Allowance, LimitedHint, apply_hint, review_limited_hint
 from gact.guard.policy import Policy
 from gact.guard.records import Decision, Outcome
@@ -33,14 +34,17 @@ def evaluate_advice(
     The effects precede the decision's record.
     """
     hints, arrivals_us, excess = environment.take_hints()
-    history, events = advance_history(policy, state.history, state.usage, observation)
+    local_usage = load_usage(environment)
+    events = advance_history(
+        policy, state.usage, local_usage.baseline_window_bytes, observation, environment
+    )
     measurement = measurements.measure_interval(
-        policy, state.usage, events, observation, bool(hints), environment
+        policy, state.usage, local_usage, events, observation, bool(hints), environment
     )
     facts, balances_us = measurement.facts, measurement.balances_us
     nominees.record_failure(policy, observation, environment)
 
-    baseline_states, baseline = control.advance_baselines(policy, state.baseline_states, facts)
+    baseline = compute_baseline(policy, facts, environment)
     rule_states = state.rule_states or tuple([rule.initial_state for _, rule in policy.rules])
     rules = RuleInputs(policy, rule_states, observation, facts, baseline)
     match_age = partial(measurements.match_age_rules, policy, state.usage, measurement, environment)
@@ -77,13 +81,11 @@ def evaluate_advice(
         applied = applied.template
     next_state = ControlState(
         mode,
-        baseline_states,
         rules.advance_states(parameters),
         applied,
         control.build_usage(
             policy, state.usage, facts, parameters, baseline, events.omitted_block_count
         ),
-        history,
         is_timeout_held,
     )
     min_timeout_ms, min_batch_limit = rules.compute_bounds()

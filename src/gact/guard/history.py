@@ -1,10 +1,18 @@
-"""What the guard retains of the committed blocks, which are equal on all nodes."""
+"""What the guard retains of the committed blocks.
+
+It sees only the last block at each evaluation, so a node that has committed two at once differs
+from the others for a while. The history is therefore the state of a routine of its own.
+"""
+
+from collections.abc import Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from gact.core.environment import Environment, Routine, RoutineResult
 from gact.core.parameters import NodeObservation
 from gact.core.views import SPAN_ROUND_COUNT
+from gact.core.waits import WaitCounts
 from gact.guard.intervals import Usage
 from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
 from gact.guard.policy import Policy
@@ -25,26 +33,59 @@ class BlockEvents(Struct, frozen=True, gc=False):
     wait_sums: WaitSums | None  # once per span
 
 
+class _Block(Struct, frozen=True, gc=False):
+    round: int
+    source: Source
+    session_counts: bytes
+    wait_counts: WaitCounts
+
+
+_HISTORY = Routine("history", BlockHistory(), has_mailbox=False)
+
+
 def advance_history(
-    policy: Policy, history: BlockHistory, usage: Usage, observation: NodeObservation
-) -> tuple[BlockHistory, BlockEvents]:
-    """`usage` describes the previous evaluation."""
-    sessions, waits = history.sessions, history.waits
-    has_committed = observation.committed_height > usage.committed_height
+    policy: Policy,
+    usage: Usage,
+    window_bytes: int,
+    observation: NodeObservation,
+    environment: Environment,
+) -> BlockEvents:
+    """`usage` and the baseline's `window_bytes` are those of the previous evaluation."""
+    block = None
+    if observation.committed_height > usage.committed_height:
+        block = _Block(
+            observation.block_round,
+            _classify_block(policy, window_bytes, observation),
+            observation.block_session_counts,
+            observation.block_wait_counts,
+        )
+    is_new_view = policy.views.starts_view(observation.round)
+    item = block, is_new_view and observation.was_previous_leader_advised
+    events: BlockEvents = environment.call_routine(_HISTORY, _update_history, item, ())[0]
+    return events
+
+
+def _update_history(
+    history: BlockHistory,
+    item: tuple[_Block | None, bool],
+    arguments: Sequence[int],
+    environment: Environment,
+) -> RoutineResult:
+    (block, has_advised_view_ended), sessions, waits = item, history.sessions, history.waits
     omitted_block_count, is_session_omitted, wait_sums = 0, False, None
-    if has_committed:
-        sessions = add_block(sessions, observation.block_session_counts)
+    if block is not None:
+        sessions = add_block(sessions, block.session_counts)
         omitted_block_count = count_omitted_blocks(sessions)
-        waits = add_block_waits(waits, observation, _classify_block(policy, usage, observation))
+        waits = add_block_waits(waits, block.round, block.wait_counts, block.source)
         if waits.block_round // SPAN_ROUND_COUNT > history.waits.block_round // SPAN_ROUND_COUNT:
             waits, wait_sums = replace(waits, sums=WaitSums()), waits.sums
-    if observation.was_previous_leader_advised and policy.views.starts_view(observation.round):
+    if has_advised_view_ended:
         sessions, is_session_omitted = take_omission(sessions)
-    events = BlockEvents(has_committed, is_session_omitted, omitted_block_count, wait_sums)
-    return BlockHistory(sessions, waits), events
+    events = BlockEvents(block is not None, is_session_omitted, omitted_block_count, wait_sums)
+    return BlockHistory(sessions, waits), events, (), ()
 
 
-def _classify_block(policy: Policy, usage: Usage, observation: NodeObservation) -> Source:
+def _classify_block(policy: Policy, window_bytes: int, observation: NodeObservation) -> Source:
     """A leader can claim that any block is full, so an advised one must also be near a limit.
 
     The window is more than twice the size of the blocks that are certified quickly.
@@ -52,7 +93,7 @@ def _classify_block(policy: Policy, usage: Usage, observation: NodeObservation) 
     if not observation.is_block_advised:
         return "excluded" if observation.is_block_full else "baseline"
     has_no_room = observation.is_block_full and (
-        2 * observation.block_bytes >= usage.baseline_window_bytes
+        2 * observation.block_bytes >= window_bytes
         or observation.block_command_count > policy.full_block_command_count
     )
     return "excluded" if has_no_room else "advised"

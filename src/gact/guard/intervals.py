@@ -24,15 +24,15 @@ class Usage(Struct, frozen=True, gc=False):
     is_leader_advised: bool = False
     is_leader_endorsed: bool = False  # by this node
     omitted_block_count: int = 0  # that a session, now served, waited after an advised leader
-    baseline_window_bytes: int = 0
 
 
 class LocalUsage(NamedTuple):
-    """The rest of `Usage`, which per-node advice makes differ between nodes. Flags are 0 or 1."""
+    """The rest of `Usage`, which differs between nodes. Flags are 0 or 1."""
 
     timeout_ms: int
     is_batch_reduced: int = 0
     has_peers: int = 0
+    baseline_window_bytes: int = 0
 
 
 _LOCAL_USAGE = [Register(f"usage_{name}") for name in LocalUsage._fields]
@@ -44,7 +44,8 @@ def load_usage(environment: Environment) -> LocalUsage:
 
 def store_usage(parameters: Parameters, baseline: Parameters, environment: Environment) -> None:
     is_batch_reduced = flag_less(parameters.batch_limit, baseline.batch_limit)
-    usage = LocalUsage(parameters.timeout_ms, is_batch_reduced, int(bool(parameters.peers)))
+    has_peers = int(bool(parameters.peers))
+    usage = LocalUsage(parameters.timeout_ms, is_batch_reduced, has_peers, baseline.window_bytes)
     for register, value in zip(_LOCAL_USAGE, usage, strict=True):
         environment[register] = value
 

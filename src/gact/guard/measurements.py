@@ -18,9 +18,9 @@ from gact.guard.accounting import BalanceChanges
 from gact.guard.budgets import Balances
 from gact.guard.hints import ReceivedHint
 from gact.guard.history import BlockEvents
-from gact.guard.intervals import METER, Interval, Readings, Usage, describe_interval, load_usage
+from gact.guard.intervals import METER, Interval, LocalUsage, Readings, Usage, describe_interval
 from gact.guard.policy import Policy
-from gact.guard.window import measure_round
+from gact.guard.window import measure_round, resolve_sample
 
 ROUND_TIME_STEP_MS = 50
 
@@ -50,6 +50,7 @@ class Measurement(Struct, frozen=True):
     time_us: int
     balances_us: Balances
     previous_entry_us: int  # when the node entered the previous evaluation's round
+    previous_timeout_ms: int  # in force since that evaluation
 
 
 def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environment) -> None:
@@ -63,16 +64,17 @@ def start_meter(policy: Policy, debts_ms: Counters | None, environment: Environm
 def measure_interval(
     policy: Policy,
     usage: Usage,
+    local_usage: LocalUsage,
     events: BlockEvents,
     observation: NodeObservation,
     has_hints: bool,
     environment: Environment,
 ) -> Measurement:
-    """`usage` describes the previous evaluation."""
+    """The usages describe the previous evaluation."""
     excess_wait = 0
     if events.wait_sums is not None and "cost-budget" in policy.enabled_rules:
         excess_wait = waits.measure_excess_wait(events.wait_sums, policy.group_count, environment)
-    interval, readings = describe_interval(usage, load_usage(environment), observation, excess_wait)
+    interval, readings = describe_interval(usage, local_usage, observation, excess_wait)
     coarse, (previous_entry_us, longest_ms, *balances_us), _ = environment.call_routine(
         METER, _close_interval, (policy, interval), readings
     )
@@ -80,6 +82,8 @@ def measure_interval(
     backlog_count = get_maximum(observation.backlog_count, 2 * policy.spec.batch_limit_envelope[0])
     backlog_count = get_minimum(backlog_count, 2 * policy.baseline_batch_limit)
     timer_us = get_maximum(readings.timeout_us, readings.baseline_timeout_us)
+    if (sample := measure_round(policy.window, observation)) and policy.has_plugins:
+        sample = resolve_sample(sample, sample.duration_ms, sample.is_own)
     facts = Facts(
         trigger=observation.trigger,
         round=observation.round,
@@ -96,7 +100,7 @@ def measure_interval(
         is_block_full=observation.is_block_full,
         was_previous_block_full=observation.was_previous_block_full,
         backlog_count=int(backlog_count) if policy.has_plugins else backlog_count,
-        round_sample=measure_round(policy.window, observation),
+        round_sample=sample,
         slow_round_ms=coarse.slow_round_ms,
         longest_round_ms=int(longest_ms) if policy.has_plugins else longest_ms,
         is_timer_late=observation.trigger == "timeout" != usage.trigger
@@ -115,6 +119,7 @@ def measure_interval(
         time_us=observation.time_us,
         balances_us=Balances(*balances_us),
         previous_entry_us=previous_entry_us,
+        previous_timeout_ms=local_usage.timeout_ms,
     )
 
 
@@ -134,7 +139,7 @@ def match_age_rules(
     if usage.round == 0 or hint.call_age_ms > policy.spec.advice_deadline_ms:
         return ("late",)
     # A running node evaluates at each timeout, so only a pause causes a longer wait.
-    timer_ms = get_maximum(load_usage(environment).timeout_ms, usage.baseline_timeout_ms)
+    timer_ms = get_maximum(measurement.previous_timeout_ms, usage.baseline_timeout_ms)
     round_us = 1000 * timer_ms + policy.round_interval_us
     if measurement.time_us - arrival_us > round_us + policy.advice_deadline_us:
         return ("late",)

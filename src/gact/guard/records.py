@@ -22,7 +22,7 @@ class HintDecision(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Outcome(Struct, frozen=True, array_like=True, gc=False):
-    """The time-independent part of a decision. Only `parameters` may hold local integers."""
+    """The time-independent part of a decision. Only its parameters hold local integers."""
 
     hint_decisions: tuple[HintDecision, ...]  # in order of arrival; empty if advice is missing
     excess_count: int  # lines that were rejected without being decoded

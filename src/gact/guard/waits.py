@@ -13,9 +13,8 @@ from msgspec import Struct
 
 from gact.core.environment import Environment, Register, RoutineResult
 from gact.core.local import get_maximum, get_minimum
-from gact.core.parameters import NodeObservation
 from gact.core.views import SPAN_ROUND_COUNT
-from gact.core.waits import MAX_GROUP_COUNT, MAX_WAIT_ROUND_COUNT
+from gact.core.waits import MAX_GROUP_COUNT, MAX_WAIT_ROUND_COUNT, WaitCounts
 from gact.guard.intervals import METER
 
 SCALE = 256  # of fixed-point values
@@ -66,15 +65,15 @@ class WaitHistory(Struct, frozen=True, gc=False):
 
 
 def add_block_waits(
-    history: WaitHistory, observation: NodeObservation, source: Source
+    history: WaitHistory, block_round: int, rows: WaitCounts, source: Source
 ) -> WaitHistory:
     """Add the last committed block, whose round has `source`."""
-    gap_round_count = observation.block_round - history.block_round - 1
+    gap_round_count = block_round - history.block_round - 1
     gap = _NO_SOURCES[:gap_round_count] if gap_round_count >= 0 else _NO_SOURCES
     sources = (source, *gap, *history.sources)[: MAX_WAIT_ROUND_COUNT + 1]
     # The backlog of a failed view or a full block would raise the mean, and so hide later waits.
     is_sample = "excluded" not in sources[:SPAN_ROUND_COUNT]
-    sums, rows = history.sums, observation.block_wait_counts
+    sums = history.sums
     advised = [sums.advised_commands, sums.advised_waits]
     baseline = [sums.baseline_commands, sums.baseline_waits]
     for index, (row, row_source) in enumerate(zip(rows, sources, strict=False)):
@@ -83,7 +82,7 @@ def add_block_waits(
             target[index > 0] = tuple(map(add, target[index > 0], row))
     command_count = sums.command_count + (sum(rows[0]) if rows else 0)
     sums = WaitSums(command_count, *advised, *baseline)
-    return WaitHistory(observation.block_round, sources[:-1], sums)
+    return WaitHistory(block_round, sources[:-1], sums)
 
 
 def measure_excess_wait(sums: WaitSums, group_count: int, environment: Environment) -> int:

@@ -6,9 +6,11 @@ journal/congestion-window.md has the measurements behind each rule.
 from bisect import bisect_right
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.core.config import NO_NODE, ClusterConfig
 from gact.core.facts import RoundSample
+from gact.core.local import flag_different, flag_less, select_value
 from gact.core.parameters import NodeObservation
 from gact.core.views import SPAN_ROUND_COUNT, ViewLayout
 
@@ -71,23 +73,29 @@ def build_window_limits(config: ClusterConfig) -> WindowLimits:
 
 
 def measure_round(limits: WindowLimits, observation: NodeObservation) -> RoundSample | None:
-    """Return the round that has just ended, or None if its size or duration is unknown."""
+    """Return the round that has just ended, or None if its size or duration is unknown.
+
+    Its `duration_ms` and `is_own` are local integers.
+    """
     size_bytes, leader = observation.previous_block_bytes, observation.previous_leader
     if size_bytes < 0:
         return None
     if observation.trigger == "tc":
         return RoundSample(convert_to_step(size_bytes), 0, leader, 0, False)
-    if observation.trigger != "qc":
+    round_us, step_ms = observation.previous_round_us, limits.duration_step_ms
+    if observation.trigger != "qc" or round_us == 0:
         return None
-    duration_ms, is_own = limits.fast_round_ms, False
-    if observation.previous_round_us > 1000 * duration_ms:
-        step_ms = limits.duration_step_ms
-        duration_ms = -int(-observation.previous_round_us // (1000 * step_ms)) * step_ms
-        is_own = leader == observation.node
-    elif observation.previous_round_us == 0:
-        return None
+    is_slow = flag_less(1000 * limits.fast_round_ms, round_us)
+    slow_ms = (round_us + (1000 * step_ms - 1)) // (1000 * step_ms) * step_ms
+    duration_ms = select_value(is_slow, slow_ms, limits.fast_round_ms)
+    is_own = flag_less(flag_different(leader, observation.node), is_slow)
     index = limits.views.get_round_index(observation.round - 1)
     return RoundSample(convert_to_step(size_bytes), duration_ms, leader, index, is_own)
+
+
+def resolve_sample(sample: RoundSample, duration_ms: int, is_own: int) -> RoundSample:
+    """Return `sample` with the plain values of those two local integers."""
+    return replace(sample, duration_ms=int(duration_ms), is_own=bool(is_own))
 
 
 def get_step(limits: WindowLimits, state: WindowState) -> int:

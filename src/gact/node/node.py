@@ -28,6 +28,7 @@ from gact.core.environment import (
     Slot,
     Table,
     Timer,
+    Variable,
 )
 from gact.core.hint import ExcessHints
 from gact.core.local import check_index, check_integer, check_integers
@@ -46,7 +47,7 @@ class _Scope:
 
     def __init__(self, routine: Routine) -> None:
         self.state, self.has_mailbox = routine.initial, routine.has_mailbox
-        self.registers: dict[Register, int] = {}  # those that were written
+        self.registers: dict[Register | Variable[Any], Any] = {}  # those that were written
         self.tables: defaultdict[Table, dict[int, Any]] = defaultdict(dict)
         self.children: dict[Routine, _Scope] = {}
 
@@ -66,13 +67,19 @@ class NodeEnvironment(Environment):
         self._arrivals_us: tuple[int, ...] = ()
 
     def __getitem__(self, register: Register) -> int:
-        return self.scope.registers.get(register, register.initial)
+        value: int = self.scope.registers.get(register, register.initial)
+        return value
 
     def __setitem__(self, register: Register, value: int) -> None:
         self.scope.registers[register] = check_integer(value)
 
     def call_routine(
-        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+        self,
+        routine: Routine,
+        function: RoutineFunction,
+        item: Hashable,
+        arguments: Sequence[int],
+        output: Variable[Any] | None = None,
     ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
         caller = self.scope
         scope = caller.children.get(routine) or caller.children.setdefault(routine, _Scope(routine))
@@ -81,7 +88,15 @@ class NodeEnvironment(Environment):
             scope.state, value, results, effects = function(scope.state, item, arguments, self)
         finally:
             self.scope = caller
+        if output is not None:
+            caller.registers[output], value = value, None
         return value, check_integers(results), effects
+
+    def load_variable(self, variable: Variable[Any]) -> Any:
+        return self.scope.registers.get(variable, variable.initial)
+
+    def store_variable(self, variable: Variable[Any], value: Any) -> None:
+        self.scope.registers[variable] = value
 
     def get_signer(self) -> Signer:
         return self.share_signer

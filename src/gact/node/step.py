@@ -2,13 +2,13 @@
 
 from collections.abc import Sequence
 from operator import attrgetter, is_
-from typing import Any, Protocol, cast
+from typing import Any, Protocol
 
 from msgspec import Struct
 
 from gact.core.effects import Counters, Effect, TraceEvent
 from gact.core.environment import Environment, Routine, RoutineResult
-from gact.core.local_parameters import SharedParameters, split_parameters, store_local_values
+from gact.core.local_parameters import SHARED_PARAMETERS, split_parameters, store_local_values
 from gact.core.parameters import NodeObservation, Parameters
 from gact.guard import decision
 from gact.guard.control import ControlState
@@ -74,14 +74,13 @@ class CorrectLogic:
             ClientService(shared, previous, environment, effects).handle_submissions(event)
             return state, effects
 
-        def get_parameters(observation: NodeObservation, values: Sequence[int]) -> SharedParameters:
+        def update_parameters(observation: NodeObservation, values: Sequence[int]) -> None:
             nonlocal mode
             effects.extend(_report_lateness(environment))
-            parameters, mode = self.get_parameters(observation, values, environment, effects)
-            return parameters
+            mode = self.update_parameters(observation, values, environment, effects)
 
         fields = _get_state_fields(previous)
-        replica = Replica(shared, shared.config, environment, effects, get_parameters, *fields)
+        replica = Replica(shared, shared.config, environment, effects, update_parameters, *fields)
         if (handler := shared.protocol.handlers.get(type(event))) is not None:
             handler(replica, event)
         elif isinstance(event, TimerExpiry):
@@ -104,17 +103,19 @@ class CorrectLogic:
             ClientService(shared, current, environment, effects).publish_progress()
         return NodeState(current, mode), effects
 
-    def get_parameters(
+    def update_parameters(
         self,
         shared: NodeObservation,
         values: Sequence[int],
         environment: Environment,
         effects: list[Effect],
-    ) -> tuple[SharedParameters, Mode]:
-        value, results, records = environment.call_routine(_GUARD, self._run_guard, shared, values)
+    ) -> Mode:
+        _, (is_advised, *results), records = environment.call_routine(
+            _GUARD, self._run_guard, shared, values, SHARED_PARAMETERS
+        )
         store_local_values(results, environment)
         effects += records
-        return cast(tuple[SharedParameters, Mode], value)
+        return "advised" if is_advised else "baseline"
 
     def _start_guard(
         self,
@@ -137,7 +138,7 @@ class CorrectLogic:
         observation = join_observation(shared, values, environment)
         state, parameters = self.evaluate_guard(state, observation, environment, effects)
         shared_parameters, local_values = split_parameters(parameters)
-        return state, (shared_parameters, state.mode.mode), local_values, effects
+        return state, shared_parameters, (int(state.mode.mode == "advised"), *local_values), effects
 
     def evaluate_guard(
         self,

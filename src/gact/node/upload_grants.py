@@ -13,6 +13,7 @@ from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
 from gact.core.environment import Environment, Slot
 from gact.core.local import read_exact
+from gact.core.local_parameters import WINDOW_BYTES
 from gact.replication.mempool import submit_row
 from gact.replication.mempool.requests import Mempool, load_mempool
 from gact.replication.messages.clients import Refusal, SessionReply, UploadGrant, UploadReceipt
@@ -94,7 +95,8 @@ def _update_uploads(
     replies: list[SessionReply] = []
     for submit in submits:
         replies += _record_submit(config, replica, mempool, uploads, submit)
-    replies += _issue_grants(config, replica, mempool, uploads, now_us)
+    window_bytes = min(read_exact(environment[WINDOW_BYTES]), config.max_block_bytes)
+    replies += _issue_grants(config, replica, mempool, uploads, window_bytes, now_us)
     environment.store_slot(_UPLOADS, uploads)
     return replies
 
@@ -148,14 +150,18 @@ def _record_submit(
 
 
 def _issue_grants(
-    config: ClusterConfig, replica: ReplicaState, mempool: Mempool, uploads: _Uploads, now_us: int
+    config: ClusterConfig,
+    replica: ReplicaState,
+    mempool: Mempool,
+    uploads: _Uploads,
+    window_bytes: int,
+    now_us: int,
 ) -> Iterator[UploadGrant]:
     """The session that has waited longest goes first. One request may exceed the limit.
 
     The node holds uploads for one view's blocks, so they stop while its link delays the blocks.
     """
     offers, grants, view = uploads.offers, uploads.grants, replica.entry.view
-    window_bytes = min(replica.parameters.window_bytes, config.max_block_bytes)
     link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
     limit_bytes = max(min(GRANTED_WINDOW_COUNT * window_bytes, link_bytes), 1)
     regular = [grant.size_bytes for grant in grants.values() if not grant.is_overtaking]

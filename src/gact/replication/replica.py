@@ -8,7 +8,6 @@ from msgspec import Struct
 from gact.core.config import ClusterConfig
 from gact.core.effects import Effect
 from gact.core.environment import Environment
-from gact.core.local_parameters import SharedParameters
 from gact.core.parameters import NodeObservation
 from gact.replication.block_tree import BlockTree, create_tree
 from gact.replication.blocks import Block
@@ -58,7 +57,6 @@ class ReplicaState(Struct, frozen=True, cache_hash=True):
     """Each field is assigned only by the module that is named beside it."""
 
     entry: RoundEntry  # rounds
-    parameters: SharedParameters  # rounds, from the guard; the others are in registers
     tree: BlockTree  # chain
     pacemaker: PacemakerState  # pacemaker
     safety: SafetyState  # only the voting rules compute one
@@ -79,10 +77,9 @@ class Replica(Struct):
     environment: Environment
     effects: list[Effect]
     # Called at the start, at each round entry and at each timeout. See `join_observation`.
-    get_parameters: Callable[[NodeObservation, Sequence[int]], SharedParameters]
+    update_parameters: Callable[[NodeObservation, Sequence[int]], None]
 
     entry: RoundEntry
-    parameters: SharedParameters
     tree: BlockTree
     pacemaker: PacemakerState
     safety: SafetyState
@@ -98,7 +95,6 @@ class Replica(Struct):
 def create_replica_state(shared: SharedWork) -> ReplicaState:
     return ReplicaState(
         entry=shared.verifier.get_entry(Certificates(shared.genesis_qc, None)),
-        parameters=SharedParameters(),
         tree=create_tree(shared.validator.genesis, shared.genesis_qc),
         pacemaker=PacemakerState(shared.validator.genesis.block.header),
         safety=shared.protocol.initial_safety,

@@ -22,7 +22,7 @@ from gact.core.local import (
     select_item,
     select_value,
 )
-from gact.core.local_parameters import load_peers
+from gact.core.local_parameters import LocalPeers, load_peers
 from gact.core.parameters import NO_DELAY, PEER_DELAY_COUNT, encode_peer_delay
 from gact.crypto.bitmaps import has_node
 from gact.replication.replica import Replica
@@ -63,7 +63,7 @@ def _select_next_source(
         return peer
     peer = _select_baseline_source(replica, count)
     if members := _list_advised_members(replica):
-        select_member = select_item if replica.parameters.local_peer_count else look_up
+        select_member = select_item if isinstance(members, LocalPeers) else look_up
         advised = select_member(members, (node_id + attempt // 2) % len(members))
         is_unresponsive = environment.load_value(_IS_UNRESPONSIVE, advised)
         is_responsive = 1 - get_maximum(is_unresponsive, flag_overdue(advised))
@@ -86,15 +86,14 @@ def _select_baseline_source(replica: Replica, count: int) -> int:
 
 def read_exact_peers(replica: Replica) -> tuple[int, ...]:
     """Return the advised peers as plain integers. That makes the step specific to the node."""
-    return tuple(map(read_exact, load_peers(replica.parameters, replica.environment)))
+    return tuple(map(read_exact, load_peers(replica.environment)))
 
 
 def _list_advised_members(replica: Replica) -> tuple[int, ...]:
-    parameters, node_count = replica.parameters, replica.config.node_count
-    if not parameters.local_peer_count:
-        return replica.shared.select_members(parameters.shared_peers)
-    peers = load_peers(parameters, replica.environment)
-    return tuple([peer for peer in peers if 0 <= peer < node_count])
+    peers = load_peers(replica.environment)
+    if not isinstance(peers, LocalPeers):
+        return replica.shared.select_members(peers)
+    return LocalPeers([peer for peer in peers if 0 <= peer < replica.config.node_count])
 
 
 def select_host_source(replica: Replica) -> int:
@@ -125,7 +124,7 @@ def _rotate_peers(replica: Replica, count: int) -> int:
 def record_timeout(replica: Replica, peer: int) -> None:
     """If `peer` is an advised one, it loses that preference."""
     if members := _list_advised_members(replica):
-        if replica.parameters.local_peer_count:
+        if isinstance(members, LocalPeers):
             is_advised = flag_member(peer, members)
         else:
             is_advised = look_up(replica.shared.mark_nodes(members), peer)

@@ -51,13 +51,19 @@ from gact.replication.schedule import get_entered_round
 from gact.state.heads import iterate_spans
 
 NO_RECORDS = LogSync(0, ())
+BACKLOG_TYPES = Backlog, PendingSince
 
 
 def convert_decision(decision: records.Decision) -> list[tuple[Entry, int]]:
     """Return the records of one evaluation."""
+    return list_decision_records(decision, bool(decision.observation.backlog_count))
+
+
+def list_decision_records(decision: records.Decision, has_backlog: bool) -> list[tuple[Entry, int]]:
+    """The records of BACKLOG_TYPES are omitted unless `has_backlog`."""
     observation, outcome = decision.observation, decision.outcome
     rows: list[tuple[Entry, int]] = [(Balance(use), value) for use, value in decision.balances_us]
-    if observation.backlog_count:
+    if has_backlog:
         since_us = observation.time_us - observation.oldest_pending_age_us
         rows += ((Backlog(), observation.backlog_count), (PendingSince(), since_us))
     for index, words in enumerate(decision.hint_words):

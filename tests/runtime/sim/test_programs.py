@@ -9,7 +9,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from gact.core.environment import NEVER, Register, Routine, Table
+from gact.core.environment import NEVER, Register, Routine, Table, Variable
 from gact.core.local import (
     MAX_INTEGER,
     MIN_INTEGER,
@@ -26,7 +26,9 @@ from tests.runtime.sim.stubs import NODE_COUNT, TIMER, StubLogic
 
 REGISTERS = [Register(f"r{index}") for index in range(3)]
 TABLE = Table("test", 3)
+VARIABLE = Variable("test", "initial")
 ROUTINES = [Routine("first", ()), Routine("second", ())]
+STATELESS_ROUTINE = Routine("stateless")
 COMPARISONS = [operator.lt, operator.le, operator.gt, operator.ge, operator.eq, operator.ne]
 KERNEL_OPERATIONS = [
     *COMPARISONS,
@@ -35,6 +37,10 @@ KERNEL_OPERATIONS = [
     get_maximum,
     flag_less,
     flag_different,
+    operator.and_,
+    lambda left, right: left << right % 80 - 2,
+    lambda left, right: 1 << left % 80,
+    lambda left, right: left.bit_length(),
     lambda left, right: -left,
     lambda left, right: abs(left),
     lambda left, right: left or right,
@@ -45,9 +51,7 @@ KERNEL_OPERATIONS = [
     lambda left, right: (left - right) // 2,
 ]
 OTHER_OPERATIONS = [
-    *(operator.and_, operator.or_, operator.xor, operator.rshift),
-    lambda left, right: left << right % 80,
-    lambda left, right: 1 << left % 80,
+    *(operator.or_, operator.xor, operator.rshift),
     lambda left, right: left ** (right % 4),
     lambda left, right: 3 ** (left % 50),
     lambda left, right: ~left,
@@ -70,7 +74,7 @@ OTHER_OPERATIONS = [
     lambda left, right: min(left, right) + max(left, 0),
     lambda left, right: read_exact(left) if left > right else right,
 ]
-TABLE_OPERATIONS = ["load", "store", "clear"]
+TABLE_OPERATIONS = ["load", "store", "clear", "exchange", "output"]
 EDGES = [
     value
     for exponent in (31, 32, 62, 63)
@@ -114,8 +118,11 @@ class ProgramLogic(StubLogic):
         else:
             environment[TIMER] = NEVER
             values = [read_exact(environment[register]) for register in REGISTERS]
-            table = environment.read_table(TABLE).tolist()
-            self.results[read_exact(environment.node_id)] = (state, values, table)
+            table, value = (
+                environment.read_table(TABLE).tolist(),
+                environment.load_variable(VARIABLE),
+            )
+            self.results[read_exact(environment.node_id)] = (state, values, table, value)
         return state, []
 
 
@@ -147,12 +154,24 @@ def run_routine(state, program, arguments, environment):
     return (*state, outputs), (len(state), outputs), results * (1 + len(outputs) % 3), ()
 
 
+def format_sign(state, item, arguments, environment):
+    return state, "positive" if arguments[0] > 0 else "other", (), ()
+
+
 def execute_instruction(environment, operation, *operands):
     left, right = (environment[item] if item in REGISTERS else item for item in operands)
     if operation == "load":
         return environment.load_value(TABLE, left % 5 - 1)
     if operation == "store":
         environment.store_value(TABLE, left % 5 - 1, right + right)
+    elif operation == "exchange":
+        previous = environment.load_variable(VARIABLE)
+        environment.store_variable(VARIABLE, "x" * (right % 3))
+        return len(previous)
+    elif operation == "output":
+        previous = environment.load_variable(VARIABLE)
+        environment.call_routine(STATELESS_ROUTINE, format_sign, None, (left % 5 - 2,), VARIABLE)
+        return len(previous)
     elif operation == "clear":
         environment.clear_table(TABLE)
     else:
@@ -205,6 +224,22 @@ def test_classes_of_a_routine_and_of_its_caller_add_up():
     logic = CallingLogic([], [(node % 2, node // 2 % 2, 0) for node in range(NODE_COUNT)])
     assert logic.run_until(100).steps.executed_count - 2 * NODE_COUNT == 2 + 2
     assert [logic.results[node][1][2] for node in range(4)] == [-1, 1, 0, 2]
+
+
+def test_output_tells_no_callers_apart_and_outlives_a_collection():
+    class CallingLogic(ProgramLogic):
+        def step(self, state, event, environment):
+            if 0 < environment.now_us < 30:
+                arguments = (environment[REGISTERS[0]],)
+                environment.call_routine(STATELESS_ROUTINE, format_sign, None, arguments, VARIABLE)
+            return super().step(state, event, environment)
+
+    logic = CallingLogic([], [(node % 2, 0, 0) for node in range(NODE_COUNT)])
+    simulation = logic.run_until(25)
+    assert simulation.steps.executed_count - NODE_COUNT == 1 + 2
+    simulation._collect_garbage()
+    simulation.run_until(100)
+    assert [logic.results[node][3] for node in range(2)] == ["other", "positive"]
 
 
 @pytest.mark.parametrize("operation", [*KERNEL_OPERATIONS, *OTHER_OPERATIONS, *TABLE_OPERATIONS])

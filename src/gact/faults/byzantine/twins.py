@@ -20,10 +20,11 @@ from gact.core.environment import (
     Signer,
     Slot,
     Table,
+    Variable,
 )
 from gact.core.hint import ExcessHints
 from gact.core.local import look_up
-from gact.core.local_parameters import SharedParameters, load_local_values, store_local_values
+from gact.core.local_parameters import copy_parameters
 from gact.core.parameters import NodeObservation
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep, restrict_recipients
 from gact.guard.records import Mode
@@ -38,7 +39,7 @@ from gact.replication.replica import ReplicaState
 from gact.replication.sync.catch_up import DOWNLOAD_TIMER
 
 _ALL_CHANNELS = -1
-_NameT = TypeVar("_NameT", bound=Register | Table | Routine | Slot[Any])
+_NameT = TypeVar("_NameT", bound=Register | Table | Routine | Slot[Any] | Variable[Any])
 
 
 class _Names(dict[Any, Any]):
@@ -59,11 +60,10 @@ class _TwinEnvironment(Environment):
         self.node_id, self.now_us, self.sender = inner.node_id, inner.now_us, inner.sender
         self.deadline_us, self.share_signer = NEVER, inner.share_signer
 
-    def copy_parameters(self) -> tuple[SharedParameters, Mode]:
-        """Copy the first instance's local parameters, and return the others and its mode."""
-        parameters = self._first_instance.replica.parameters
-        store_local_values(load_local_values(parameters, self._inner), self)
-        return parameters, self._first_instance.mode
+    def copy_parameters(self) -> Mode:
+        """Copy the first instance's parameters, and return its mode."""
+        copy_parameters(self._inner, self)
+        return self._first_instance.mode
 
     def __getitem__(self, register: Register) -> int:
         return self._inner[self._names[register]]
@@ -72,9 +72,21 @@ class _TwinEnvironment(Environment):
         self._inner[self._names[register]] = value
 
     def call_routine(
-        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+        self,
+        routine: Routine,
+        function: RoutineFunction,
+        item: Hashable,
+        arguments: Sequence[int],
+        output: Variable[Any] | None = None,
     ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
-        return self._inner.call_routine(self._names[routine], function, item, arguments)
+        output = output and self._names[output]
+        return self._inner.call_routine(self._names[routine], function, item, arguments, output)
+
+    def load_variable(self, variable: Variable[Any]) -> Any:
+        return self._inner.load_variable(self._names[variable])
+
+    def store_variable(self, variable: Variable[Any], value: Any) -> None:
+        self._inner.store_variable(self._names[variable], value)
 
     def get_signer(self) -> Signer:
         return self._inner.get_signer()
@@ -113,13 +125,13 @@ class _TwinEnvironment(Environment):
 class _TwinLogic(CorrectLogic):
     """An instance with no guard of its own."""
 
-    def get_parameters(
+    def update_parameters(
         self,
         shared: NodeObservation,
         values: Sequence[int],
         environment: Environment,
         effects: list[Effect],
-    ) -> tuple[SharedParameters, Mode]:
+    ) -> Mode:
         return cast(_TwinEnvironment, environment).copy_parameters()
 
 

@@ -9,7 +9,6 @@ from msgspec.msgpack import Decoder, encode
 from gact.core.config import ClusterConfig
 from gact.core.effects import Effect
 from gact.core.environment import Environment, Register, Slot
-from gact.core.local import flag_less, get_maximum
 from gact.crypto.hashing import hash_bytes
 from gact.crypto.scheme import ContentHash
 from gact.replication.blocks import BlockValidator
@@ -24,7 +23,6 @@ _PIECES: tuple[Slot[dict[int, bytes]], ...] = tuple(
     Slot(f"pieces_{index}", {}) for index in range(OPEN_ROUND_COUNT)
 )
 _TOKEN_SUMS = tuple(Register(f"piece_token_sum_{index}") for index in range(OPEN_ROUND_COUNT))
-_LAST_INDEXES = tuple(Register(f"last_piece_index_{index}") for index in range(OPEN_ROUND_COUNT))
 
 
 class PieceCoder(Protocol):
@@ -43,10 +41,11 @@ class PieceCoder(Protocol):
         """A round's pieces differ in `index`, and agree in `data_count` and in length."""
 
     def join_pieces(
-        self, environment: Environment, piece: Piece, effects: list[Effect]
+        self, environment: Environment, piece: Piece, has_parity: int, effects: list[Effect]
     ) -> Proposal | None:
         """Decode the `data_count` stored pieces, which include `piece`.
 
+        The flag `has_parity` is set if any has an index from `data_count` on.
         The caller compares the result with the header's payload digest.
         """
 
@@ -84,7 +83,7 @@ class ExactCoder:
         environment.store_slot(slot, environment.load_slot(slot) | {index: piece.data})
 
     def join_pieces(
-        self, environment: Environment, piece: Piece, effects: list[Effect]
+        self, environment: Environment, piece: Piece, has_parity: int, effects: list[Effect]
     ) -> Proposal | None:
         pieces = environment.load_slot(_PIECES[piece.header.round % OPEN_ROUND_COUNT])
         try:
@@ -131,20 +130,16 @@ class ModelledCoder:
         return cast(ModelledData, data).digest
 
     def clear_pieces(self, environment: Environment, round_number: int) -> None:
-        for registers in (_TOKEN_SUMS, _LAST_INDEXES):
-            environment[registers[round_number % OPEN_ROUND_COUNT]] = 0
+        environment[_TOKEN_SUMS[round_number % OPEN_ROUND_COUNT]] = 0
 
     def store_piece(self, environment: Environment, piece: Piece, index: int) -> None:
         position = piece.header.round % OPEN_ROUND_COUNT
-        last_index = _LAST_INDEXES[position]
         environment[_TOKEN_SUMS[position]] += cast(ModelledData, piece.data).token
-        environment[last_index] = get_maximum(environment[last_index], index)
 
     def join_pieces(
-        self, environment: Environment, piece: Piece, effects: list[Effect]
+        self, environment: Environment, piece: Piece, has_parity: int, effects: list[Effect]
     ) -> Proposal | None:
         data, position = cast(ModelledData, piece.data), piece.header.round % OPEN_ROUND_COUNT
-        has_parity = 1 - flag_less(environment[_LAST_INDEXES[position]], piece.data_count)
         effects.append(ModelledDecoding(data.proposal, has_parity))
         if environment[_TOKEN_SUMS[position]] != piece.data_count * data.token:
             return None

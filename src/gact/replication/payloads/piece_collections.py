@@ -8,7 +8,9 @@ from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
 from gact.replication.replica import Replica
 
 REPAIR_TIMER = Timer("piece_repair")
-OWN_PIECES = MessageTable("own_pieces", OPEN_ROUND_COUNT)  # of the node's stripe, by round
+OWN_PIECES = MessageTable("own_pieces", OPEN_ROUND_COUNT + 1)
+"""Those of the node's stripe, by round. The last index takes the writes that do not apply."""
+
 ZONE_SENT_US = Register("zone_sent_us", LONG_AGO)  # when the roots of this zone last had pieces
 
 _LOSS_SCALE = 1 << 12

@@ -7,7 +7,7 @@ the header's digest, so pieces of an inconsistent encoding are no worse than wit
 from gact.core.config import NO_NODE
 from gact.core.effects import Relay
 from gact.core.environment import NEVER
-from gact.core.local import flag_different, get_maximum, get_minimum, look_up, select_value
+from gact.core.local import flag_different, flag_less, get_maximum, look_up, select_value
 from gact.crypto.hashing import hash_fields
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.payloads import Piece
@@ -43,12 +43,11 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
     relay = select_value(is_root, node, environment.sender)
     bit, key = look_up(layout.stripe_bits, relay), _compute_key(piece)
     sent_bits = _compute_sent_bits(replica, piece)
-    if not bit * (sent_bits // get_maximum(bit, 1) % 2):
-        return None
     is_first = bool(environment[collection.key] != key)
-    if is_first and environment[collection.round] >= header.round:
+    held_bits = 0 if is_first else environment[collection.held_bits]
+    if bit & sent_bits <= bit & held_bits:
         return None
-    if not is_first and environment[collection.held_bits] // bit % 2:
+    if is_first and environment[collection.round] >= header.round:
         return None
     index = layout.get_index(look_up(layout.stripes, relay), header.proposer)
     digest = shared.piece_coder.hash_data(piece.data, index)
@@ -57,29 +56,47 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
         return None
     if is_first:
         _open_collection(replica, collection, piece, key)
-    environment[collection.held_bits] += bit
-    environment[collection.missing_count] -= 1
+    held_bits = environment[collection.held_bits] = held_bits + bit
     environment[collection.arrival_us] = environment.now_us
-    if bit == look_up(layout.stripe_bits, node):
-        _relay_piece(replica, piece, is_root)
-        relay = node
+    missing_count = environment[collection.missing_count] - 1
+    environment[collection.missing_count] = missing_count
+    is_incomplete = missing_count > 0
+    is_completing = not is_incomplete and missing_count == 0
+    is_foreign = flag_different(bit, look_up(layout.stripe_bits, node))
+    # A query would make the simulator record the long steps of a first or completing piece twice.
+    if is_first or is_completing or not is_foreign:
+        _relay_piece(replica, piece, 1 - is_foreign, is_root)
+        relay = select_value(is_foreign, relay, node)
+    _count_piece(replica, collection, piece, relay, sent_bits)
+    if is_incomplete or is_completing:
+        shared.piece_coder.store_piece(environment, piece, index)
+    if not is_completing:
+        return None
+    has_parity = flag_less(
+        (2 << layout.get_stripe(piece.data_count - 1, header.proposer)) - 1, held_bits
+    )
+    proposal = shared.piece_coder.join_pieces(environment, piece, has_parity, replica.effects)
+    shared.piece_coder.clear_pieces(environment, header.round)
+    set_repair_time(environment, collection, NEVER)
+    return proposal or Proposal(header, ())
+
+
+def _count_piece(
+    replica: Replica, collection: Collection, piece: Piece, relay: int, sent_bits: int
+) -> None:
+    """`relay` is the sender, or this node if the piece is of its own stripe."""
+    environment, indexes = (
+        replica.environment,
+        replica.shared.relay_tree.stripe_layout.group_indexes,
+    )
     if piece.attempt:
         environment[collection.sent_bits] = get_maximum(
             environment[collection.sent_bits], sent_bits
         )
     else:
-        groups = look_up(layout.group_indexes, relay), look_up(layout.group_indexes, node)
-        is_fetched = flag_different(*groups) * get_minimum(environment[collection.repair_count], 1)
-        environment[collection.relayed_count] += 1 - is_fetched
-    if environment[collection.missing_count] < 0:
-        return None
-    shared.piece_coder.store_piece(environment, piece, index)
-    if environment[collection.missing_count]:
-        return None
-    proposal = shared.piece_coder.join_pieces(environment, piece, replica.effects)
-    shared.piece_coder.clear_pieces(environment, header.round)
-    set_repair_time(environment, collection, NEVER)
-    return proposal or Proposal(header, ())
+        is_remote = flag_different(look_up(indexes, relay), look_up(indexes, environment.node_id))
+        is_unasked = flag_less(is_remote * environment[collection.repair_count], 1)
+        environment[collection.relayed_count] += is_unasked
 
 
 def _has_legal_fields(piece: Piece, stripe_count: int) -> bool:
@@ -130,7 +147,7 @@ def _open_collection(replica: Replica, collection: Collection, piece: Piece, key
     environment[ZONE_SENT_US] = select_value(
         is_remote, environment[ZONE_SENT_US], environment.now_us
     )
-    environment[collection.held_bits] = environment[collection.relayed_count] = 0
+    environment[collection.relayed_count] = 0
     environment[collection.missing_count] = piece.data_count
     environment[collection.sent_count] = piece.sent_count
     environment[collection.sent_bits] = _compute_sent_bits(replica, piece)
@@ -138,12 +155,14 @@ def _open_collection(replica: Replica, collection: Collection, piece: Piece, key
     set_repair_time(environment, collection, environment.now_us + idle_us)
 
 
-def _relay_piece(replica: Replica, piece: Piece, is_root: int) -> None:
+def _relay_piece(replica: Replica, piece: Piece, is_own: int, is_root: int) -> None:
+    """Retain and send the piece if the flag `is_own` is set, as it is with `is_root`."""
     environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
-    environment.retain_message(OWN_PIECES, piece.header.round % OPEN_ROUND_COUNT)
-    relays, start, stop = layout.get_relays(environment.node_id)
-    receivers = layout.get_receivers(environment.node_id, piece.header.parent_qc.voters)
-    replica.effects += (
-        Relay(relays, start, select_value(is_root, stop, start), NO_NODE, piece),
-        Relay(*receivers, piece.header.proposer, piece),
-    )
+    header, node = piece.header, environment.node_id
+    position = select_value(is_own, header.round % OPEN_ROUND_COUNT, OPEN_ROUND_COUNT)
+    environment.retain_message(OWN_PIECES, position)
+    relays, start, count = layout.get_relays(node)
+    replica.effects.append(Relay(relays, start, start + is_root * count, NO_NODE, piece))
+    members, start, stop = layout.get_receivers(node, header.parent_qc.voters)
+    stop = select_value(is_own, stop, start)
+    replica.effects.append(Relay(members, start, stop, header.proposer, piece))

@@ -8,8 +8,6 @@ from gact.core.environment import NEVER, Environment, Routine, RoutineResult, Ta
 from gact.core.local import (
     flag_different,
     flag_less,
-    get_maximum,
-    get_minimum,
     look_up,
     select_value,
 )
@@ -23,14 +21,12 @@ from gact.replication.payloads.piece_collections import (
     is_round_open,
     set_repair_time,
 )
-from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
 from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
 from gact.replication.replica import Replica
 
 _PIECE_REPAIR_COUNT, _MAX_REPAIR_COUNT = 2, 8  # the later ones ask for a whole copy
 _MAX_QUERY_COUNT = 8  # per repair
 _QUERIES_PER_PIECE = 3  # with f faulty relays, about a third of the queries get an answer
-_BITS = tuple(1 << stripe for stripe in range(MAX_PIECE_COUNT))
 
 _ANSWERED_ROUNDS = Table("answered_piece_round")  # the highest, by requester
 _STRIPE_SELECTION = Routine("stripe_selection", has_mailbox=False)
@@ -86,8 +82,8 @@ def _send_queries(replica: Replica, collection: Collection, round_number: int) -
         replica.effects.append(
             relay_tree.build_optional_send(1 - flag_different(*groups), leader, query)
         )
-    for rank, stripe in enumerate(stripes):
-        relays, index = layout.get_neighbor(node, attempt, stripe)
+    relays, indexes = layout.list_neighbors(node, attempt, stripes)
+    for rank, index in enumerate(indexes):
         replica.effects.append(Relay(relays, index, index + flag_less(rank, count), NO_NODE, query))
 
 
@@ -96,22 +92,16 @@ def _select_stripes(
 ) -> RoutineResult:
     """Return a count, and then that many stripes that were sent and are not held.
 
-    The attempts start at alternate ends. As a routine, the simulator records this loop only once.
+    The attempts start at alternate ends. As a routine, the simulator records each path once.
     """
     sent_bits, held_bits, max_count, attempt = arguments
-    max_count, count, packed = get_minimum(max_count, _MAX_QUERY_COUNT), 0, 0
-    for offset in range(MAX_PIECE_COUNT):
-        stripe = select_value(attempt % 2, MAX_PIECE_COUNT - 1 - offset, offset)
-        bit = look_up(_BITS, stripe)
-        is_selected = (
-            sent_bits // bit % 2 * (1 - held_bits // bit % 2) * flag_less(count, max_count)
-        )
-        packed = select_value(is_selected, packed * MAX_PIECE_COUNT + stripe, packed)
-        count += is_selected
-    stripes = [
-        packed // MAX_PIECE_COUNT**index % MAX_PIECE_COUNT for index in range(_MAX_QUERY_COUNT)
-    ]
-    return state, None, (count, *stripes), ()
+    missing_bits, is_descending = sent_bits - (sent_bits & held_bits), bool(attempt % 2)
+    stripes: list[int] = []
+    while len(stripes) < _MAX_QUERY_COUNT and len(stripes) < max_count and missing_bits:
+        stripe = (missing_bits if is_descending else missing_bits & -missing_bits).bit_length() - 1
+        missing_bits -= 1 << stripe
+        stripes.insert(0, stripe)
+    return state, None, (len(stripes), *stripes, *[0] * (_MAX_QUERY_COUNT - len(stripes))), ()
 
 
 def handle_query(replica: Replica, query: PieceQuery) -> None:
@@ -124,7 +114,7 @@ def handle_query(replica: Replica, query: PieceQuery) -> None:
         server.send_round_payload(replica, query.round)
         return
     collection, bit = COLLECTIONS[position], look_up(layout.stripe_bits, environment.node_id)
-    is_due = flag_less(0, bit) * (environment[collection.held_bits] // get_maximum(bit, 1) % 2)
+    is_due = environment[collection.held_bits] & bit
     is_due *= 1 - flag_different(environment[collection.round], query.round)
     if is_due * flag_less(environment.load_value(_ANSWERED_ROUNDS, requester), query.round):
         environment.store_value(_ANSWERED_ROUNDS, requester, query.round)

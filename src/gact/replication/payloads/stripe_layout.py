@@ -65,7 +65,7 @@ class StripeLayout:
         bounds = (0, *accumulate(map(len, repeated)))
         starts = [bounds[index + zone.start] for index, zone in enumerate(self._zone_ranges)]
         self._starts = tuple(starts[index] for index in self.group_indexes)
-        self._neighbors = tuple(chain(*map(self._list_neighbors, range(len(groups)))))
+        self._neighbors = tuple(chain(*map(self._order_groups, range(len(groups)))))
         self._group_array = np.array(self.group_indexes)
         self._group_sizes = np.array([len(group) for group in groups])
         self._successors = np.arange(node_count)  # the same stripe's relay in the zone's next group
@@ -99,16 +99,17 @@ class StripeLayout:
         return self._members, look_up(self._starts, relay), look_up(self._list_stops(voters), relay)
 
     def get_relays(self, root: int) -> tuple[tuple[int, ...], int, int]:
-        """Return nodes, and the bounds of the relays of the stripe of `root`: its own zone last."""
-        start = look_up(self._relay_starts, root)
-        return self._relays, start, start + len(self.groups)
+        """Return nodes, and the start and count of the relays of `root`'s stripe: its zone last."""
+        return self._relays, look_up(self._relay_starts, root), len(self.groups)
 
-    def get_neighbor(self, node: int, attempt: int, stripe: int) -> tuple[tuple[int, ...], int]:
-        """Return nodes, and the index of a relay of `stripe` for `node` to fetch from."""
+    def list_neighbors(
+        self, node: int, attempt: int, stripes: Iterable[int]
+    ) -> tuple[tuple[int, ...], list[int]]:
+        """Return nodes, and the index of a relay of each stripe for `node` to fetch from."""
         group_count = len(self.groups)
         row = look_up(self.group_indexes, node) * group_count
         group_index = look_up(self._neighbors, row + attempt % group_count)
-        return self._relays, 2 * group_count * stripe + group_index
+        return self._relays, [2 * group_count * stripe + group_index for stripe in stripes]
 
     def _find_absent_nodes(self, voters: bytes) -> BoolArray:
         """A QC has only the first votes, so a group with few of them may just be distant."""
@@ -126,7 +127,7 @@ class StripeLayout:
             others = self._successors[others]
         return tuple(stops.tolist())
 
-    def _list_neighbors(self, index: int) -> list[int]:
+    def _order_groups(self, index: int) -> list[int]:
         """The other groups of the same zone come first, and the group itself is last."""
         zone = self._zone_ranges[index]
         others = [*range(zone.stop, len(self.groups)), *range(zone.start)]

@@ -35,6 +35,7 @@ class StripePlanner:
         ]
         self._round_trip_us = 0 if config.congestion_control == "none" else config.max_round_trip_us
         self._count_stripes = lru_cache(64)(self._compute_stripe_count)
+        self.estimate_path_us = lru_cache(4)(self._estimate_path_us)
         self.min_striped_bytes = config.min_striped_bytes or bisect(
             range(config.max_block_bytes + 1), False, key=self._is_worth_striping
         )
@@ -54,7 +55,7 @@ class StripePlanner:
         count = min(count - (self._layout.stripes[leader] < count), self._layout.stripe_count - 1)
         return StripePlan(max(_count_expected_pieces(count, loss_fraction), 1), count)
 
-    def estimate_path_us(self, payload_bytes: int, leader: int) -> int:
+    def _estimate_path_us(self, payload_bytes: int, leader: int) -> int:
         """Return the time from the proposal to the last piece, on cold connections."""
         plan = self.select_plan(payload_bytes, leader)
         piece_bytes = payload_bytes // plan.data_count + _PIECE_OVERHEAD_BYTES

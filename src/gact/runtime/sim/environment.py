@@ -13,12 +13,12 @@ from gact.core.effects import Effect
 from gact.core.environment import (
     Environment,
     MessageTable,
-    Register,
     Routine,
     RoutineFunction,
     Signer,
     Slot,
     Table,
+    Variable,
 )
 from gact.core.hint import ExcessHints
 from gact.core.local import (
@@ -38,7 +38,7 @@ from gact.runtime.sim.kernel.machine import Exit, Kernel
 from gact.runtime.sim.objects import ObjectTable
 from gact.runtime.sim.routines import Call, CallEffects, CallOutcome
 from gact.runtime.sim.shares import PlaceholderSigner, aggregate_group, resolve_share
-from gact.runtime.sim.symbols import Symbol, Tape, get_values
+from gact.runtime.sim.symbols import Cell, Symbol, Tape, get_values
 
 _ADDRESS_MASK = (1 << ADDRESS_BITS) - 1
 _LOAD_REGISTER = layout.LOAD_REGISTER | layout.IMMEDIATE
@@ -88,12 +88,12 @@ class SimEnvironment(Environment):
             start = call.depth * layout.VALUE_COUNT + layout.FIRST_VALUE
             self.arguments = kernel.arrays.values[start : start + call.argument_count].tolist()
         if tape is not None:
-            self._values: dict[Register, Any] = {}  # those that the frame has read or written
+            self._values: dict[Cell, Any] = {}  # those that the frame has read or written
             symbols = tape.create_symbols([node, *event[5:], *self.arguments])
             self.node_id, self.now_us, self.sender, self.deadline_us, self._input = symbols[:5]
             self.arguments = symbols[5:]
 
-    def __getitem__(self, register: Register) -> Any:
+    def __getitem__(self, register: Cell) -> Any:
         tape = self.tape
         if tape is not None and register in self._values:
             return self._values[register]
@@ -105,7 +105,7 @@ class SimEnvironment(Environment):
         value = self._values[register] = Symbol(tape, slot, self._registers[column])
         return value
 
-    def __setitem__(self, register: Register, value: Any) -> None:
+    def __setitem__(self, register: Cell, value: Any) -> None:
         column = self._columns.get(register) or self._add_column(register)
         if self.tape is None:
             try:
@@ -133,7 +133,12 @@ class SimEnvironment(Environment):
                 self[register] = self._values[register]
 
     def call_routine(
-        self, routine: Routine, function: RoutineFunction, item: Hashable, arguments: Sequence[int]
+        self,
+        routine: Routine,
+        function: RoutineFunction,
+        item: Hashable,
+        arguments: Sequence[int],
+        output: Variable[Any] | None = None,
     ) -> tuple[Any, Sequence[int], Sequence[Effect]]:
         kernel, objects, tape = self._kernel, self._runtime.objects, self.tape
         depth, count = 0 if self._call is None else self._call.depth, len(arguments)
@@ -141,7 +146,7 @@ class SimEnvironment(Environment):
             raise RecursionError(f"the routine {routine.name} is nested too deeply")
         self._write_arguments(depth + 1, arguments if tape is None else get_values(arguments))
         column = self._columns.get(routine) or self._add_column(routine)
-        call = Call(routine, column, depth + 1, function, item, count)
+        call = Call(routine, column, depth + 1, function, item, count, output is not None)
         if tape is None:
             call_id = objects.intern_with_offset(call, column)
         else:
@@ -159,6 +164,8 @@ class SimEnvironment(Environment):
         row = log[depth, index, : layout.CALL_FIRST_RESULT + outcome.result_count].tolist()
         if tape is not None and tape.specific_position is None:
             row = tape.add_call(call_id, arguments, row)
+        if output is not None:
+            self[output] = row.pop()
         effects: tuple[Effect, ...] = ()
         if outcome.has_effects:
             start, stop = row[layout.CALL_START], row[layout.CALL_STOP]
@@ -176,6 +183,25 @@ class SimEnvironment(Environment):
         except struct.error:
             check_integers(arguments)
             raise
+
+    def load_variable(self, variable: Variable[Any]) -> Any:
+        object_id = int(self[variable])
+        if self.tape is not None:
+            self.tape.object_ids.append(object_id)
+        return self._runtime.objects.items[object_id] if object_id else variable.initial
+
+    def store_variable(self, variable: Variable[Any], value: Any) -> None:
+        self[variable] = self.intern_value(value)
+
+    def intern_value(self, value: Hashable) -> int:
+        """Return the id by which a variable's register refers to `value`."""
+        tape, objects = self.tape, self._runtime.objects
+        if tape is None:
+            return objects.intern_object(value)
+        was_closed, tape.is_closed = tape.is_closed, True  # no symbol may be in `value`
+        tape.object_ids.append(objects.intern_object(value))
+        tape.is_closed = was_closed
+        return tape.object_ids[-1]
 
     def get_signer(self) -> Signer:
         self.stop_recording()
@@ -212,8 +238,12 @@ class SimEnvironment(Environment):
         return value
 
     def store_value(self, table: Table, index: int, value: Any) -> None:
-        check = check_index if self.tape is None else self.tape.check_index
-        check(index, table.size or self._kernel.node_count)
+        tape, length = self.tape, table.size or self._kernel.node_count
+        if tape is None:
+            check_index(index, length)
+        else:
+            tape.check_index(index, length)
+            tape.add_check(index, length)
         if type(value) is not Symbol:
             value = check_integer(value)
         column = self._columns.get(table) or self._add_column(table)
@@ -287,7 +317,7 @@ class SimEnvironment(Environment):
         word = row[field - layout.HINT_OBJECT]
         return self.tape.add_load(layout.LOAD_MAILBOX, field, index, word) if self.tape else word
 
-    def _add_column(self, item: Register | Table | Routine) -> int:
+    def _add_column(self, item: Cell | Table | Routine) -> int:
         column = self._kernel.add_column(NONE if self._call is None else self._call.column, item)
         self._registers = self._kernel.arrays.registers[self._node].data
         return column

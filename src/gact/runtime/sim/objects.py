@@ -1,5 +1,6 @@
 """The Python objects that the kernel refers to by id."""
 
+import struct
 from collections.abc import Hashable, Iterable, Sequence
 from typing import Any
 
@@ -91,7 +92,8 @@ class ObjectTable:
                 self._store_array(object_id, values)
 
     def _store_array(self, object_id: int, values: Sequence[int]) -> None:
-        start = self._kernel.arrays.objects["offset"][object_id] = self._constant_count
+        start = self._kernel.arrays.objects["offset"][object_id] = self._constant_count + 1
         self._constant_count = end = start + len(values)
-        self._kernel.grow_array("constants", end)[start:end] = values
+        constants: Any = self._kernel.grow_array("constants", end)
+        struct.pack_into(f"{len(values) + 1}q", constants, 8 * (start - 1), len(values), *values)
         self._arrays[object_id] = values

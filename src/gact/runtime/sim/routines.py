@@ -17,6 +17,7 @@ class Call(Struct, frozen=True, gc=False):
     function: RoutineFunction
     item: Any
     argument_count: int
+    has_output: bool  # the id of the plain value follows the results, and is not in the outcome
 
 
 class CallOutcome(Struct, frozen=True, gc=False):

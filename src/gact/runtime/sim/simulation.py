@@ -43,6 +43,7 @@ from gact.runtime.sim.objects import ObjectTable
 from gact.runtime.sim.spilling import Spiller
 from gact.runtime.sim.steps import Command, ProcessState, StepExecutor
 from gact.runtime.sim.translation import Translator
+from gact.runtime.sim.window_rows import insert_windows
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.trace.recorder import Recorder
 from gact.units import convert_to_us
@@ -316,9 +317,8 @@ class Simulation:
 
     def _record_rows(self) -> None:
         kernel = self._kernel
-        self._recorder.record_rows(
-            self._objects.items, kernel.arrays.rows[: kernel.run["row_count"]]
-        )
+        rows = kernel.arrays.rows[: kernel.run["row_count"]]
+        self._recorder.record_rows(*insert_windows(self._objects.items, rows))
         kernel.run["row_count"] = 0
 
     def _collect_garbage(self) -> None:

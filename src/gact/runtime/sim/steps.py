@@ -105,6 +105,8 @@ class StepExecutor:
             decision_count = self._translator.decision_count
         if next_state is not state:
             state_id = objects.intern_object(next_state)
+        if call.has_output:
+            value, results = None, (*results, environment.intern_value(value))
         outcome = CallOutcome(value, len(results), bool(effects), decision_count)
         outcome_id = objects.intern_with_offset(outcome, layout.CALL_FIRST_RESULT + len(results))
         values = (outcome_id, *results, 0, 0)
@@ -115,7 +117,7 @@ class StepExecutor:
         add_branch = self.code.add_branch
         if event[4] == layout.NO_OBJECT:
             is_plain = state_id == layout.NO_OBJECT and not effects
-            object_ids = (event[3], outcome_id) if is_plain else None
+            object_ids = (event[3], outcome_id, *tape.object_ids) if is_plain else None
             add_branch = partial(self.code.add_recurring_branch, object_ids=object_ids)
         return self._finish_recording(environment, tape, state_id, add_branch)
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from itertools import count, repeat
 from typing import Any, ClassVar
 
-from gact.core.environment import Register
+from gact.core.environment import Register, Variable
 from gact.core.local import LocalSymbol, check_index, read_exact
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import COMPARE, EQUAL, GREATER, IMMEDIATE, LESS, NONE, QUERY
@@ -15,17 +15,25 @@ _PASS_SLOT, _PASS_VALUE = layout.PASS_ARGUMENT, layout.PASS_ARGUMENT | IMMEDIATE
 _QUERY_VALUE = QUERY | EQUAL | IMMEDIATE
 
 
+Cell = Register | Variable[Any]
+"""A variable's register holds an object id, or NO_OBJECT for its initial value."""
+
+
 class Tape:
     """The instructions of one step, as rows of four words."""
 
-    __slots__ = ("depth", "is_closed", "objects", "slots", "specific_position", "stores", "words")
+    __slots__ = (
+        *("depth", "is_closed", "object_ids", "objects"),
+        *("slots", "specific_position", "stores", "words"),
+    )
 
     def __init__(self, objects: ObjectTable, depth: int) -> None:
         self.objects = objects
         self.depth = depth  # of the frame
         self.is_closed = False  # the step function has returned
         self.words: list[int] = []
-        self.stores: dict[Register, tuple[int, int, int, int]] = {}  # they follow the last query
+        self.stores: dict[Cell, tuple[int, int, int, int]] = {}  # they follow the last query
+        self.object_ids: list[int] = []  # that the instructions refer to
         self.slots = count()  # yields the index of each further value in the kernel
         self.specific_position: int | None = None  # where the step first read an exact value
 
@@ -59,13 +67,17 @@ class Tape:
         words += (_QUERY_VALUE, NONE, outcome.slot, outcome.value)
         return symbols
 
+    def add_check(self, index: Any, length: int) -> None:
+        if type(index) is Symbol:
+            self.words += (layout.CHECK_INDEX, NONE, length, index.slot)
+
     def check_index(self, index: Any, length: int) -> int:
-        """Return the value of `index`. The kernel repeats the check for other nodes."""
+        """Return the value of `index`. The caller's instruction checks it for other nodes."""
         if type(index) is not Symbol:
             return check_index(index, length)
-        self.words += (layout.CHECK_INDEX, NONE, length, index.slot)
         if 0 <= index.value < length:
             return index.value
+        self.add_check(index, length)
         self.mark_specific()  # the step may catch the error
         return check_index(index.value, length)
 
@@ -97,7 +109,7 @@ def _define_arithmetic(
                 result, code = compute(self.value, other), immediate
             else:
                 return compute(self.read_exact(), other)
-        except ZeroDivisionError:
+        except (ArithmeticError, MemoryError, ValueError):
             tape.mark_specific()  # the step may catch the error
             raise
         if tape.specific_position is None and result.bit_length() < 64:
@@ -156,6 +168,9 @@ class Symbol(LocalSymbol, eq=False, gc=False):
     __mul__ = __rmul__ = _define_arithmetic(layout.MULTIPLY, operator.mul)
     __floordiv__ = _define_arithmetic(layout.DIVIDE, operator.floordiv)
     __mod__ = _define_arithmetic(layout.MODULO, operator.mod)
+    __and__ = __rand__ = _define_arithmetic(layout.AND, operator.and_)
+    __lshift__ = _define_arithmetic(layout.SHIFT_LEFT, operator.lshift)
+    _count_bits = _define_arithmetic(layout.BIT_LENGTH, lambda left, _: left.bit_length())
     get_minimum: ClassVar[Any] = _define_arithmetic(layout.MINIMUM, min)
     get_maximum: ClassVar[Any] = _define_arithmetic(layout.MAXIMUM, max)
     flag_less: ClassVar[Any] = _define_flag(LESS, operator.lt)
@@ -180,6 +195,13 @@ class Symbol(LocalSymbol, eq=False, gc=False):
     def __rmod__(self, other: Any) -> Any:
         dividend = self * 0 + other
         return dividend % (self if type(dividend) is Symbol else self.value)
+
+    def __rlshift__(self, other: Any) -> Any:
+        shifted = self * 0 + other
+        return shifted << (self if type(shifted) is Symbol else self.value)
+
+    def bit_length(self) -> Any:
+        return self._count_bits(0)
 
     def __neg__(self) -> Any:
         return 0 - self
@@ -227,7 +249,7 @@ def _delegate_attribute(name: str) -> property:
 
 def _complete_interface() -> None:
     """Give `Symbol` the rest of the interface of `int`, on its exact value."""
-    binary = "truediv lshift rshift and or xor".split()  # noqa: SIM905
+    binary = "truediv rshift or xor".split()  # noqa: SIM905
     functions: dict[str, Any] = {name: getattr(operator, f"__{name}__") for name in binary}
     functions.update(pow=pow, divmod=divmod)
     for name, compute in functions.items():

@@ -1,15 +1,16 @@
 """Translates a step's effects to the kernel's, with the virtual time that each costs."""
 
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import Any, cast
 
 from gact.advisors.calls.report_layout import ENTRY_REPORT, TIMEOUT_REPORT
 from gact.core import effects
 from gact.core.effects import SaveCounters
-from gact.core.local import flag_less, look_up, select_value
+from gact.core.local import flag_different, flag_less, look_up, select_value
 from gact.evidence.entries import (
     LogSync,
     RecordedEvent,
+    RecordedOutcome,
     SelectedSource,
     SentProposal,
     SentQuery,
@@ -28,6 +29,7 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE
 from gact.runtime.sim.objects import ObjectTable
 from gact.runtime.sim.routines import CallEffects
+from gact.runtime.sim.window_rows import WINDOW_ENTRY_ID, extract_window
 from gact.trace import conversion
 from gact.transport.egress import BULK_TYPES
 
@@ -212,8 +214,16 @@ class Translator:
 
     def _add_decision(self, decision: Decision) -> None:
         words, objects, observation = self.words, self._objects, decision.observation
-        for entry, value in conversion.convert_decision(decision):
-            words += (layout.TRACE, objects.intern_object(entry), value, 0)
+        # A query would give the few nodes with a backlog an evaluation of their own.
+        has_backlog = flag_different(observation.backlog_count, 0)
+        *rows, (recorded, round_us) = conversion.list_decision_records(decision, has_backlog=True)
+        for entry, value in rows:
+            flag = has_backlog if type(entry) in conversion.BACKLOG_TYPES else 1
+            words += (layout.TRACE, flag * objects.intern_object(entry), value, 0)  # or NO_OBJECT
+        recorded, window_bytes = extract_window(cast(RecordedOutcome, recorded))
+        if window_bytes is not None:
+            words += (layout.TRACE, WINDOW_ENTRY_ID, window_bytes, 0)
+        words += (layout.TRACE, objects.intern_object(recorded), round_us, 0)
         words += (layout.WORK, self._costs.round_entry_us, 0, 0)
         self.decision_count += 1
         if self._has_advisor:

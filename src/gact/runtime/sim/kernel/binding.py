@@ -225,6 +225,11 @@ _bind_instruction(
     _types.int64,
     lambda builder, word: builder.cttz(word, _cgutils.true_bit),
 )
+_bind_instruction(
+    intrinsics.count_leading_zeros,
+    _types.int64,
+    lambda builder, word: builder.ctlz(word, _cgutils.false_bit),
+)
 for _function, _build in (
     (intrinsics.add_checked, ir.IRBuilder.sadd_with_overflow),
     (intrinsics.subtract_checked, ir.IRBuilder.ssub_with_overflow),

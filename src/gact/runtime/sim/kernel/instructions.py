@@ -20,6 +20,9 @@ _ARITHMETIC = (
     layout.MODULO,
     layout.MINIMUM,
     layout.MAXIMUM,
+    layout.AND,
+    layout.SHIFT_LEFT,
+    layout.BIT_LENGTH,
     *range(layout.COMPARE, layout.QUERY),
 )
 _ARITHMETIC_MASK = sum(1 << code for code in _ARITHMETIC)

@@ -13,6 +13,10 @@ def count_trailing_zeros(word: int) -> int:
     return (word & -word).bit_length() - 1
 
 
+def count_leading_zeros(word: int) -> int:
+    return 0 if word < 0 else 64 - word.bit_length()
+
+
 def add_checked(left: int, right: int) -> tuple[int, bool]:
     """Return the result, and whether it exceeds 64 bits. The next two do the same."""
     return _check_result(left + right)

@@ -59,17 +59,20 @@ QUERY, IMMEDIATE = 32, 64
     MODULO,
     MINIMUM,
     MAXIMUM,
+    AND,
+    SHIFT_LEFT,
+    BIT_LENGTH,  # of `left`
     STORE_REGISTER,  # target: the column
     CHECK_INDEX,  # left: the length that `right` must be below
-    LOAD_TABLE,  # left: the table's column
-    LOOK_UP,  # left: the offset in `constants`
+    LOAD_TABLE,  # left: the table's column; this and the next one check their index
+    LOOK_UP,  # left: the offset in `constants`, where an array follows its length
     LOAD_MAILBOX,  # left: a code below, plus the slot for a word; right: the hint's index
     PASS_ARGUMENT,  # target: its index
     CALL,  # target: the first of the values that get its log row; left: a `Call` in `objects`
     SPECIFIC,  # Python executes this step for each node
     RETURN,  # target: the next state; then `left` effects, and `right` rows of (position, value)
     SHIFT_RIGHT,  # only `instructions` writes this
-) = range(19)
+) = range(22)
 HINT_COUNT, HINT_OBJECT, HINT_ARRIVAL, HINT_FIRST_WORD = range(4)
 # A query's code is QUERY with the accepted results of comparing `left` to `right`. After any other
 # result, the program continues at the instruction `target`.

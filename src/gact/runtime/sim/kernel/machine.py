@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from gact.core.environment import NEVER, MessageTable, Register, Routine, Table, Timer
+from gact.core.environment import NEVER, MessageTable, Register, Routine, Table, Timer, Variable
 from gact.errors import RunError
 from gact.native.loader import load_kernels
 from gact.runtime.sim.kernel import layout
@@ -17,6 +17,7 @@ from gact.runtime.sim.kernel.layout import NONE, Arrays
 MAX_EVENT_COUNT = 1 << 26
 _ARRAY_NAMES = Arrays.__struct_fields__
 _INTERNAL_REASONS = (layout.NEEDS_SPACE, layout.HAS_FAILED)
+_Named = Register | Variable[Any] | Table | Routine
 
 Exit = list[int]
 """The reason; then the current event's node and virtual time; then the current frame's input and
@@ -58,7 +59,7 @@ class Kernel:
         for name in ("deadline_us", "timer_us", "later_timer_us"):
             arrays.processes[name] = NEVER
         arrays.processes["arrival_row"][node_count:] = range(address_count - node_count)
-        self.columns: dict[int, dict[Register | Table | Routine, int]] = {NONE: {}}  # by scope
+        self.columns: dict[int, dict[_Named, int]] = {NONE: {}}  # by scope
         self.run["column_count"] = 1  # so that a column is never false
         self._item_count = self._disk_operation_count = 0
         self._call_count = self._call_effect_count = 0
@@ -115,7 +116,7 @@ class Kernel:
             pack_words(effects, 0, words)
         return count
 
-    def add_column(self, scope: int, item: Register | Table | Routine) -> int:
+    def add_column(self, scope: int, item: _Named) -> int:
         """Give `item` its column in every node. `scope` is a routine's column, or NONE."""
         column = self.columns[scope][item] = int(self.run["column_count"])
         self.run["column_count"] += 1
@@ -123,6 +124,8 @@ class Kernel:
         registers = self.grow_array("registers", len(columns), axis=1)
         if isinstance(item, Routine):
             columns["holds_state"][column], self.columns[column] = True, {}
+        elif isinstance(item, Variable):
+            columns["holds_state"][column] = True
         elif isinstance(item, Table):
             size = columns["table_size"][column] = item.size or self.node_count
             columns["holds_messages"][column] = isinstance(item, MessageTable)

@@ -15,6 +15,7 @@ from gact.runtime.sim.kernel.instructions import (
 )
 from gact.runtime.sim.kernel.intrinsics import (
     add_checked,
+    count_leading_zeros,
     multiply_checked,
     subtract_checked,
 )
@@ -95,7 +96,7 @@ def _find_program(arrays: Arrays) -> int:
     if position >= 0:
         return position
     if run.depth:
-        is_shared = arrays.objects[frame.state].holder_count > 1 and not frame.is_unique
+        is_shared = arrays.objects[frame.state].holder_count > 1
     else:
         is_shared = (
             arrays.holder_counts[frame.state] > 1 or arrays.objects[frame.input].holder_count > 0
@@ -132,6 +133,13 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
             values[target] = min(values[source], right)
         elif operation == layout.MAXIMUM:
             values[target] = max(values[source], right)
+        elif operation == layout.AND:
+            values[target] = values[source] & right
+        elif operation == layout.BIT_LENGTH:
+            values[target] = 64 - count_leading_zeros(abs(values[source]))
+        elif operation == layout.SHIFT_LEFT:
+            values[target], is_inexact = multiply_checked(values[source], 1 << (right & 63))
+            is_inexact = is_inexact or not 0 <= right < 63
         elif operation == layout.SHIFT_RIGHT:
             values[target] = values[source] >> right
         elif operation == layout.PASS_ARGUMENT:
@@ -157,9 +165,11 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
         elif operation == layout.CHECK_INDEX:
             is_inexact = not 0 <= right < source
         elif operation == layout.LOAD_TABLE:
-            values[target] = load_table(arrays, node, source, right)
+            is_inexact = not 0 <= right < arrays.columns[source].table_size
+            values[target] = 0 if is_inexact else load_table(arrays, node, source, right)
         elif operation == layout.LOOK_UP:
-            values[target] = arrays.constants[source + right]
+            is_inexact = not 0 <= right < arrays.constants[source - 1]
+            values[target] = 0 if is_inexact else arrays.constants[source + right]
         elif operation == layout.LOAD_MAILBOX:
             if reports.has_report(arrays, node):
                 frame.position = position
