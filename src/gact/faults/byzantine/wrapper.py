@@ -141,6 +141,23 @@ def _count_relayed_copies(effect: Transmission | Resend) -> int:
     return effect.stop - effect.start if isinstance(effect, Relay) else 1
 
 
+class Periods:
+    """The behaviors that a step consults before the first of `bounds_us`, and from each one on."""
+
+    def __init__(self, behaviors: Sequence[Behavior]) -> None:
+        self.behaviors = behaviors
+        self.bounds_us = sorted({time_us for x in behaviors for time_us in x.bounds_us})
+        self.open_behaviors = [
+            [item for item in behaviors if item.is_open(time_us)]
+            for time_us in (-1, *self.bounds_us)
+        ]
+        # A timer may also expire after its behavior's window.
+        self.timed_behaviors = [
+            [item for item in behaviors if item.timer or item in open_behaviors]
+            for open_behaviors in self.open_behaviors
+        ]
+
+
 class ByzantineLogic:
     """Implements `Logic`. The first behavior is the innermost."""
 
@@ -148,28 +165,7 @@ class ByzantineLogic:
         self.shared: SharedWork = logic.shared
         self.policy = logic.policy
         self._logic = logic
-        self._behaviors = behaviors
-        self._index_windows()
-
-    def delay_windows(self, after_us: int, delay_us: int) -> None:
-        """Delay each start and end after `after_us`. A timer that expires early is set again."""
-        for item in self._behaviors:
-            item.bounds_us = [x + delay_us * (x > after_us) for x in item.bounds_us]
-        self._index_windows()
-
-    def _index_windows(self) -> None:
-        behaviors = self._behaviors
-        self._bounds_us = sorted({time_us for x in behaviors for time_us in x.bounds_us})
-        # The behaviors whose windows are open before the first bound, and from each bound on.
-        self._open_behaviors = [
-            [item for item in behaviors if item.is_open(time_us)]
-            for time_us in (-1, *self._bounds_us)
-        ]
-        # A timer may also expire after its behavior's window.
-        self._timed_behaviors = [
-            [item for item in behaviors if item.timer or item in open_behaviors]
-            for open_behaviors in self._open_behaviors
-        ]
+        self.periods = Periods(behaviors)  # a simulation's fork replaces them
 
     def create_state(self) -> NodeState:
         return self._logic.create_state()
@@ -177,17 +173,20 @@ class ByzantineLogic:
     def step(
         self, state: NodeState | ByzantineState, event: Input, environment: Environment
     ) -> tuple[NodeState | ByzantineState, list[Effect]]:
-        behaviors = self._behaviors
+        periods = self.periods
+        behaviors = periods.behaviors
         if isinstance(state, ByzantineState):
             node, states = state.node, dict(zip(behaviors, state.behaviors, strict=True))
         else:
             if type(event) is not Start:  # it arms the behaviors' timers
-                period = bisect(self._bounds_us, environment.now_us)
+                period = bisect(periods.bounds_us, environment.now_us)
                 is_timer = type(event) is TimerExpiry
-                behaviors = (self._timed_behaviors if is_timer else self._open_behaviors)[period]
+                behaviors = (periods.timed_behaviors if is_timer else periods.open_behaviors)[
+                    period
+                ]
                 if not behaviors:
                     return self._logic.step(state, event, environment)
-            node, states = state, dict.fromkeys(self._behaviors)
+            node, states = state, dict.fromkeys(periods.behaviors)
         attack = Attack(environment, node, states)
 
         def step_node(event: Input) -> list[Effect]:

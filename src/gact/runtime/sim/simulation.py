@@ -18,7 +18,7 @@ from gact.crypto.hashing import hash_fields
 from gact.crypto.tokens import TokenScheme
 from gact.errors import InputError
 from gact.faults.byzantine.build import LogicFactory
-from gact.faults.byzantine.wrapper import ByzantineLogic
+from gact.faults.byzantine.wrapper import ByzantineLogic, Periods
 from gact.faults.conditions import FaultConditions
 from gact.faults.log import FaultLog
 from gact.faults.schedule import FaultSchedule
@@ -198,7 +198,9 @@ class Simulation:
         self._transition_us = self.now_us
         for logic in set(self._logics):
             if isinstance(logic, ByzantineLogic):
-                logic.delay_windows(after_us, delay_us)
+                for item in logic.periods.behaviors:  # a timer that expires early is set again
+                    item.bounds_us = [x + delay_us * (x > after_us) for x in item.bounds_us]
+                logic.periods = Periods(logic.periods.behaviors)
         self.steps.code.drop_programs()  # they compare the clock with the windows
 
     def reseed_delays(self, seed: int) -> None:
