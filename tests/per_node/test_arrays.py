@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from gact.advisors.calls.call import Call
 from gact.advisors.calls.report_layout import REPORT_WIDTH
 from gact.advisors.calls.scheduler import CallScheduler
+from gact.advisors.calls.templates import parse_integer_array
 from gact.advisors.context import build_context
 from gact.advisors.hosting.line_budget import LineBudget
 from gact.advisors.status import StatusTracker
@@ -196,3 +197,25 @@ def test_hint_with_arrays_takes_the_budget_of_a_line_for_each_node():
         budget.charge_line(encode_table({"timeout_ms": [1] * 100}))
         count += 1
     assert count == 2 * spec.guard.max_hint_count
+
+
+INTEGERS = st.integers(-20, 20) | st.integers(-(2**64), 2**64)
+ENTRIES = st.recursive(INTEGERS | st.sampled_from([None, 0.5, 1e30, "1", True, {}]), st.lists)
+MATRICES = st.integers(1, 5).flatmap(
+    lambda width: st.lists(st.lists(st.integers(-999, 999), min_size=width, max_size=width))
+)
+
+
+@given(st.lists(ENTRIES) | st.lists(INTEGERS) | MATRICES, st.sampled_from([None, 1]))
+def test_compiled_parser_accepts_exactly_the_matrices_of_integers(entries, indent):
+    text = json.dumps(entries, indent=indent).encode()
+    for depth in (1, 2):
+        rows = [entries] if depth == 1 else entries
+        is_matrix = all(type(row) is list for row in rows) and len(set(map(len, rows))) == 1
+        values = [value for row in rows for value in row] if is_matrix else []
+        array = parse_integer_array(text, depth)
+        if values and all(type(value) is int and abs(value) < 10**18 for value in values):
+            assert array.values.tolist() == entries
+            assert array.text == json.dumps(entries, separators=(",", ":")).encode()
+        else:
+            assert array is None

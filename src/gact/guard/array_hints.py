@@ -3,12 +3,13 @@
 Only the advisor's host and the tools that read its log decode these. A node never gets one.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
 from msgspec.structs import asdict, fields, replace
 
+from gact.arrays import IntArray
 from gact.core.hint import Hint
 from gact.core.hint_words import NUMBER_NAMES, PER_NODE_NAMES
 from gact.guard.hints import MAX_HINT_BYTES, decode_hint
@@ -29,10 +30,29 @@ _VALUE_DECODERS = {name: msgspec.json.Decoder(item) for name, item in _TYPES.ite
 _ARRAY_DECODERS = {name: msgspec.json.Decoder(list[item]) for name, item in _TYPES.items()}  # type: ignore[valid-type]
 
 
+class IntegerArray(Sequence[Any]):
+    """A column without null whose lists, if any, are equally long. It reads as the decoded one."""
+
+    def __init__(self, values: IntArray, text: bytes) -> None:
+        self.values = values  # with a row per list
+        self.text = text  # as `msgspec` would encode it
+
+    def __len__(self) -> int:
+        return len(self.values)
+
+    def __getitem__(self, index: Any) -> Any:
+        entry = self.values[index].tolist()
+        return entry if self.values.ndim == 1 else tuple(entry)
+
+
+ArrayParser = Callable[[bytes, int], IntegerArray | None]
+"""Takes valid JSON and its expected depth. It returns None unless the result can hold it."""
+
+
 class ArrayHint(msgspec.Struct, frozen=True):
     shared: Hint  # it lacks `nodes` and the fields of `columns`
     nodes: Sequence[int]  # distinct members
-    columns: dict[str, list[Any]]  # by field name, an entry or None for each of `nodes`
+    columns: dict[str, Sequence[Any]]  # by field name, an entry or None for each of `nodes`
 
     def build_hint(self, index: int) -> Hint:
         """Return the ordinary hint of `nodes[index]`."""
@@ -42,7 +62,7 @@ class ArrayHint(msgspec.Struct, frozen=True):
     def select_nodes(self, nodes: frozenset[int]) -> "ArrayHint":
         indexes = [index for index, node in enumerate(self.nodes) if node in nodes]
         columns = {name: [items[i] for i in indexes] for name, items in self.columns.items()}
-        return ArrayHint(self.shared, [self.nodes[index] for index in indexes], columns)
+        return ArrayHint(self.shared, [self.nodes[index] for index in indexes], dict(columns))
 
     def replace_fields(self, **values: Any) -> "ArrayHint":
         """Give all nodes the same `values`."""
@@ -51,32 +71,45 @@ class ArrayHint(msgspec.Struct, frozen=True):
 
     def encode_line(self, node_count: int) -> bytes:
         table = msgspec.to_builtins(self.shared)
-        if list(self.nodes) != list(range(node_count)):
+        if self.nodes != range(node_count) and list(self.nodes) != list(range(node_count)):
             table["nodes"] = self.nodes
-        return msgspec.json.encode(table | self.columns)
+        return msgspec.json.encode(
+            table | self.columns, enc_hook=lambda item: msgspec.Raw(item.text)
+        )
 
 
 def has_arrays(line: bytes) -> bool:
     """Whether `line` is a hint whose fields may need `decode_array_hint`."""
+    return _decode_outline(line) is not None
+
+
+def _decode_outline(line: bytes) -> Any:
+    """Return None unless it has an array."""
     try:
         outline = _DECODER.decode(line)
     except (ValueError, RecursionError):
-        return False
-    return any(_is_array(name, getattr(outline, name)) for name in PER_NODE_NAMES)
+        return None
+    has_array = any(_is_array(name, getattr(outline, name)) for name in PER_NODE_NAMES)
+    return outline if has_array else None
 
 
-def decode_array_hint(line: bytes, spec: ExperimentSpec) -> ArrayHint | None:
+def decode_array_hint(
+    line: bytes, spec: ExperimentSpec, parse_array: ArrayParser = lambda *_: None
+) -> ArrayHint | None:
     """Return None if `line` has no arrays. Raise ValueError if it has invalid ones."""
-    if not has_arrays(line):
+    if (outline := _decode_outline(line)) is None:
         return None
     node_count = spec.cluster.node_count
     if len(line) > (max_bytes := MAX_HINT_BYTES + _ENTRY_BYTES * node_count):
         raise ValueError(f"Expected at most {max_bytes} bytes")
-    values, columns = asdict(_DECODER.decode(line)), {}
+    values = asdict(outline)
+    columns: dict[str, Sequence[Any]] = {}
     for name in PER_NODE_NAMES:
         try:
             if _is_array(name, values[name]):
-                columns[name], values[name] = _ARRAY_DECODERS[name].decode(values[name]), None
+                text, values[name] = bytes(values[name]), None
+                integers = parse_array(text, 1 if name in NUMBER_NAMES else 2)
+                columns[name] = integers or _ARRAY_DECODERS[name].decode(text)
             else:
                 values[name] = _VALUE_DECODERS[name].decode(values[name])
         except ValueError as error:

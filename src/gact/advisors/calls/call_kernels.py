@@ -23,6 +23,8 @@ Queues = NDArray[np.int32]
 _HAS_REPORTED, _IS_COUNTED, QUEUED_COUNT, _SENT_COUNT, _REPORT_TIME, OMITTED_COUNT = range(6)
 FIELD_COUNT = 6
 REPORTER_COUNT, FIRST_REPORT_TIME, TOTAL_COUNT = range(3)
+_ZERO, _MINUS, _COMMA, _OPENING, _CLOSING, _SPACE = b"0-,[] "
+_MAX_DIGIT_COUNT = 18  # of an int64
 
 
 def add_reporters(
@@ -122,3 +124,37 @@ def substitute_hints(rows: IntArray, row_count: int, pairs: IntArray, output: In
         output[4 * row], output[4 * row + 1] = rows[3 * row], rows[3 * row + 1]
         output[4 * row + 2], output[4 * row + 3] = pairs[2 * index], pairs[2 * index + 1]
     return 0
+
+
+def parse_integers(
+    text: bytes, size_bytes: int, depth: int, values: IntArray, width: IntArray
+) -> int:
+    """Return the count of integers in the valid JSON `text`, or 0 unless they form a matrix.
+
+    It is nested `depth` deep, and `width` becomes the length of its rows.
+    """
+    count = row_start = level = value = digit_count = 0
+    sign = 1
+    for index in range(size_bytes):
+        code = text[index]
+        if _ZERO <= code <= _ZERO + 9:
+            value, digit_count = 10 * value + code - _ZERO, digit_count + 1
+            continue
+        if digit_count:
+            if level != depth or digit_count > _MAX_DIGIT_COUNT or (sign < 0 and not value):
+                return 0
+            values[count], count = sign * value, count + 1
+            sign, value, digit_count = 1, 0, 0
+        if code == _OPENING:
+            level += 1
+            if level > depth:
+                return 0
+        elif code == _CLOSING and level == depth:
+            if count == row_start or (row_start and count - row_start != width[0]):
+                return 0
+            width[0], row_start, level = count - row_start, count, level - 1
+        elif code == _MINUS:
+            sign = -1
+        elif code > _SPACE and code not in (_COMMA, _CLOSING):
+            return 0
+    return count

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from gact.advisors.answers import count_repeats
 from gact.advisors.calls.call import Call, compute_age_ms
-from gact.advisors.calls.templates import group_by_shape, merge_lines
+from gact.advisors.calls.templates import group_by_shape, merge_lines, parse_integer_array
 from gact.advisors.status import StatusTracker
 from gact.arrays import IntArray
 from gact.core.environment import NEVER
@@ -71,7 +71,7 @@ class LineRouter:
         received = decode_hint(line)
         if received.hint is None:
             try:
-                if array_hint := decode_array_hint(line, self._spec):
+                if array_hint := decode_array_hint(line, self._spec, parse_integer_array):
                     line = array_hint.encode_line(self._node_count)
                     for _ in range(copy_count):
                         self._add_array_hint(call, array_hint, line)
@@ -95,7 +95,8 @@ class LineRouter:
         """Queue a template for each shape. The remaining nodes get their ordinary hints."""
         if not array_hint.nodes:
             return
-        nodes, limit = np.fromiter(array_hint.nodes, np.int64), self._max_hint_count
+        limit, is_all = self._max_hint_count, array_hint.nodes == range(self._node_count)
+        nodes = np.arange(self._node_count) if is_all else np.fromiter(array_hint.nodes, np.int64)
         received = decode_hint(msgspec.json.encode(array_hint.shared))
         shared = self._compact_hint(call, received, line or received.raw, 1)
         array_hint = replace(array_hint, shared=shared.hint)

@@ -14,19 +14,22 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from gact.advisors.calls import call_kernels
 from gact.arrays import BoolArray, IntArray
 from gact.core.hint import Hint
 from gact.core.hint_fields import NODE_LIST_FIELDS, PEERS
 from gact.core.hint_words import MAX_PEER, MIN_PEER, NUMBER_NAMES, PER_NODE_NAMES, Shape
 from gact.core.local_parameters import MAX_LOCAL_PEER_COUNT
-from gact.guard.array_hints import ArrayHint
+from gact.guard.array_hints import ArrayHint, IntegerArray
 from gact.guard.hints import MAX_HINT_BYTES, TRACED_PREFIX_BYTES
+from gact.native.loader import KernelModule
 from gact.spec.experiment import ExperimentSpec
 
 MIN_MERGED_COUNT = 16
 """Fewer hints for one node each cost less as they are."""
 
 _ABSENT = -1
+_KERNELS = KernelModule(call_kernels.__name__)
 _NO_HINT = Hint(0)
 _DECODER = msgspec.json.Decoder(Hint)
 _get_shared_fields = attrgetter(*set(Hint.__struct_fields__).difference(PER_NODE_NAMES, ["nodes"]))
@@ -39,6 +42,15 @@ class TemplateGroup(NamedTuple):
     shape: Shape | None  # None if words cannot hold the entries
     has_empty_peers: bool
     words: list[IntArray]  # per slot of `shape`, one for each of `indexes`
+
+
+def parse_integer_array(text: bytes, depth: int) -> IntegerArray | None:
+    """An `ArrayParser`. A Python object per entry would cost ten times as much."""
+    values, width = np.empty(len(text) // 2, np.int64), np.zeros(1, np.int64)
+    if not (count := _KERNELS.parse_integers(text, len(text), depth, values, width)):
+        return None
+    values = values[:count] if depth == 1 else values[:count].reshape(-1, width.item())
+    return IntegerArray(values, b"".join(text.split()))
 
 
 def group_by_shape(hint: ArrayHint) -> Iterator[TemplateGroup]:
@@ -58,22 +70,34 @@ def group_by_shape(hint: ArrayHint) -> Iterator[TemplateGroup]:
         if peer_count > MAX_LOCAL_PEER_COUNT:
             yield TemplateGroup(indexes, None, False, [])
             continue
-        selected = {name: column[..., indexes] for name, column in fields.items()}
+        selected = {name: column.take(indexes, -1) for name, column in fields.items()}
         if shape.peer_count:
             selected[PEERS.name] = selected[PEERS.name][: shape.peer_count]
         yield TemplateGroup(indexes, shape, peer_count == 0, shape.pack_fields(selected))
 
 
-def _tabulate_numbers(column: list[int | None]) -> tuple[IntArray, BoolArray]:
+def _tabulate_numbers(column: Sequence[int | None]) -> tuple[IntArray, BoolArray]:
     """Return the values, and which are present."""
+    if isinstance(column, IntegerArray):
+        return column.values, np.ones(len(column), np.bool_)
     if None not in column:
         return np.fromiter(column, np.int64), np.ones(len(column), np.bool_)
     values = np.fromiter([value or 0 for value in column], np.int64)
     return values, np.array([value is not None for value in column])
 
 
-def _tabulate_peers(column: list[tuple[int, ...] | None]) -> tuple[IntArray, IntArray]:
+def _tabulate_peers(column: Sequence[tuple[int, ...] | None]) -> tuple[IntArray, IntArray]:
     """Return a row per list index, and each list's length, or a larger one if it does not fit."""
+    if isinstance(column, IntegerArray):
+        table, lengths = column.values, np.full(len(column), column.values.shape[1])
+    else:
+        table, lengths = _pad_lists(column)
+    if table.size and (table.min() < MIN_PEER or table.max() > MAX_PEER):
+        lengths[((table < MIN_PEER) | (table > MAX_PEER)).any(1)] = MAX_LOCAL_PEER_COUNT + 1
+    return table.T, lengths
+
+
+def _pad_lists(column: Sequence[tuple[int, ...] | None]) -> tuple[IntArray, IntArray]:
     lengths = np.fromiter([_ABSENT if peers is None else len(peers) for peers in column], np.int64)
     lists = filter(None, column)
     if lengths.max() > MAX_LOCAL_PEER_COUNT:
@@ -82,9 +106,7 @@ def _tabulate_peers(column: list[tuple[int, ...] | None]) -> tuple[IntArray, Int
     is_present = np.arange(max(lengths.max(), 0)) < lengths[:, None]
     table = np.zeros(is_present.shape, np.int64)
     table[is_present] = np.fromiter(chain.from_iterable(lists), np.int64)
-    if table.size and (table.min() < MIN_PEER or table.max() > MAX_PEER):
-        lengths[((table < MIN_PEER) | (table > MAX_PEER)).any(1)] = MAX_LOCAL_PEER_COUNT + 1
-    return table.T, lengths
+    return table, lengths
 
 
 def merge_lines(
