@@ -180,7 +180,7 @@ def test_requests_are_legal(keys):
     config = build_cluster_config(spec)
     requests = [build_request(0, 1, commands) for chunk in list_chunks(spec) for commands in chunk]
     rows = np.concatenate([Workload(spec).build_chunk(item).rows for item in list_schedules(spec)])
-    columns = [*range(request_row.COMMAND_COUNT, request_row.KEY_LENGTHS), request_row.HAS_GETS]
+    columns = [*range(request_row.COMMAND_COUNT, request_row.KEY_LENGTHS), request_row.GET_COUNT]
     assert requests and (describe_requests(requests).rows[:, columns] == rows[:, columns]).all()
     assert all(0 < request.command_count <= config.max_run_command_count for request in requests)
     assert all(request.size_bytes <= config.max_run_bytes for request in requests)

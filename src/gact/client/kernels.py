@@ -335,7 +335,7 @@ def acknowledge_requests(
                     size_bytes += requests[request + request_row.SIZE_BYTES]
                     command_count += own_count
                     wait_us += own_count * (now_us - requests[request + request_row.SCHEDULED_US])
-                    if requests[request + request_row.HAS_GETS]:
+                    if requests[request + request_row.GET_COUNT]:
                         next_awaited[awaited_count] = requests[request + request_row.SEQUENCE]
                         awaited_count += 1
                         sessions[row + AWAITED_COUNT] += 1

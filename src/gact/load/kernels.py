@@ -97,7 +97,7 @@ def describe_requests(
         rows[row + request_row.VALUE_LENGTHS] = get_address(value_lengths) + 4 * start
         rows[row + request_row.KEYS] = get_address(keys) + 8 * start
         rows[row + request_row.VALUES] = get_address(values) + value_offset % value_period
-        rows[row + request_row.HAS_GETS] = get_count > 0
+        rows[row + request_row.GET_COUNT] = get_count
         rows[row + request_row.SCHEDULED_US] = scheduled_us[request]
         rows[row + request_row.DUE_US] = due_us[request]
         value_offset += value_bytes

@@ -46,10 +46,10 @@ def has_bounded_results(
 def _is_small(config: ClusterConfig, batch: RequestTable) -> bool:
     """Return whether the results fit at any lengths of the values, so that no key is looked up."""
     value_bytes = config.max_value_bytes or config.max_run_bytes
-    if batch.sum_column(request_row.COMMAND_COUNT) * value_bytes <= MAX_BLOCK_RESULT_BYTES:
+    if batch.sum_column(request_row.GET_COUNT) * value_bytes <= MAX_BLOCK_RESULT_BYTES:
         return True
-    readers = batch.rows[batch.rows[:, request_row.HAS_GETS] != 0, request_row.SESSION]
-    return len(np.unique(readers)) * MAX_RESULT_BYTES <= MAX_BLOCK_RESULT_BYTES
+    readers = batch.rows[batch.rows[:, request_row.GET_COUNT] != 0, request_row.SESSION]
+    return len(set(readers.tolist())) * MAX_RESULT_BYTES <= MAX_BLOCK_RESULT_BYTES
 
 
 def _bound_session_results(

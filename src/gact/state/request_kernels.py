@@ -38,7 +38,7 @@ def describe_commands(
     rows[row + request_row.VALUE_LENGTHS] = get_address(value_lengths)
     rows[row + request_row.KEYS] = get_address(keys)
     rows[row + request_row.VALUES] = get_address(values)
-    rows[row + request_row.HAS_GETS] = get_count > 0
+    rows[row + request_row.GET_COUNT] = get_count
     return 1
 
 

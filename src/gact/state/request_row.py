@@ -15,7 +15,7 @@
     KEYS,
     VALUES,
     TOKEN,  # the signature, if it is modelled
-    HAS_GETS,
+    GET_COUNT,
     # Only the load generator sets and reads these two, and no signature covers them.
     SCHEDULED_US,  # of the middle command
     DUE_US,

@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from gact.core.config import NO_NODE
-from gact.replication.messages.blocks import Certificates, Header, QuorumCertificate
+from gact.replication.messages.blocks import AnyHeader, Certificates, QuorumCertificate
 from gact.replication.messages.encoding import WireStruct
 from gact.state.commands import Request
 from gact.state.result_chains import ResultsProof
@@ -52,14 +52,14 @@ class Acknowledgement(WireStruct, frozen=True, tag=17):
 
     heads: bytes  # a `head_row` for each of some sessions, ascending
     paths: bytes  # from each head to header.sessions_root
-    header: Header
-    child: Header  # extends `header` in the very next round
+    header: AnyHeader
+    child: AnyHeader  # extends `header` in the very next round
     child_qc: QuorumCertificate
 
 
 class ReadResults(WireStruct, frozen=True, tag=18):
     proof: ResultsProof  # against header.execution.results_root
-    header: Header
+    header: AnyHeader
     qc: QuorumCertificate
 
 
