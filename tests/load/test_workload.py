@@ -18,14 +18,14 @@ def build_spec(load, **keys):
     return convert({"duration_s": 10, "load": load, **keys}, ExperimentSpec)
 
 
-def list_schedules(spec):
-    workload = Workload(spec)
+def list_schedules(spec, **flags):
+    workload = Workload(spec, **flags)
     sessions = range(spec.load.session_count)
     return [schedule for session in sessions for schedule in workload.iterate_schedules(session)]
 
 
-def list_chunks(spec, has_value_pool=True):
-    chunks = map(Workload(spec, has_value_pool).build_chunk, list_schedules(spec))
+def list_chunks(spec, **flags):
+    chunks = map(Workload(spec, **flags).build_chunk, list_schedules(spec, **flags))
     return [list(map(chunk.get_commands, range(len(chunk.rows)))) for chunk in chunks]
 
 
@@ -36,9 +36,10 @@ def count_arrivals(spec, bin_s):
     return np.bincount(times_us // round(bin_s * 1e6), counts, round(spec.duration_s / bin_s))
 
 
-def hash_workload(spec, has_value_pool=True):
-    times = [(s.first_scheduled_us.tolist(), s.due_us.tolist()) for s in list_schedules(spec)]
-    return hash_fields(times, list_chunks(spec, has_value_pool)).hex()[:16]
+def hash_workload(spec, **flags):
+    schedules = list_schedules(spec, **flags)
+    times = [(s.first_scheduled_us.tolist(), s.due_us.tolist()) for s in schedules]
+    return hash_fields(times, list_chunks(spec, **flags)).hex()[:16]
 
 
 MIXED_LOAD = {
@@ -75,8 +76,10 @@ def test_workloads_are_equal_only_if_their_schedules_are(keys):
 
 def test_workload_matches_the_stored_format():
     """Recorded requests are rebuilt from the seed: a new digest needs a new FORMAT_VERSION."""
-    assert hash_workload(build_spec(MIXED_LOAD), has_value_pool=False) == "709985f70f7ee975"
-    assert hash_workload(build_spec(MIXED_LOAD)) == "5d599b780ae71182"
+    spec = build_spec(MIXED_LOAD)
+    assert hash_workload(spec, has_value_pool=False, has_long_chunks=False) == "709985f70f7ee975"
+    assert hash_workload(spec, has_long_chunks=False) == "5d599b780ae71182"
+    assert hash_workload(spec) == "86664e1f67e18bfb"
 
 
 def test_values_rarely_repeat_so_that_a_stale_read_differs():

@@ -5,7 +5,7 @@
 """
 
 from gact.arrays import IntArray
-from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES
+from gact.client.pacing import LIMIT_BLOCK_COUNT, MAX_SUBMIT_BYTES, MAX_UNSOLICITED_WEIGHT
 from gact.client.session_row import (
     AHEAD_COUNT,
     AWAITED_COUNT,
@@ -298,7 +298,8 @@ def acknowledge_requests(
     retry_us: int,
     min_limit_bytes: int,
     max_limit_bytes: int,
-    max_unsolicited_bytes: int,
+    unsolicited_bytes: int,
+    block_bytes: int,
     view: int,
     open_indexes: IntArray,
     next_awaited: IntArray,
@@ -347,8 +348,10 @@ def acknowledge_requests(
                 for column in range(row + SENT_COUNT, row + NOMINEE_COUNT + 1):
                     sessions[column] = max(sessions[column] - count, 0)
                 sessions[row + HAS_UNSENT] |= sessions[row + OFFERED_COUNT] < end - start
+                weight = size_bytes * session_count / max(block_bytes, 1)
+                max_bytes = int(unsolicited_bytes * min(max(weight, 1), MAX_UNSOLICITED_WEIGHT))
                 doubled_bytes = 2 * sessions[row + UNSOLICITED_BYTES]
-                sessions[row + UNSOLICITED_BYTES] = min(doubled_bytes, max_unsolicited_bytes)
+                sessions[row + UNSOLICITED_BYTES] = min(doubled_bytes, max_bytes)
                 sessions[row + WAITING_VIEW] = view
                 if sessions[row + RESULT_RETRY_US] == NEVER:
                     _restart_result_timer(sessions, row, retry_us)

@@ -19,6 +19,8 @@ class LoadTracker:
 
     def compute_known_count(self, now_us: int) -> int:
         """Return `Submit.known_active_count`. It omits older notices, so that nodes renew them."""
+        if not self._notices:
+            return 0
         notices = self._select_notices(now_us - NOTICE_LIFETIME_US // 2)
         return max((count for count, _ in notices.values()), default=0)
 

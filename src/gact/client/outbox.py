@@ -21,7 +21,7 @@ class Outbox:
     def add_submit(self, session: int, node: int, start: int = 0, stop: int = 0) -> IntArray:
         """Send the requests from `start` to before `stop`. The caller may change the row."""
         sessions, submit = self._sessions, np.zeros(submit_row.WIDTH, np.int64)
-        size_bytes = sessions.requests.rows[start:stop, request_row.SIZE_BYTES].sum()
+        size_bytes = sum(sessions.requests.rows[start:stop, request_row.SIZE_BYTES].tolist())
         sequences = self._tracker.view, sessions.get_head_sequence(session), 0
         group = sessions.rows.item(session, session_row.GROUP)
         fields = session, node, size_bytes, start, stop - start, *sequences, group

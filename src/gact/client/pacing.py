@@ -20,6 +20,9 @@ MAX_COPY_BYTES = 2 << 20
 INITIAL_UNSOLICITED_BYTES = 4 << 20
 """What all sessions together send a node without a grant, until large blocks have committed."""
 
+MAX_UNSOLICITED_WEIGHT = 2
+"""A session with more than an equal part of the last block sends up to so many times as much."""
+
 MIN_UNSOLICITED_BYTES = 512
 """An offer, its grant and the receipt take as much."""
 
@@ -60,7 +63,7 @@ def compute_committable_bytes(config: ClusterConfig) -> int:
 
 
 def compute_unsolicited_bytes(config: ClusterConfig, block_bytes: int) -> int:
-    """Return how much of its backlog a session sends a node without a grant, at most.
+    """Return how much of its backlog a session sends a node without a grant, at equal shares.
 
     Votes wait behind these bytes, so those of all sessions take a quarter of the base timeout.
     The links may be slower than declared, but they have carried a block of `block_bytes`.

@@ -332,6 +332,7 @@ class Router:
             self._min_limit_bytes,
             self._max_limit_bytes,
             compute_unsolicited_bytes(self._shared.config, self._block_bytes),
+            reply.header.payload_bytes,
             tracker.view,
         )
         outputs = open_indexes, awaited, outcomes, foreign_indexes, counts

@@ -17,11 +17,11 @@ from gact.state.content_schemes import create_content_scheme
 from gact.state.requests import RequestTable
 from gact.state.results import ResultTable
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 """Covers the generated workload too: change it when a specification yields other commands.
 
-Earlier versions are read too. Version 1 lacks the fields of `_Frame` that have a default, and
-version 2 the last of them.
+Earlier versions are read too. Version 1 lacks the fields of `_Frame` that have a default,
+version 2 the last two of them, and version 3 the last.
 """
 
 # Each table is a list of int64 rows whose first column is the session.
@@ -32,7 +32,7 @@ EXPIRY_COLUMNS = ("session", "sequence", "request_index")
 STAMP_COLUMNS = ("session", "stamp")  # one row for each signed request
 
 _FRAME_ROW_COUNT = 4_096
-_get_model = attrgetter("content_hash", "has_value_pool", "has_session_phases")
+_get_model = attrgetter("content_hash", "has_value_pool", "has_session_phases", "has_long_chunks")
 
 Table = dict[str, IntArray]
 
@@ -46,6 +46,7 @@ class _Frame(Struct, frozen=True):
     content_hash: ContentHash = "blake3"  # of the requests in the log, and of the results here
     has_value_pool: bool = False  # see `Workload`
     has_session_phases: bool = False
+    has_long_chunks: bool = False
 
 
 class SessionEvidence(Struct, frozen=True):
@@ -68,6 +69,7 @@ class ClientEvidence(Struct, frozen=True):
     content_hash: ContentHash = "blake3"
     has_value_pool: bool = True
     has_session_phases: bool = True
+    has_long_chunks: bool = True
 
     def find_acknowledged_height(self) -> int:
         return max(int(item.acknowledgements["height"].max(initial=0)) for item in self.sessions)
@@ -154,7 +156,7 @@ class EvidenceWriter:
         signed_counts: list[int] | None = None,
     ) -> None:
         fields = acknowledgements, results, expiries, signed_counts, stamps, self._content_hash
-        frame = _Frame(*fields, has_value_pool=True, has_session_phases=True)
+        frame = _Frame(*fields, has_value_pool=True, has_session_phases=True, has_long_chunks=True)
         self._file.append_frame(bytes([FORMAT_VERSION]) + msgpack.encode(frame))
 
 

@@ -28,6 +28,7 @@ from gact.state.requests import read_columns, view_addresses
 _KEY_LENGTH = KEY_BYTES.to_bytes(2, "little")
 _MAX_CHUNK_BYTES = 512 << 10
 _MAX_TOTAL_CHUNK_BYTES = 64 << 20  # for one chunk of each session
+_POOLED_COMMAND_BYTES = 64  # a chunk's memory per command, whose value is in the pool
 _POOL_PERIOD_BYTES = 65_521  # a prime, so that equally long values start at every offset
 # Between the uniform arrivals of successive sessions. The golden ratio spreads any range of them
 # evenly over one gap, so that the rounding errors of their counts cancel.
@@ -55,12 +56,16 @@ class Workload:
     """Specifications that offer the same load, such as a run's and its control's, compare equal."""
 
     def __init__(
-        self, spec: ExperimentSpec, has_value_pool: bool = True, has_session_phases: bool = True
+        self,
+        spec: ExperimentSpec,
+        has_value_pool: bool = True,
+        has_session_phases: bool = True,
+        has_long_chunks: bool = True,
     ) -> None:
         """The flags are False in stored earlier runs.
 
         Without a pool, each chunk has its own stream of values. Without phases, each session's
-        uniform arrivals start after half a gap.
+        uniform arrivals start after half a gap. Without long chunks, values count in their size.
         """
         load, config = spec.load, build_cluster_config(spec)
         regions = spec.network.resolve_settings().regions
@@ -78,11 +83,15 @@ class Workload:
         # drawn.
         largest_bytes = max(size.size_bytes for size in sizes) + COMMAND_OVERHEAD_BYTES
         fitting_count = (config.max_run_bytes - REQUEST_OVERHEAD_BYTES) // largest_bytes
-        self._request_command_limit = max(1, min(config.max_run_command_count, fitting_count))
         chunk_bytes = min(_MAX_CHUNK_BYTES, _MAX_TOTAL_CHUNK_BYTES // load.session_count)
-        self._chunk_command_limit = 1 + int(chunk_bytes / load.compute_mean_size_bytes())
+        count = self._chunk_command_limit = 1 + int(chunk_bytes / load.compute_mean_size_bytes())
+        self._request_command_limit = max(
+            1, min(config.max_run_command_count, fitting_count, count)
+        )
+        if has_long_chunks:
+            self._chunk_command_limit = max(count, chunk_bytes // _POOLED_COMMAND_BYTES)
         self._key_lengths = _KEY_LENGTH * self._request_command_limit
-        derived = self._request_command_limit, self._phase_step
+        derived = self._request_command_limit, self._chunk_command_limit, self._phase_step
         self._inputs = (spec.seed, spec.duration_s, load, regions, *derived)
 
     def __eq__(self, other: object) -> bool:
@@ -99,8 +108,8 @@ class Workload:
         if load.arrivals == "poisson":
             command_count += 5 * sqrt(command_count) + 1
         command_bytes = int(self._value_lengths.max()) + KEY_BYTES + COMMAND_OVERHEAD_BYTES
-        limits = (ceil(command_count), self._request_command_limit, self._chunk_command_limit)
-        return REQUEST_OVERHEAD_BYTES + min(limits) * command_bytes
+        count = min(ceil(command_count), self._request_command_limit)
+        return REQUEST_OVERHEAD_BYTES + count * command_bytes
 
     def iterate_schedules(self, session: int) -> Iterator[RequestSchedule]:
         """Unlike a generator, the result can be copied and pickled."""
@@ -153,8 +162,8 @@ class Workload:
     @cached_property
     def _value_pool(self) -> bytes:
         """A request's values are a range of these periodic bytes, so they need no memory."""
-        request_count = min(self._request_command_limit, self._chunk_command_limit)
-        period_count = 2 + request_count * int(self._value_lengths.max()) // _POOL_PERIOD_BYTES
+        request_bytes = self._request_command_limit * int(self._value_lengths.max())
+        period_count = 2 + request_bytes // _POOL_PERIOD_BYTES
         return sampling.open_stream(("pool", self._seed)).digest(_POOL_PERIOD_BYTES) * period_count
 
     def _draw_arrivals(self, session: int, command_index: int, start: int, count: int) -> IntArray:
@@ -178,7 +187,8 @@ class _ScheduleCursor(Iterator[RequestSchedule]):
 
 
 def build_recorded_workload(spec: ExperimentSpec, evidence: ClientEvidence) -> Workload:
-    return Workload(spec, evidence.has_value_pool, evidence.has_session_phases)
+    flags = evidence.has_value_pool, evidence.has_session_phases, evidence.has_long_chunks
+    return Workload(spec, *flags)
 
 
 @lru_cache(1)  # a verdict reads the same schedules twice for each arm
