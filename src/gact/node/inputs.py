@@ -45,15 +45,6 @@ class Submissions(Struct, frozen=True, eq=False):
         submits[is_selected, submit_row.SIZE_BYTES : submit_row.REQUEST_COUNT + 1] = 0
         return Submissions(submits, self.requests)
 
-    def drop_unnamed_requests(self) -> "Submissions":
-        """Return the same messages, with a table that has only their requests."""
-        submits = self.submits.copy()
-        counts = submits[:, submit_row.REQUEST_COUNT]
-        starts = counts.cumsum() - counts
-        offsets = (submits[:, submit_row.FIRST_REQUEST] - starts).repeat(counts)
-        submits[:, submit_row.FIRST_REQUEST] = starts
-        return Submissions(submits, self.requests.select_rows(np.arange(len(offsets)) + offsets))
-
     def iterate_messages(self) -> Iterator[tuple[int, int, Submit]]:
         """Yield each message after its session and its destination."""
         for session, node, _, first_index, count, *fields in self.submits.tolist():

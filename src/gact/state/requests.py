@@ -89,6 +89,30 @@ class RequestTable(Sequence[Request]):
         return rows[:, request_row.DIGEST :].tobytes(), rows[:, request_row.TOKEN].tobytes()
 
 
+class RequestBuffer:
+    """Rows and owners, of which the first `count` are in use and never change."""
+
+    __slots__ = ("count", "owners", "rows")
+
+    def __init__(self, capacity: int) -> None:
+        self.count = 0
+        self.rows = np.empty((capacity, request_row.WIDTH), np.int64)
+        self.owners = np.empty(capacity, object)
+
+    def list_address_arrays(self) -> tuple[IntArray, ...]:
+        return (view_addresses(self.rows[: self.count]),)
+
+    def view_requests(self) -> RequestTable:
+        return RequestTable(self.rows[: self.count], self.owners[: self.count])
+
+    def copy_rows(self, indexes: IntArray, capacity: int) -> "RequestBuffer":
+        buffer = RequestBuffer(capacity)
+        count = buffer.count = len(indexes)
+        buffer.rows[:count] = self.rows.take(indexes, 0)
+        buffer.owners[:count] = self.owners.take(indexes)
+        return buffer
+
+
 NO_REQUESTS = RequestTable(np.empty((0, request_row.WIDTH), np.int64), np.empty(0, object))
 
 

@@ -1,3 +1,4 @@
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -16,11 +17,18 @@ class EventQueue:
     """The kernel returns each event that is addressed to a client."""
 
     def __init__(self):
-        self.kernel, self.scheduled = Kernel(1, 2, 1), []
+        self.kernel, self.scheduled = Kernel(1, 3, 1), []
+        self.kernel.replace_array("link_bytes_per_us", np.ones(3))
+        self.kernel.run["max_queue_us"] = 1
 
     def push_event(self, time_us):
-        self.kernel.call(loop.PUSH_SUBMISSIONS, time_us, CLIENT_ADDRESS, len(self.scheduled))
-        self.scheduled.append((time_us, len(self.scheduled)))
+        """Send an empty message on an idle connection without delay."""
+        kernel, object_id = self.kernel, len(self.scheduled)
+        kernel.grow_array("objects", object_id + 1)
+        kernel.arrays.processes["busy_until_us"] = kernel.arrays.last_arrivals_us[:] = 0
+        kernel.write_effects([CLIENT_ADDRESS + 1, CLIENT_ADDRESS, object_id, 0, 0, 0, 0, 0])
+        kernel.call(loop.SEND_SUBMITS, time_us, 1)
+        self.scheduled.append((time_us, object_id))
 
     def pop_events(self, end_us):
         while (event := self.kernel.call(loop.RUN, end_us))[0] != layout.FINISHED:

@@ -15,7 +15,7 @@ from gact.replication.messages.clients import Refusal
 from gact.replication.shared import SharedWork
 from gact.state import head_row, request_row
 from gact.state.heads import HEAD_BYTES, view_heads
-from gact.state.requests import NO_REQUESTS, RequestTable, view_addresses
+from gact.state.requests import NO_REQUESTS, RequestBuffer, RequestTable
 
 if TYPE_CHECKING:
     from gact.replication.mempool import kernels
@@ -32,34 +32,13 @@ FullBlocks = tuple[tuple[int, bytes], ...]
 """The height and the session counts of recent certified blocks that left commands out."""
 
 
-class _Storage:
-    """Rows that the versions of a mempool share. Only the one that has all of them may append."""
-
-    __slots__ = ("count", "owners", "rows")
-
-    def __init__(self, capacity: int) -> None:
-        self.count = 0
-        self.rows = np.empty((capacity, request_row.WIDTH), np.int64)
-        self.owners = np.empty(capacity, object)
-
-    def list_address_arrays(self) -> tuple[IntArray, ...]:
-        return (view_addresses(self.rows[: self.count]),)
-
-    def copy_rows(self, indexes: IntArray, capacity: int) -> "_Storage":
-        storage = _Storage(capacity)
-        count = storage.count = len(indexes)
-        storage.rows[:count] = self.rows.take(indexes, 0)
-        storage.owners[:count] = self.owners.take(indexes)
-        return storage
-
-
 class Mempool(Struct, frozen=True):
     """Each session has its own quota, so that no session can crowd out another.
 
     Requests arrive much more often than blocks, so they are appended, and sorted only when read.
     """
 
-    storage: _Storage
+    storage: RequestBuffer  # versions share it, and only the one that has all its rows may append
     order: IntArray  # of the first rows of `storage`, by session and sequence
     advanced_us: IntArray  # per session: when its queue began, or a request of it last committed
     command_count: int  # of the requests that follow no gap
@@ -195,7 +174,7 @@ class Mempool(Struct, frozen=True):
         return limited, result < 0 or len(limited) < len(batch)
 
 
-EMPTY_MEMPOOL = Mempool(_Storage(0), np.empty(0, np.int64), np.empty(0, np.int64), 0, 0)
+EMPTY_MEMPOOL = Mempool(RequestBuffer(0), np.empty(0, np.int64), np.empty(0, np.int64), 0, 0)
 
 _MEMPOOL: Slot[Mempool] = Slot("mempool", EMPTY_MEMPOOL)
 _HAS_REQUESTS = Register("has_requests")

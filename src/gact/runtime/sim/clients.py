@@ -5,37 +5,57 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 import gact.state.modelled_content  # noqa: F401 (declares its kernels for a preloading process)
+from gact.arrays import IntArray
+from gact.core.config import ClusterConfig
 from gact.load.generator import LoadGenerator
 from gact.native.loader import KernelModule
 from gact.node.inputs import Submissions
+from gact.replication.mempool import submit_row
 from gact.replication.messages.clients import Reply
 from gact.replication.messages.unions import Message
 from gact.runtime.sim.costs import FRAME_BYTES, CostModel
 from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.runtime.sim.objects import ObjectTable
+from gact.state.requests import RequestBuffer
 
 if TYPE_CHECKING:
     from gact.runtime.sim import client_kernels as kernels
 else:
     kernels = KernelModule("gact.runtime.sim.client_kernels")
 
-_BATCH_WINDOW_US = 1_000
-_MAX_SHARED_ROW_COUNT = 16
-"""Per submit. An input retains its table of requests until the next garbage collection."""
+_MIN_WAIT_US = 1_000
+
+
+def _compute_max_wait_us(config: ClusterConfig) -> int:
+    """Return how long a continuation may stay in an inbox, where its node's guard does not see it.
+
+    A leader's guard reads the backlog at a certificate, two round trips after the proposal that has
+    emptied the inbox. So it misses at most the requests of a quarter of a round.
+    """
+    quarter_us = config.round_interval_us // 4
+    return config.round_interval_us if 2 * config.max_round_trip_us <= quarter_us else quarter_us
 
 
 class ClientDriver:
-    """Messages that are sent together and arrive within the least jitter and 1 ms are one input."""
+    """A submit in transit is an object id, which indexes its row here. See `kernel.inboxes`."""
 
     def __init__(
-        self, generator: LoadGenerator, kernel: Kernel, objects: ObjectTable, costs: CostModel
+        self,
+        generator: LoadGenerator,
+        kernel: Kernel,
+        objects: ObjectTable,
+        costs: CostModel,
+        config: ClusterConfig,
     ) -> None:
         self.generator = generator
         self._kernel = kernel
         self._objects = objects
-        jitter_us = int(kernel.arrays.region_jitters_us.min())
-        self._model = _BATCH_WINDOW_US + jitter_us, *costs.payload_rates
+        max_wait_us = _compute_max_wait_us(config)
+        waits_us = min(_MIN_WAIT_US, max_wait_us), max_wait_us
+        self._model = kernel.node_count, FRAME_BYTES, *costs.payload_rates, *waits_us
+        self._submits = np.zeros((0, submit_row.WIDTH), np.int64)
+        self._replace_requests(0)
 
     def handle_timer(self, time_us: int) -> None:
         if submissions := self.generator.handle_timer(time_us):
@@ -47,21 +67,45 @@ class ClientDriver:
         ):
             self._send_submissions(time_us, submissions)
 
+    def take_submissions(self, count: int) -> Submissions:
+        """Return the input of the pending step, which has the first `count` of `submit_ids`."""
+        submits = self._submits.take(self._kernel.arrays.submit_ids[:count], 0)
+        order = submits[:, submit_row.SESSION].argsort(kind="stable")
+        return Submissions(submits.take(order, 0), self._requests.view_requests())
+
+    def release_requests(self) -> None:
+        """Call this after a garbage collection, to keep only the requests in transit."""
+        object_ids, requests = np.concatenate(self._object_ids), self._requests
+        object_ids = object_ids[self._kernel.arrays.objects["is_marked"][object_ids] != 0]
+        self._replace_requests(requests.count)
+        in_transit = Submissions(self._submits[object_ids], requests.view_requests())
+        self._store_submissions(in_transit, object_ids)
+
+    def _replace_requests(self, capacity: int) -> None:
+        self._requests, self._sources = RequestBuffer(capacity), np.empty(capacity, np.int64)
+        self._object_ids = [np.empty(0, np.int64)]  # of the submits that name `_requests`
+
     def _send_submissions(self, time_us: int, submissions: Submissions) -> None:
-        if len(submissions.requests) > _MAX_SHARED_ROW_COUNT * len(submissions.submits):
-            submissions = submissions.drop_unnamed_requests()
         kernel, submits, count = self._kernel, submissions.submits, len(submissions.submits)
-        effects = kernel.grow_array("effects", count)
-        kernels.list_transmissions(submits, count, kernel.node_count, FRAME_BYTES, effects)
-        kernel.call(loop.TRANSMIT_SUBMISSIONS, time_us, count)
-        arrivals_us, batches = kernel.get_session_arrivals(), np.empty((count, 5), np.int64)
-        order, batch_indexes = np.empty(count, np.int64), np.empty(count, np.int64)
-        batched = np.empty(submits.shape, np.int64)
-        inputs = submits, kernel.arrays.effects, count, *self._model
-        outputs = arrivals_us, arrivals_us.shape[1], order, batch_indexes, batches, batched
-        batch_count, start = kernels.group_arrivals(*inputs, *outputs), 0
-        for node, arrival_us, size_bytes, cost_us, end in batches[:batch_count].tolist():
-            item = Submissions(batched[start : (start := end)], submissions.requests)
-            object_id = self._objects.add_object(item)
-            self._objects.set_costs(object_id, size_bytes, cost_us, False)
-            kernel.call(loop.PUSH_SUBMISSIONS, arrival_us, node, object_id)
+        object_ids = self._objects.allocate_ids(count)
+        if (added_count := len(kernel.arrays.objects) - len(self._submits)) > 0:
+            self._submits = np.pad(self._submits, ((0, added_count), (0, 0)))
+        self._store_submissions(submissions, object_ids)
+        rows = kernel.grow_array("effects", 2 * count)
+        kernels.describe_messages(submits, object_ids, count, *self._model, rows)
+        kernel.reserve_space(count)
+        kernel.call(loop.SEND_SUBMITS, time_us, count)
+
+    def _store_submissions(self, submissions: Submissions, object_ids: IntArray) -> None:
+        inputs = submissions.submits, submissions.requests.rows, object_ids, len(object_ids)
+        while True:
+            buffer, sources = self._requests, self._sources
+            start, outputs = buffer.count, (self._submits, buffer.rows)
+            end = kernels.store_submits(*inputs, *outputs, start, len(sources), sources)
+            if end <= len(sources):
+                break
+            self._requests = buffer.copy_rows(np.arange(start), 2 * end)
+            self._sources = np.empty(2 * end, np.int64)
+        buffer.owners[start:end] = submissions.requests.owners.take(sources[start:end])
+        buffer.count = end
+        self._object_ids.append(object_ids)

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from gact.arrays import IntArray
 from gact.node.inputs import TimerExpiry
 from gact.runtime.sim.kernel import layout, loop
 from gact.runtime.sim.kernel.machine import Kernel
@@ -34,6 +35,16 @@ class ObjectTable:
         self._kernel.grow_array("objects", len(self.items))
         return len(self.items) - 1
 
+    def allocate_ids(self, count: int) -> IntArray:
+        """Return the ids of `count` objects that have no item."""
+        if (added_count := count - len(self._free_ids)) > 0:
+            self._free_ids += range(len(self.items), len(self.items) + added_count)
+            self.items += [None] * added_count
+            self._kernel.grow_array("objects", len(self.items))
+        object_ids = np.array(self._free_ids[-count:])
+        del self._free_ids[-count:]
+        return object_ids
+
     def intern_object(self, item: Hashable) -> int:
         object_id = self.ids.get(item)
         if object_id is None:
@@ -51,7 +62,7 @@ class ObjectTable:
         self, object_id: int, size_bytes: int, cost_us: int, is_bulk: bool, is_share: bool = False
     ) -> None:
         """Many nodes send an equal share to one node, which repeats its step for each of them."""
-        self._kernel.arrays.objects[object_id] = (size_bytes, cost_us, is_bulk, 0, 0, is_share, 0)
+        self._kernel.arrays.objects[object_id] = size_bytes, cost_us, is_bulk, 0, 0, is_share, 0, 0
 
     def intern_array(self, values: tuple[int, ...]) -> int:
         object_id = self._array_ids.get(id(values))

@@ -105,7 +105,7 @@ class Simulation:
         self._objects = objects = ObjectTable(kernel)
         costs = CostModel(spec.hardware.cpu, node_count)
         self._network = Network(kernel, spec)
-        self._clients = ClientDriver(self.generator, kernel, objects, costs)
+        self._clients = ClientDriver(self.generator, kernel, objects, costs, config)
         self._advice = AdviceDriver(advisor, kernel, objects)
         self.disks = Disks(kernel, objects, config.seed)
         self._spiller = Spiller(run_directory, config.snapshot_interval_bytes)
@@ -304,6 +304,9 @@ class Simulation:
                 self._clients.handle_message(event[2], event[6], items[event[3]])
             elif reason in (layout.NEEDS_STEP, layout.NEEDS_RECORDED_STEP):
                 command = steps.execute_step(event, steps.states[event[4]], items[event[3]])
+            elif reason == layout.HAS_SUBMITS:
+                submissions = self._clients.take_submissions(count=event[3])
+                command = steps.execute_step(event, steps.states[event[4]], submissions)
             elif reason in (layout.NEEDS_CALL, layout.NEEDS_RECORDED_CALL):
                 command = steps.execute_call(event)
             elif reason == layout.FINISHED:
@@ -330,6 +333,7 @@ class Simulation:
         self.disks.release_files()
         held_ids = [item for rows in self._held_effects.values() for item in rows[:, 1].tolist()]
         self._objects.collect_garbage([*held_ids, *self.steps.code.retained_ids])
+        self._clients.release_requests()
         self._spiller.spill_old_data(self._objects.items)
 
     def _find_leader(self) -> int:

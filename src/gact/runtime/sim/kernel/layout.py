@@ -29,14 +29,13 @@ PAGE_LINK = 15  # a page has this many events, and then the position of the next
 (
     FREE,
     MESSAGE,
-    SUBMISSIONS,
     TIMER,
     CHECKPOINT_END,
     BULK_END,
     REPORT_ARRIVAL,
     LISTED,
     CANCELLED,
-) = range(9)
+) = range(8)
 # A message's stage: it is at its sender's host's link, at its receiver's links, or past them.
 DELIVERED, ARRIVING, LEAVING = range(3)
 
@@ -148,10 +147,11 @@ NEXT_REPORT = REPORT_WIDTH
     HAS_RETURNED,  # to a frame that Python executes
     NEEDS_ADVISOR,
     HAS_REPLY,
+    HAS_SUBMITS,  # as NEEDS_STEP, with the count of `submit_ids` instead of the input
     HAS_HELD_EFFECTS,
     HAS_FAILED,  # an event is in the past
     REASON_COUNT,
-) = range(13)
+) = range(14)
 
 JITTER_STREAM, LINK_FAULT_STREAM, FSYNC_STREAM = range(3)
 
@@ -183,12 +183,12 @@ PROCESS = _create_dtype(
     "state clock_us hold_us deadline_us timer_us later_timer_us reported_round "
     "unsynced_bytes fsync_delay_us control_end_us busy_until_us last_arrival_us bulk_end_us "
     "bulk_queued_us checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
-    "evaluation_us report_end",
+    "evaluation_us report_end inbox_due_us",
     "disk_bytes_per_us cpu_time_factor",
     "hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
     "bulk_last incarnation is_compacted held_first held_last last_destination arrival_row "
     "host_index link_fault_count first_report last_report "
-    "has_synced drift_ppm",
+    "has_synced drift_ppm inbox_first inbox_last",
 )
 EVENT = _create_dtype(
     "time_us departure_us", "", "next kind stage destination sender signer message tag"
@@ -203,8 +203,8 @@ SERVER = _create_dtype("free_us node")
 # A hint's `size_bytes` is its omitted count. A `Call` has its routine's column as its `offset`, and
 # its `CallOutcome` has the length of its log row. A routine's state has a `holder_count`. A `Call`
 # has the position of its `program` for the initial state, or 0. A message has a `holder_count` of 1
-# if many nodes send it to one, which then repeats the step.
-OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked holder_count program")
+# if many nodes send it to one, which then repeats the step. See `inboxes` for `wait_us`.
+OBJECT = _create_dtype("size_bytes cost_us is_bulk offset is_marked holder_count program wait_us")
 FRAME = _create_dtype(
     # An `is_unique` frame has an input that no other node gets, or a caller that is not recorded.
     "state input is_unique position failed_query query_count "
@@ -231,6 +231,7 @@ class Arrays(Struct):
     arena: NDArray[np.int64]  # the tables: see `tables`
     constants: NDArray[np.int64]
     mailboxes: NDArray[np.int64]  # by node, rows of (hint, arrival time, per-node words)
+    submit_ids: NDArray[np.int64]  # the input of a step: see `inboxes`
     memo: NDArray[np.int64]  # a hash table with rows of (state and input, first instruction)
     holder_counts: NDArray[np.int64]  # the number of nodes in each state
     code: NDArray[np.int64]
@@ -290,6 +291,7 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         arena=create_integers(1),
         constants=create_integers(1 << 10),
         mailboxes=create_integers(node_count, max_hint_count, 2),
+        submit_ids=create_integers(1 << 10),
         memo=create_integers(1 << 13, 2),
         holder_counts=create_integers(1 << 10),
         code=create_integers(1, 4),

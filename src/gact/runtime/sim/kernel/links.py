@@ -114,7 +114,7 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
     """Pass the links of the event's stage. Several senders share them, so this is in time order."""
     run, event, address_count = arrays.run[0], arrays.events[index], len(arrays.processes)
     costs, is_leaving = arrays.objects[event.message], event.stage == layout.LEAVING
-    source_host = NONE if event.sender == NONE else arrays.processes[event.sender].host_index
+    source_host = arrays.processes[event.sender].host_index
     destination_host = arrays.processes[event.destination].host_index
     host_index, host_link = source_host if is_leaving else destination_host, NONE
     if host_index != NONE and source_host != destination_host:
@@ -148,38 +148,3 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
         end_us = draw_arrival_us(arrays, event.sender, event.destination, costs.size_bytes, end_us)
     event.stage = layout.ARRIVING if is_leaving else layout.DELIVERED
     push_event(arrays, end_us, index)
-
-
-def transmit_submissions(arrays: Arrays, time_us: int, count: int) -> None:
-    """Set the last column of each (source, destination, bytes, -) to its arrival time, or NONE."""
-    for row in range(count):
-        source, destination, size_bytes = (
-            arrays.effects[row, 0],
-            arrays.effects[row, 1],
-            arrays.effects[row, 2],
-        )
-        process = arrays.processes[source]
-        start_us = max(time_us, process.busy_until_us)
-        delay_us = draw_delay_us(arrays, source, destination)
-        arrays.effects[row, 3] = NONE
-        if delay_us == NONE or start_us - time_us > arrays.run[0].max_queue_us:
-            continue
-        link_us = _compute_egress_us(arrays, source, start_us, size_bytes)
-        process.busy_until_us = end_us = start_us + link_us
-        end_us = pass_window(arrays, source, destination, size_bytes, time_us, link_us, end_us)
-        if end_us != NONE:
-            end_us += delay_us
-            arrays.effects[row, 3] = draw_arrival_us(
-                arrays, source, destination, size_bytes, end_us
-            )
-
-
-def push_submissions(arrays: Arrays, time_us: int, node: int, submissions: int) -> None:
-    run, index = arrays.run[0], create_event(arrays, layout.SUBMISSIONS, node)
-    event = arrays.events[index]
-    event.message, event.sender = submissions, NONE
-    if run.first_stage != layout.DELIVERED:
-        event.stage = layout.ARRIVING
-        bytes_per_us = arrays.link_bytes_per_us[run.node_count]  # the sessions' links are equal
-        arrays.transits[index].duration_us = arrays.objects[submissions].size_bytes // bytes_per_us
-    push_event(arrays, time_us, index)

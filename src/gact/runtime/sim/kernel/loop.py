@@ -2,7 +2,7 @@
 
 from gact.advisors.calls.report_layout import REPORT_DECISION
 from gact.core.environment import NEVER
-from gact.runtime.sim.kernel import disks, frames, layout, links, processes, reports
+from gact.runtime.sim.kernel import disks, frames, inboxes, layout, links, processes, reports
 from gact.runtime.sim.kernel.effects import perform_effects
 from gact.runtime.sim.kernel.events import free_event, pop_event
 from gact.runtime.sim.kernel.intrinsics import prefetch_item
@@ -27,12 +27,11 @@ MAX_INPUT_DELAY_US = 10_000_000
     CRASH_NODES,  # the count of rows that start with a node
     RESUME_NODES,
     DELIVER_HINTS,  # row count
-    TRANSMIT_SUBMISSIONS,  # row count
-    PUSH_SUBMISSIONS,  # node, object
+    SEND_SUBMITS,  # their count
     READ_MAILBOX,  # the exit has the count of arrived hints instead of the input
     MARK_OBJECTS,
     CLEAR_REPORTS,  # due round, missing timeout count; the time is `timeout_expiry_us`
-) = range(14)
+) = range(13)
 
 
 def execute_command(arrays: Arrays, command: int, time_us: int, first: int, second: int) -> int:
@@ -64,10 +63,8 @@ def execute_command(arrays: Arrays, command: int, time_us: int, first: int, seco
         processes.resume_nodes(arrays, time_us)
     elif command == DELIVER_HINTS:
         processes.deliver_hints(arrays, count=first, slot_count=second)
-    elif command == TRANSMIT_SUBMISSIONS:
-        links.transmit_submissions(arrays, time_us, count=first)
-    elif command == PUSH_SUBMISSIONS:
-        links.push_submissions(arrays, time_us, node=first, submissions=second)
+    elif command == SEND_SUBMITS:
+        inboxes.send_submits(arrays, time_us, count=first)
     elif command == READ_MAILBOX and reports.has_report(arrays, run.node):
         return layout.NEEDS_ADVISOR
     elif command == CLEAR_REPORTS:
@@ -89,6 +86,8 @@ def write_exit(arrays: Arrays, command: int, reason: int) -> None:
     if command == READ_MAILBOX:
         now_us = values[layout.NOW_VALUE]
         arrays.exit[3] = read_mailbox(arrays, run.node, layout.HINT_COUNT, 0, now_us)
+    elif reason == layout.HAS_SUBMITS:
+        arrays.exit[3] = inboxes.take_submits(arrays, run.node)
 
 
 def lacks_space(arrays: Arrays) -> bool:
@@ -131,12 +130,14 @@ def _run_events(arrays: Arrays, end_us: int, state: int, effect_count: int) -> i
             index = pop_event(arrays, end_us)
             if index == NONE:
                 return layout.FINISHED
-            is_unique = arrays.events[index].kind == layout.SUBMISSIONS
             if _begin_event(arrays, index):
                 if run.node >= run.node_count:
                     return layout.HAS_REPLY
-                frames.begin_step(arrays, is_unique)
+                frames.begin_step(arrays, False)
                 reports.send_early_reports(arrays, run.node)
+                if run.message == layout.NO_OBJECT:
+                    arrays.frames[0].position = layout.IN_PYTHON
+                    return layout.HAS_SUBMITS
         position = run_frame(arrays)
         if position == -layout.NEEDS_ADVISOR:
             return layout.NEEDS_ADVISOR
@@ -154,7 +155,7 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
     """Copy the event to `run`, and return whether its destination handles it now."""
     run, event = arrays.run[0], arrays.events[index]
     node, kind, time_us = event.destination, event.kind, run.time_us
-    is_input = kind in (layout.MESSAGE, layout.SUBMISSIONS)
+    is_input = kind == layout.MESSAGE
     if is_input and event.stage != layout.DELIVERED:
         links.forward_message(arrays, index, time_us)
         return False
@@ -181,6 +182,10 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
                 process.clock_us = previous_us
                 processes.hold_input(arrays, index)
                 return False
+            if event.sender >= run.node_count:
+                inboxes.add_submit(arrays, index)
+                processes.arm_timer(arrays, node)
+                return False
             run.time_us, is_handled = process.clock_us, True
     elif kind == layout.TIMER and time_us == process.timer_us:
         process.timer_us, process.later_timer_us = process.later_timer_us, NEVER
@@ -190,8 +195,11 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
             layout.TIMER_OBJECT,
         )
         if process.state != NONE and run.time_us < process.hold_us:
-            is_handled = processes.get_virtual_deadline_us(arrays, node) <= run.time_us
-            if is_handled:
+            deadline_us = processes.get_virtual_deadline_us(arrays, node)
+            is_handled = min(deadline_us, process.inbox_due_us) <= run.time_us
+            if is_handled and process.inbox_first != NONE:  # the timer follows this step
+                process.clock_us, run.message = run.time_us, layout.NO_OBJECT
+            elif is_handled:
                 process.clock_us = run.time_us + 1  # time advances even if the deadline does not
             else:
                 processes.arm_timer(arrays, node)

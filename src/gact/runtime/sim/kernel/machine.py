@@ -51,12 +51,13 @@ class Kernel:
             "state",
             "bulk_first",
             "held_first",
+            "inbox_first",
             "arrival_row",
             "host_index",
             "first_report",
         ):
             arrays.processes[name] = NONE
-        for name in ("deadline_us", "timer_us", "later_timer_us"):
+        for name in ("deadline_us", "timer_us", "later_timer_us", "inbox_due_us"):
             arrays.processes[name] = NEVER
         arrays.processes["arrival_row"][node_count:] = range(address_count - node_count)
         self.columns: dict[int, dict[_Named, int]] = {NONE: {}}  # by scope
@@ -168,10 +169,6 @@ class Kernel:
             array.ctypes.data,
             *array.shape,
         )
-
-    def get_session_arrivals(self) -> NDArray[np.int64]:
-        """Return the last arrival time by session and destination. It is valid until a `call`."""
-        return self.arrays.last_arrivals_us
 
     def group_held_input(self, node: int) -> None:
         """Order the input that waits for `node` by connection, as it lies in its sockets."""

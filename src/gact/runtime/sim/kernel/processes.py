@@ -8,6 +8,7 @@ Only work that a fault could interrupt is held back.
 from gact.core.environment import NEVER
 from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.events import create_event, free_event, push_event, push_events_first
+from gact.runtime.sim.kernel.inboxes import take_submits
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.propagation import forget_arrivals
 from gact.runtime.sim.kernel.tables import clear_table, store_table
@@ -35,7 +36,8 @@ def get_virtual_deadline_us(arrays: Arrays, node: int) -> int:
 def arm_timer(arrays: Arrays, node: int) -> None:
     """Most deadlines move before they are due, so an event that is early is kept and reused."""
     process = arrays.processes[node]
-    deadline_us = max(get_virtual_deadline_us(arrays, node), process.clock_us)
+    deadline_us = min(get_virtual_deadline_us(arrays, node), process.inbox_due_us)
+    deadline_us = max(deadline_us, process.clock_us)
     if deadline_us < process.timer_us and deadline_us < process.hold_us:
         process.timer_us, process.later_timer_us = deadline_us, process.timer_us
         push_event(arrays, deadline_us, create_event(arrays, layout.TIMER, node))
@@ -122,6 +124,8 @@ def stop_node(arrays: Arrays, node: int) -> None:
         index = process.held_first
         process.held_first = arrays.events[index].next
         free_event(arrays, index)
+    while process.inbox_first != NONE:
+        take_submits(arrays, node)
     for column in range(len(arrays.columns)):
         if arrays.columns[column].table_size:
             clear_table(arrays, node, column)

@@ -1,0 +1,24 @@
+# One step for many submits
+
+## Problem
+
+A round of the learned night had 81 steps for submits, each about 60 µs of Python: large ones differ by over 1 ms in their time on the
+link, so they arrived one by one. With their framework, they were a sixth of a round.
+
+## Design
+
+A submit is now an ordinary simulated message, with its own time on the links and on the node's processor. It then waits in the node's
+*inbox*, and one step gets all that wait. That step comes before each of the node's timers, and every proposal starts at a timer, so
+no block misses a request. Otherwise a submit waits for 1 ms if it asks for an answer. A continuation waits for a quarter of a round,
+or for a whole one where round trips are short.
+
+The model differs from a live node in two ways. A guard sees a backlog that lacks up to a quarter of a round's requests, and the
+refusal of a continuation, or its redirect, comes later. It is closer in one way: a batch no longer arrives with its last message, or
+crosses the node's link as one.
+
+| Option | Why not |
+|---|---|
+| Widen the window in which messages that were sent together are merged | Each request would arrive later by half of that window, and some would miss a block |
+| Admit requests in the simulator's kernel | The kernel would have the protocol's rules, and the live node a second copy of them |
+| One compiled call per submit | 81 returns to Python cost an estimated 0.8 ms, as much as the remaining steps |
+| A home node for each client | It adds a hop, and so more messages; the steps for the leader's pulls would remain |

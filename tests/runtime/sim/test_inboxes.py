@@ -1,0 +1,26 @@
+"""Submits wait for a common step, which must not delay any command."""
+
+import pytest
+
+from gact.runtime.sim import clients
+from tests.runtime.sim.runs import run_and_check
+
+
+@pytest.mark.parametrize("preset", ["lan", "wan"])
+def test_waiting_submits_miss_no_proposal(preset, tmp_path, monkeypatch):
+    step_counts, latencies_ms = [], []
+    take_submissions = clients.ClientDriver.take_submissions
+
+    def count_step(driver, count):
+        step_counts[-1] += 1
+        return take_submissions(driver, count)
+
+    monkeypatch.setattr(clients.ClientDriver, "take_submissions", count_step)
+    for wait_us in (400_000, 0):
+        monkeypatch.setattr(clients, "_compute_max_wait_us", lambda _, us=wait_us: us)
+        step_counts.append(0)
+        run = run_and_check(tmp_path / str(wait_us), load={}, network={"preset": preset})
+        assert run.metrics.acknowledged_count == run.metrics.offered_count
+        latencies_ms.append(run.metrics.latency_mean_ms)
+    assert 2 * step_counts[0] < step_counts[1]
+    assert latencies_ms[0] == pytest.approx(latencies_ms[1], rel=0.02)
