@@ -108,7 +108,7 @@ def test_damaged_entry_is_recomputed_and_replaced(root):
 def test_each_damaged_or_missing_file_rules_out_an_entry(root):
     job, third = find_control_job(root), root / "nights/3"
     store = open_default_store(third)
-    files = read_files(get_default_store_directory(third) / "runs")
+    files = read_files(get_default_store_directory(third) / "run-objects")
     assert len(files) > 4
     for path in files:
         for damage_file in (lambda x: x.write_bytes(files[x][:-9]), os.unlink):
@@ -117,6 +117,7 @@ def test_each_damaged_or_missing_file_rules_out_an_entry(root):
             assert not store.restore_run(job)
             assert not read_files(third)
             for other, content in files.items():
+                other.parent.mkdir(exist_ok=True)
                 other.write_bytes(content)
                 other.chmod(modes[other])
     assert store.restore_run(job)
@@ -187,6 +188,7 @@ def test_interruption_at_any_step_loses_no_file(root, monkeypatch):
     while not is_finished:
         remaining_steps = iter(range(step_count := next(step_counts)))
         night = shutil.copytree(root / "nights/1", root / "nights/2", symlinks=True)
+        min(night.glob("experiments/*/control")).unlink()
         shutil.rmtree(get_control(night))
         with monkeypatch.context() as patch:
             for name in ("link", "unlink", "replace"):
@@ -208,13 +210,27 @@ def test_interruption_at_any_step_loses_no_file(root, monkeypatch):
 def test_store_keeps_only_what_a_result_directory_has(root):
     first, store_directory = root / "nights/1", root / "nights/.gact-store"
     store_module.delete_unused_entries(store_directory)
-    assert list(store_directory.glob("runs/*"))
+    assert list(store_directory.glob("run-objects/*"))
     run_gact("prune", first, "--yes")
-    assert not list(store_directory.glob("runs/*"))
-    assert list(store_directory.glob("advisors/*"))
+    assert not list(store_directory.glob("run-objects/*"))
+    assert list(store_directory.glob("advisor-objects/*"))
     shutil.rmtree(first)
     open_default_store(root / "nights/2").share_outputs()
     assert [path.name for path in read_files(store_directory)] == ["gact-store.tag"]
+
+
+def test_store_is_rebuilt_after_a_whole_or_partial_deletion(root):
+    store, store_directory = open_default_store(root / "nights/1"), root / "nights/.gact-store"
+    shutil.rmtree(store_directory)
+    store.share_outputs()
+    (store_directory / "gact-store.tag").unlink()
+    assert open_default_store(root / "nights/2").restore_run(find_control_job(root))
+
+
+def test_deleted_control_runs_again(root):
+    shutil.rmtree(get_control(root / "nights/1"))
+    assert not open_default_store(root / "nights/1").restore_run(find_control_job(root))
+    assert not list(root.glob("nights/.gact-store/run-objects/*"))
 
 
 def test_foreign_directory_is_not_used_as_a_store(root):

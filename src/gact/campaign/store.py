@@ -1,8 +1,8 @@
 """A content-addressed store through which campaigns share equal controls and advisor files.
 
-advisors/DIGEST-MODE    a file of an advisor's copy
-runs/KEY/DIGEST-MODE    a file of the control with these inputs
-runs/KEY/index.json     the paths of that control's files
+advisor-objects/DIGEST-MODE    a file of an advisor's copy
+run-objects/KEY/DIGEST-MODE    a file of the control with these inputs
+run-objects/KEY/index.json     the paths of that control's files
 
 Each is a hard link to a file of a result directory, so no result depends on the store. Every use
 verifies the content, so the store needs neither a lock nor syncing.
@@ -15,8 +15,6 @@ import stat
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from gact.advisors.hosting.copies import COPIES_DIRECTORY
 from gact.campaign.backends.staging import (
@@ -48,7 +46,8 @@ from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.output_directories import STORE_MARKER_FILE
 
 _DEFAULT_NAME = ".gact-store"
-_RUNS_DIRECTORY = "runs"
+_RUNS_DIRECTORY = "run-objects"
+_ADVISORS_DIRECTORY = "advisor-objects"
 _INDEX_FILE = "index.json"
 # A campaign adds them to a finished run.
 _UNSHARED_NAMES = (
@@ -85,21 +84,22 @@ class CampaignStore:
             return False
         staging = create_staging_path(self._directory)
         try:
-            _link_run(entry, staging)
-            job = replace(job, is_repetition=job.directory in self._deleted_runs)
-            publish_directory(job, staging, self._directory)
+            if job.directory not in self._deleted_runs:  # a user deletes a run to repeat it
+                _link_run(entry, staging)
+                publish_directory(job, staging, self._directory)
+                return True
         except (GactError, OSError):
             shutil.rmtree(staging, ignore_errors=True)
-            with suppress(OSError):  # `share_outputs` then stores the recomputed run
-                (entry / _INDEX_FILE).unlink()
-            return False
-        return True
+        shutil.rmtree(entry, ignore_errors=True)  # `share_outputs` stores the recomputed run
+        return False
 
     def share_outputs(self) -> None:
         """Add the campaign's controls and advisors, and replace duplicates by links.
 
         Call it after the last job, so that no advisor runs from a file of another campaign.
         """
+        if not _prepare_root(self._root):  # it may have been deleted meanwhile
+            return
         delete_unused_entries(self._root)
         errors = []
         for parent, share_directory in (
@@ -129,7 +129,7 @@ class CampaignStore:
 
     def _share_copy(self, root: Path) -> None:
         for name in read_index(root).file_digests:
-            self._share_file(root / name, self._root / COPIES_DIRECTORY)
+            self._share_file(root / name, self._root / _ADVISORS_DIRECTORY)
 
     def _share_file(self, path: Path, object_directory: Path) -> str:
         """Make `path` and the object with its content one file. Return the object's name."""
@@ -158,10 +158,15 @@ def get_default_store_directory(campaign_directory: Path) -> Path:
 
 
 def open_store(root: Path, campaign_directory: Path) -> CampaignStore | None:
-    """Return None if `root` is not writable, or if another user could put results there."""
+    return CampaignStore(root, campaign_directory) if _prepare_root(root) else None
+
+
+def _prepare_root(root: Path) -> bool:
+    """Return False if `root` is not writable, or if another user could put results there."""
     try:
         root.mkdir(0o700, parents=True, exist_ok=True)
-        if any(root.iterdir()) and not (root / STORE_MARKER_FILE).exists():
+        names = set(os.listdir(root)) - {_RUNS_DIRECTORY, _ADVISORS_DIRECTORY}
+        if names and STORE_MARKER_FILE not in names:
             raise InputError(f"{root} holds other files; expected a store or an empty directory")
         status = root.stat()
         if status.st_uid != os.geteuid() or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
@@ -169,15 +174,15 @@ def open_store(root: Path, campaign_directory: Path) -> CampaignStore | None:
         (root / STORE_MARKER_FILE).touch()
     except OSError as error:
         _logger.warning("note: the store %r is not used: %s", str(root), error)
-        return None
-    return CampaignStore(root, campaign_directory)
+        return False
+    return True
 
 
 def delete_unused_entries(root: Path) -> None:
     """Delete the advisor files that no result directory has, and the runs that none has whole."""
     if not os.path.exists(root / STORE_MARKER_FILE):
         return
-    for path in root.glob(f"{COPIES_DIRECTORY}/*"):
+    for path in root.glob(f"{_ADVISORS_DIRECTORY}/*"):
         with suppress(OSError):
             if path.stat().st_nlink == 1:
                 path.unlink()
