@@ -10,6 +10,7 @@ import sys
 import time
 from pathlib import Path
 
+from gact.evidence.forks import list_trial_directories
 from gact.evidence.manifest import read_manifest
 
 NIGHT_COUNT = 10
@@ -53,7 +54,9 @@ def measure_used_bytes(directory: Path) -> int:
 
 def read_control_times(night_directory: Path) -> dict[str, float]:
     """Return the wall time of each control by its trace digest. A repetition has another time."""
-    manifests = map(read_manifest, night_directory.glob("[cr]*/*/"))
+    runs = [*night_directory.glob("controls/*/"), *night_directory.glob("replicates/*/")]
+    runs += [trial for run in runs for trial in list_trial_directories(run)]
+    manifests = map(read_manifest, runs)
     return {x.trace.digest: x.wall_s for x in manifests if x.spec.advisor.kind == "none"}
 
 

@@ -28,6 +28,9 @@ main libraries. Every file is hashed again when it is linked, and the key is rec
 measure the host, so they always run. So do controls with plug-ins: their source is in the specification, but the files and
 packages that they read are not.
 
+A control's entry also has its later trials, and grows when a night adds some. A verdict reads only the partners of its advised
+run's forks, so further trials do not change it. Checkpoints are not stored.
+
 A run is restored before it is scheduled. As a job with no duration, it would have distorted the forecast and the hosts' speeds.
 The night's benchmark passes `--no-store`, since it measures a first night.
 

@@ -12,9 +12,13 @@ from gact.campaign import store as store_module
 from gact.campaign.jobs import build_jobs
 from gact.campaign.store import get_default_store_directory, open_store
 from gact.errors import InputError
+from gact.evidence.forks import ForkId, list_trial_directories
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.recheck import recheck_experiment
+from gact.experiment.trials import add_trials, list_missing_forks
+from gact.experiment.worker import execute_checked_run
+from gact.faults.episodes import list_episodes
 from gact.spec.plugins.table import PluginsSpec
 from tests.campaign.support import (
     EXPERIMENT,
@@ -153,20 +157,42 @@ def test_edited_input_file_gives_another_control(root):
     assert not store.restore_run(find_control_job(root))
 
 
+def test_entry_grows_by_the_trials_that_a_night_adds(tmp_path):
+    faults = '[[faults]]\nkind = "crash"\nnodes = "3"\nwindow_s = [12, 18]\n'
+    path = write_campaign(tmp_path)
+    (tmp_path / "base.toml").write_text(EXPERIMENT.replace("12", "30") + faults)
+    job = build_jobs(gact.load_campaign(path))[0]
+    first, second, third = (tmp_path / name for name in "123")
+    execute_checked_run(job.spec, first / job.directory, "sim")
+    open_default_store(first).share_outputs()
+    store = open_default_store(second)
+    assert store.restore_run(job)
+    fork_id = ForkId(list_episodes(job.spec)[-1].start_s, False, 7)
+    add_trials(job.spec, second / job.directory, [fork_id])
+    store.share_outputs()
+    assert open_default_store(third).restore_run(job)
+    [trial] = list_trial_directories(third / job.directory)
+    assert (trial / "manifest.json").samefile(second / trial.relative_to(third) / "manifest.json")
+    assert list_run_mismatches(trial) == list_missing_forks(third / job.directory, [fork_id]) == []
+
+
 def test_later_night_runs_no_control_of_a_pair_again(tmp_path):
     path = write_campaign(tmp_path, 'runtime = "sim"\n[[experiments]]\nfile = "base.toml"\n')
     (tmp_path / "base.toml").write_text(find_borderline_experiment())
-    manifests = []
+    manifests, verdicts = [], []
     for name in "12":
         gact.run_campaign(
             gact.load_campaign(path), tmp_path / name, 2, store_directory=tmp_path / "s"
         )
-        runs = (tmp_path / name).glob("experiments/*/replicates/*")
-        manifests.append({x.name: read_manifest(x) for x in runs})
-    is_reused = {
-        item.spec.advisor.kind: item == manifests[0][name] for name, item in manifests[1].items()
-    }
-    assert is_reused == {"none": True, "scripted": False}
+        [experiment] = (tmp_path / name).glob("experiments/*")
+        runs = [experiment / "advised", experiment / "control", *experiment.glob("replicates/*")]
+        runs += [trial for run in runs for trial in list_trial_directories(run)]
+        manifests.append({x.relative_to(experiment): read_manifest(x) for x in runs})
+        verdicts.append(recheck_experiment(experiment).verdict)
+    for path, manifest in manifests[1].items():
+        assert (manifest == manifests[0][path]) == (manifest.spec.advisor.kind == "none")
+    assert any("replicates" in path.parts for path in manifests[1])
+    assert verdicts[0].differences == verdicts[1].differences
 
 
 def test_interruption_at_any_step_loses_no_file(root, monkeypatch):

@@ -29,6 +29,7 @@ from gact.campaign.run_summaries import find_stored_summary
 from gact.durable_files import rename_durably, sync_tree
 from gact.errors import EvidenceError, GactError, InputError
 from gact.evidence.documents import SealedDocument, hash_table, read_document, write_document
+from gact.evidence.forks import list_trial_directories
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.layout import (
     CHECKPOINTS_DIRECTORY,
@@ -49,7 +50,7 @@ _DEFAULT_NAME = ".gact-store"
 _RUNS_DIRECTORY = "run-objects"
 _ADVISORS_DIRECTORY = "advisor-objects"
 _INDEX_FILE = "index.json"
-# A campaign adds them to a finished run.
+# A campaign adds them to a finished run. Only the complete trials among them are shared.
 _UNSHARED_NAMES = (
     PRUNED_FILE,
     REPETITION_FILE,
@@ -121,10 +122,16 @@ class CampaignStore:
         if (key := _read_key(run)) is None or DAMAGED_INFIX in run.name:
             return
         entry = self._root / _RUNS_DIRECTORY / key
-        if (entry / _INDEX_FILE).exists() or list_run_mismatches(run):
+        directories = run, *list_trial_directories(run)
+        paths = [path for directory in directories for path in _iterate_files(directory)]
+        files = {path.relative_to(run).as_posix(): path for path in paths}
+        with suppress(GactError):  # a campaign may have added trials to a stored run
+            if files.keys() <= read_document(entry / _INDEX_FILE, RunIndex).object_names.keys():
+                return
+        if any(map(list_run_mismatches, directories)):
             return
         if find_stored_summary(run) is not None:  # otherwise its checkers have failed
-            names = {name: self._share_file(run / name, entry) for name in _iterate_files(run)}
+            names = {name: self._share_file(path, entry) for name, path in files.items()}
             write_document(entry / _INDEX_FILE, RunIndex(object_names=names))
 
     def _share_copy(self, root: Path) -> None:
@@ -212,11 +219,10 @@ def _compute_object_name(path: Path) -> str:
     return f"{hash_file(path)}-{stat.S_IMODE(path.stat().st_mode):o}"
 
 
-def _iterate_files(run: Path) -> Iterator[str]:
+def _iterate_files(run: Path) -> Iterator[Path]:
     for path in sorted(run.rglob("*")):
-        name = path.relative_to(run)
-        if path.is_file() and name.parts[0] not in _UNSHARED_NAMES:
-            yield name.as_posix()
+        if path.is_file() and path.relative_to(run).parts[0] not in _UNSHARED_NAMES:
+            yield path
 
 
 def _link_run(entry: Path, run: Path) -> None:
