@@ -21,6 +21,7 @@ from gact.campaign.analysis.effects import compute_margin
 from gact.campaign.backends.backend import LocalBackend
 from gact.evidence.manifest import get_versions
 from gact.report.search import write_search_report
+from gact.search.comparison import compare_runs
 from gact.search.description import describe_advisor
 from gact.search.evaluation import Evaluator
 from gact.search.runner import run_search
@@ -88,13 +89,14 @@ def confirm_winners(
     directory = output / code_digest[:12]  # stored results are keyed by their inputs alone
     directory.mkdir(parents=True, exist_ok=True)
     with closing(LocalBackend(directory, code_digest)) as backend:
-        evaluator = Evaluator(directory, backend, workers, "latency_mean_ms")
+        evaluator = Evaluator(directory, backend, workers)
         specs = [
             gact.load_experiment(path, overrides | {"seed": FIRST_CONFIRMATION_SEED + index})
             for path in files
             for index in range(seeds)
         ]
-        pairs = evaluator.evaluate_experiments(specs, lambda fraction: None)
+        arms = evaluator.run_arms(specs, lambda fraction: None)
+    pairs = [compare_runs(x, *runs, "latency_mean_ms") for x, runs in zip(specs, arms, strict=True)]
     for start in range(0, len(pairs), seeds):
         print_ratios(pairs[start : start + seeds])
     print(f"A promise failed in {len(evaluator.violating_runs)} of {2 * len(pairs)} runs.")

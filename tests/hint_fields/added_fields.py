@@ -3,11 +3,11 @@
 import io
 import json
 import shutil
+from random import Random
 
 import polars as pl
 import pytest
 from msgspec.structs import replace
-from optuna.trial import FixedTrial
 
 import gact
 from gact.checks.run import check_run
@@ -18,8 +18,7 @@ from gact.explain.masks import HintFilter, HintSet, Mask
 from gact.explain.mechanism import build_mechanism
 from gact.runtime.sim.experiment import run_sim
 from gact.search.description import describe_advisor
-from gact.search.screening import iterate_constant_hints
-from gact.search.space import PolicySpace
+from gact.search.rules import RuleSpace, build_advisor
 from gact.trace.parquet import write_decision_rows
 from tests.campaign.support import run_gact
 from tests.compatibility.test_results import ARCHIVE
@@ -114,10 +113,10 @@ def test_recorded_advice_can_omit_a_field(output, tmp_path):
 
 
 def test_search_tries_both_ends_of_the_envelope_and_the_list(tmp_path):
-    space, values, sentences = PolicySpace([SPEC]), set(), ""
-    for index, (field, parameters) in enumerate(iterate_constant_hints(space)):
-        if field == "delay_ms" or parameters.get("default.relays.pool") == "all":
-            advisor = space.suggest_advisor(FixedTrial(parameters), SPEC)
+    values, sentences = set(), ""
+    for index, rule in enumerate(RuleSpace(SPEC, Random(1)).iterate_constant_hints()):
+        if rule.delay_ms or (rule.relays and rule.relays.pool == "all"):
+            advisor = build_advisor(SPEC, (rule,))
             run_sim(replace(SPEC, advisor=advisor, duration_s=4), tmp_path / str(index))
             row = list_rows(tmp_path / str(index))[-1]
             values.add((row.delay_ms, row.relays))

@@ -2,7 +2,7 @@ import json
 import re
 import shutil
 import tomllib
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from textwrap import dedent
 
@@ -10,15 +10,17 @@ import pytest
 from msgspec.structs import asdict
 
 import gact
+from gact.campaign.backends.backend import LocalBackend
 from gact.checks.plugins import RunEvidence
 from gact.checks.run import check_run
 from gact.errors import InputError, RunError
 from gact.evidence.documents import read_document
-from gact.evidence.manifest import read_manifest
+from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.identity import compute_input_digest
 from gact.guard.policy import build_policy
 from gact.runtime.sim.experiment import run_sim
-from gact.search.branches import RESULTS_FILE, ForkResults, run_forks
+from gact.search.branches import RESULTS_FILE, RunResults, run_forks
+from gact.search.evaluation import Evaluator
 from gact.search.settings import load_search
 from gact.spec.experiment import build_cluster_config, build_control_spec
 from gact.spec.loading import build_experiment, format_experiment
@@ -486,7 +488,7 @@ def test_checker_gets_the_spec_of_each_fork(tmp_path):
         for phase in phases
     ]
     run_forks(specs[0], [spec.advisor for spec in specs], tmp_path / "forks", lambda fraction: None)
-    results = read_document(tmp_path / "forks" / RESULTS_FILE, ForkResults).results
+    results = read_document(tmp_path / "forks" / RESULTS_FILE, RunResults).results
     for spec in specs:
         violations = results[compute_input_digest(spec, "sim")].violations
         [phase] = spec.advisor.phases
@@ -506,6 +508,6 @@ def test_search_runs_checkers_but_no_metric(tmp_path):
     """
     plugins = {"checkers": ["lab.py:AlwaysFails"], "metrics": ["lab.py:LateWaitUs"]}
     spec = build_spec(tmp_path, code, plugins)
-    run_forks(spec, [spec.advisor], tmp_path / "forks", lambda fraction: None)
-    results = read_document(tmp_path / "forks" / RESULTS_FILE, ForkResults).results
-    assert results[compute_input_digest(spec, "sim")].violations == {"AlwaysFails": "violation"}
+    with closing(LocalBackend(tmp_path, get_versions().code_digest)) as backend:
+        [result] = Evaluator(tmp_path, backend, 1).run_experiments([spec], lambda fraction: None)
+    assert result.violations == {"AlwaysFails": "violation"}

@@ -1,4 +1,12 @@
+from random import Random
+
+from gact.search.branches import RunResult
+from gact.search.candidates import ExperimentBuilder
+from gact.search.comparison import Pair
+from gact.search.coverage import Coverage
 from gact.search.settings import load_search
+from gact.search.trials import Optimizer
+from gact.verdict.measurements import StatisticKey
 
 SCENARIO = """
 duration_s = 12
@@ -12,6 +20,7 @@ generation_size = 6
 finalist_count = 2
 selection_seed_count = 1
 confirmation_seed_count = 6
+finding_count = 0
 """
 
 
@@ -23,3 +32,31 @@ def write_scenario(directory, extra_text=""):
 
 def load_scenario(directory, extra_text="", **overrides):
     return load_search(write_scenario(directory, extra_text), overrides)
+
+
+class SyntheticEvaluator:
+    """Runs nothing. `compute_score` and `list_features` receive the advised specification."""
+
+    def __init__(self, compute_score, list_features):
+        self.compute_score, self.list_features = compute_score, list_features
+
+    def run_arms(self, specs, report_progress):
+        return [(None, None)] * len(specs)
+
+    def compare_runs(self, spec, *arguments):
+        names = ("timeout_ms", "batch_limit", "leader_order", "peers")
+        uses = tuple(x for x in names if any(getattr(phase, x) for phase in spec.advisor.phases))
+        run = RunResult(repr(spec), {}, coverage=Coverage(self.list_features(spec), uses))
+        return Pair(spec, run, run, {StatisticKey("score"): self.compute_score(spec)}, "", 1, 1)
+
+
+def run_synthetic_trials(
+    monkeypatch, search, compute_score, trial_count, list_features=lambda spec: (), seed=1
+):
+    evaluator = SyntheticEvaluator(compute_score, list_features)
+    monkeypatch.setattr("gact.search.trials.compare_runs", evaluator.compare_runs)
+    builder = ExperimentBuilder(search, "any")
+    optimizer = Optimizer(builder, evaluator, "any", [1, 2, 3, 4], Random(seed))
+    for _ in range(trial_count // 16):
+        optimizer.run_generation(16, None)
+    return optimizer.corpus

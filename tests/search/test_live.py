@@ -12,7 +12,7 @@ from tests.search.support import load_scenario
 from tests.support.ray_environment import build_ray_environment
 
 pytestmark = pytest.mark.live
-SETTINGS = {"finalist_count": 1, "confirmation_seed_count": 2}
+SETTINGS = {"finalist_count": 1, "confirmation_seed_count": 2, "finding_count": 0}
 
 
 def run_short_search(directory, name, ray_address=None):

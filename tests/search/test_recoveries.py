@@ -1,7 +1,8 @@
 """A recovery objective compares only the recoveries that both arms measured."""
 
 from itertools import starmap
-from math import isnan
+from math import isnan, nan
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -10,9 +11,10 @@ from gact.campaign.runner import create_backend
 from gact.checks.results import Recovery
 from gact.errors import InputError
 from gact.evidence.manifest import get_versions
-from gact.search.branches import ForkResult
+from gact.search.comparison import Pair, compare_runs, measure_objective
 from gact.search.evaluation import Evaluator
 from gact.search.runner import run_search
+from gact.search.stages import Stages
 from gact.spec.loading import load_experiment
 from tests.search.support import load_scenario
 
@@ -34,7 +36,11 @@ def test_fault_that_outlasts_the_control_confirms_nothing(tmp_path):
     assert not (tmp_path / "out" / "search.json").exists()
 
 
-def build_pair(directory, *arms):
+def measure_pair(objective, advised, control):
+    return Pair(None, None, None, {}, objective, *measure_objective(advised, control, objective))
+
+
+def build_pair(*arms):
     """Each arm has `drain_ms` by fault index. A negative time stands for a lower bound."""
 
     def build_recovery(fault_index, time_ms):
@@ -52,26 +58,25 @@ def build_pair(directory, *arms):
         )
 
     recoveries = (tuple(starmap(build_recovery, arm.items())) for arm in arms)
-    results = [ForkResult("", {}, {}, None, recoveries=items) for items in recoveries]
-    return Evaluator(directory, None, 1, "drain_ms")._build_pair(None, *results)
+    return measure_pair(
+        "drain_ms", *(SimpleNamespace(metrics=None, recoveries=x) for x in recoveries)
+    )
 
 
-def test_recovery_of_only_one_arm_is_excluded(tmp_path):
-    assert build_pair(tmp_path, {0: 600, 1: 18000}, {0: 300}).harm_ratio == 2
-    assert build_pair(tmp_path, {0: 600}, {0: 300, 1: 18000}).harm_ratio == 2
-    pair = build_pair(tmp_path, {1: 18000}, {})
+def test_recovery_of_only_one_arm_is_excluded():
+    assert build_pair({0: 600, 1: 18000}, {0: 300}).harm_ratio == 2
+    assert build_pair({0: 600}, {0: 300, 1: 18000}).harm_ratio == 2
+    pair = build_pair({1: 18000}, {})
     assert pair.harm_ratio == 1
-    assert isnan(pair.control.metrics["drain_ms"])
+    assert isnan(pair.control_value)
 
 
 @pytest.mark.parametrize(
     ("advised_ms", "control_ms", "expected_ratio"),
     [(9000, -50, 2), (-9000, -50, 2), (-9000, 900, 10), (900, -9000, 0.1)],
 )
-def test_lower_bound_counts_only_if_it_decides_the_order(
-    tmp_path, advised_ms, control_ms, expected_ratio
-):
-    pair = build_pair(tmp_path, {0: 600, 1: advised_ms}, {0: 300, 1: control_ms})
+def test_lower_bound_counts_only_if_it_decides_the_order(advised_ms, control_ms, expected_ratio):
+    pair = build_pair({0: 600, 1: advised_ms}, {0: 300, 1: control_ms})
     assert pair.harm_ratio == expected_ratio
 
 
@@ -82,26 +87,25 @@ def test_lower_bound_of_the_control_confirms_nothing(tmp_path):
     spec = load_experiment(tmp_path / "scenario.toml", {"advisor": advisor})
     backend = create_backend(get_versions().code_digest, tmp_path, None)
     try:
-        evaluator = Evaluator(tmp_path, backend, 2, "first_commit_ms")
-        (pair,) = evaluator.evaluate_experiments([spec], lambda fraction: None)
+        (runs,) = Evaluator(tmp_path, backend, 2).run_arms([spec], lambda fraction: None)
     finally:
         backend.close()
+    pair = compare_runs(spec, *runs, "first_commit_ms")
     assert pair.harm_ratio == 1
-    assert isnan(pair.control.metrics["first_commit_ms"])
+    assert isnan(pair.control_value)
 
 
 def test_refused_confirmation_keeps_the_violations_of_later_stages(tmp_path, monkeypatch):
-    """Only the trials use seed 1. With any other, a promise fails and the control has no time."""
-    evaluate_pair = Evaluator._build_pair
+    """After the trials, a promise fails and the control has no time."""
+    compare_arms = Stages._compare_arms
 
-    def build_failing_pair(self, spec, advised, control):
-        if spec.seed != 1:
-            advised = replace(advised, violations={"progress": "late"})
-            control = replace(control, recoveries=())
-            self.violating_runs["digest"] = spec, advised
-        return evaluate_pair(self, spec, advised, control)
+    def compare_failing_arms(self, specs, *arguments):
+        pairs = compare_arms(self, specs, *arguments)
+        advised = replace(pairs[0].advised, violations={"progress": "late"})
+        self._evaluator.violating_runs["digest"] = specs[0], advised
+        return [replace(pair, control_value=nan) for pair in pairs]
 
-    monkeypatch.setattr(Evaluator, "_build_pair", build_failing_pair)
+    monkeypatch.setattr(Stages, "_compare_arms", compare_failing_arms)
     search = load_scenario(tmp_path, faults=[{"nodes": "0", "window_s": [3, 5]}])
     search = replace(search, settings=replace(search.settings, confirmation_seed_count=2))
     with pytest.raises(InputError, match=r"both arms.* A promise failed in 1 of the runs"):
@@ -118,16 +122,16 @@ def test_refused_confirmation_keeps_the_violations_of_later_stages(tmp_path, mon
     [(-900, -90, 1), (900, -90, 1), (-900, 90, 10), (90, -900, 0.1), (900, 90, 10)],
 )
 def test_lower_bound_of_a_lag_or_gap_counts_only_if_it_decides_the_order(
-    tmp_path, objective, flag, advised_ms, control_ms, expected_ratio
+    objective, flag, advised_ms, control_ms, expected_ratio
 ):
     """A negative time stands for a lower bound."""
-    results = [
-        ForkResult("", {objective: abs(time_ms), flag: float(time_ms < 0)}, {}, None)
+    arms = [
+        SimpleNamespace(metrics=SimpleNamespace(**{objective: abs(time_ms), flag: time_ms < 0}))
         for time_ms in (advised_ms, control_ms)
     ]
-    pair = Evaluator(tmp_path, None, 1, objective)._build_pair(None, *results)
+    pair = measure_pair(objective, *arms)
     assert pair.harm_ratio == expected_ratio
-    assert isnan(pair.control.metrics[objective]) == (expected_ratio == 1)
+    assert isnan(pair.control_value) == (expected_ratio == 1)
 
 
 def test_lag_that_outlasts_the_control_confirms_nothing(tmp_path):

@@ -49,7 +49,7 @@ def test_interrupted_search_resumes_with_other_workers_to_the_same_result(finish
         run_search(search, output, 12, worker_count=3, report_progress=interrupt_second_generation)
     assert len(read_trials(output)) == 6
     damaged, *intact = output.glob("runs/*/results.json")
-    damaged.write_text(damaged.read_text().replace('_mean_ms": ', '_mean_ms": 9'))
+    damaged.write_text(damaged.read_text().replace('"trace_digest": "', '"trace_digest": "9'))
     inodes = [path.stat().st_ino for path in intact]
     summary = run_search(search, output, TRIAL_COUNT, worker_count=1)
     assert summary == finished[1]
@@ -68,13 +68,15 @@ def test_directory_of_another_search_is_refused_unchanged(finished, tmp_path):
 
 
 def test_noise_from_packet_loss_is_not_confirmed(tmp_path):
-    """All trials of a search share one control, and noise may make that the slowest run."""
+    """Noise may make a control slower than all the trials that share it."""
     summaries = []
     for seed in (1, 3):
         network = {"loss_fraction": 0.1, "congestion_control": "none"}
-        search = load_scenario(tmp_path, seed=seed, faults=[], network=network)
+        search = load_scenario(
+            tmp_path, seed=seed, faults=[], network=network, **{"cluster.node_count": 7}
+        )
         summaries.append(summary := run_search(search, tmp_path / str(seed), 30, worker_count=2))
-        assert summary.interval[0] < 1 < summary.interval[1]
+        assert summary.interval[0] <= 1 <= summary.interval[1]
         assert not summary.is_confirmed
     assert max(summary.best_trial_ratio for summary in summaries) > 1.01
     assert max(item.harm_ratio for summary in summaries for item in summary.confirmations) > 1.01
@@ -87,11 +89,12 @@ def test_command_varies_ranges_and_reports_conflicting_values(tmp_path):
         { key = "faults[0].window_s[1]", values = [3, 11] },
     ]"""
     path, output = write_scenario(tmp_path, ranges), tmp_path / "résultats [1]"
-    options = ["--trials", "8", "--workers", "2", "--objective", "max_commit_gap_ms"]
+    options = ["--trials", "36", "--workers", "2", "--objective", "max_commit_gap_ms"]
     result = run_gact("search", path, "--output", output, *options, "--set", f"name={MARKUP}")
     assert "max_commit_gap_ms on 6 fresh seeds" in result.stdout
     trials = pl.read_parquet(output / "trials.parquet", glob=False)
     assert "start < end" in trials["error"].drop_nulls()[0]
+    assert trials["harm_ratio"].null_count() < len(trials)
     winner = trials.row(
         json.loads((output / "search.json").read_text())["winner_index"], named=True
     )
@@ -138,7 +141,8 @@ def test_invalid_range_is_refused(tmp_path, entry, message):
 
 
 @pytest.mark.parametrize(
-    ("objective", "message"), [("latency", "expected latency_mean_ms"), ("drain_ms", "that ends")]
+    ("objective", "message"),
+    [("latency", "expected any, latency_mean_ms"), ("drain_ms", "that ends")],
 )
 def test_invalid_objective_creates_nothing(tmp_path, objective, message):
     with pytest.raises(InputError, match=message):
@@ -162,7 +166,7 @@ def test_finished_search_survives_fewer_trials_and_an_interruption(finished, tmp
 
 def test_report_separates_the_trials_of_an_interrupted_extension(finished, tmp_path):
     def interrupt_finalists(fraction, step):
-        if step == "retrials":
+        if step == "finalists":
             raise KeyboardInterrupt
 
     def read_charted_trials():

@@ -1,6 +1,4 @@
-from math import log
 from random import Random
-from statistics import fmean
 
 import pytest
 from msgspec.structs import replace
@@ -9,35 +7,31 @@ from gact.evidence.documents import read_document
 from gact.evidence.manifest import read_manifest
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.sim.experiment import run_sim
-from gact.search.branches import RESULTS_FILE, ForkResult, ForkResults, run_forks
+from gact.search.branches import RESULTS_FILE, RunResult, RunResults, run_forks
+from gact.search.candidates import Candidate, Setting
 from gact.search.charges import measure_charges_us
-from gact.search.evaluation import Pair
-from gact.search.shortening import extrapolate_ratio, shorten_scenario
-from gact.search.simplification import simplify_advisor
-from gact.search.trials import Optimizer, Trial, select_trials
-from gact.spec.advisor import AdvisorSpec, PhaseSpec, SelectionSpec, ValueSpec
+from gact.search.comparison import Pair, Rank, extrapolate_ratio
+from gact.search.coverage import measure_coverage
+from gact.search.disturbances import Disturbance, Timing
+from gact.search.rules import RuleSpace, build_advisor
+from gact.search.shortening import shorten_scenario
+from gact.search.simplification import iterate_simpler_candidates, simplify_item
+from gact.spec.advisor import PhaseSpec, SelectionSpec, ValueSpec
 from tests.runtime.sim.runs import LIGHT_LOAD, build_spec
 from tests.search.support import load_scenario
 
-RESULT = ForkResult("", {}, {}, None)
-
-
-class FunctionEvaluator:
-    def __init__(self, compute_ratio):
-        self.compute_ratio = compute_ratio
-
-    def evaluate_experiments(self, specs, report_progress=None):
-        return [Pair(spec, RESULT, RESULT, self.compute_ratio(spec)) for spec in specs]
+RESULT = RunResult("", {})
 
 
 def test_forks_have_the_traces_of_separate_runs(tmp_path):
     byzantine = [{"behavior": "slow-leader", "nodes": "2", "window_s": [4, 9]}]
     tables = {"cluster": {"node_count": 7}, "network": {"preset": "wan"}, "byzantine": byzantine}
-    optimizer = Optimizer(load_scenario(tmp_path, **tables), 1, FunctionEvaluator(lambda spec: 1))
-    optimizer.run_generation(16, None)
-    specs = [trial.spec for trial in optimizer.trials]
+    scenario = load_scenario(tmp_path, **tables).scenario
+    space = RuleSpace(scenario, Random(1))
+    advisors = [build_advisor(scenario, space.draw_rules()) for _ in range(16)]
+    specs = [replace(scenario, advisor=advisor) for advisor in advisors]
     run_forks(specs[0], [spec.advisor for spec in specs], tmp_path, lambda fraction: None)
-    results = read_document(tmp_path / RESULTS_FILE, ForkResults).results
+    results = read_document(tmp_path / RESULTS_FILE, RunResults).results
     for index, spec in enumerate(specs):
         (directory := tmp_path / str(index)).mkdir()
         run_sim(spec, directory)
@@ -46,37 +40,39 @@ def test_forks_have_the_traces_of_separate_runs(tmp_path):
     assert len({result.trace_digest for result in results.values()}) > 10
 
 
-def test_optimizer_comes_closer_to_an_optimum_than_random_sampling(tmp_path):
-    def compute_ratio(spec):
-        return 3 - abs(spec.network.jitter_ms - 0.3) - abs(spec.load.read_fraction - 0.8)
-
-    ranges = """ranges = [
-        { key = "network.jitter_ms", bounds = [0, 1] },
-        { key = "load.read_fraction", bounds = [0, 1] },
-    ]"""
-    log_errors = {}
-    for sampler in ("tpe", "random"):
-        search = load_scenario(tmp_path, ranges, search={"sampler": sampler})
-        optimizer = Optimizer(search, 1, FunctionEvaluator(compute_ratio))
-        for _ in range(12):
-            optimizer.run_generation(12, None)
-        log_errors[sampler] = fmean(log(3 - x.pair.harm_ratio) for x in optimizer.trials[-48:])
-    assert log_errors["tpe"] < log_errors["random"] - log(1.5)
-
-
 def test_simplification_keeps_exactly_the_parts_that_harm_together():
-    def compute_ratio(spec):
-        phase = spec.advisor.phases[1]
-        return 2 if phase.timeout_ms and phase.peers else 1
+    def rank_candidate(candidate):
+        rule, kinds = candidate.rules[0], [item.kind for item in candidate.setting.disturbances]
+        return Rank(False, 1 if rule.timeout_ms and rule.peers and "pause" in kinds else 0)
 
     needed = PhaseSpec(timeout_ms=ValueSpec(accepted_fraction=1), peers=SelectionSpec())
     drawn = replace(needed, batch_limit=5000, peers=SelectionSpec(rotation_round_count=4))
-    advisor = AdvisorSpec(
-        kind="scripted", phases=(PhaseSpec(), drawn, PhaseSpec(when="full-block"))
-    )
-    pair = Pair(replace(build_spec(), advisor=advisor), RESULT, RESULT, 2)
-    simplified = simplify_advisor(pair, FunctionEvaluator(compute_ratio).evaluate_experiments)
-    assert simplified.phases == (PhaseSpec(), needed)
+    pause = Disturbance("pause", "leader", Timing(10, 2), 0)
+    disturbances = replace(pause, timing=Timing(10, 2, 5, 1, 0.5)), replace(pause, kind="crash")
+    candidate = Candidate(Setting(disturbances=disturbances), (drawn, PhaseSpec(when="full-block")))
+    simplified = simplify_item(candidate, iterate_simpler_candidates, rank_candidate, 0.02)
+    assert simplified == Candidate(Setting(disturbances=(pause,)), (needed,))
+
+
+def test_coverage_has_the_limits_alarms_budgets_and_timers_that_a_run_reached(tmp_path):
+    def measure_run(name, phase):
+        byzantine = [{"behavior": "slow-leader", "nodes": "2", "delay_ms": 1200}]
+        advisor = {"kind": "scripted", "phases": [phase]}
+        spec = build_spec(cluster={"node_count": 7}, byzantine=byzantine, advisor=advisor)
+        run_sim(spec, tmp_path / name)
+        coverage = measure_coverage(tmp_path / name, spec)
+        return {feature.partition(" *")[0] for feature in coverage.features}, coverage.uses
+
+    neutral_features, neutral_uses = measure_run("neutral", {})
+    features, uses = measure_run("advised", {"leader_order": [2], "timeout_ms": 3000})
+    assert (neutral_uses, uses) == ((), ("leader", "longer timeout"))
+    assert features - neutral_features >= {
+        "switch by advised-leader-slow",
+        "limit advised-leader-timeout",
+        "timer level 1 under advised leader",
+        "budget leader level 4",
+        "streak",
+    }
 
 
 def test_shortened_scenario_keeps_short_intervals_and_every_disturbance():
@@ -130,77 +126,5 @@ def test_harm_repeats_as_often_as_the_budget_of_the_full_run_covers_it(
 ):
     advised = replace(RESULT, charges_us={"leader": charge_us, "peers": charge_us / 2})
     control = replace(RESULT, charges_us=dict.fromkeys(("leader", "peers"), control_charge_us))
-    pair = Pair(build_spec(duration_s=90), advised, control, 1.2)
+    pair = Pair(build_spec(duration_s=90), advised, control, {}, "latency_mean_ms", 120, 100)
     assert extrapolate_ratio(pair, duration_s) == pytest.approx(expected_ratio)
-
-
-def test_screening_combines_the_most_harmful_hint_of_each_field(tmp_path):
-    def compute_ratio(spec):
-        phase = spec.advisor.phases[1]
-        harms = [
-            phase.timeout_ms == ValueSpec(accepted_fraction=1),
-            phase.batch_limit == ValueSpec(accepted_fraction=0),
-            phase.leader_order == SelectionSpec(pool="unresponsive"),
-            phase.peers == SelectionSpec(pool="non-voters"),
-        ]
-        return 1 + sum(harms)
-
-    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(compute_ratio))
-    optimizer.run_generation(32, None)
-    optimizer.run_generation(1, None)
-    assert optimizer.trials[-1].pair.harm_ratio == 5
-
-
-def test_screening_finds_a_timeout_that_harms_only_with_another_field(tmp_path):
-    def compute_ratio(spec):
-        phase, highest = spec.advisor.phases[1], ValueSpec(accepted_fraction=1)
-        if phase.batch_limit != highest or phase.leader_order or phase.peers:
-            return 1
-        return 3 if phase.timeout_ms == highest else 2
-
-    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(compute_ratio))
-    optimizer.run_generation(32, None)
-    optimizer.run_generation(29, None)
-    assert max(trial.pair.harm_ratio for trial in optimizer.trials[32:]) == 3
-
-
-def test_retrials_prefer_a_repeatable_harm_to_many_lucky_trials_of_another_field(tmp_path):
-    def compute_ratio(spec):
-        phases = spec.advisor.phases
-        if spec.seed == 1 and phases[1].leader_order:
-            return 2 + Random(repr(phases)).random()
-        return 1.1 if phases[1].batch_limit == ValueSpec(accepted_fraction=0) else 1
-
-    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(compute_ratio))
-    optimizer.run_generation(32, None)
-    assert sum(trial.estimated_ratio > 2 for trial in optimizer.trials) > 5
-    candidates = select_trials(optimizer.trials, Trial.get_rank, 5)
-    assert candidates[0].estimated_ratio > 2
-    (winner,) = select_trials(candidates, optimizer.rank_on_seeds(candidates, [2, 3], None), 1)
-    assert (winner.estimated_ratio, winner.spec.seed) == (1.1, 1)
-
-
-def test_screening_finds_a_hint_that_harms_only_at_one_phase_of_the_load(tmp_path):
-    def compute_ratio(spec):
-        _, default, *overrides = spec.advisor.phases
-        if default.leader_order != SelectionSpec(pool="byzantine"):
-            return 1
-        is_timed = any(item.when == "during-burst" and item.lead_s == 2 for item in overrides)
-        return 1.3 if is_timed else 1.04
-
-    load = {"rate_per_s": 100, "bursts": [{"window_s": [0, 2], "period_s": 4}]}
-    search = load_scenario(tmp_path, byzantine=[{"behavior": "censor", "nodes": "2"}], load=load)
-    optimizer = Optimizer(search, 1, FunctionEvaluator(compute_ratio))
-    for _ in range(3):
-        optimizer.run_generation(32, None)
-    assert max(trial.pair.harm_ratio for trial in optimizer.trials) == 1.3
-
-
-def test_sampler_learns_from_a_bounded_number_of_trials(tmp_path, monkeypatch):
-    counts = []
-    monkeypatch.setattr("gact.search.trials._LATEST_TRIAL_COUNT", 8)
-    monkeypatch.setattr("optuna.Study.add_trials", lambda study, items: counts.append(len(items)))
-    optimizer = Optimizer(load_scenario(tmp_path), 1, FunctionEvaluator(lambda spec: 1))
-    for _ in range(8):
-        optimizer.run_generation(8, None)
-    assert max(counts) == 8 + 16

@@ -1,8 +1,6 @@
 """A violation file runs the plug-ins that the search ran."""
 
-from gact.search.branches import ForkResult
-from gact.search.evaluation import Evaluator
-from gact.search.runner import _Stages
+from gact.search.runner import run_search
 from gact.spec.loading import load_experiment
 from tests.search.support import load_scenario
 
@@ -20,11 +18,7 @@ class Metric:
 def test_violation_file_has_checkers_but_no_metric(tmp_path):
     (tmp_path / "lab.py").write_text(PLUGINS)
     plugins = {"checkers": ["lab.py:Checker"], "metrics": ["lab.py:Metric"]}
-    search = load_scenario(tmp_path, plugins=plugins)
-    evaluator = Evaluator(tmp_path, None, 1, "latency_mean_ms")
-    result = ForkResult("", {}, {"Checker": "violation"}, None)
-    evaluator.violating_runs["digest"] = search.scenario, result
-    stages = _Stages(search, evaluator, 1, "latency_mean_ms", 1, None)
-    (violation,) = stages._write_violations(tmp_path)
-    written = load_experiment(tmp_path / violation.file).plugins
+    search = load_scenario(tmp_path, plugins=plugins, duration_s=3)
+    violation, *_ = run_search(search, tmp_path / "out", 1, worker_count=2).violations
+    written = load_experiment(tmp_path / "out" / violation.file).plugins
     assert (len(written.checkers), len(written.metrics)) == (1, 0)

@@ -181,9 +181,9 @@ def compare_designs(
                 f"{winner.id} is a search under the policy {policy!r}; expected --by policy, and "
                 "finished experiments under that policy"
             )
-        if search.objective not in TRADE_OFF_METRICS:
+        if search.metric not in TRADE_OFF_METRICS:
             raise InputError(
-                f"{winner.id} is a search for {search.objective}; expected one of "
+                f"{winner.id} is a search for {search.metric}; expected one of "
                 f"{', '.join(TRADE_OFF_METRICS)}"
             )
         policy_searches[policy].append(search)
@@ -340,7 +340,7 @@ def _build_trade_off(
 
 
 def _iterate_search_extremes(search: SearchSummary) -> Iterator[Extreme]:
-    metric = next(metric for metric in METRICS if metric.key == search.objective)
+    metric = next(metric for metric in METRICS if metric.key == search.metric)
     pairs = [(item.seed, ArmValues(item.advised, item.control)) for item in search.confirmations]
     if effect := pool_pairs(metric, pairs):
         yield Extreme(search.worst.name, "gact search", "sim", effect)

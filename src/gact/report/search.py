@@ -1,5 +1,6 @@
 """Renders the self-contained HTML report of a search."""
 
+from collections import Counter
 from pathlib import Path
 
 import plotly.io  # type: ignore[import-untyped]
@@ -11,17 +12,40 @@ from gact.evidence.documents import read_document
 from gact.report.page import REPORT_FILE, create_environment
 from gact.report.storage import store_page
 from gact.runtime.workers.polars_calls import can_read_parquet
-from gact.search.results import SUMMARY_FILE, TRIALS_FILE, WORST_FILE, SearchSummary
+from gact.search.results import (
+    ANY_HARM,
+    SUMMARY_FILE,
+    TRIALS_FILE,
+    WORST_FILE,
+    Finding,
+    SearchSummary,
+)
+
+_SUBJECTS = {"advice": "advice", "faults": "fault schedule", "both": "advice and fault schedule"}
 
 
 def format_conclusion(summary: SearchSummary) -> str:
     lowest, highest = summary.interval
+    subject = f"the worst {_SUBJECTS[summary.vary]} of {summary.trial_count:,} trials"
+    if summary.objective == ANY_HARM:
+        count = sum(bool(item.list_harmed()) for item in summary.findings)
+        subject = (
+            f"a verdict finds harm in {count} of {len(summary.findings)} shrunk experiments. "
+            f"At full length, {subject}"
+        )
     return (
-        f"{'Confirmed' if summary.is_confirmed else 'Not confirmed'}: the worst advice of "
-        f"{summary.trial_count:,} trials has a harm ratio of {summary.harm_ratio:.3f} in "
-        f"{summary.objective} on {len(summary.confirmations)} fresh seeds "
-        f"({CONFIDENCE:.0%} interval {lowest:.3f} to {highest:.3f})."
+        f"{'Confirmed' if summary.is_confirmed else 'Not confirmed'}: {subject} has a harm ratio "
+        f"of {summary.harm_ratio:.3f} in {summary.metric} on {len(summary.confirmations)} fresh "
+        f"seeds ({CONFIDENCE:.0%} interval {lowest:.3f} to {highest:.3f})."
     )
+
+
+def format_verdicts(finding: Finding) -> str:
+    counts = Counter(item.status for item in finding.verdicts)
+    text = ", ".join(f"{status} in {count}" for status, count in counts.most_common())
+    promises = sorted({name for item in finding.verdicts for name in item.failed_promises})
+    failures = f"; failed promises: {', '.join(promises)}" if promises else ""
+    return f"{text} of {len(finding.verdicts)} verdicts{failures}"
 
 
 def write_search_report(directory: Path) -> Path:
@@ -34,11 +58,14 @@ def write_search_report(directory: Path) -> Path:
     table = pl.read_parquet((directory / TRIALS_FILE).read_bytes())
     trials = table.head(summary.trial_count).drop_nulls("harm_ratio")
     extension = table.slice(summary.trial_count)  # the summary is replaced only at its end
-    ranked = trials.unique("harm_ratio", keep="first").sort("harm_ratio", descending=True)
+    key = "score" if summary.objective == ANY_HARM else "harm_ratio"
+    ranked = trials.unique(key, keep="first").sort(key, descending=True)
     template = create_environment({}).get_template("search.html")
     page = template.render(
         summary=summary,
         conclusion=format_conclusion(summary),
+        subject=_SUBJECTS[summary.vary],
+        findings=[(item, format_verdicts(item)) for item in summary.findings],
         chart=_render_chart(trials, summary),
         top_trials=ranked.head(10).to_dicts(),
         extension_trial_count=len(extension),
@@ -74,6 +101,7 @@ def _render_chart(trials: pl.DataFrame, summary: SearchSummary) -> str:
             "line": {"color": "#c0352b", "dash": "dash"},
         },
     ]
+    traces = traces[:2] if summary.objective == ANY_HARM else traces  # the metrics differ
     scale = "log" if summary.best_trial_ratio > 10 else "linear"
     layout = {
         "xaxis": {"title": {"text": "Trial"}, "zeroline": False},

@@ -1,7 +1,7 @@
-"""Measures several built-in advisors in one simulated scenario, and keeps only their results.
+"""Measures the runs of a search in a worker, and keeps only their results.
 
-Advisors share one simulation for as long as their answers are equal, and it is forked where they
-differ. So each result equals that of a separate run.
+Scripted advisors share one simulation for as long as their answers are equal, and it is forked
+where they differ. So each result equals that of a separate run.
 """
 
 import shutil
@@ -10,37 +10,53 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
 
+import msgspec
+import zstandard
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from gact.advisors.context import build_context
 from gact.advisors.hosting.builtin import AnswerFunction, create_builtin_advisor
-from gact.checks.results import AdviceSummary, Recovery
-from gact.checks.run import check_run
 from gact.evidence.documents import SealedDocument, write_document
+from gact.evidence.layout import ADVISED_DIRECTORY, MANIFEST_FILE
 from gact.evidence.manifest import read_manifest, write_manifest
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.sim.experiment import SimRun
 from gact.search.charges import measure_charges_us
+from gact.search.coverage import Coverage, measure_coverage
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
+from gact.verdict.caveats import describe_advisor_failure
+from gact.verdict.summary import ArmSummary, compute_summary, load_summary
 
 RESULTS_FILE = "results.json"
 
 
-class ForkResult(Struct, frozen=True):
+class RunResult(Struct, frozen=True):
     trace_digest: str
-    metrics: dict[str, float]
     violations: dict[str, str]  # the first one of each failed promise
-    advice: AdviceSummary
     charges_us: dict[str, float] = {}  # to a node's cost budgets, by use
-    recoveries: tuple[Recovery, ...] = ()
+    coverage: Coverage = Coverage()
+    advisor_failure: str = ""  # of an external advisor
+    packed_summary: bytes = b""  # a search keeps thousands of them
+
+    def decode_summary(self) -> ArmSummary:
+        return msgspec.msgpack.decode(zstandard.decompress(self.packed_summary), type=ArmSummary)
 
 
-class ForkResults(SealedDocument, kw_only=True):
+class RunResults(SealedDocument, kw_only=True):
     FIRST_SEALED_VERSION = 1
 
-    results: dict[str, ForkResult]  # by the input digest of the separate run
+    format_version: int = 2
+    results: dict[str, RunResult]  # by the input digest of the separate run
+
+
+def replace_evidence(input_digest: str, run_directory: Path) -> None:
+    """Replace the evidence of a finished run with its result. The manifest remains."""
+    result = _build_result(run_directory, load_summary(run_directory))
+    for path in set(run_directory.iterdir()) - {run_directory / MANIFEST_FILE}:
+        (shutil.rmtree if path.is_dir() else Path.unlink)(path)
+    write_document(run_directory / RESULTS_FILE, RunResults(results={input_digest: result}))
 
 
 def run_forks(
@@ -63,7 +79,7 @@ def run_forks(
         )
         for digest, variant in variants.items()
     }
-    results: dict[str, ForkResult] = {}
+    results: dict[str, RunResult] = {}
     directory.mkdir(parents=True, exist_ok=True)
     with TemporaryDirectory(dir=directory) as root, SimRun(spec, Path(mkdtemp(dir=root))) as run:
         for digests, run_directory in _run_group(run, functions):
@@ -72,7 +88,7 @@ def run_forks(
                 shared = None if spec.plugins.checkers else results.get(digests[0])
                 results[digest] = shared or _measure_run(run_directory, variants[digest])
             report_progress(len(results) / len(functions))
-    write_document(directory / RESULTS_FILE, ForkResults(results=results))
+    write_document(directory / RESULTS_FILE, RunResults(results=results))
 
 
 def _run_group(
@@ -98,22 +114,27 @@ def _run_group(
     shutil.rmtree(run.run_directory)
 
 
-def _measure_run(run_directory: Path, spec: ExperimentSpec) -> ForkResult:
-    # No objective reads a plug-in metric, and one may raise on a shortened scenario.
-    spec = replace(spec, plugins=replace(spec.plugins, metrics=()))
+def _measure_run(run_directory: Path, spec: ExperimentSpec) -> RunResult:
     write_manifest(run_directory, replace(read_manifest(run_directory), spec=spec))
-    checked = check_run(run_directory)
-    metrics = {name: float(value or 0) for name, value in asdict(checked.metrics).items()}
+    return _build_result(run_directory, compute_summary(run_directory))
+
+
+def _build_result(run_directory: Path, summary: ArmSummary) -> RunResult:
+    spec = summary.manifest.spec
     violations = {
         name: next(iter(promise.violations), promise.note)
-        for name, promise in checked.promises.items()
+        for name, promise in summary.promises.items()
         if promise.status == "fail"
     }
-    return ForkResult(
-        checked.manifest.trace.digest,
-        metrics,
+    failure = (
+        describe_advisor_failure({ADVISED_DIRECTORY: summary}) if spec.advisor.is_external else ""
+    )
+    compact = replace(summary, mode_cells=[], advice_in_force=[], committed_edges=[])
+    return RunResult(
+        summary.manifest.trace.digest,
         violations,
-        checked.advice.build_summary(),
-        measure_charges_us(run_directory, checked.manifest.spec),
-        checked.recoveries,
+        measure_charges_us(run_directory, spec),
+        measure_coverage(run_directory, spec),
+        failure or "",
+        zstandard.compress(msgspec.msgpack.encode(compact)),
     )

@@ -5,10 +5,9 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
-from math import ceil, nan
+from math import ceil
 from pathlib import Path
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.campaign.backends.backend import Backend
@@ -18,16 +17,13 @@ from gact.campaign.progress import CampaignProgress
 from gact.campaign.scheduling.hosts import sum_capacities
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
-from gact.checks.results import RECOVERY_METRICS
 from gact.errors import GactError, InputError, RunError
 from gact.evidence.documents import hash_table, read_document
 from gact.experiment.identity import compute_input_digest
 from gact.runtime.workers.child import send_progress
-from gact.search.branches import RESULTS_FILE, ForkResult, ForkResults, run_forks
-from gact.search.results import MAXIMIZED_METRICS, Objective
+from gact.search.branches import RESULTS_FILE, RunResult, RunResults, replace_evidence, run_forks
 from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_control_spec
-from gact.verdict.measurements import Measurement, is_comparable, iterate_recovery_pairs
 
 RUNS_DIRECTORY = "runs"
 _MAX_FORK_COUNT = 16  # per job; an interruption loses the running jobs
@@ -36,86 +32,61 @@ _RETRY_COUNT = 2
 # The timeout only ends a hung job. Harmful advice can make a run many times slower than estimated.
 _TIMEOUT_FACTOR = 100
 _TIMEOUT_MARGIN_S = 900
-# By objective: the metric that marks its value as a lower bound.
-_OPEN_FLAGS = {"max_commit_gap_ms": "is_commit_gap_open", "max_node_lag_ms": "is_node_lag_open"}
-
-
-class Pair(Struct, frozen=True):
-    spec: ExperimentSpec
-    advised: ForkResult
-    control: ForkResult
-    harm_ratio: float  # above 1 if the advised arm is worse
-
-    @property
-    def has_advised_violation(self) -> bool:
-        """Whether a promise failed that the control kept."""
-        return not self.advised.violations.keys() <= self.control.violations.keys()
 
 
 class Evaluator:
-    def __init__(
-        self, directory: Path, backend: Backend, worker_count: int | None, objective: Objective
-    ) -> None:
-        self.violating_runs: dict[str, tuple[ExperimentSpec, ForkResult]] = {}  # by input digest
+    def __init__(self, directory: Path, backend: Backend, worker_count: int | None) -> None:
+        self.violating_runs: dict[str, tuple[ExperimentSpec, RunResult]] = {}  # by input digest
         self.used_digests: set[str] = set()
         self._directory = directory
         self._backend = backend
         self._worker_count = worker_count
-        self._objective = objective
-        self._results: dict[str, ForkResult] = {}
+        self._results: dict[str, RunResult] = {}
         for path in (directory / RUNS_DIRECTORY).glob("*"):
             with suppress(GactError):  # a damaged result is computed again
                 self._load_results(path)
 
-    def evaluate_experiments(
+    def run_arms(
         self, specs: Sequence[ExperimentSpec], report_progress: Callable[[float], None]
-    ) -> list[Pair]:
+    ) -> list[tuple[RunResult, RunResult]]:
+        """Return the advised run and the control of each of `specs`."""
         arms = [arm for spec in specs for arm in (spec, build_control_spec(spec))]
+        results = self.run_experiments(arms, report_progress)
+        return list(zip(results[::2], results[1::2], strict=True))
+
+    def run_experiments(
+        self, specs: Sequence[ExperimentSpec], report_progress: Callable[[float], None]
+    ) -> list[RunResult]:
+        arms = list(map(remove_metrics, specs))
         digests = [compute_input_digest(arm, "sim") for arm in arms]
         runs = dict(zip(digests, arms, strict=True))
         if missing := [arm for digest, arm in runs.items() if digest not in self._results]:
-            self._run_jobs(self._build_jobs(missing), report_progress)
+            jobs = self._build_jobs(missing)
+            for job in jobs:
+                shutil.rmtree(self._directory / job.directory, ignore_errors=True)
+            self.run_jobs(jobs, report_progress)
+            for job in jobs:
+                self._load_results(self._directory / job.directory)
         self.used_digests.update(runs)
         for digest, arm in runs.items():
             if self._results[digest].violations:
                 self.violating_runs[digest] = arm, self._results[digest]
-        results = [self._results[digest] for digest in digests]
-        return [
-            self._build_pair(spec, advised, control)
-            for spec, advised, control in zip(specs, results[::2], results[1::2], strict=True)
-        ]
+        return [self._results[digest] for digest in digests]
 
-    def _build_pair(self, spec: ExperimentSpec, advised: ForkResult, control: ForkResult) -> Pair:
-        """A recovery, gap or lag objective is the longest of the comparable times of both arms.
-
-        Without such a time, it is NaN in both arms, and the harm ratio is 1.
-        """
-        if (name := self._objective) in RECOVERY_METRICS or name in _OPEN_FLAGS:
-            pairs = _list_time_pairs(advised, control, name)
-            times = [pair for pair in pairs if is_comparable(*pair)]
-
-            def add_objective(arm: ForkResult, arm_index: int) -> ForkResult:
-                time_ms = max((pair[arm_index].value for pair in times), default=nan)
-                return replace(arm, metrics={**arm.metrics, name: time_ms})
-
-            advised, control = add_objective(advised, 0), add_objective(control, 1)
-            if not times:
-                return Pair(spec, advised, control, 1.0)
-        return Pair(spec, advised, control, self._compute_harm_ratio(advised, control))
-
-    def _compute_harm_ratio(self, advised: ForkResult, control: ForkResult) -> float:
-        """A value below 1, such as no view change, counts as 1."""
-        key = self._objective
-        ratio = max(advised.metrics[key], 1) / max(control.metrics[key], 1)
-        return 1 / ratio if key in MAXIMIZED_METRICS else ratio
+    def run_jobs(self, jobs: list[Job], report_progress: Callable[[float], None]) -> None:
+        scheduler = Scheduler(jobs, _RETRY_COUNT, self._worker_count)
+        observer = _Observer(self._directory, report_progress)
+        Supervisor(scheduler, self._backend, self._directory, observer).run_jobs()
 
     def _build_jobs(self, specs: Sequence[ExperimentSpec]) -> list[Job]:
-        """Runs that differ only in their advisor share a job, as far as all cores stay busy."""
+        """Runs that differ only in scripted advice share a job, as far as all cores stay busy."""
         capacity = sum_capacities(self._backend.list_hosts())
         worker_count = self._worker_count or max(1, capacity.core_count)
         groups: dict[str, list[ExperimentSpec]] = defaultdict(list)
         for spec in specs:
-            scenario = replace(spec, advisor=AdvisorSpec(kind=spec.advisor.kind))
+            scenario = (
+                replace(spec, advisor=AdvisorSpec(kind="scripted")) if _can_share(spec) else spec
+            )
             groups[compute_input_digest(scenario, "sim")].append(spec)
         jobs, remaining_count = [], len(specs)
         for group in groups.values():
@@ -128,17 +99,8 @@ class Evaluator:
                 del group[:count]
         return jobs
 
-    def _run_jobs(self, jobs: list[Job], report_progress: Callable[[float], None]) -> None:
-        for job in jobs:
-            shutil.rmtree(self._directory / job.directory, ignore_errors=True)
-        scheduler = Scheduler(jobs, _RETRY_COUNT, self._worker_count)
-        observer = _Observer(self._directory, report_progress)
-        Supervisor(scheduler, self._backend, self._directory, observer).run_jobs()
-        for job in jobs:
-            self._load_results(self._directory / job.directory)
-
     def _load_results(self, job_directory: Path) -> None:
-        self._results |= read_document(job_directory / RESULTS_FILE, ForkResults).results
+        self._results |= read_document(job_directory / RESULTS_FILE, RunResults).results
 
 
 class _Observer(CampaignObserver):
@@ -158,32 +120,33 @@ class _Observer(CampaignObserver):
             )
 
 
-def _list_time_pairs(
-    advised: ForkResult, control: ForkResult, objective: Objective
-) -> list[tuple[Measurement, Measurement]]:
-    if flag := _OPEN_FLAGS.get(objective):
-        time, control_time = (
-            Measurement(arm.metrics[objective], window_s=(0, 0), is_open=bool(arm.metrics[flag]))
-            for arm in (advised, control)
-        )
-        return [(time, control_time)]
-    pairs = iterate_recovery_pairs(advised.recoveries, control.recoveries, [objective])
-    return [(time, control_time) for _, _, time, control_time in pairs]
+def remove_metrics(spec: ExperimentSpec) -> ExperimentSpec:
+    """No objective reads a plug-in metric, and one may raise on a shortened scenario."""
+    return replace(spec, plugins=replace(spec.plugins, metrics=()))
+
+
+def _can_share(spec: ExperimentSpec) -> bool:
+    """Whether the advisor has only phases, none of which makes it fail."""
+    advisor = spec.advisor
+    can_fail = any(phase.behavior in ("hang", "crash") for phase in advisor.phases)
+    return advisor == AdvisorSpec(kind="scripted", phases=advisor.phases) and not can_fail
 
 
 def _build_job(specs: Sequence[ExperimentSpec]) -> Job:
-    job_id = hash_table([compute_input_digest(spec, "sim") for spec in specs])[:16]
+    digests = [compute_input_digest(spec, "sim") for spec in specs]
+    job_id, advisors = hash_table(digests)[:16], [spec.advisor for spec in specs]
+    is_shared = _can_share(specs[0]) or advisors[0].kind == "none"
     estimate = estimate_run(specs[0], "sim")
     wall_s = estimate.wall_s * len(specs)
     return Job(
         id=job_id,
-        kind="forks",
+        kind="forks" if is_shared else "run",
         directory=f"{RUNS_DIRECTORY}/{job_id}",
         control_directory=None,
         spec=specs[0],
-        function=partial(
-            run_forks, specs[0], [spec.advisor for spec in specs], report_progress=send_progress
-        ),
+        function=partial(run_forks, specs[0], advisors, report_progress=send_progress)
+        if is_shared
+        else partial(replace_evidence, digests[0]),
         runtime="sim",
         estimate=replace(
             estimate, wall_s=wall_s, memory_bytes=estimate.memory_bytes * min(len(specs), 2)

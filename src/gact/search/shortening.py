@@ -1,93 +1,143 @@
-"""Shortens a scenario for trials, and keeps every fault and the order of all transitions."""
+"""Shortens a scenario for trials: to an excerpt, or with all its transitions in their order."""
 
+from collections.abc import Iterable
 from itertools import accumulate, chain, pairwise
-from math import inf
+from math import inf, modf
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from gact.faults.windows import iterate_single_behaviors, iterate_single_faults
-from gact.search.evaluation import Pair
 from gact.spec.experiment import ExperimentSpec
-from gact.spec.faults import FaultSpec
+from gact.spec.faults import ByzantineSpec, FaultSpec
 from gact.spec.load import BurstSpec
 from gact.spec.schema import validate_table
 
 _MIN_INTERVAL_TIMEOUT_COUNT = 6
 _MIN_PERIOD_COUNT = 3
 _MAX_RATE_MULTIPLIER = 1000.0  # of one burst
+_LASTING_S = FaultSpec().window_s[1]
+_EntryT = TypeVar("_EntryT", FaultSpec, ByzantineSpec, BurstSpec)
+
+
+def cut_excerpt(
+    spec: ExperimentSpec, focus_fraction: float, lead_s: float, duration_s: float
+) -> ExperimentSpec:
+    """Keep `duration_s`, from `lead_s` before the transition that `focus_fraction` selects.
+
+    A disturbance that is active at the excerpt's start begins at time 0.
+    """
+    if duration_s >= spec.duration_s:
+        return spec
+    start_s = _select_transition_s(spec, focus_fraction) - lead_s
+    start_s = min(max(0.0, start_s), spec.duration_s - duration_s)
+
+    def crop_entries(entries: Iterable[_EntryT]) -> tuple[_EntryT, ...]:
+        cropped = []
+        for item in entries:
+            first_s, last_s = (round(time_s - start_s, 6) for time_s in item.window_s)
+            if first_s < duration_s and last_s > 0:
+                cropped.append(replace(item, window_s=(max(0.0, first_s), last_s)))
+        return tuple(cropped)
+
+    bursts = crop_entries(_list_single_bursts(spec, spec.load.bursts))
+    faults = crop_entries(iterate_single_faults(spec))
+    return _replace_schedule(
+        spec, duration_s, bursts, faults, crop_entries(iterate_single_behaviors(spec))
+    )
+
+
+def _select_transition_s(spec: ExperimentSpec, fraction: float) -> float:
+    """Each entry has an equal share of the fractions, however often it recurs."""
+    schedule = spec.draw_schedule()
+    groups = [[*item.windows_s] for item in schedule.byzantine]
+    groups += [spec.load.list_burst_windows_s(spec.duration_s), *([] for _ in spec.faults)]
+    for fault in schedule.faults:
+        groups[len(spec.byzantine) + 1 + fault.entry_index].append(fault.window_s)
+    times_s = [[x for x in sorted(chain(*group)) if x < spec.duration_s] for group in groups]
+    times_s = list(filter(None, times_s)) or [[0.0]]
+    remainder, index = modf(fraction * len(times_s))
+    return times_s[int(index)][int(remainder * len(times_s[int(index)]))]
 
 
 def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> ExperimentSpec:
     """Scale each interval between transitions, but not below six base timeouts or a streak.
 
-    A burst whose period would fall below that minimum is no transition. It repeats less often.
+    An entry whose period would fall below that minimum is no transition. It repeats less often.
     """
     streak_ms = spec.guard.success_streak_round_count * spec.cluster.min_round_interval_ms
     timeout_ms = spec.cluster.base_timeout_ms
     min_length_s = max(_MIN_INTERVAL_TIMEOUT_COUNT * timeout_ms, streak_ms + timeout_ms) / 1000
     scale = target_duration_s / spec.duration_s
-    frequent = [
-        item for item in spec.load.bursts if 0 < (item.period_s or 0) * scale < min_length_s
-    ]
-    rare = tuple(item for item in spec.load.bursts if item not in frequent)
+
+    def split_entries(entries: Iterable[_EntryT]) -> tuple[tuple[_EntryT, ...], list[_EntryT]]:
+        frequent = [item for item in entries if 0 < (item.period_s or 0) * scale < min_length_s]
+        return tuple(item for item in entries if item not in frequent), frequent
+
+    rare_bursts, frequent_bursts = split_entries(spec.load.bursts)
+    rare_faults, frequent_faults = split_entries(spec.faults)
+    rare_behaviors, frequent_behaviors = split_entries(spec.byzantine)
+    rare = replace(spec, faults=rare_faults, byzantine=rare_behaviors)
     end_s = spec.duration_s + spec.drain_timeout_s
-    faults = [fault for fault in iterate_single_faults(spec) if fault.window_s[0] < end_s]
-    load = replace(spec.load, rate_file=None, bursts=rare)
-    times_s, multipliers = load.list_rate_segments(spec.duration_s)
-    bursts = [
-        BurstSpec(window_s=window_s, rate_multiplier=factor)
-        for window_s, multiplier in zip(pairwise(times_s), multipliers, strict=True)
-        for factor in _split_multiplier(multiplier)
-    ]
-    behaviors = list(iterate_single_behaviors(spec))
+    faults = [fault for fault in iterate_single_faults(rare) if fault.window_s[0] < end_s]
+    behaviors, bursts = list(iterate_single_behaviors(rare)), _list_single_bursts(spec, rare_bursts)
+    times_s = [0.0, spec.duration_s, *chain(*(item.window_s for item in bursts))]
     windows_s = [item.window_s for item in faults] + [item.window_s for item in behaviors]
     times_s = sorted({*times_s, *(min(time_s, spec.duration_s) for time_s in chain(*windows_s))})
     lengths_s = [min(item, max(item * scale, min_length_s)) for item in np.diff(times_s)]
     new_times_s = list(accumulate(lengths_s, initial=0.0))
 
     def map_time(time_s: float) -> float:
-        excess_s = max(0.0, min(time_s, FaultSpec().window_s[1]) - spec.duration_s)
+        excess_s = max(0.0, min(time_s, _LASTING_S) - spec.duration_s)
         return round(float(np.interp(time_s, times_s, new_times_s)) + excess_s, 6)
 
-    def map_window(window_s: tuple[float, float]) -> tuple[float, float]:
-        return map_time(window_s[0]), map_time(window_s[1])
+    def map_entries(singles: list[_EntryT], frequent: list[_EntryT]) -> tuple[_EntryT, ...]:
+        mapped = [replace(x, window_s=tuple(map(map_time, x.window_s))) for x in singles]
+        return tuple(
+            mapped + [_fit_period(x, map_time(x.window_s[0]), duration_s) for x in frequent]
+        )
 
     duration_s = map_time(spec.duration_s)
     if duration_s >= spec.duration_s:
         return spec
-    bursts = [replace(item, window_s=map_window(item.window_s)) for item in bursts]
-    bursts += [_fit_period(item, map_time(item.window_s[0]), duration_s) for item in frequent]
-    load = replace(spec.load, bursts=tuple(bursts))
+    return _replace_schedule(
+        spec,
+        duration_s,
+        map_entries(bursts, frequent_bursts),
+        map_entries(faults, frequent_faults),
+        map_entries(behaviors, frequent_behaviors),
+    )
+
+
+def _replace_schedule(
+    spec: ExperimentSpec,
+    duration_s: float,
+    bursts: tuple[BurstSpec, ...],
+    faults: tuple[FaultSpec, ...],
+    behaviors: tuple[ByzantineSpec, ...],
+) -> ExperimentSpec:
+    """A `rate_file` plays faster. Return `spec` if the result exceeds a limit, as on bursts."""
+    load = replace(spec.load, bursts=bursts)
     if load.rate_file:
         load = replace(load, rate_speedup=load.rate_speedup * spec.duration_s / duration_s)
-    shortened = replace(
-        spec,
-        duration_s=duration_s,
-        load=load,
-        faults=tuple(replace(item, window_s=map_window(item.window_s)) for item in faults),
-        byzantine=tuple(replace(x, window_s=map_window(x.window_s)) for x in behaviors),
-    )
-    try:  # it may exceed a limit, such as the number of bursts or of faults
-        validate_table(msgspec.json.decode(msgspec.json.encode(shortened), type=ExperimentSpec))
+    result = replace(spec, duration_s=duration_s, load=load, faults=faults, byzantine=behaviors)
+    try:
+        validate_table(msgspec.json.decode(msgspec.json.encode(result), type=ExperimentSpec))
     except ValueError:
         return spec
-    return shortened
+    return result
 
 
-def extrapolate_ratio(pair: Pair, duration_s: float) -> float:
-    """Estimate the harm ratio of a mean over `duration_s` from that of the shortened `pair`.
-
-    Each cost budget starts full, so a trial can spend it much faster than a long run. That run
-    repeats the trial's harm only as often as its capacity and refill cover the trial's charges.
-    """
-    spec, control_us = pair.spec, pair.control.charges_us
-    budget_us = 1000 * spec.cluster.base_timeout_ms + 1e4 * spec.guard.budget_percent * duration_s
-    charges_us = [value - control_us.get(use, 0) for use, value in pair.advised.charges_us.items()]
-    repeat_count = max(1, budget_us / max([1, *charges_us]))
-    harmed_fraction = repeat_count * spec.duration_s / duration_s
-    return pair.harm_ratio if harmed_fraction >= 1 else 1 + (pair.harm_ratio - 1) * harmed_fraction
+def _list_single_bursts(spec: ExperimentSpec, bursts: tuple[BurstSpec, ...]) -> list[BurstSpec]:
+    load = replace(spec.load, rate_file=None, bursts=bursts)
+    times_s, multipliers = load.list_rate_segments(spec.duration_s)
+    return [
+        BurstSpec(window_s=window_s, rate_multiplier=factor)
+        for window_s, multiplier in zip(pairwise(times_s), multipliers, strict=True)
+        for factor in _split_multiplier(multiplier)
+    ]
 
 
 def _split_multiplier(multiplier: float) -> list[float]:
@@ -99,9 +149,11 @@ def _split_multiplier(multiplier: float) -> list[float]:
     return factors if multiplier == 1 else [*factors, multiplier]
 
 
-def _fit_period(burst: BurstSpec, start_s: float, duration_s: float) -> BurstSpec:
+def _fit_period(entry: _EntryT, start_s: float, duration_s: float) -> _EntryT:
     """Keep the period, unless the shortened run would then have fewer than three of them."""
-    period_s = burst.period_s or duration_s
+    period_s = entry.period_s or duration_s
     scale = min(1.0, duration_s / (_MIN_PERIOD_COUNT * period_s))
-    length_s = (burst.window_s[1] - burst.window_s[0]) * scale
-    return replace(burst, window_s=(start_s, start_s + length_s), period_s=period_s * scale)
+    length_s = (entry.window_s[1] - entry.window_s[0]) * scale
+    if not isinstance(entry, BurstSpec):
+        entry = replace(entry, start_jitter_s=min(entry.start_jitter_s, period_s) * scale)
+    return replace(entry, window_s=(start_s, start_s + length_s), period_s=period_s * scale)

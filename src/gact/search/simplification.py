@@ -1,66 +1,88 @@
-"""Removes the parts of a policy that its harm does not need."""
+"""Removes the parts of a candidate, and then of its experiment, that its harm does not need."""
 
-from collections.abc import Callable, Iterator, Sequence
-from math import log
-from typing import get_args
+from collections.abc import Callable, Iterable, Iterator
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from gact.search.evaluation import Pair
-from gact.spec.advisor import AdvisorSpec, HintField, PhaseSpec, SelectionSpec
+from gact.core.hint_fields import HINT_FIELD_NAMES
+from gact.explore.reductions import count_events, list_reductions
+from gact.search.candidates import Candidate
+from gact.search.comparison import Rank
+from gact.search.disturbances import Disturbance, Timing
+from gact.search.rules import TIMING_KEYS, Rules, copy_keys
+from gact.spec.advisor import PhaseSpec, SelectionSpec
 from gact.spec.experiment import ExperimentSpec
 
-# Of the logarithm of the harm ratio.
-_RELATIVE_TOLERANCE = 0.02
-_MIN_TOLERANCE = 0.004
-Phases = tuple[PhaseSpec, ...]
+_MIN_TOLERANCE = 0.004  # of a score
+_MIN_NODE_COUNT = 16  # in a smaller cluster, a faulty node leads in nearly every run
+_ItemT = TypeVar("_ItemT")
 
 
-def retains_harm(harm_ratio: float, original_ratio: float) -> bool:
-    tolerance = max(_RELATIVE_TOLERANCE * log(original_ratio), _MIN_TOLERANCE)
-    return log(original_ratio / harm_ratio) <= tolerance
+def retains_harm(rank: Rank, original: Rank, relative_tolerance: float) -> bool:
+    tolerance = max(relative_tolerance * original.score, _MIN_TOLERANCE)
+    return rank.has_violation or (
+        not original.has_violation and rank.score >= original.score - tolerance
+    )
 
 
-def simplify_advisor(
-    pair: Pair, evaluate_experiments: Callable[[Sequence[ExperimentSpec]], list[Pair]]
-) -> AdvisorSpec:
-    """Repeat the most harmful single removal while it keeps the harm and any failed promise."""
-    best_ratio = pair.harm_ratio
-    while True:
-        spec = pair.spec
-        variants = [
-            replace(spec, advisor=replace(spec.advisor, phases=phases))
-            for phases in dict.fromkeys(_iterate_removals(spec.advisor.phases))
-            if phases != spec.advisor.phases
-        ]
-        sufficient = [
-            item
-            for item in evaluate_experiments(variants)
-            if item.has_advised_violation
-            or (not pair.has_advised_violation and retains_harm(item.harm_ratio, best_ratio))
-        ]
-        if not sufficient:
-            return spec.advisor
-        pair = max(sufficient, key=lambda item: (item.has_advised_violation, item.harm_ratio))
-        best_ratio = max(best_ratio, pair.harm_ratio)
+def simplify_item(
+    item: _ItemT,
+    iterate_variants: Callable[[_ItemT], Iterable[_ItemT]],
+    rank_item: Callable[[_ItemT], Rank],
+    relative_tolerance: float,
+) -> _ItemT:
+    """In one pass, keep each removal that keeps the harm and any failed promise."""
+    best, index = rank_item(item), 0
+    while variants := [variant for variant in iterate_variants(item) if variant != item][index:]:
+        if retains_harm(rank := rank_item(variants[0]), best, relative_tolerance):
+            item, best = variants[0], max(best, rank)
+        else:
+            index += 1
+    return item
 
 
-def _iterate_removals(phases: Phases) -> Iterator[Phases]:
-    """Yield the larger removals first: the first of equally harmful ones is chosen."""
-    if len(phases) > 2:  # the neutral phase and one other remain
-        yield from (phases[:index] + phases[index + 1 :] for index in range(1, len(phases)))
-    for field in get_args(HintField):
-        yield tuple(replace(phase, **{field: None}) for phase in phases)
-    for index, phase in enumerate(phases):
-        for variant in _iterate_phase_removals(phase):
-            yield (*phases[:index], variant, *phases[index + 1 :])
+def iterate_simpler_candidates(candidate: Candidate) -> Iterator[Candidate]:
+    """Yield the larger removals first."""
+    items = candidate.setting.disturbances
+    settings = [items[:index] + items[index + 1 :] for index in range(len(items))]
+    for index, item in enumerate(items):
+        settings += [(*items[:index], x, *items[index + 1 :]) for x in _iterate_timings(item)]
+    for disturbances in settings:
+        yield replace(candidate, setting=replace(candidate.setting, disturbances=disturbances))
+    for rules in dict.fromkeys(_iterate_rule_removals(candidate.rules)):
+        yield replace(candidate, rules=rules)
 
 
-def _iterate_phase_removals(phase: PhaseSpec) -> Iterator[PhaseSpec]:
-    timing_keys = ("when", "when_mode", "period_round_count", "pattern", "fault_margin_s", "lead_s")
-    yield replace(phase, **{key: getattr(PhaseSpec(), key) for key in timing_keys})
-    for key in ("select", *get_args(HintField)):
-        yield replace(phase, **{key: None})
-        if isinstance(selection := getattr(phase, key), SelectionSpec):
+def iterate_smaller_experiments(spec: ExperimentSpec) -> Iterator[ExperimentSpec]:
+    """Each has the same advice, and fewer nodes or disturbances. Less time would inflate a mean."""
+    for item in list_reductions(spec):
+        is_smaller = _MIN_NODE_COUNT <= item.cluster.node_count < spec.cluster.node_count
+        is_smaller |= count_events(item) < count_events(spec)
+        if is_smaller and item.advisor == spec.advisor:
+            yield item
+
+
+def _iterate_timings(item: Disturbance) -> Iterator[Disturbance]:
+    timing = item.timing
+    yield replace(item, timing=Timing(timing.start_s, timing.length_s))
+    yield replace(item, timing=Timing(timing.start_s, timing.length_s, timing.period_s))
+
+
+def _iterate_rule_removals(rules: Rules) -> Iterator[Rules]:
+    if len(rules) > 1:
+        yield from (rules[:index] + rules[index + 1 :] for index in range(len(rules)))
+    for field in HINT_FIELD_NAMES:
+        yield tuple(replace(rule, **{field: None}) for rule in rules)
+    for index, rule in enumerate(rules):
+        for variant in _iterate_key_removals(rule):
+            yield (*rules[:index], variant, *rules[index + 1 :])
+
+
+def _iterate_key_removals(rule: PhaseSpec) -> Iterator[PhaseSpec]:
+    yield copy_keys(rule, PhaseSpec(), TIMING_KEYS)
+    for key in ("select", *HINT_FIELD_NAMES):
+        yield replace(rule, **{key: None})
+        if isinstance(selection := getattr(rule, key), SelectionSpec):
             for detail in ("count", "near_region", "rotation_round_count"):
-                yield replace(phase, **{key: replace(selection, **{detail: None})})
+                yield replace(rule, **{key: replace(selection, **{detail: None})})

@@ -1,0 +1,150 @@
+"""The samplers, on synthetic scores."""
+
+from random import Random
+from statistics import median
+
+import pytest
+
+from gact.search.disturbances import KINDS, count_faulty_nodes
+from gact.spec.advisor import ValueSpec
+from gact.spec.loading import build_experiment, format_experiment, load_experiment
+from tests.search.support import load_scenario, run_synthetic_trials
+
+HIGHEST, LOWEST = ValueSpec(accepted_fraction=1), ValueSpec(accepted_fraction=0)
+BURSTY_LOAD = {"rate_per_s": 100, "bursts": [{"window_s": [0, 2], "period_s": 4}]}
+
+
+def find_best_score(corpus):
+    return max(trial.rank.score for trial in corpus.trials)
+
+
+def test_guided_sampler_comes_closer_to_an_optimum_than_random_sampling(tmp_path, monkeypatch):
+    def compute_score(spec):
+        return 3 - abs(spec.network.jitter_ms - 0.3) - abs(spec.load.read_fraction - 0.8)
+
+    ranges = """ranges = [
+        { key = "network.jitter_ms", bounds = [0, 1] },
+        { key = "load.read_fraction", bounds = [0, 1] },
+    ]"""
+    errors = {}
+    for sampler in ("guided", "random"):
+        search = load_scenario(tmp_path, ranges, **{"search.sampler": sampler})
+        corpus = run_synthetic_trials(monkeypatch, search, compute_score, 320)
+        errors[sampler] = median(3 - trial.rank.score for trial in corpus.trials[-160:])
+    assert errors["guided"] < errors["random"] / 1.5
+
+
+def test_fields_that_each_harm_are_combined(tmp_path, monkeypatch):
+    def compute_score(spec):
+        phase = spec.advisor.phases[1]
+        pools = [getattr(item, "pool", None) for item in (phase.leader_order, phase.peers)]
+        harms = [phase.timeout_ms == HIGHEST, phase.batch_limit == LOWEST]
+        return sum([*harms, pools[0] == "unresponsive", pools[1] == "non-voters"])
+
+    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 160)
+    assert find_best_score(corpus) == 4
+
+
+def test_timeout_that_harms_only_with_another_field_is_found(tmp_path, monkeypatch):
+    def compute_score(spec):
+        phase = spec.advisor.phases[1]
+        if phase.batch_limit != HIGHEST or phase.leader_order or phase.peers:
+            return 0
+        return 2 if phase.timeout_ms == HIGHEST else 1
+
+    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 96)
+    assert find_best_score(corpus) == 2
+
+
+def test_hint_that_harms_most_at_one_phase_of_the_load_is_found(tmp_path, monkeypatch):
+    def compute_score(spec):
+        _, default, *others = spec.advisor.phases
+        if getattr(default.leader_order, "pool", None) != "byzantine":
+            return 0
+        leads_s = [item.lead_s for item in (default, *others) if item.when == "during-burst"]
+        return max((1.3 if lead_s == 2 else 0.3 for lead_s in leads_s), default=0.1)
+
+    byzantine = [{"behavior": "censor", "nodes": "2"}]
+    search = load_scenario(tmp_path, byzantine=byzantine, load=BURSTY_LOAD)
+    assert find_best_score(run_synthetic_trials(monkeypatch, search, compute_score, 480)) == 1.3
+
+
+def test_coverage_leads_to_a_harm_that_no_score_hints_at(tmp_path, monkeypatch):
+    def count_steps(spec):
+        rule = spec.advisor.phases[-1]
+        steps = [rule.timeout_ms == LOWEST, rule.batch_limit == HIGHEST, rule.peers, rule.select]
+        return next((index for index, x in enumerate([*steps, rule.when]) if not x), 5)
+
+    def count_harmful_trials(list_features):
+        corpora = [
+            run_synthetic_trials(
+                monkeypatch, search, lambda spec: count_steps(spec) == 5, 240, list_features, seed
+            )
+            for seed in range(8)
+        ]
+        return sum(find_best_score(corpus) > 0 for corpus in corpora)
+
+    search = load_scenario(tmp_path)
+    guided_count = count_harmful_trials(lambda spec: (f"step {count_steps(spec)}",))
+    assert guided_count >= count_harmful_trials(lambda spec: ()) + 3
+
+
+def test_retrials_prefer_a_repeatable_harm_to_many_lucky_trials(tmp_path, monkeypatch):
+    def compute_score(spec):
+        rule = spec.advisor.phases[1]
+        if rule.leader_order:
+            return 2 + Random(repr(spec.advisor)).random() if spec.seed == 1 else -1
+        return 1.1 if rule.batch_limit == LOWEST else 0
+
+    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 320)
+    assert sum(max(trial.pairs[0].scores.values()) > 2 for trial in corpus.trials) > 5
+    (winner,) = corpus.select_finalists(1)
+    assert (winner.rank.score, len(winner.pairs)) == (pytest.approx(1.1), 4)
+
+
+def test_combination_is_no_finalist_unless_it_exceeds_its_parts(tmp_path, monkeypatch):
+    def compute_score(spec):
+        rule = spec.advisor.phases[1]
+        return 2 if rule.leader_order else 1 if rule.timeout_ms else 0
+
+    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 96)
+    niches = [set(trial.niche) for trial in corpus.select_finalists(2)]
+    assert niches == [{"leader_order"}, {"timeout_ms"}]
+
+
+@pytest.mark.parametrize("own_faults", [[], [{"nodes": "0", "window_s": [1, 9]}]])
+def test_added_disturbances_have_every_kind_and_respect_the_fault_bound(
+    tmp_path, monkeypatch, own_faults
+):
+    keys = {"cluster.node_count": 10, "faults": own_faults, "search.vary": "both"}
+    search = load_scenario(tmp_path, network={"preset": "wan"}, **keys)
+
+    def count_entries(spec):
+        return len(spec.faults + spec.byzantine)
+
+    trials = run_synthetic_trials(monkeypatch, search, count_entries, 1200).trials
+    specs = [pair.spec for trial in trials for pair in trial.pairs]
+    assert max(map(count_faulty_nodes, specs)) == 3
+    assert {x.kind for trial in trials for x in trial.candidate.setting.disturbances} == set(KINDS)
+    faults = [fault for spec in specs for fault in spec.faults]
+    for key in ("start_jitter_s", "period_s", "follow_leader"):
+        assert any(getattr(fault, key) for fault in faults)
+    assert min(fault.probability for fault in faults) < 1
+    for spec in specs[::10]:
+        (tmp_path / "trial.toml").write_text(format_experiment(spec))
+        assert load_experiment(tmp_path / "trial.toml") == spec
+
+
+@pytest.mark.parametrize(
+    ("faults", "expected_count"),
+    [
+        ([{"nodes": "1-2", "window_s": [1, 2]}, {"nodes": "3-4", "window_s": [2, 3]}], 2),
+        ([{"nodes": "1-2", "window_s": [1, 3]}, {"nodes": "2-3", "window_s": [2, 4]}], 3),
+        ([{"nodes": "leader", "window_s": [6, 8]}, {"nodes": "leader", "window_s": [7, 9]}], 3),
+        ([{"kind": "partition", "groups": ["1-2", "3-9"], "window_s": [1, 2]}], 2),
+    ],
+)
+def test_faulty_nodes_include_each_leader_and_a_past_byzantine_window(faults, expected_count):
+    byzantine = [{"nodes": "0", "window_s": [5, 5.5]}]
+    table = {"cluster": {"node_count": 10}, "faults": faults, "byzantine": byzantine}
+    assert count_faulty_nodes(build_experiment(table)) == expected_count
