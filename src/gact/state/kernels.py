@@ -206,7 +206,7 @@ def copy_results(
     result_lengths: NDArray[np.uint32],
     result_locations: IntArray,
     count: int,
-    values: ByteArray,
+    values: bytes,
 ) -> int:
     for index in range(count):
         location = result_locations[index]

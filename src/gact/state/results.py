@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.arrays import IntArray
+from gact.arrays import IntArray, allocate_bytes
 from gact.byte_ranges import has_ranges, join_ranges, list_ranges
 from gact.crypto.hashing import DIGEST_BYTES
 from gact.state import result_row
@@ -76,10 +76,10 @@ class ResultTable(Struct, frozen=True, array_like=True, gc=False):
         # Slicing takes time per entry, whereas the kernel needs a copy of all values.
         if has_ranges(self.values) and len(self.values) > MAX_COPIED_BYTES * len(rows):
             return self._slice_columns(rows, offsets[indexes.clip(0)])
-        columns = [np.empty(size_bytes, np.uint8) for size_bytes in sizes.tolist()]
+        columns = list(map(allocate_bytes, sizes.tolist()))
         sources = self.read_counts, self.value_lengths, bytes(self.values) if sizes[2] else b""
         result_kernels.copy_columns(rows, indexes, len(rows), offsets, *sources, *columns)
-        return ResultTable(rows.tobytes(), *[column.tobytes() for column in columns])
+        return ResultTable(rows.tobytes(), *columns)
 
     def _slice_columns(self, rows: IntArray, offsets: IntArray) -> "ResultTable":
         """Return a table of `rows`, which start at `offsets` in this table's three columns."""

@@ -1,10 +1,8 @@
 """The mutable key-value table. Each value stays where it is: in a snapshot or in a request."""
 
-import ctypes
-
 import numpy as np
 
-from gact.arrays import IntArray
+from gact.arrays import IntArray, allocate_bytes
 from gact.state import key_row, request_row
 from gact.state.compiled import kernels
 from gact.state.digests import Snapshot
@@ -12,11 +10,6 @@ from gact.state.key_index import KeyIndex
 from gact.state.requests import RequestTable
 from gact.state.snapshots import CHUNK_BYTES, Columns
 from gact.state.value_sources import Reads, ValueChunks, ValueSource, get_address
-
-_allocate_bytes = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
-    ("PyBytes_FromStringAndSize", ctypes.pythonapi)
-)
-"""With None, it returns uninitialized `bytes`, which their creator may fill before any use."""
 
 
 class Table:
@@ -63,7 +56,7 @@ class Table:
         lengths = self._index.get_column(key_row.VALUE_LENGTH)[1:].astype("<u4")
         chunks, cursor, remaining_bytes = [], np.array([1, 0, 0], np.int64), int(lengths.sum())
         while cursor[0] < id_count:
-            chunk = _allocate_bytes(None, min(remaining_bytes, CHUNK_BYTES))
+            chunk = allocate_bytes(min(remaining_bytes, CHUNK_BYTES))
             remaining_bytes -= kernels.export_chunk(rows, id_count, addresses, chunk, cursor)
             if chunk:
                 chunks.append(chunk)

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from gact.arrays import IntArray
+from gact.arrays import IntArray, allocate_bytes
 from gact.byte_ranges import ByteRange, join_ranges
 from gact.state import request_row
 from gact.state.commands import NO_VALUE
@@ -64,9 +64,9 @@ class ValueSource:
 
     def copy_values(self, lengths: NDArray[np.uint32], locations: IntArray) -> bytes:
         chunks, count = self._load_chunks(), len(lengths)
-        values = np.empty(kernels.measure_results(lengths, count), np.uint8)
+        values = allocate_bytes(kernels.measure_results(lengths, count))
         kernels.copy_results(chunks.addresses, lengths, locations, count, values)
-        return values.tobytes()
+        return values
 
 
 class _Values:
@@ -110,6 +110,9 @@ class Reads(Struct, frozen=True):
 
     def list_address_arrays(self) -> tuple[IntArray, ...]:
         return (self.locations,)
+
+    def copy_values(self, results: slice) -> bytes:
+        return self.source.copy_values(self.lengths[results], self.locations[results])
 
     def defer_values(self, results: slice) -> bytes:
         """Return the joined values of `results`, which are copied at each use."""
