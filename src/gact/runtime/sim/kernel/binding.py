@@ -166,10 +166,14 @@ def _type_table(_: Any, table: Any) -> Any:
 
 def _select_prefetch(array: Any, flat_index: int) -> Any:
     size_bytes = _numba.np.numpy_support.as_dtype(array.dtype).itemsize
+    # An item that may span two lines gets both, and a longer one its first two.
+    last_offset = min(size_bytes - 1, layout.LINE_BYTES) if layout.LINE_BYTES % size_bytes else 0
 
     def prefetch_item(array: Any, flat_index: int) -> Any:
-        for offset in range(0, size_bytes, 64):
-            prefetch_memory(int(array.ctypes.data) + flat_index * size_bytes + offset)
+        address = int(array.ctypes.data) + flat_index * size_bytes
+        prefetch_memory(address)
+        if last_offset:
+            prefetch_memory(address + last_offset)
 
     return prefetch_item
 

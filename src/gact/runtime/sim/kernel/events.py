@@ -14,6 +14,7 @@ from gact.runtime.sim.kernel.layout import (
     NO_OBJECT,
     NONE,
     PAGE_LINK,
+    SLOT_COUNT,
     WORD_COUNT,
     Arrays,
 )
@@ -94,6 +95,11 @@ def pop_event(arrays: Arrays, end_us: int) -> int:
         arrays.occupancy[run.word] = bits & (bits - 1)
     _prefetch_next_event(arrays)
     return index
+
+
+def has_current_event(arrays: Arrays) -> bool:
+    """Whether a further event has the time of the last one that was popped."""
+    return bool(arrays.slots[arrays.run[0].event_us & (SLOT_COUNT - 1), 0] != NONE)
 
 
 def _prefetch_next_event(arrays: Arrays) -> None:

@@ -13,6 +13,7 @@ from gact.faults import links
 
 NONE = -1
 NO_OBJECT, TIMER_OBJECT = 0, 1
+LINE_BYTES = 64  # of the processor's caches
 INPUT_HASH_MASK = 63  # see `prefetch`
 ADDRESS_BITS = 20
 """A retained message is stored as its object id << ADDRESS_BITS | its signer."""
@@ -118,7 +119,7 @@ FIRST_IMMEDIATE = MAX_DEPTH * VALUE_COUNT  # in `values`; see `instructions`
 AT_START, IN_PYTHON = -1, -2  # a frame's positions outside a program
 # A row of `call_log` has these columns, and then the routine's results.
 CALL_START, CALL_STOP, CALL_OUTCOME, CALL_FIRST_RESULT = range(4)
-CALL_WIDTH = 66  # RETURN_VALUES fills three columns at a time
+CALL_WIDTH = 78  # RETURN_VALUES fills three columns at a time
 
 # A disk's log has rows of (operation's object id, kind, height).
 (
@@ -162,6 +163,22 @@ def _create_dtype(integers: str, floats: str = "", small_integers: str = "") -> 
     return np.dtype(fields, align=True)
 
 
+def _join_lines(*lines: np.dtype[Any]) -> np.dtype[Any]:
+    """Return a record in which each of `lines` is one cache line."""
+    if (size_bytes := max(line.itemsize for line in lines)) > LINE_BYTES:
+        raise ValueError(f"a line has {size_bytes} bytes, expected at most {LINE_BYTES}")
+    fields = [
+        (name, field[0], LINE_BYTES * index + field[1])
+        for index, line in enumerate(lines)
+        for name, field in (line.fields or {}).items()
+    ]
+    names, formats, offsets = zip(*fields, strict=True)
+    size_bytes = LINE_BYTES * len(lines)
+    table: Any = {"names": names, "formats": formats, "offsets": offsets, "itemsize": size_bytes}
+    dtype: np.dtype[Any] = np.dtype(table, align=True)
+    return dtype
+
+
 RUN = _create_dtype(
     # The event that is being handled, and how far its program got.
     "is_pending node time_us sender message signer depth call_effect_count "
@@ -177,23 +194,39 @@ RUN = _create_dtype(
     "host_count connect_us congestion_control",
     "loss_fraction host_disk_bytes_per_us",
 )
-PROCESS = _create_dtype(
-    # `state` is NONE while the node is down. `clock_us` is when it has finished its work so far,
-    # and it starts no work at or after `hold_us`.
-    "state clock_us hold_us deadline_us timer_us later_timer_us reported_round "
-    "unsynced_bytes fsync_delay_us control_end_us busy_until_us last_arrival_us bulk_end_us "
-    "bulk_queued_us checkpoint_delay_us held_bytes crash_us proposal_key timeout_key "
-    "evaluation_us report_end inbox_due_us",
-    "disk_bytes_per_us cpu_time_factor",
-    "hint_count disk_count is_disk_full disk_class region is_throttled bulk_first "
-    "bulk_last incarnation is_compacted held_first held_last last_destination arrival_row "
-    "host_index link_fault_count first_report last_report "
-    "has_synced drift_ppm inbox_first inbox_last",
+PROCESS = _join_lines(
+    # Each step uses the first two lines, and a sender the first line of each destination. `state`
+    # is NONE while the node is down. `clock_us` is when it has finished its work so far, and it
+    # starts no work at or after `hold_us`.
+    _create_dtype(
+        "state clock_us hold_us deadline_us timer_us",
+        "cpu_time_factor",
+        "region link_fault_count host_index drift_ppm",
+    ),
+    _create_dtype(
+        "inbox_due_us later_timer_us report_end reported_round evaluation_us",
+        "",
+        "has_synced first_report last_report hint_count disk_count is_disk_full",
+    ),
+    _create_dtype(  # sending
+        "control_end_us busy_until_us last_arrival_us bulk_end_us bulk_queued_us",
+        "",
+        "is_throttled bulk_first bulk_last last_destination arrival_row",
+    ),
+    _create_dtype(  # voting
+        "unsynced_bytes fsync_delay_us checkpoint_delay_us proposal_key timeout_key",
+        "disk_bytes_per_us",
+        "disk_class incarnation is_compacted",
+    ),
+    _create_dtype("held_bytes crash_us", "", "held_first held_last inbox_first inbox_last"),
 )
-EVENT = _create_dtype(
-    "time_us departure_us", "", "next kind stage destination sender signer message tag"
+EVENT = _join_lines(
+    _create_dtype(
+        "time_us departure_us delay_us duration_us",
+        "",
+        "next kind stage destination sender signer message tag",
+    )
 )
-TRANSIT = _create_dtype("delay_us duration_us send_us")
 CONNECTION = _create_dtype(  # see `tcp_model.ConnectionState`
     "flight_us last_arrival_us",  # the latter only on a data connection
     "",
@@ -218,7 +251,6 @@ class Arrays(Struct):
     run: NDArray[Any]  # one RUN
     processes: NDArray[Any]  # a PROCESS per address
     events: NDArray[Any]
-    transits: NDArray[Any]  # a TRANSIT per event, set only if the message is bulk or has stages
     free_events: NDArray[np.int32]  # a stack
     slots: NDArray[np.int32]  # rows of (first event, last event)
     buckets: NDArray[np.int32]  # rows of (first, next) positions in `pages`
@@ -265,8 +297,8 @@ class Arrays(Struct):
 
 def allocate_array(shape: Sequence[int], dtype: np.dtype[Any]) -> NDArray[Any]:
     """Return zeros that start a cache line."""
-    buffer = np.zeros(prod(shape) * dtype.itemsize + 64, np.uint8)
-    return np.ndarray(shape, dtype, buffer, -buffer.ctypes.data % 64)
+    buffer = np.zeros(prod(shape) * dtype.itemsize + LINE_BYTES, np.uint8)
+    return np.ndarray(shape, dtype, buffer, -buffer.ctypes.data % LINE_BYTES)
 
 
 def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> Arrays:
@@ -278,7 +310,6 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         run=np.zeros(1, RUN),
         processes=allocate_array([address_count], PROCESS),
         events=np.zeros(0, EVENT),
-        transits=np.zeros(0, TRANSIT),
         free_events=np.zeros(0, np.int32),
         slots=np.full((SLOT_COUNT, 2), NONE, np.int32),
         buckets=np.full((BUCKET_COUNT, 2), NONE, np.int32),

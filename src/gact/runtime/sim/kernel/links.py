@@ -5,7 +5,7 @@ has the classes of messages, and which of them wait for which.
 """
 
 from gact.runtime.sim.kernel import layout
-from gact.runtime.sim.kernel.events import create_event, free_event, push_event
+from gact.runtime.sim.kernel.events import create_event, free_event, has_current_event, push_event
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.runtime.sim.kernel.propagation import draw_arrival_us, draw_delay_us
 from gact.runtime.sim.kernel.windows import pass_window
@@ -39,10 +39,9 @@ def send_copy(
     index = create_event(arrays, layout.MESSAGE, destination)
     event = arrays.events[index]
     event.sender, event.signer, event.message = source, signer, message
-    if is_bulk or run.first_stage != layout.DELIVERED:
-        arrays.transits[index].delay_us, arrays.transits[index].duration_us = delay_us, duration_us
+    event.delay_us, event.duration_us = delay_us, duration_us
     if is_bulk:
-        event.departure_us, arrays.transits[index].send_us = start_us, time_us
+        event.departure_us, event.time_us = start_us, time_us
         _queue_bulk_copy(arrays, source, index)
     else:
         if is_control:
@@ -50,38 +49,34 @@ def send_copy(
         else:
             link_time.send_priority_message(process, start_us, duration_us)
         event.departure_us = start_us + duration_us
-        _schedule_departure(arrays, index, time_us, duration_us, delay_us)
+        _schedule_departure(arrays, index, time_us)
 
 
-def _schedule_departure(
-    arrays: Arrays, index: int, send_us: int, link_us: int, delay_us: int
-) -> None:
+def _schedule_departure(arrays: Arrays, index: int, send_us: int) -> None:
     """The event has the time at which its sender's link alone would let it leave."""
     event = arrays.events[index]
     source, destination = event.sender, event.destination
     size_bytes = arrays.objects[event.message].size_bytes
     if not is_control_message(source, destination, arrays.run[0].node_count, size_bytes):
         event.departure_us = pass_window(
-            arrays, source, destination, size_bytes, send_us, link_us, event.departure_us
+            arrays, source, destination, size_bytes, send_us, event.duration_us, event.departure_us
         )
     if event.departure_us == NONE:
         free_event(arrays, index)
         return
     event.stage, time_us = arrays.run[0].first_stage, event.departure_us
     if event.stage != layout.LEAVING:
-        time_us = draw_arrival_us(arrays, source, destination, size_bytes, time_us + delay_us)
+        time_us += event.delay_us
+        time_us = draw_arrival_us(arrays, source, destination, size_bytes, time_us)
     push_event(arrays, time_us, index)
 
 
 def _queue_bulk_copy(arrays: Arrays, source: int, index: int) -> None:
-    process, event, duration_us = (
-        arrays.processes[source],
-        arrays.events[index],
-        arrays.transits[index].duration_us,
-    )
+    """While it waits, the event's `time_us` is when it was sent."""
+    process, event = arrays.processes[source], arrays.events[index]
     event.kind = layout.LISTED
     is_first = process.bulk_first == NONE
-    link_time.queue_bulk_message(process, event.departure_us, duration_us, is_first)
+    link_time.queue_bulk_message(process, event.departure_us, event.duration_us, is_first)
     if is_first:
         process.bulk_first = index
         push_event(arrays, process.bulk_end_us, create_event(arrays, layout.BULK_END, source))
@@ -96,22 +91,23 @@ def finish_bulk_copies(arrays: Arrays, source: int, now_us: int) -> None:
         index = process.bulk_first
         event = arrays.events[index]
         event.kind, event.departure_us = layout.MESSAGE, process.bulk_end_us
-        process.bulk_queued_us -= arrays.transits[index].duration_us
+        process.bulk_queued_us -= event.duration_us
         process.bulk_first = event.next
         if event.next != NONE:
+            following = arrays.events[event.next]
             link_time.start_next_bulk_message(
-                process,
-                arrays.events[event.next].departure_us,
-                arrays.transits[event.next].duration_us,
+                process, following.departure_us, following.duration_us
             )
-        transit = arrays.transits[index]
-        _schedule_departure(arrays, index, transit.send_us, transit.duration_us, transit.delay_us)
+        _schedule_departure(arrays, index, event.time_us)
     if process.bulk_first != NONE:
         push_event(arrays, process.bulk_end_us, create_event(arrays, layout.BULK_END, source))
 
 
-def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
-    """Pass the links of the event's stage. Several senders share them, so this is in time order."""
+def forward_message(arrays: Arrays, index: int, now_us: int) -> bool:
+    """Pass the links of the event's stage. Several senders share them, so this is in time order.
+
+    Return True if the message is the next event and is delivered now. It is then not queued again.
+    """
     run, event, address_count = arrays.run[0], arrays.events[index], len(arrays.processes)
     costs, is_leaving = arrays.objects[event.message], event.stage == layout.LEAVING
     source_host = arrays.processes[event.sender].host_index
@@ -120,7 +116,7 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
     if host_index != NONE and source_host != destination_host:
         host_link = 2 * (address_count + host_index) + is_leaving
     own_link = NONE if is_leaving else address_count + event.destination
-    first_byte_us, end_us = now_us - arrays.transits[index].duration_us, now_us
+    first_byte_us, end_us = now_us - event.duration_us, now_us
     for link in (host_link, own_link):
         if link == NONE:
             continue
@@ -137,14 +133,16 @@ def forward_message(arrays: Arrays, index: int, now_us: int) -> None:
         )
         if passed_us == DROPPED:
             free_event(arrays, index)
-            return
+            return False
         end_us = max(end_us, passed_us)
     if is_leaving:
-        transit = arrays.transits[index]
         if host_link != NONE:
             link_us = int(costs.size_bytes / arrays.link_bytes_per_us[host_link])
-            transit.duration_us = max(transit.duration_us, link_us)
-        end_us += transit.delay_us
+            event.duration_us = max(event.duration_us, link_us)
+        end_us += event.delay_us
         end_us = draw_arrival_us(arrays, event.sender, event.destination, costs.size_bytes, end_us)
     event.stage = layout.ARRIVING if is_leaving else layout.DELIVERED
+    if not is_leaving and end_us == now_us and not has_current_event(arrays):
+        return True
     push_event(arrays, end_us, index)
+    return False

@@ -156,8 +156,8 @@ def _begin_event(arrays: Arrays, index: int) -> bool:
     run, event = arrays.run[0], arrays.events[index]
     node, kind, time_us = event.destination, event.kind, run.time_us
     is_input = kind == layout.MESSAGE
-    if is_input and event.stage != layout.DELIVERED:
-        links.forward_message(arrays, index, time_us)
+    has_links = is_input and event.stage != layout.DELIVERED
+    if has_links and not links.forward_message(arrays, index, time_us):
         return False
     if kind == layout.REPORT_ARRIVAL:
         reports.receive_report(arrays, node, event.tag)

@@ -15,6 +15,7 @@ from gact.runtime.sim.kernel import layout
 from gact.runtime.sim.kernel.layout import NONE, Arrays
 
 MAX_EVENT_COUNT = 1 << 26
+_ADJACENT_TIMER_COUNT = 23  # have the first columns, because many steps load all timers
 _ARRAY_NAMES = Arrays.__struct_fields__
 _INTERNAL_REASONS = (layout.NEEDS_SPACE, layout.HAS_FAILED)
 _Named = Register | Variable[Any] | Table | Routine
@@ -61,7 +62,7 @@ class Kernel:
             arrays.processes[name] = NEVER
         arrays.processes["arrival_row"][node_count:] = range(address_count - node_count)
         self.columns: dict[int, dict[_Named, int]] = {NONE: {}}  # by scope
-        self.run["column_count"] = 1  # so that a column is never false
+        self.run["column_count"] = _ADJACENT_TIMER_COUNT + 1  # no column is 0, which is false
         self._item_count = self._disk_operation_count = 0
         self._call_count = self._call_effect_count = 0
         self.reserve_space(16, 4)
@@ -119,8 +120,13 @@ class Kernel:
 
     def add_column(self, scope: int, item: _Named) -> int:
         """Give `item` its column in every node. `scope` is a routine's column, or NONE."""
-        column = self.columns[scope][item] = int(self.run["column_count"])
-        self.run["column_count"] += 1
+        is_timer = isinstance(item, Timer) and scope == NONE
+        if is_timer and self.run["timer_count"] < _ADJACENT_TIMER_COUNT:
+            column = int(self.run["timer_count"]) + 1
+        else:
+            column = int(self.run["column_count"])
+            self.run["column_count"] += 1
+        self.columns[scope][item] = column
         columns = self.grow_array("columns", column + 1)
         registers = self.grow_array("registers", len(columns), axis=1)
         if isinstance(item, Routine):
@@ -140,7 +146,7 @@ class Kernel:
                 self.run["arena_margin"] += size + 1
         else:
             registers[:, column] = columns["initial"][column] = item.initial
-        if isinstance(item, Timer) and scope == NONE:
+        if is_timer:
             columns["timer"][self.run["timer_count"]] = column
             self.run["timer_count"] += 1
         return column
@@ -203,7 +209,6 @@ class Kernel:
             if 2 * count + margin > MAX_EVENT_COUNT:
                 raise RunError(f"more than {count} simulated messages are in flight at once")
             events = self.grow_array("events", count + margin)
-            self.grow_array("transits", len(events))
             self._add_free_events(count, len(events))
         if run["free_report_count"] < margin:
             count = len(self.arrays.pending_reports)
