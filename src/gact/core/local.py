@@ -22,7 +22,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 MIN_INTEGER, MAX_INTEGER = -(1 << 63), (1 << 63) - 1
-MAX_CALL_VALUE_COUNT = 60
+MAX_CALL_VALUE_COUNT = 72
 """The most arguments, and the most results, of one call of a routine."""
 
 

@@ -16,7 +16,14 @@ from gact.core.waits import WaitCounts
 from gact.guard.intervals import Usage
 from gact.guard.omissions import SessionActivity, add_block, count_omitted_blocks, take_omission
 from gact.guard.policy import Policy
-from gact.guard.waits import Source, WaitHistory, WaitSums, add_block_waits
+from gact.guard.waits import (
+    ActiveGroups,
+    Source,
+    WaitHistory,
+    WaitSums,
+    add_block_waits,
+    split_sums,
+)
 
 
 class BlockHistory(Struct, frozen=True, gc=False):
@@ -30,7 +37,8 @@ class BlockEvents(Struct, frozen=True, gc=False):
     has_committed: bool
     is_session_omitted: bool  # by the advised leader whose view has just ended
     omitted_block_count: int  # that a session, now served, waited after an advised leader
-    wait_sums: WaitSums | None  # once per span
+    wait_groups: ActiveGroups | None  # once per span
+    wait_counts: Sequence[int] = ()  # of those groups; local integers
 
 
 class _Block(Struct, frozen=True, gc=False):
@@ -61,8 +69,9 @@ def advance_history(
         )
     is_new_view = policy.views.starts_view(observation.round)
     item = block, is_new_view and observation.was_previous_leader_advised
-    events: BlockEvents = environment.call_routine(_HISTORY, _update_history, item, ())[0]
-    return events
+    fields, counts, _ = environment.call_routine(_HISTORY, _update_history, item, ())
+    is_session_omitted, omitted_block_count, groups = fields
+    return BlockEvents(block is not None, is_session_omitted, omitted_block_count, groups, counts)
 
 
 def _update_history(
@@ -72,17 +81,19 @@ def _update_history(
     environment: Environment,
 ) -> RoutineResult:
     (block, has_advised_view_ended), sessions, waits = item, history.sessions, history.waits
-    omitted_block_count, is_session_omitted, wait_sums = 0, False, None
+    omitted_block_count, is_session_omitted, groups = 0, False, None
+    counts: list[int] = []
     if block is not None:
         sessions = add_block(sessions, block.session_counts)
         omitted_block_count = count_omitted_blocks(sessions)
         waits = add_block_waits(waits, block.round, block.wait_counts, block.source)
         if waits.block_round // SPAN_ROUND_COUNT > history.waits.block_round // SPAN_ROUND_COUNT:
-            waits, wait_sums = replace(waits, sums=WaitSums()), waits.sums
+            groups, counts = split_sums(waits.sums)
+            waits = replace(waits, sums=WaitSums())
     if has_advised_view_ended:
         sessions, is_session_omitted = take_omission(sessions)
-    events = BlockEvents(block is not None, is_session_omitted, omitted_block_count, wait_sums)
-    return BlockHistory(sessions, waits), events, (), ()
+    fields = is_session_omitted, omitted_block_count, groups
+    return BlockHistory(sessions, waits), fields, counts, ()
 
 
 def _classify_block(policy: Policy, window_bytes: int, observation: NodeObservation) -> Source:

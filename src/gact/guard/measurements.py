@@ -72,8 +72,10 @@ def measure_interval(
 ) -> Measurement:
     """The usages describe the previous evaluation."""
     excess_wait = 0
-    if events.wait_sums is not None and "cost-budget" in policy.enabled_rules:
-        excess_wait = waits.measure_excess_wait(events.wait_sums, policy.group_count, environment)
+    if events.wait_groups is not None and "cost-budget" in policy.enabled_rules:
+        excess_wait = waits.measure_excess_wait(
+            events.wait_groups, events.wait_counts, policy.group_count, environment
+        )
     interval, readings = describe_interval(usage, local_usage, observation, excess_wait)
     coarse, (previous_entry_us, longest_ms, *balances_us), _ = environment.call_routine(
         METER, _close_interval, (policy, interval), readings

@@ -58,6 +58,13 @@ class WaitSums(Struct, frozen=True, gc=False):
     baseline_waits: _Sums = _ZEROS
 
 
+class ActiveGroups(Struct, frozen=True, gc=False):
+    """Those with a count above zero in a `WaitSums`."""
+
+    baseline: tuple[int, ...]
+    advised: tuple[int, ...]
+
+
 class WaitHistory(Struct, frozen=True, gc=False):
     block_round: int = 0
     sources: tuple[Source, ...] = _NO_SOURCES  # of the rounds up to `block_round`, newest first
@@ -85,17 +92,26 @@ def add_block_waits(
     return WaitHistory(block_round, sources[:-1], sums)
 
 
-def measure_excess_wait(sums: WaitSums, group_count: int, environment: Environment) -> int:
+def split_sums(sums: WaitSums) -> tuple[ActiveGroups, list[int]]:
+    """Return the plain part of `sums`, and the counts for `measure_excess_wait`."""
+    baseline, baseline_counts = _select_groups(sums.baseline_commands, sums.baseline_waits)
+    advised, advised_counts = _select_groups(sums.advised_commands, sums.advised_waits)
+    return ActiveGroups(baseline, advised), [sums.command_count, *baseline_counts, *advised_counts]
+
+
+def measure_excess_wait(
+    groups: ActiveGroups, counts: Sequence[int], group_count: int, environment: Environment
+) -> int:
     """Return the added wait in 1/SCALE rounds, per command of a view with the mean load.
 
-    The counts are arguments of the routine, so its items recur while the same groups are active.
+    `counts` are local integers, so the routine's items recur while the same groups are active.
     """
-    groups, counts = _select_groups(sums.baseline_commands, sums.baseline_waits)
-    environment.call_routine(METER, _update_means, groups, (sums.command_count, *counts))
-    groups, counts = _select_groups(sums.advised_commands, sums.advised_waits)
-    if not groups:
+    end = 1 + 2 * len(groups.baseline)
+    environment.call_routine(METER, _update_means, groups.baseline, counts[:end])
+    if not groups.advised:
         return 0
-    return environment.call_routine(METER, _add_excess, (group_count, groups), counts)[1][0]
+    item = group_count, groups.advised
+    return environment.call_routine(METER, _add_excess, item, counts[end:])[1][0]
 
 
 def record_round(is_leader_advised: bool, elapsed_us: int, environment: Environment) -> None:
