@@ -174,8 +174,9 @@ def _issue_grants(
         waiting_view = offers[session].waiting_view
         return max(waiting_view, uploads.demoted_views.get(session, 0)), waiting_view
 
-    sizes = mempool.list_sizes(replica.tree.tip.head_rows, uploads.last_sequences)
-    held_bytes, block_bytes = int(sizes.sum()), max(int(sizes.max(initial=0)), window_bytes)
+    tip_heads = replica.tree.tip.head_rows
+    held_bytes, largest_bytes = mempool.measure_uploads(tip_heads, uploads.last_sequences)
+    block_bytes = max(largest_bytes, window_bytes)
     share_bytes, is_overtaking = limit_bytes // (len(offers) + len(grants)), False
     for session in sorted(offers, key=get_rank):
         offer, free_bytes = offers[session], factor * limit_bytes - granted_bytes

@@ -292,6 +292,27 @@ def select_requests(
     return ~count if is_full else count
 
 
+def measure_uploads(
+    rows: IntArray,
+    order: IntArray,
+    count: int,
+    tip_heads: Int64Column,
+    last_sequences: IntArray,
+    advanced_us: IntArray,
+    sizes: IntArray,
+) -> int:
+    total_bytes = max_bytes = 0
+    for position in range(count):
+        row = order[position] * WIDTH
+        session, sequence = rows[row + SESSION], rows[row + SEQUENCE]
+        is_waiting = get_head_sequence(tip_heads, session) < sequence <= last_sequences[session]
+        if is_waiting and advanced_us[session] < NEVER:
+            total_bytes += rows[row + SIZE_BYTES]
+            max_bytes = max(max_bytes, rows[row + SIZE_BYTES])
+    sizes[0], sizes[1] = total_bytes, max_bytes
+    return 0
+
+
 def find_missing_sequence(
     rows: IntArray, order: IntArray, count: int, session: int, sequence: int
 ) -> int:

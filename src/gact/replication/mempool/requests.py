@@ -7,14 +7,14 @@ import numpy as np
 from msgspec import Struct
 
 from gact.arrays import IntArray
-from gact.core.environment import NEVER, Environment, Register, Slot
+from gact.core.environment import Environment, Register, Slot
 from gact.core.local import read_exact
 from gact.native.loader import KernelModule
 from gact.replication.blocks import Block
 from gact.replication.messages.clients import Refusal
 from gact.replication.shared import SharedWork
-from gact.state import head_row, request_row
-from gact.state.heads import HEAD_BYTES, view_heads
+from gact.state import request_row
+from gact.state.heads import HEAD_BYTES
 from gact.state.requests import NO_REQUESTS, RequestBuffer, RequestTable
 
 if TYPE_CHECKING:
@@ -54,18 +54,15 @@ class Mempool(Struct, frozen=True):
         rows, order = self.storage.rows, self.order
         return kernels.find_missing_sequence(rows, order, len(order), session, known_sequence + 1)
 
-    def list_sizes(self, tip_heads: bytes, last_sequences: IntArray) -> IntArray:
-        """Return the sizes of the requests that await a block, up to each session's sequence."""
-        rows = self.storage.rows
-        sessions, sequences = (
-            rows[self.order, item] for item in (request_row.SESSION, request_row.SEQUENCE)
-        )
-        is_selected = sequences > view_heads(tip_heads)[sessions, head_row.SEQUENCE]
-        is_selected &= (sequences <= last_sequences[sessions]) & (
-            self.advanced_us[sessions] < NEVER
-        )
-        sizes: IntArray = rows[self.order[is_selected], request_row.SIZE_BYTES]
-        return sizes
+    def measure_uploads(self, tip_heads: bytes, last_sequences: IntArray) -> list[int]:
+        """Return the total and the largest size of the requests that await a block.
+
+        Each session's requests count up to its item of `last_sequences`.
+        """
+        held, sizes = (self.storage.rows, self.order, len(self.order)), np.empty(2, np.int64)
+        kernels.measure_uploads(*held, tip_heads, last_sequences, self.advanced_us, sizes)
+        sizes_bytes: list[int] = sizes.tolist()
+        return sizes_bytes
 
     def add_requests(
         self,
