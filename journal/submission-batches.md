@@ -16,6 +16,9 @@ The model differs from a live node in two ways. A guard sees a backlog that lack
 refusal of a continuation, or its redirect, comes later. It is closer in one way: a batch no longer arrives with its last message, or
 crosses the node's link as one.
 
+The first version overlooked a censor with `delay_ms`, whose delay starts at the step and so grew by up to a round. A test of the guard
+found it, because leader advice was in force less often. Such a node now gets each submit at once.
+
 | Option | Why not |
 |---|---|
 | Widen the window in which messages that were sent together are merged | Each request would arrive later by half of that window, and some would miss a block |

@@ -5,9 +5,11 @@ import pytest
 from gact.runtime.sim import clients
 from tests.runtime.sim.runs import run_and_check
 
+CENSOR = {"behavior": "censor", "nodes": "f", "sessions": list(range(16)), "delay_ms": 900}
 
-@pytest.mark.parametrize("preset", ["lan", "wan"])
-def test_waiting_submits_miss_no_proposal(preset, tmp_path, monkeypatch):
+
+@pytest.mark.parametrize("tables", [{}, {"network": {"preset": "wan"}}, {"byzantine": [CENSOR]}])
+def test_waiting_submits_miss_no_proposal(tables, tmp_path, monkeypatch):
     step_counts, latencies_ms = [], []
     take_submissions = clients.ClientDriver.take_submissions
 
@@ -19,8 +21,8 @@ def test_waiting_submits_miss_no_proposal(preset, tmp_path, monkeypatch):
     for wait_us in (400_000, 0):
         monkeypatch.setattr(clients, "_compute_max_wait_us", lambda _, us=wait_us: us)
         step_counts.append(0)
-        run = run_and_check(tmp_path / str(wait_us), load={}, network={"preset": preset})
+        run = run_and_check(tmp_path / str(wait_us), load={}, **tables)
         assert run.metrics.acknowledged_count == run.metrics.offered_count
         latencies_ms.append(run.metrics.latency_mean_ms)
-    assert 2 * step_counts[0] < step_counts[1]
+    assert 1.5 * step_counts[0] < step_counts[1]
     assert latencies_ms[0] == pytest.approx(latencies_ms[1], rel=0.02)

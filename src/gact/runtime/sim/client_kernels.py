@@ -48,7 +48,7 @@ def describe_messages(
     bytes_per_us: float,
     verify_us: float,
     min_wait_us: int,
-    max_wait_us: int,
+    max_waits_us: IntArray,
     rows: IntArray,
 ) -> int:
     """Write the `rows` that `inboxes.send_submits` takes."""
@@ -61,5 +61,6 @@ def describe_messages(
         rows[row] = node_count + submits[submit + submit_row.SESSION]
         rows[row + 1], rows[row + 2] = submits[submit + submit_row.NODE], object_ids[index]
         rows[row + 4], rows[row + 5] = size_bytes, int(np.rint(cost_us))
-        rows[row + 6] = max_wait_us if is_continuation else min_wait_us
+        max_wait_us = max_waits_us[rows[row + 1]]
+        rows[row + 6] = max_wait_us if is_continuation else min(min_wait_us, max_wait_us)
     return 0

@@ -17,6 +17,7 @@ from gact.runtime.sim.costs import FRAME_BYTES, CostModel
 from gact.runtime.sim.kernel import loop
 from gact.runtime.sim.kernel.machine import Kernel
 from gact.runtime.sim.objects import ObjectTable
+from gact.spec.experiment import ExperimentSpec
 from gact.state.requests import RequestBuffer
 
 if TYPE_CHECKING:
@@ -46,14 +47,17 @@ class ClientDriver:
         kernel: Kernel,
         objects: ObjectTable,
         costs: CostModel,
+        spec: ExperimentSpec,
         config: ClusterConfig,
     ) -> None:
         self.generator = generator
         self._kernel = kernel
         self._objects = objects
-        max_wait_us = _compute_max_wait_us(config)
-        waits_us = min(_MIN_WAIT_US, max_wait_us), max_wait_us
-        self._model = kernel.node_count, FRAME_BYTES, *costs.payload_rates, *waits_us
+        waits_us = np.full(kernel.node_count, _compute_max_wait_us(config))
+        for entry in spec.draw_schedule().byzantine:
+            if entry.spec.behavior == "censor" and entry.spec.delay_ms is not None:
+                waits_us[list(entry.nodes)] = 0  # its delay counts from the step
+        self._model = kernel.node_count, FRAME_BYTES, *costs.payload_rates, _MIN_WAIT_US, waits_us
         self._submits = np.zeros((0, submit_row.WIDTH), np.int64)
         self._replace_requests(0)
 

@@ -105,7 +105,7 @@ class Simulation:
         self._objects = objects = ObjectTable(kernel)
         costs = CostModel(spec.hardware.cpu, node_count)
         self._network = Network(kernel, spec)
-        self._clients = ClientDriver(self.generator, kernel, objects, costs, config)
+        self._clients = ClientDriver(self.generator, kernel, objects, costs, spec, config)
         self._advice = AdviceDriver(advisor, kernel, objects)
         self.disks = Disks(kernel, objects, config.seed)
         self._spiller = Spiller(run_directory, config.snapshot_interval_bytes)
