@@ -10,15 +10,11 @@ from gact.runtime.sim.kernel.layout import NONE, Arrays
 from gact.transport.link_time import MAX_CONTROL_BYTES
 
 _LINE_COLUMN_COUNT = 8
-_LINE_COUNT = 64
-
-
-def mark_register(arrays: Arrays, column: int) -> None:
-    arrays.run[0].register_lines |= 1 << (column // _LINE_COLUMN_COUNT & _LINE_COUNT - 1)
+_LINE_COUNT = 32
 
 
 def load_register(arrays: Arrays, node: int, column: int) -> int:
-    mark_register(arrays, column)
+    arrays.run[0].register_lines |= 1 << (column // _LINE_COLUMN_COUNT & _LINE_COUNT - 1)
     return int(arrays.registers[node, column])
 
 

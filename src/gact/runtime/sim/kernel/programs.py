@@ -20,7 +20,7 @@ from gact.runtime.sim.kernel.intrinsics import (
     subtract_checked,
 )
 from gact.runtime.sim.kernel.layout import NO_OBJECT, NONE, Arrays
-from gact.runtime.sim.kernel.prefetch import mark_register
+from gact.runtime.sim.kernel.prefetch import load_register
 from gact.runtime.sim.kernel.tables import load_table
 
 SEEN_ONCE = -2
@@ -111,19 +111,16 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
     """Return the position of the current frame's leaf, or the negated reason to stop."""
     run, code, values = arrays.run[0], arrays.code, arrays.values
     node, frame = run.node, arrays.frames[run.depth]
-    # Flat indexes into `code` and `registers` save a quarter of the machine instructions here.
-    word, row = 4 * position - 4, node * arrays.registers.shape[1]
+    position -= 1
     while True:
-        word += 4
-        position = word >> 2
-        operation, target = code[0, word] & OPERATION_MASK, code[0, word + 1]
-        source, right = code[0, word + 2], values[code[0, word + 3]]
+        position += 1
+        operation, target = code[position, 0] & OPERATION_MASK, code[position, 1]
+        source, right = code[position, 2], values[code[position, 3]]
         is_inexact, is_expected = False, True
         if operation == layout.LOAD_REGISTER:
-            values[target] = arrays.registers[0, row + source]
-            mark_register(arrays, source)
+            values[target] = load_register(arrays, node, source)
         elif operation == layout.STORE_REGISTER:
-            arrays.registers[0, row + target] = right
+            arrays.registers[node, target] = right
         elif operation == layout.ADD:
             values[target], is_inexact = add_checked(values[source], right)
         elif operation == layout.SUBTRACT:
@@ -198,7 +195,7 @@ def _find_leaf(arrays: Arrays, position: int) -> int:
         if not is_expected:
             if target < 0:
                 return _request_branch(arrays, position)
-            word = 4 * target - 4
+            position = target - 1
 
 
 def _request_branch(arrays: Arrays, position: int) -> int:
