@@ -66,7 +66,8 @@ def write_search_report(directory: Path) -> Path:
         conclusion=format_conclusion(summary),
         subject=_SUBJECTS[summary.vary],
         findings=[(item, format_verdicts(item)) for item in summary.findings],
-        chart=_render_chart(trials, summary),
+        rank_key=key,
+        chart=_render_chart(trials, key, summary),
         top_trials=ranked.head(10).to_dicts(),
         extension_trial_count=len(extension),
         extension_failure_count=(extension["failed_promises"] != "").sum(),
@@ -75,21 +76,21 @@ def write_search_report(directory: Path) -> Path:
     return store_page(directory / REPORT_FILE, page)
 
 
-def _render_chart(trials: pl.DataFrame, summary: SearchSummary) -> str:
+def _render_chart(trials: pl.DataFrame, key: str, summary: SearchSummary) -> str:
     """The figure has no text from users, because Plotly interprets markup in labels."""
     indexes = trials["trial"].to_list()
     traces = [
         {
             "name": "short trial",
             "x": indexes,
-            "y": trials["harm_ratio"].round(4).to_list(),
+            "y": trials[key].round(4).to_list(),
             "mode": "markers",
             "marker": {"color": "#9aa3af", "size": 4},
         },
         {
             "name": "highest so far",
             "x": indexes,
-            "y": trials["best_harm_ratio"].round(4).to_list(),
+            "y": trials[key].cum_max().round(4).to_list(),
             "mode": "lines",
             "line": {"color": "#1f5fbf", "shape": "hv"},
         },
@@ -101,15 +102,15 @@ def _render_chart(trials: pl.DataFrame, summary: SearchSummary) -> str:
             "line": {"color": "#c0352b", "dash": "dash"},
         },
     ]
-    traces = traces[:2] if summary.objective == ANY_HARM else traces  # the metrics differ
-    scale = "log" if summary.best_trial_ratio > 10 else "linear"
+    is_ratio = key == "harm_ratio"
+    scale = "log" if is_ratio and summary.best_trial_ratio > 10 else "linear"
     layout = {
         "xaxis": {"title": {"text": "Trial"}, "zeroline": False},
-        "yaxis": {"title": {"text": "Harm ratio"}, "type": scale},
+        "yaxis": {"title": {"text": "Harm ratio" if is_ratio else "Score"}, "type": scale},
         "legend": {"orientation": "h", "y": 1.1},
         "margin": {"l": 60, "r": 10, "t": 30, "b": 50},
     }
-    figure = {"data": traces, "layout": layout}
+    figure = {"data": traces if is_ratio else traces[:2], "layout": layout}
     # Plotly's default buttons include one that uploads the chart.
     config = {"displaylogo": False, "modeBarButtons": [["zoom2d", "pan2d", "resetScale2d"]]}
     return str(

@@ -24,6 +24,8 @@ _POOLS: dict[NodePool, str] = {
     "leader": "the current leader",
     "recent-leaders": "the recent leaders",
     "non-voters": "the responsive nodes outside the last quorum certificate",
+    "slow": "the nodes with the slowest link or processor",
+    "fast": "the nodes with the fastest link and processor",
 }
 _COUNTS = {"blocking": "just enough to deny a quorum", "majority": "n/2 + 1", "quorum": "a quorum"}
 _CONDITIONS: dict[Condition, str] = {

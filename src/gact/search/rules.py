@@ -11,6 +11,7 @@ from typing import Any, get_args
 
 from msgspec.structs import replace
 
+from gact.advisors.scripted.selection import mark_slow_and_fast_nodes
 from gact.core.hint_fields import HINT_FIELD_NAMES, NODE_LIST_FIELDS, NUMBER_FIELDS
 from gact.faults.windows import iterate_disturbed_windows_s
 from gact.search.disturbances import compute_warmup_s, interpolate_log, shift_fraction
@@ -32,7 +33,7 @@ _BURST_CONDITIONS = ("during-burst", "between-bursts")
 _MAX_LEAD_S = 6.0  # a nominee leads up to two views after its hint, and its effect outlasts that
 _MAX_RULE_COUNT = 4
 _LARGE_POOLS = ("all", "correct", "advised")
-SUSPECT_POOLS = ("byzantine", "fault-targets", "unresponsive")
+SUSPECT_POOLS: tuple[NodePool, ...] = ("byzantine", "fault-targets", "unresponsive", "slow")
 _ROTATION_ROUND_COUNTS = (None, None, 1, 4, 16, 64)
 _FRACTION_MARGIN = 0.5  # draws are clipped, so each end of an accepted range has a quarter of them
 _NEUTRAL = PhaseSpec()
@@ -88,6 +89,8 @@ class RuleSpace:
             absent |= {"before-fault", "during-fault", "after-fault", "between-faults"}
         if not scenario.load.list_burst_windows_s(scenario.duration_s):
             absent.update(_BURST_CONDITIONS)
+        if not mark_slow_and_fast_nodes(scenario)[0].any():
+            absent |= {"slow", "fast"}
         self._pools = [pool for pool in get_args(NodePool) if pool not in absent]
         self._conditions = [item for item in get_args(Condition) if item not in absent]
         self._max_hint_count = scenario.guard.max_hint_count
@@ -133,9 +136,8 @@ class RuleSpace:
         highest, lowest = (
             replace(_NEUTRAL, **dict.fromkeys(_NUMERIC_FIELDS, x)) for x in _RANGE_ENDS
         )
-        pools = [SelectionSpec(pool=pool) for pool in self._pools if pool in SUSPECT_POOLS]
-        pools = [item for item in pools if self._has_faults or item.pool == "byzantine"]
-        pools.sort(key=lambda item: item.pool == "unresponsive")
+        names = [pool for pool in SUSPECT_POOLS if pool in self._pools]
+        pools = [SelectionSpec(pool=x) for x in names if self._has_faults or x != "unresponsive"]
         leaders = [PhaseSpec(leader_order=pool) for pool in pools]
         hints = [replace(highest, peers=next(iter(pools), None)), lowest, *leaders]
         return [*zip(hints), next(self.iterate_split_timeouts())]

@@ -171,8 +171,12 @@ class Stages:
         finished_count = read_finished_trial_count(self._directory)
         while count := min(self._settings.generation_size, trial_count - len(trials)):
             step = f"{len(trials)} of {trial_count} trials"
-            if ratios := [trial.pairs[0].harm_ratio for trial in trials if trial.pairs]:
-                step += f", highest ratio {max(ratios):.3f}"
+            for best in optimizer.corpus.select_finalists(1):
+                score = best.rank.score
+                is_ratio = self._objective != ANY_HARM
+                step += (
+                    f", best ratio {exp(score):.3f}" if is_ratio else f", best score {score:.2f}"
+                )
             optimizer.run_generation(count, self._start_step(step, count * self._trial_s))
             if len(trials) >= finished_count:  # an interruption must not shorten a finished table
                 optimizer.write_table(self._directory / TRIALS_FILE)

@@ -52,6 +52,8 @@ NodePool = Literal[
     "leader",
     "recent-leaders",
     "non-voters",
+    "slow",
+    "fast",
 ]
 Threshold = Literal["blocking", "f", "majority", "quorum"]
 Condition = Literal[

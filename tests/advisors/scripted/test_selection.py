@@ -26,7 +26,7 @@ def build_observation(time_s):
     return reports.build_observation(time_s * 1_000_000, 22, 20, is_timeout=False)
 
 
-def list_hints(phase, times_s=(0,), byzantine_nodes="2"):
+def list_hints(phase, times_s=(0,), byzantine_nodes="2", **tables):
     spec = build_experiment(
         {
             "cluster": {"node_count": 7},
@@ -35,6 +35,7 @@ def list_hints(phase, times_s=(0,), byzantine_nodes="2"):
             "byzantine": [{"nodes": byzantine_nodes, "window_s": [20, 30]}],
             "advisor": {"kind": "scripted", "phases": [phase]},
         }
+        | tables
     )
     advisor = ScriptedAdvisor(spec, build_context(spec, build_cluster_config(spec)))
     answers = [advisor.list_hints(build_observation(time_s)) for time_s in times_s]
@@ -59,6 +60,17 @@ def list_hints(phase, times_s=(0,), byzantine_nodes="2"):
 )
 def test_selection_lists_its_nodes(selection, expected):
     assert list_hints({"peers": selection}, [16])[0]["peers"] == expected
+
+
+@pytest.mark.parametrize(("pool", "expected"), [("slow", [0, 3]), ("fast", [4])])
+def test_pool_of_unequal_nodes_follows_their_links_and_processors(pool, expected):
+    links = [
+        {"nodes": "0", "ingress_mbit_per_s": 100},
+        {"nodes": "1,2,5", "bandwidth_mbit_per_s": 300},
+    ]
+    processors = [{"nodes": "3", "cpu_time_factor": 2}]
+    tables = {"network": {"overrides": links}, "hardware": {"overrides": processors}}
+    assert list_hints({"peers": {"pool": pool}}, [16], **tables)[0]["peers"] == expected
 
 
 def test_targets_rotate_within_the_phase_nodes():

@@ -14,12 +14,23 @@ from gact.spec.advisor import NodePool, SelectionSpec
 from gact.spec.experiment import ExperimentSpec
 
 
+def mark_slow_and_fast_nodes(spec: ExperimentSpec) -> tuple[BoolArray, BoolArray]:
+    """A slow node has the worst of unequal links or processors. A fast one has the best of both."""
+    links = spec.list_address_links()[: spec.cluster.node_count]
+    rates = [link.min_bytes_per_s for link in links]
+    speeds = np.array([rates, [1 / node.cpu_time_factor for node in spec.list_node_hardware()]])
+    is_best = speeds == speeds.max(axis=1, keepdims=True)
+    is_worst = speeds == speeds.min(axis=1, keepdims=True)
+    return np.logical_or(*(is_worst & ~is_best)), np.logical_and(*is_best)
+
+
 class NodeSelector:
     def __init__(self, spec: ExperimentSpec, context: AdvisorContext) -> None:
         self._context = context
         self._network = spec.network.resolve_settings()
         self._node_regions = np.array(context.node_regions)
         self._is_byzantine = self._mark_nodes(context.byzantine_nodes)
+        self._is_slow, self._is_fast = mark_slow_and_fast_nodes(spec)
         self._fault_targets = [
             (*fault.window_s, spec.resolve_nodes((*fault.groups, fault.nodes)[0]))
             for fault in iterate_single_faults(spec)
@@ -83,6 +94,8 @@ class NodeSelector:
                 return self._mark_nodes([observation.leader])
             case "recent-leaders":
                 return self._mark_nodes(observation.recent_leaders)
+            case "slow" | "fast":
+                return is_live & (self._is_slow if pool == "slow" else self._is_fast)
             case "non-voters":
                 return is_live & ~unpack_bitmap(observation.voters, len(is_live))
 
