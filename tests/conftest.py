@@ -1,7 +1,10 @@
 import os
+from typing import get_args
 
 import pytest
 from hypothesis import settings
+
+from gact.core.views import ProtocolName
 
 # pytest-xdist already runs one process per core.
 os.environ.setdefault("POLARS_MAX_THREADS", "1")
@@ -9,6 +12,11 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
+
+
+@pytest.fixture(params=get_args(ProtocolName))
+def protocol(request):
+    return request.param
 
 
 @pytest.hookimpl(tryfirst=True)

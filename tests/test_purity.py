@@ -12,7 +12,7 @@ import gact
 
 PACKAGE_DIRECTORY = Path(gact.__file__).parent
 PURE_MODULE_PATHS = [
-    PACKAGE_DIRECTORY / "consensus/safety_rules.py",
+    *sorted(PACKAGE_DIRECTORY.glob("consensus/**/safety_rules.py")),
     *sorted(PACKAGE_DIRECTORY.glob("guard/**/*.py")),
 ]
 STEP_MODULE_PATHS = [

@@ -56,9 +56,12 @@ def test_good_advice_halves_the_time_lost_to_crashed_leaders(tmp_path):
 
 
 @pytest.mark.parametrize("has_joint_rule", [True, False])
-def test_commits_continue_when_a_legal_batch_outlasts_a_legal_timeout(tmp_path, has_joint_rule):
+def test_commits_continue_when_a_legal_batch_outlasts_a_legal_timeout(
+    tmp_path, has_joint_rule, protocol
+):
     disabled_rules = ["timeout-near-round-time", "timeout-short-for-batch"]
     overrides = {
+        "cluster.protocol": protocol,
         "cluster.min_striped_bytes": 1 << 40,  # a striped batch arrives within the timeout
         "network.bandwidth_mbit_per_s": 200,
         "load.bursts": [{"window_s": [15, 16], "rate_multiplier": 25}],

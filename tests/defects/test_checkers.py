@@ -103,9 +103,10 @@ def test_defect_fails_its_promise(name, monkeypatch):
     assert promise in run_for_findings(spec, with_harm=False)
 
 
-def test_quorum_of_99_forks_150_nodes_and_100_does_not(monkeypatch, tmp_path):
+def test_quorum_of_99_forks_150_nodes_and_100_does_not(monkeypatch, tmp_path, protocol):
     equivocators = {"behavior": "equivocate", "nodes": "0-48"}  # the rest split 51 and 50
-    spec = build_experiment(LIGHT | {"cluster": {"node_count": 150}, "byzantine": [equivocators]})
+    cluster = {"node_count": 150, "protocol": protocol}
+    spec = build_experiment(LIGHT | {"cluster": cluster, "byzantine": [equivocators]})
     assert run_for_findings(spec, with_harm=False) == {}
     injected.use_quorum_of_2f_plus_1(monkeypatch)
     run_sim(spec, tmp_path)

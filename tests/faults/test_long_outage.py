@@ -4,10 +4,11 @@ from tests.runtime.sim.runs import run_and_check
 from tests.support.trace_rows import iterate_decision_rows
 
 
-def test_timers_stay_in_range_through_2000_timeouts_without_a_quorum(tmp_path):
+def test_timers_stay_in_range_through_2000_timeouts_without_a_quorum(tmp_path, protocol):
     run = run_and_check(
         tmp_path,
         duration_s=4120,
+        cluster={"protocol": protocol},
         load={"rate_per_s": 0, "session_count": 1},
         advisor={"kind": "none"},
         faults=[{"kind": "partition", "nodes": "0-1", "window_s": [5, 4105]}],

@@ -1,7 +1,6 @@
 from itertools import combinations
 
 import pytest
-from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.core.config import ClusterConfig
@@ -11,30 +10,8 @@ from gact.node.node import Node
 from gact.replication.messages.blocks import Certificates, Proposal
 from gact.replication.messages.rounds import Timeout, Vote
 from gact.replication.shared import SharedWork
+from tests.support.mutations import list_mutations
 from tests.support.scripted_network import Disk, ScriptedLogic, ScriptedNetwork
-
-
-def list_mutations(value):
-    """Return copies of `value` that each differ from it in one leaf field."""
-    if isinstance(value, Struct):
-        return [
-            replace(value, **{name: mutation})
-            for name in value.__struct_fields__
-            for mutation in list_mutations(getattr(value, name))
-        ]
-    if isinstance(value, tuple):
-        return [
-            (*value[:index], mutation, *value[index + 1 :])
-            for index, item in enumerate(value)
-            for mutation in list_mutations(item)
-        ]
-    if isinstance(value, bool):
-        return [not value]
-    if isinstance(value, int):
-        return [value + 1, value - 1, value + 4]
-    if isinstance(value, bytes):
-        return [bytes([value[0] ^ 1 << bit]) + value[1:] for bit in range(8)] + [value + b"\0"]
-    return []
 
 
 def start_observer(network):

@@ -51,6 +51,7 @@ class ViolationError(Exception):
 class Setup:
     byzantine_view: int  # the first view that the Byzantine node leads, 1 to 3; 0: none of these
     stale_qc_round: int | None = None  # makes the second twin a `StaleLogic`
+    protocol: str = "jolteon"
 
 
 @dataclass(frozen=True)
@@ -107,10 +108,14 @@ class StaleLogic(OverridingLogic):
 
 
 @cache
-def get_fixtures():
+def get_fixtures(protocol="jolteon"):
     """Return the network, the policy, and one signed request for each of 3 sessions."""
     network = ScriptedNetwork(
-        NODE_COUNT, session_count=3, snapshot_interval_block_count=3, has_leader_reputation=True
+        NODE_COUNT,
+        session_count=3,
+        snapshot_interval_block_count=3,
+        has_leader_reputation=True,
+        protocol=protocol,
     )
     requests = [network.build_request(session) for session in range(3)]
     return network, build_policy(GuardSpec(), network.config), requests
@@ -137,7 +142,7 @@ class TwinsCluster:
 
     def __init__(self, setup, shared):
         self._setup, self._shared = setup, shared
-        self._network, self._policy, self._requests = get_fixtures()
+        self._network, self._policy, self._requests = get_fixtures(setup.protocol)
         self._byzantine = get_byzantine_node(setup)
         self._node_ids = [*range(NODE_COUNT), self._byzantine]
         self._correct = [node for node in range(NODE_COUNT) if node != self._byzantine]

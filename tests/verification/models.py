@@ -31,11 +31,17 @@ class Model:
 
     list_phases: Callable[[Setup], list[Phase]]
     stale_qc_round: int | None = None
+    offsets_ms: tuple[int, ...] = (0,)  # of the first phase within its round
 
-    def list_roots(self, byzantine_views):
+    def list_roots(self, byzantine_views, protocol):
         return [
-            (Setup(byzantine_view, self.stale_qc_round), round_count)
-            for byzantine_view, round_count in product(byzantine_views, range(4))
+            (
+                Setup(byzantine_view, self.stale_qc_round, protocol),
+                round_count * ROUND_MS + offset_ms,
+            )
+            for byzantine_view, round_count, offset_ms in product(
+                byzantine_views, range(4), self.offsets_ms
+            )
         ]
 
 
@@ -159,6 +165,8 @@ def list_mixed_phases(setup):
 MODELS = {
     "partitions": Model(list_partition_phases),
     "delays": Model(list_delay_phases),
+    # A partition begins after the proposal, the votes, the QC or the finalize votes have arrived.
+    "cut-rounds": Model(list_delay_phases, offsets_ms=(15, 25, 35, 45)),
     "stale-leader": Model(list_partition_phases, stale_qc_round=0),
     "withheld-timeouts": Model(list_withheld_timeout_phases, stale_qc_round=1),
     "parameters": Model(list_parameter_phases),
@@ -168,3 +176,4 @@ MODELS = {
     "operator": Model(list_operator_phases),
     "mixed": Model(list_mixed_phases),
 }
+STANDING_MODELS = {"operator"}  # a standing cluster runs only Jolteon

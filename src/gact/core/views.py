@@ -41,9 +41,9 @@ class ViewLayout(Struct, frozen=True, gc=False):
         return min(view_count, _MAX_LOOKAHEAD_VIEW_COUNT)
 
 
-ProtocolName = Literal["jolteon"]
+ProtocolName = Literal["jolteon", "simplex"]
 JOLTEON_VIEWS = ViewLayout(4)
-VIEW_LAYOUTS: dict[ProtocolName, ViewLayout] = {"jolteon": JOLTEON_VIEWS}
+VIEW_LAYOUTS: dict[ProtocolName, ViewLayout] = {"jolteon": JOLTEON_VIEWS, "simplex": ViewLayout(1)}
 
 SPAN_ROUND_COUNT = 4
 """The guard smooths its measurements over a span of rounds, whatever the length of a view."""

@@ -1,4 +1,4 @@
-"""The interface of a consensus protocol."""
+"""The interface of a consensus protocol. docs/internals/protocols.md shows how to add one."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Hashable, Mapping

@@ -102,6 +102,7 @@ def create_standing_cluster(
     path: Path, spec: ExperimentSpec, locks: ExitStack | None = None
 ) -> ClusterDirectory:
     """With `locks`, other commands stay excluded until it closes."""
+    _check_protocol(spec)
     _check_faults(spec)
     _check_unused_directory(path)
     raise_descriptor_limit(spec)
@@ -252,6 +253,15 @@ def _get_fixed_values(spec: ExperimentSpec) -> dict[str, object]:
 
 def _copy_advisor(spec: ExperimentSpec, path: Path) -> ExperimentSpec:
     return replace(spec, advisor=AdvisorCopier().copy_files(spec.advisor, path))
+
+
+def _check_protocol(spec: ExperimentSpec) -> None:
+    """The recovery of a halted cluster rests on the commit rule and the views of Jolteon."""
+    if spec.cluster.protocol != "jolteon":
+        raise InputError(
+            f'cluster.protocol = "{spec.cluster.protocol}" needs `gact run` or `gact campaign`; '
+            'a standing cluster runs only "jolteon"'
+        )
 
 
 def _check_faults(spec: ExperimentSpec) -> None:

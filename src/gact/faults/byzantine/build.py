@@ -1,5 +1,6 @@
 """Construction of the step functions of an experiment's nodes, correct or Byzantine."""
 
+from gact.core.views import ProtocolName
 from gact.faults.byzantine import flooding, forgery, omission, stretching, twins
 from gact.faults.byzantine.wrapper import Behavior, ByzantineLogic
 from gact.guard.plugins import add_plugins
@@ -14,7 +15,6 @@ _BEHAVIORS: dict[faults.Behavior, type[Behavior]] = {
     "equivocate": twins.EquivocatingNode,
     "silent": omission.SilentNode,
     "slow-leader": omission.SlowLeader,
-    "stretch-timeout": stretching.TimeoutStretcher,
     "censor": omission.CensoringNode,
     "withhold-payload": omission.PayloadWithholder,
     "selective-send": omission.SelectiveSender,
@@ -26,6 +26,10 @@ _BEHAVIORS: dict[faults.Behavior, type[Behavior]] = {
     "false-suspicion": flooding.FalseAccuser,
     "replay-messages": flooding.MessageReplayer,
 }
+_PROTOCOL_BEHAVIORS: dict[ProtocolName, dict[str, type[Behavior]]] = {
+    "jolteon": {"stretch-timeout": stretching.TimeoutStretcher},
+    "simplex": {"stretch-timeout": stretching.QcStretcher},
+}
 
 
 class LogicFactory:
@@ -33,8 +37,9 @@ class LogicFactory:
         require_consent(spec.plugins)  # the run's checkers and metrics need it too
         policy = add_plugins(build_policy(spec.guard, shared.config), spec.plugins)
         correct = CorrectLogic(shared, policy)
+        types = _BEHAVIORS | _PROTOCOL_BEHAVIORS[shared.config.protocol]
         behaviors = [
-            _BEHAVIORS[entry.spec.behavior](correct, index, entry)
+            types[entry.spec.behavior](correct, index, entry)
             for index, entry in enumerate(spec.draw_schedule().byzantine)
         ]
         self._logic: Logic = ByzantineLogic(correct, behaviors) if behaviors else correct

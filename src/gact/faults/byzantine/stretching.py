@@ -6,11 +6,13 @@ from gact.consensus.leader import HEADER_TIMER, LEADER_TIMER
 from gact.consensus.pacemaker import ROUND_START
 from gact.core.effects import Broadcast, Effect
 from gact.core.environment import NEVER, Environment, Register, Timer
-from gact.core.local import get_maximum
+from gact.core.local import get_maximum, get_minimum
 from gact.core.local_parameters import TIMEOUT_MS, get_binding_timeout_us
 from gact.faults.byzantine.wrapper import Attack, Behavior, InnerStep
 from gact.node.inputs import Input
+from gact.replication.messages.finalization import FinalizeVote
 from gact.replication.messages.rounds import Vote
+from gact.spec.faults import ByzantineSpec
 
 _DEFAULT_DELAY_MS = 350
 
@@ -23,8 +25,7 @@ class TimeoutStretcher(Behavior):
     """
 
     def prepare_behavior(self) -> None:
-        delay_ms = self.spec.delay_ms
-        self._margin_us = round(1000 * (_DEFAULT_DELAY_MS if delay_ms is None else delay_ms))
+        self._margin_us = _get_margin_us(self.spec)
         self._proposal_time = Register("stretched_proposal_us")
         self.timer = self._heartbeat_timer = Timer("stretched_heartbeat")
 
@@ -64,3 +65,35 @@ class TimeoutStretcher(Behavior):
                 environment[LEADER_TIMER], environment[self._proposal_time]
             )
         return effects
+
+
+class QcStretcher(Behavior):
+    """For a view of one round: ignores the votes until `delay_ms` before the timers expire.
+
+    It then repeats its header, and so gets them again. It ignores every finalize vote.
+    """
+
+    def prepare_behavior(self) -> None:
+        self._margin_us = _get_margin_us(self.spec)
+        self._qc_time = Register("stretched_qc_us")
+
+    def wrap_step(self, attack: Attack, step_inner: InnerStep, event: Input) -> list[Effect]:
+        environment, previous_block = attack.environment, attack.replica.leader.block
+        is_early = isinstance(event, Vote) and environment.now_us < environment[self._qc_time]
+        if (is_early or isinstance(event, FinalizeVote)) and self.is_active(attack):
+            return []
+        effects = step_inner(event)
+        block = attack.replica.leader.block
+        if block is None or not self.is_active(attack):
+            return effects
+        if block is not previous_block:
+            timeout_us = 1000 * environment[TIMEOUT_MS]
+            environment[self._qc_time] = environment[ROUND_START] + timeout_us - self._margin_us
+            effects = [self.action, *effects]
+        if environment.now_us < (due_us := environment[self._qc_time]):
+            environment[HEADER_TIMER] = get_minimum(environment[HEADER_TIMER], due_us)
+        return effects
+
+
+def _get_margin_us(spec: ByzantineSpec) -> int:
+    return round(1000 * (_DEFAULT_DELAY_MS if spec.delay_ms is None else spec.delay_ms))

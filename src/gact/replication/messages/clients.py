@@ -53,7 +53,7 @@ class Acknowledgement(WireStruct, frozen=True, tag=17):
     heads: bytes  # a `head_row` for each of some sessions, ascending
     paths: bytes  # from each head to header.sessions_root
     header: AnyHeader
-    child: AnyHeader  # extends `header` in the very next round
+    child: AnyHeader  # that `child_qc` names: in Jolteon a child of `header`, in Simplex `header`
     child_qc: QuorumCertificate
 
 
