@@ -21,6 +21,8 @@ from gact.spec.loading import build_experiment
 from gact.trace.archive import ArchiveRecorder
 
 NODE_COUNT, START_US, END_US = 10, 9_100_000, 22_000_000
+# A collector has some of the shares of a certificate at these times.
+VOTING_US, TIMEOUT_US = 3_000_000, 10_900_000
 TABLES = {
     "duration_s": 20,
     "cluster": {"node_count": NODE_COUNT, "snapshot_interval_bytes": 400_000},
@@ -66,12 +68,15 @@ def finish_simulation(simulation, directory):
     assert recorder.close().record_count > 500
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
-def test_restored_simulation_records_the_same_evidence(name, tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("name", "start_us"),
+    [*((name, START_US) for name in SCENARIOS), ("stripes", VOTING_US), ("backlog", TIMEOUT_US)],
+)
+def test_restored_simulation_records_the_same_evidence(name, start_us, tmp_path, monkeypatch):
     monkeypatch.setattr(spilling, "MAX_RESIDENT_BYTES", 0)
     recorder = ArchiveRecorder(tmp_path, NODE_COUNT)
     simulation = create_simulation(build_experiment(TABLES | SCENARIOS[name]), tmp_path, recorder)
-    simulation.run_until(START_US)
+    simulation.run_until(start_us)
 
     def is_omitted(item):
         return item is recorder or item is load_entry_point() or type(item) is AnswerWriter
@@ -97,6 +102,27 @@ def copy_graph(root):
     dump_graph(root, file, lambda item: False)
     file.seek(0)
     return load_graph(file).root
+
+
+KEY_PROGRAM = """
+import gc, importlib, pkgutil
+from gact.core.environment import Register, Routine, Slot, Table, Variable
+from tests.runtime.sim.test_serialization import copy_graph
+
+for name in ("consensus", "faults", "guard", "node", "replication"):
+    package = importlib.import_module(f"gact.{name}")
+    for module in pkgutil.walk_packages(package.__path__, f"gact.{name}."):
+        if not module.name.endswith("kernels"):
+            importlib.import_module(module.name)
+keys = [x for x in gc.get_objects() if isinstance(x, Register | Routine | Slot | Table | Variable)]
+copied_names = [key.name for key, copy in zip(keys, copy_graph(keys)) if copy is not key]
+assert len(keys) > 100 and not copied_names, copied_names
+"""
+
+
+def test_each_register_of_a_module_keeps_its_identity():
+    """A new process has only the registers that imports have created."""
+    subprocess.run([sys.executable, "-c", KEY_PROGRAM], check=True, cwd=Path(__file__).parents[3])
 
 
 def test_views_and_weak_references_keep_their_targets():

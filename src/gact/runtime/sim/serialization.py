@@ -25,6 +25,7 @@ from msgspec import NODEFAULT, Struct
 from msgspec.structs import asdict
 
 from gact.arrays import IntArray
+from gact.core.environment import Register, Routine, Slot, Table, Variable
 from gact.deferred import DeferredBytes
 
 _PACKAGE_PREFIX = "gact."
@@ -32,6 +33,7 @@ _CACHE_LINE_BYTES = 64
 _BYTES_OFFSET = bytes.__basicsize__ - 1  # from the `id` of a `bytes` to its data
 _LRU_CACHE_TYPE: Any = type(lru_cache(print))
 _VALUE_TYPES = (type(None), int, float, str, bytes, range, Enum, type, FunctionType, ModuleType)
+_KEY_TYPES = (Register, Routine, Slot, Table, Variable)  # they name a node's data by their identity
 
 _Buffer = bytes | bytearray | np.ndarray[Any, Any]
 _ConstantPath = tuple[Any, ...]  # a module's name, and then keys for `_tabulate_children`
@@ -250,4 +252,8 @@ def _tabulate_children(item: Any) -> Mapping[Any, object]:
         return dict(enumerate(item.values()))
     if isinstance(item, Struct):
         return asdict(item)
-    return {x.name: getattr(item, x.name) for x in fields(item)} if is_dataclass(item) else {}
+    if is_dataclass(item):
+        return {x.name: getattr(item, x.name) for x in fields(item)}
+    # The other attributes of such an object may be caches, which differ between processes.
+    attributes = getattr(item, "__dict__", {}).items()
+    return {name: x for name, x in attributes if isinstance(x, _KEY_TYPES)}
