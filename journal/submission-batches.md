@@ -25,3 +25,19 @@ found it, because leader advice was in force less often. Such a node now gets ea
 | Admit requests in the simulator's kernel | The kernel would have the protocol's rules, and the live node a second copy of them |
 | One compiled call per submit | 81 returns to Python cost an estimated 0.8 ms, as much as the remaining steps |
 | A home node for each client | It adds a hop, and so more messages; the steps for the leader's pulls would remain |
+
+## Result
+
+A round of the learned night has 12 such steps, and one of `steady` 1.5 instead of 4.5. [The gains](command-path-cost.md) are 7 to 11% on a WAN.
+
+The night's scenarios, six times compressed, were run with `good`, with these waits and without any. Mean latencies in ms:
+
+| Scenario | With | Without |
+|---|---|---|
+| `disk-failures`, `silent-nodes`, `fifth-crashed` | 710, 660, 670 | 710, 660, 670 |
+| `leader-failures`, `byzantine-leaders`, `bursts` | 692, 933, 1,171 | 690, 936, 1,159 |
+| `forged-messages`, mean of seven seeds | 1,054 | 1,059 |
+| `withheld-data`, mean of five | 1,639 | 1,629 |
+| `region-outages`, mean of five | 1,733 | 1,697 |
+
+Single runs of the last three differ by up to 11% in either direction, because other views fail.
