@@ -32,6 +32,7 @@ from gact.client.transfer_timer import TransferTimer
 from gact.client.uploads import Uploads
 from gact.core.config import NO_NODE
 from gact.core.environment import NEVER
+from gact.core.views import SPAN_ROUND_COUNT
 from gact.node.inputs import Submissions
 from gact.replication.mempool import submit_row
 from gact.replication.messages.clients import (
@@ -266,9 +267,9 @@ class Router:
         return submits[:count]
 
     def _change_leader(self, now_us: int) -> None:
-        """A session that has waited for a whole view may still be sending to earlier leaders."""
-        rows = self._sessions.rows
-        is_late = rows[:, session_row.WAITING_VIEW] < self._tracker.view - 1
+        """A session that has waited for four rounds may still be sending to earlier leaders."""
+        rows, view_count = self._sessions.rows, self._shared.config.views.get_view(SPAN_ROUND_COUNT)
+        is_late = rows[:, session_row.WAITING_VIEW] < self._tracker.view - view_count
         is_late &= rows[:, session_row.OPEN_COUNT] > 0
         half_bytes = rows[is_late, session_row.UNSOLICITED_BYTES] // 2
         rows[is_late, session_row.UNSOLICITED_BYTES] = half_bytes.clip(MIN_UNSOLICITED_BYTES)

@@ -46,7 +46,7 @@ JOLTEON_VIEWS = ViewLayout(4)
 VIEW_LAYOUTS: dict[ProtocolName, ViewLayout] = {"jolteon": JOLTEON_VIEWS, "simplex": ViewLayout(1)}
 
 SPAN_ROUND_COUNT = 4
-"""The guard smooths its measurements over a span of rounds, whatever the length of a view."""
+"""The guard and the clients judge delays over a span of rounds, whatever the length of a view."""
 
 
 def is_reserved_view(view: int) -> bool:
