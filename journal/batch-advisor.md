@@ -78,7 +78,7 @@ process with other threads, child processes, open files or scratch files, so suc
 
 | Key | Meaning |
 |---|---|
-| `max_batch_size` | Every batch is padded to this size, which can change the answers. It is 1 in a single run. A campaign takes the largest power of two that its experiments fill, up to 16. |
+| `max_batch_size` | Every batch is padded to this size, which can change the answers. It is 1 in a single run. A campaign takes the largest power of two that its experiments fill, up to 16, or [1 for a quick model](command-path-cost.md). |
 | `replica_count` | Replicas per host. By default one is added whenever a full batch waits, up to half as many as there are cores, or as many as the GPUs allow. |
 
 A trial compares the answers of mixed, shuffled and lone calls. If they differ, gact sets `is_repeatable = false` and

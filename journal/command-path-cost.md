@@ -34,7 +34,8 @@ The two changes of one row were not timed apart. By the profile, each saves 0.5 
 - **The bound of the results** looked up every key of a block above 19,000 commands, which only a backlog causes: 1 ms a round in the
   first 100 s.
 - **Small models are not batched.** With eight runs at once, the 1M model took 3.9 ms of its replica per call at a padded size of 16,
-  and 1.6 ms at 1. The learned night now sets 1 for all but the 50M model.
+  and 1.6 ms at 1. A campaign's default is now 1 if the trial's fastest lone call takes under 4 ms. It took 1.1 and 1.5 ms for that
+  model, at 150 and 1,000 nodes, and 11 ms for the 50M one. A model near 4 ms can get either size; the specification stores it.
 
 Read results are now copied once instead of twice, and a kernel measures a node's held uploads. Neither gain is above the noise.
 
@@ -56,6 +57,20 @@ in. A model adds about 3 ms in a run of 1,000 nodes, and as much in its server a
 
 Snapshots are at their limit: 2 MB a round are copied in 0.33 ms, and BLAKE3 hashes them in 0.48. The rest is Python that runs one to
 five times a round on cold caches, where no function has over 0.1 ms of its own. A LAN round therefore gained almost nothing.
+
+## Whole runs
+
+CPU seconds of 30 minutes without faults or forks, with all checks, at `b7a0fd84`, which also has the guard's and the pieces' changes.
+They are single runs with seed 4301 at a load average of about 45.
+
+| Learned | 450 nodes | 1,000 nodes | Budget |
+|---|---|---|---|
+| Control | 62 | 83 | 70 |
+| Advised | 86 | 120 | 130 |
+| Its model and server, unbatched | 14 | 18 | 40 |
+
+Against `3562ee88`, in three pairs on one core, `steady` at 450 nodes takes 1.06 to 1.08 times as long, and `bursts` at 750 nodes 1.5 to
+1.75 times. **The goal of 0.3 is missed.**
 
 ## Not built
 

@@ -35,6 +35,8 @@ _MIN_CALL_COUNT = 4
 _TESTED_CALL_COUNT = 32
 _QUEUEING_FACTOR = 1.5
 _TIME_BUDGET_S = 3.0
+_MIN_BATCHED_CALL_S = 0.004
+"""A batch saves less than a lone call's time, and its padding costs about this much per call."""
 
 TrialKey = tuple[bytes, int, int, float]
 
@@ -99,7 +101,6 @@ def run_trial(
 ) -> AdvisorTrial:
     """Raise GactError if the advisor does not start. A later failure shows in the real runs."""
     require_consent(spec.plugins)
-    batch_size = spec.advisor.max_batch_size or default_batch_size
     spec = replace(spec, advisor=replace(spec.advisor, latency="measured"))
     with open_trial_directory() as directory:
         advisor = open_sim_advisor(spec, build_cluster_config(spec), directory)
@@ -112,10 +113,22 @@ def run_trial(
             if measures_latency or isinstance(session, BatchSession):
                 _simulate_first_rounds(spec, directory, advisor, status)
             if isinstance(session, BatchSession):
-                trial = _test_batches(trial, session, status, batch_size)
+                size = spec.advisor.max_batch_size or _limit_batch_size(session, default_batch_size)
+                trial = _test_batches(trial, session, status, size)
         answers = merge_parts(read_answers(directory))[: status.call_count]
     times_ms = [answer.latency_us / 1000 for answer in answers]
     return replace(trial, latency=summarize_latency(spec, times_ms) if measures_latency else None)
+
+
+def _limit_batch_size(session: BatchSession, batch_size: int) -> int:
+    """Return 1 if any lone call is quick. A busy host can delay the others."""
+    for call in (session.samples or [])[-_TESTED_CALL_COUNT:] if batch_size > 1 else ():
+        start_s = time.monotonic()
+        if not (session.is_running and session.compute_batch([call], 1)):
+            break
+        if time.monotonic() - start_s < _MIN_BATCHED_CALL_S:
+            return 1
+    return batch_size
 
 
 def _test_batches(

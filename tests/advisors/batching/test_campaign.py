@@ -9,9 +9,12 @@ from contextlib import suppress
 import psutil
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
 import gact
 from gact.evidence.manifest import read_manifest
+from gact.experiment.advisor_trials import run_trial
+from gact.spec.loading import build_experiment
 from tests.advisors.batching.test_single_run import create_keys
 from tests.advisors.builders import read_status
 
@@ -69,6 +72,15 @@ def test_concurrent_runs_share_padded_batches_with_equal_results(tmp_path, expec
     assert results["trace_digest"].to_list() == expected_digests
     assert len(set(expected_digests)) == 4 and max(list_batches(tmp_path)) > 1
     assert len(list(tmp_path.glob("output/logs/replica-*.log"))) == 1 and not list_servers()
+
+
+def test_quick_model_is_not_padded_by_default(tmp_path, monkeypatch):
+    monkeypatch.setattr("gact.experiment.advisor_trials._MIN_BATCHED_CALL_S", 60)
+    table = {"cluster": {"node_count": 4}, "advisor": create_keys(tmp_path)}
+    spec = build_experiment(table, "test", tmp_path)
+    assert run_trial(spec, False, default_batch_size=16).batch_size == 1
+    spec = replace(spec, advisor=replace(spec.advisor, max_batch_size=2))
+    assert run_trial(spec, False, default_batch_size=16).batch_size == 2
 
 
 def test_input_that_crashes_the_model_fails_only_its_own_run(tmp_path, expected_digests):
