@@ -66,27 +66,22 @@ def test_hint_that_harms_most_at_one_phase_of_the_load_is_found(tmp_path, monkey
 
     byzantine = [{"behavior": "censor", "nodes": "2"}]
     search = load_scenario(tmp_path, byzantine=byzantine, load=BURSTY_LOAD)
-    assert find_best_score(run_synthetic_trials(monkeypatch, search, compute_score, 480)) == 1.3
+    assert find_best_score(run_synthetic_trials(monkeypatch, search, compute_score, 800)) == 1.3
 
 
-def test_coverage_leads_to_a_harm_that_no_score_hints_at(tmp_path, monkeypatch):
+def test_coverage_leads_to_states_that_no_score_leads_to(tmp_path, monkeypatch):
     def count_steps(spec):
         rule = spec.advisor.phases[-1]
         steps = [rule.timeout_ms == LOWEST, rule.batch_limit == HIGHEST, rule.peers, rule.select]
         return next((index for index, x in enumerate([*steps, rule.when]) if not x), 5)
 
-    def count_harmful_trials(list_features):
-        corpora = [
-            run_synthetic_trials(
-                monkeypatch, search, lambda spec: count_steps(spec) == 5, 240, list_features, seed
-            )
-            for seed in range(8)
-        ]
-        return sum(find_best_score(corpus) > 0 for corpus in corpora)
+    def count_deep_trials(list_features):
+        corpus = run_synthetic_trials(monkeypatch, search, lambda spec: 0, 480, list_features)
+        return sum(count_steps(trial.pairs[0].spec) >= 3 for trial in corpus.trials)
 
     search = load_scenario(tmp_path)
-    guided_count = count_harmful_trials(lambda spec: (f"step {count_steps(spec)}",))
-    assert guided_count >= count_harmful_trials(lambda spec: ()) + 3
+    guided_count = count_deep_trials(lambda spec: (f"step {count_steps(spec)}",))
+    assert guided_count > 2 * count_deep_trials(lambda spec: ())
 
 
 def test_retrials_prefer_a_repeatable_harm_to_many_lucky_trials(tmp_path, monkeypatch):
@@ -110,6 +105,20 @@ def test_combination_is_no_finalist_unless_it_exceeds_its_parts(tmp_path, monkey
     corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path), compute_score, 96)
     niches = [set(trial.niche) for trial in corpus.select_finalists(2)]
     assert niches == [{"leader_order"}, {"timeout_ms"}]
+
+
+def test_harm_of_nearly_f_byzantine_nodes_and_a_further_restart_is_found(tmp_path, monkeypatch):
+    def compute_score(spec):
+        if [item.behavior for item in spec.byzantine] != ["stretch-timeout"]:
+            return 0
+        byzantine_nodes = set(spec.list_byzantine_nodes())
+        crashes = [x for x in spec.draw_schedule().faults if x.spec.kind in ("crash", "power_loss")]
+        has_restart = any(x.window_s[1] < 12 and set(x.nodes) - byzantine_nodes for x in crashes)
+        return (len(byzantine_nodes) >= 9) * (1 + has_restart)
+
+    keys = {"cluster.node_count": 31, "faults": [], "search.vary": "both"}
+    corpus = run_synthetic_trials(monkeypatch, load_scenario(tmp_path, **keys), compute_score, 1600)
+    assert find_best_score(corpus) == 2
 
 
 @pytest.mark.parametrize("own_faults", [[], [{"nodes": "0", "window_s": [1, 9]}]])

@@ -1,6 +1,7 @@
 """The faults, Byzantine behaviors and bursts that a search adds to a scenario."""
 
 from collections.abc import Sequence
+from itertools import chain, zip_longest
 from math import inf
 from random import Random
 from typing import Any, get_args
@@ -16,6 +17,7 @@ BURST = "burst"
 KINDS: tuple[str, ...] = (*get_args(FaultKind), *get_args(Behavior), BURST)
 FOLLOWED_LEADER = "follow_leader"
 LASTING_S = FaultSpec().window_s[1]
+_RECURRING_KINDS = ("power_loss", "partition", "full_disk")  # if they last, they act as a crash
 _DRAWN_SETS = ("random:1", "random:10%", "random:20%", "random:f", "random:f")
 # By kind: the key that `strength` sets, and its values at 0 and at 1. Delays are in base timeouts.
 _STRENGTH_KEYS = {
@@ -84,11 +86,21 @@ class DisturbanceSpace:
             random.random() < 0.5,
         )
 
+    def list_shuffled_kinds(self) -> list[str]:
+        """The burst comes first, and then faults and behaviors alternate."""
+        faults, behaviors = (
+            self._random.sample(x, len(x)) for x in map(get_args, (FaultKind, Behavior))
+        )
+        return [BURST, *filter(None, chain(*zip_longest(faults, behaviors)))]
+
     def draw_severe_disturbance(self, kind: str) -> Disturbance:
-        """It hits f nodes for good, or is a burst of two base timeouts."""
-        item = self.draw_disturbance(kind)
-        timing = Timing(item.timing.start_s, 2 * self._timeout_s if kind == BURST else LASTING_S)
-        return replace(item, nodes="random:f", timing=timing, strength=0.4 + item.strength / 2)
+        """It hits f nodes or the leader, and lasts or recurs. A burst lasts two base timeouts."""
+        item, length_s = self.draw_disturbance(kind), 2 * self._timeout_s
+        timing = Timing(item.timing.start_s, length_s if kind == BURST else LASTING_S)
+        if kind in _RECURRING_KINDS:
+            timing = Timing(timing.start_s, length_s, 2 * length_s)
+        nodes = LEADER if kind == "pause" else "random:f"
+        return replace(item, nodes=nodes, timing=timing, strength=0.4 + item.strength / 2)
 
     def mutate_disturbance(self, item: Disturbance) -> Disturbance:
         random, timing = self._random, item.timing
@@ -127,6 +139,13 @@ class DisturbanceSpace:
         return Timing(
             start_s, round(length_s / 2, 3), period_s, jitter_s, random.choice([1, 1, 0.5])
         )
+
+
+def add_single_fault(items: tuple[Disturbance, ...], item: Disturbance) -> tuple[Disturbance, ...]:
+    """Give `item` one node, and take one from each set of f, or it could hit only those."""
+    others = (replace(x, nodes="random:f-1") if x.nodes == "random:f" else x for x in items)
+    is_single = item.nodes in (LEADER, FOLLOWED_LEADER)
+    return *others, item if is_single else replace(item, nodes="random:1")
 
 
 def shift_fraction(fraction: float, random: Random) -> float:

@@ -8,7 +8,7 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from random import Random
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from msgspec.structs import replace
 
@@ -16,13 +16,15 @@ from gact.errors import InputError
 from gact.search.candidates import Candidate, ExperimentBuilder, Setting
 from gact.search.comparison import MATERIAL_SCORE
 from gact.search.corpus import TRIAL_SEED_COUNT, Corpus, Trial
-from gact.search.disturbances import KINDS, DisturbanceSpace, shift_fraction
+from gact.search.disturbances import DisturbanceSpace, add_single_fault, shift_fraction
 from gact.search.rules import Rules, RuleSpace, list_range_ends, merge_fields, split_fields
+from gact.spec.faults import FaultKind
 
 _GROUP_SIZE = 4
 _MAX_DISTURBANCE_COUNT = 3
 _MAX_ATTEMPT_COUNT = 50
-_SCREENING_PROBABILITY, _RANDOM_PROBABILITY = 0.7, 0.15  # of a group; the second follows the first
+_SCREENING_PROBABILITY = 0.6  # of a group, while any kind of disturbance is left
+_RANDOM_PROBABILITY = 0.35  # of any other group
 _COVERAGE_PROBABILITY = 0.3  # that a parent is selected for a rare feature, and not for its harm
 _PARENT_COUNT = 4  # per niche
 
@@ -86,16 +88,16 @@ class GuidedSampler(RandomSampler):
         super().__init__(builder, seeds, random)
         self._screening = deque(self._iterate_screening())
         self._selection_counts = Counter[str]()  # by feature
+        self._mutation_counts = Counter[Trial]()  # of its niche, by leader
         self._recombined_trials: set[Trial] = set()
 
     def propose_group(self, corpus: Corpus) -> Group:
-        quantile = self._random.random() if corpus.niches else 0
-        is_screening_short = not self._settings.varies_faults
+        random, is_screening_short = self._random, not self._settings.varies_faults
         if group := self._recombine_leader(corpus):
             return group
-        if self._screening and (is_screening_short or quantile < _SCREENING_PROBABILITY):
+        if self._screening and (is_screening_short or random.random() < _SCREENING_PROBABILITY):
             return self._screening.popleft()
-        if quantile < _RANDOM_PROBABILITY:
+        if not corpus.niches or random.random() < _RANDOM_PROBABILITY:
             return super().propose_group(corpus)
         return self._mutate_trial(self._select_parent(corpus), corpus)
 
@@ -108,7 +110,7 @@ class GuidedSampler(RandomSampler):
         for start in range(0, len(policies), _GROUP_SIZE):
             setting = replace(self._draw_setting(), disturbances=())
             yield self._build_group(setting, policies[start:])
-        for kind in self._random.sample(KINDS, len(KINDS) * self._settings.varies_faults):
+        for kind in self._disturbances.list_shuffled_kinds() * self._settings.varies_faults:
             disturbances = (self._disturbances.draw_severe_disturbance(kind),)
             setting = replace(self._draw_setting(), disturbances=disturbances)
             if self._builder.admits_disturbances(setting, self._seeds):
@@ -143,7 +145,12 @@ class GuidedSampler(RandomSampler):
         # A harm that is material already gets no more than one that nearly is.
         scores = [min(max(0.0, trial.rank.score), MATERIAL_SCORE) for trial in leaders]
         weights = [score + max(scores) / 10 or 1 for score in scores]
+        # A niche gets fewer mutations the longer they have not replaced its leader.
+        weights = [
+            x / (1 + self._mutation_counts[y] / 2) for x, y in zip(weights, leaders, strict=True)
+        ]
         (leader,) = random.choices(leaders, weights)
+        self._mutation_counts[leader] += 1
         best = sorted(
             corpus.niches[leader.niche], key=lambda item: item.cautious_rank, reverse=True
         )
@@ -180,6 +187,8 @@ class GuidedSampler(RandomSampler):
         if self._settings.varies_faults and len(items) < _MAX_DISTURBANCE_COUNT:
             added = [self._disturbances.draw_disturbance(), *donor.setting.disturbances[:1]]
             variants += [replace(setting, disturbances=(*items, item)) for item in added]
+            fault = self._disturbances.draw_disturbance(random.choice(get_args(FaultKind)))
+            variants += [replace(setting, disturbances=add_single_fault(items, fault))] * 2
         if items:
             index = random.randrange(len(items))
             before, after = items[:index], items[index + 1 :]
