@@ -8,6 +8,7 @@ import pytest
 import gact
 from gact.errors import InputError
 from gact.search.runner import run_search
+from gact.search.stages import Stages
 from tests.campaign.support import run_gact
 from tests.report.support import MARKUP
 from tests.search.support import load_scenario, write_scenario
@@ -67,16 +68,15 @@ def test_directory_of_another_search_is_refused_unchanged(finished, tmp_path):
     assert read_trials(output).equals(read_trials(finished[0]))
 
 
-def test_noise_from_packet_loss_is_not_confirmed(tmp_path):
-    """Noise may make a control slower than all the trials that share it."""
-    summaries = []
+def test_noise_from_packet_loss_is_not_confirmed(tmp_path, monkeypatch):
+    """Selection and simplification could end in advice without any effect, and so without noise."""
+    monkeypatch.setattr(Stages, "_simplify_trial", lambda self, trial: trial.candidate)
+    summaries, keys = [], {"cluster.node_count": 7, "search.finalist_count": 1}
     for seed in (1, 3):
         network = {"loss_fraction": 0.1, "congestion_control": "none"}
-        search = load_scenario(
-            tmp_path, seed=seed, faults=[], network=network, **{"cluster.node_count": 7}
-        )
+        search = load_scenario(tmp_path, seed=seed, faults=[], network=network, **keys)
         summaries.append(summary := run_search(search, tmp_path / str(seed), 30, worker_count=2))
-        assert summary.interval[0] <= 1 <= summary.interval[1]
+        assert summary.interval[0] < 1 < summary.interval[1]
         assert not summary.is_confirmed
     assert max(summary.best_trial_ratio for summary in summaries) > 1.01
     assert max(item.harm_ratio for summary in summaries for item in summary.confirmations) > 1.01
