@@ -1,4 +1,4 @@
-"""The status of each dimension, and whether another replicate pair could change one."""
+"""The status of each dimension, and the trials that could change one."""
 
 import math
 from collections.abc import Callable, Iterable, Sequence
@@ -12,11 +12,12 @@ from gact.load.capacity import describe_capacity_warning
 from gact.spec.simulator import ForksSpec
 from gact.spec.verdict import MAX_REPLICATE_COUNT, VerdictSpec
 from gact.verdict import caveats
-from gact.verdict.comparison import Comparison, Pair
+from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Pair
 from gact.verdict.confirmation import MIN_HARM_PAIR_COUNT, MIN_PAIR_COUNT
+from gact.verdict.differences import Decision, DifferenceTracker
 from gact.verdict.harms import find_measured_harms, find_promise_harms
-from gact.verdict.measurements import identify_statistic
-from gact.verdict.pairs import PairRequest, plan_pair_forks
+from gact.verdict.pairs import PairRequest
+from gact.verdict.requests import build_fork_request, plan_forks_of_decisions, plan_pair
 from gact.verdict.results import (
     DIMENSIONS,
     OPEN_RESULTS,
@@ -26,7 +27,7 @@ from gact.verdict.results import (
     HarmBound,
     ScreenedDifference,
 )
-from gact.verdict.screening import Screening
+from gact.verdict.screening import Screening, list_missing_forks
 from gact.verdict.summary import ArmSummary
 from gact.verdict.symptoms import build_symptom_harm, describe_symptom, do_symptoms_follow_advice
 
@@ -37,11 +38,14 @@ _PROMISE_NAMES = {"safety": SAFETY_PROMISES, "liveness": ("progress", "budget"),
 class DimensionResult(NamedTuple):
     status: DimensionStatus
     reason: str = ""
-    is_undecided: bool = False  # for lack of pairs
+    is_undecided: bool = False  # for lack of trials
 
 
 class Assessment:
-    """The screening pair, which may lack its control, and the replicate pairs so far."""
+    """The screening pair, which may lack its control, and the replicate pairs so far.
+
+    It reads the screened forks, and those in `fork_counts`. It requests forks before a pair.
+    """
 
     def __init__(
         self,
@@ -49,10 +53,11 @@ class Assessment:
         control: ArmSummary | None,
         pairs: Sequence[Pair],
         thresholds: VerdictSpec,
+        fork_counts: ForkCounts | None = None,
     ) -> None:
         self.advised, self.control, self.thresholds = advised, control, thresholds
         self.pair_count, limit = len(pairs), thresholds.max_replicate_count
-        limit = MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
+        self._limit = limit = MAX_PAIR_COUNTS[advised.manifest.runtime] if limit is None else limit
         self.arms = {ADVISED_DIRECTORY: advised} | ({CONTROL_DIRECTORY: control} if control else {})
         for index, pair in enumerate(pairs, 1):
             self.arms.update(zip(get_pair_paths(index), pair, strict=True))
@@ -63,58 +68,45 @@ class Assessment:
         self._do_symptoms_recur = do_symptoms_follow_advice(self._advised_runs, controls)
         self._is_at_limit, self._missing_trials = len(pairs) >= limit, ""
         self.bounds, self.fork_pair_count = tuple[HarmBound, ...](), 0
+        self.fork_counts, self._pairs = dict(fork_counts or {}), list[Pair]()
         comparison = screening = None
+        decisions, missing_forks = list[Decision](), []
         if control is not None and control.metrics.block_count:
-            all_pairs = [(advised, control), *pairs]
-            comparison = Comparison(all_pairs, thresholds)
-            screening = Screening(comparison, all_pairs, thresholds)
+            self._pairs = [(advised, control), *pairs]
+            screening = Screening(self._pairs, thresholds)
+            self._add_fork_counts(screening.fork_counts)
+            comparison = Comparison(self._pairs, thresholds, dict(self.fork_counts))
             self.statistics, self.fork_pair_count = comparison.statistics, comparison.fork_count
-            self.differences = tuple(
-                comparison.iterate_differences(screening.pair_count, limit, screening.can_fork)
-            )
-            self.bounds = tuple(screening.iterate_bounds())
-            self._missing_trials = "" if self._is_at_limit else screening.describe_missing_trials()
+            decisions = DifferenceTracker(comparison, screening, limit).list_decisions()
+            self.differences = tuple(decision.difference for decision in decisions)
+            self.bounds = tuple(screening.iterate_bounds(comparison))
+            missing_forks = screening.list_missing_forks()
+            self._missing_trials = screening.describe_missing_trials(self._is_at_limit)
         self.harms = {dimension: self._list_harms(dimension) for dimension in DIMENSIONS}
         self.results = {dimension: self._decide_status(dimension) for dimension in DIMENSIONS}
-        self.pair_request = None
-        self.fork_request: dict[int, tuple[ForksSpec, ...]] = {}  # the totals, by pair index
-        if not self._is_at_limit and any(result.is_undecided for result in self.results.values()):
-            self.pair_request = PairRequest(len(pairs) + 1, limit, advised.manifest.spec.duration_s)
-            # Only a complete pair can show that a symptom does not recur.
-            if comparison and screening and not describe_symptom(advised):
-                self.pair_request = self._plan_pair(self.pair_request, comparison, screening)
+        self.pair_request: PairRequest | None = None
+        self.fork_request: dict[int, tuple[ForksSpec, ...]] = {}  # by pair index
+        self.has_requested_forks = True  # in `fork_request`, so the next assessment can read them
+        if not any(result.is_undecided for result in self.results.values()):
+            return
+        request: PairRequest | None
+        request = PairRequest(len(pairs) + 1, limit, advised.manifest.spec.duration_s)
+        # Only a complete pair can show that a symptom does not recur.
+        if comparison and screening and not describe_symptom(advised):
+            decisions = [x for x in decisions if self.results[x.difference.dimension].is_undecided]
+            screens = not any(self.harms.values())
+            fork_counts = plan_forks_of_decisions(comparison, decisions)
+            self._add_fork_counts(fork_counts)
+            missing_forks = missing_forks * screens + list_missing_forks(self._pairs, fork_counts)
+            self.fork_request = build_fork_request(fork_counts, missing_forks)
+            self.has_requested_forks = not missing_forks
+            request = plan_pair(request, comparison, screening if screens else None, decisions)
+        if not (self.fork_request or self._is_at_limit):
+            self.pair_request = request
 
-    def _plan_pair(
-        self, request: PairRequest, comparison: Comparison, screening: Screening
-    ) -> PairRequest:
-        """Return `request` with the forks that are needed, and only as long as is needed."""
-        spec, durations = self.advised.manifest.spec, comparison.durations
-        open_items = [
-            item
-            for item in self.differences
-            if item.result in OPEN_RESULTS and self.results[item.dimension].is_undecided
-        ]
-        has_harm = any(self.harms.values())
-        missing_counts = {} if has_harm else screening.missing_counts
-        durations_s = list(map(durations.get_duration_s, open_items))
-        durations_s += [
-            durations.compute_episode_duration_s(episode.window_s)
-            for episode in screening.episodes
-            if episode.start_s in missing_counts
-        ]
-        # A plug-in checker or metric may depend on any part of the schedule.
-        is_whole = spec.plugins.checkers or spec.plugins.metrics or None in missing_counts
-        if durations_s and not (is_whole or (missing_counts and not screening.can_fork)):
-            request = request._replace(duration_s=max(durations_s))
-        if spec.advisor.seed is None:
-            seeds = map(comparison.repeated_seeds.get, map(identify_statistic, open_items))
-            request = request._replace(advisor_seed=next((x for x in seeds if x is not None), None))
-        if not screening.can_fork:
-            return request
-        index, duration_s = request.needed_count, request.duration_s
-        return request._replace(
-            forks=plan_pair_forks(spec, index, duration_s, open_items, missing_counts, has_harm)
-        )
+    def _add_fork_counts(self, fork_counts: ForkCounts) -> None:
+        for group, count in fork_counts.items():
+            self.fork_counts[group] = max(count, self.fork_counts.get(group, 0))
 
     def _merge_promises(self, is_advised: bool) -> dict[str, PromiseResult]:
         """A promise that fails in a replicate fails in its arm."""
@@ -257,8 +249,8 @@ class Assessment:
         """Pooling may settle a reason that starts with an open difference, so that comes last."""
         reason = self._describe_missing_evidence(dimension)
         remedy = ""
-        if self._is_at_limit and self.pair_count < MAX_REPLICATE_COUNT:
-            count = min(max(2 * self.pair_count, MAX_PAIR_COUNTS["sim"]), MAX_REPLICATE_COUNT)
+        if self._limit < MAX_REPLICATE_COUNT:
+            count = min(max(2 * self._limit, MAX_PAIR_COUNTS["sim"]), MAX_REPLICATE_COUNT)
             remedy = (
                 f", and a new run with `--set verdict.max_replicate_count={count}` may settle it"
             )
@@ -293,10 +285,12 @@ def _list_unscheduled_faults(arm: ArmSummary) -> list[tuple[object, int, int]]:
 def assess_arms(
     advised: ArmSummary, control: ArmSummary | None, pairs: Iterable[Pair], thresholds: VerdictSpec
 ) -> Assessment:
-    """Take only as many `pairs` as decide, so that further ones cannot change the result."""
-    used_pairs, remaining_pairs = list[Pair](), iter(pairs)
+    """Take only as many `pairs` and forks as decide, so further ones cannot change the result."""
+    used_pairs, remaining_pairs, fork_counts = list[Pair](), iter(pairs), dict[ForkGroup, int]()
     while True:
-        assessment = Assessment(advised, control, used_pairs, thresholds)
-        if assessment.pair_request is None or (pair := next(remaining_pairs, None)) is None:
+        assessment = Assessment(advised, control, used_pairs, thresholds, fork_counts)
+        if assessment.pair_request and (pair := next(remaining_pairs, None)):
+            used_pairs.append(pair)
+        elif not (assessment.fork_request and assessment.has_requested_forks):
             return assessment
-        used_pairs.append(pair)
+        fork_counts = assessment.fork_counts

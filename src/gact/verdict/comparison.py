@@ -1,24 +1,15 @@
-"""Screens the statistics of the first pairs, and follows each material one through its trials."""
+"""The trials of every statistic: the pairs of runs, and the pairs of their forks."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
-from math import log2
 from typing import NamedTuple
 
-from msgspec.structs import asdict
+from msgspec.structs import replace
 
 from gact.checks.results import RECOVERY_METRICS
-from gact.faults.episodes import list_episodes, sample_episodes
+from gact.faults.episodes import list_episodes
 from gact.spec.verdict import VerdictSpec
-from gact.verdict.confirmation import (
-    MIN_HARM_PAIR_COUNT,
-    DifferenceTest,
-    decide_difference,
-    does_loss_recur,
-    list_extreme_trials,
-)
-from gact.verdict.harms import describe_difference
 from gact.verdict.measurements import (
     StatisticKey,
     Statistics,
@@ -28,7 +19,7 @@ from gact.verdict.measurements import (
 )
 from gact.verdict.metrics import build_metrics
 from gact.verdict.pairs import PairDurations
-from gact.verdict.results import ComparedStatistic, PairValues, ScreenedDifference
+from gact.verdict.results import ComparedStatistic, PairValues
 from gact.verdict.summary import ArmSummary
 
 Pair = tuple[ArmSummary, ArmSummary]  # advised, control
@@ -37,10 +28,29 @@ Pair = tuple[ArmSummary, ArmSummary]  # advised, control
 _STALL_SAMPLING_METRICS = (*RECOVERY_METRICS, "max_node_lag_ms")
 
 
+class ForkGroup(NamedTuple):
+    """The forks of one pair, episode and stratum. They are numbered from 0."""
+
+    pair_index: int
+    start_s: int
+    has_faulty_leader: bool
+
+
+ForkCounts = Mapping[ForkGroup, int]
+
+
 class Trial(NamedTuple):
     pair_index: int
     item: ComparedStatistic
     is_loss: bool  # the advised value is materially worse
+
+    @property
+    def fork_group(self) -> ForkGroup | None:
+        """None unless it measures an episode."""
+        item = self.item
+        return item.episode_s and ForkGroup(
+            self.pair_index, item.episode_s[0], item.has_faulty_leader
+        )
 
     def get_values(self) -> PairValues:
         item = self.item
@@ -49,24 +59,25 @@ class Trial(NamedTuple):
 
 
 class Comparison:
-    """The trials of every statistic in `pairs`: the first pair, and then its replicates."""
+    """`pairs` starts with the first pair. Forks beyond `fork_counts` are ignored."""
 
-    def __init__(self, pairs: Sequence[Pair], thresholds: VerdictSpec) -> None:
+    def __init__(
+        self, pairs: Sequence[Pair], thresholds: VerdictSpec, fork_counts: ForkCounts
+    ) -> None:
         first = pairs[0][0]
-        self._pairs = pairs
-        self._metrics = build_metrics(thresholds, first.manifest.spec)
-        self.episodes = list_episodes(first.manifest.spec)
-        self.durations = PairDurations(first, self.episodes)
-        self.trials: dict[StatisticKey, list[Trial]] = defaultdict(list)
-        self.repeated_seeds: dict[StatisticKey, int] = {}  # of the advisor, while a loss recurs
+        self.pairs, self.fork_counts, self.spec = pairs, fork_counts, first.manifest.spec
+        self.metrics = build_metrics(thresholds, self.spec)
+        self.episodes = {episode.start_s: episode for episode in list_episodes(self.spec)}
+        self.durations = PairDurations(first, list(self.episodes.values()))
+        self.trials: dict[StatisticKey, list[Trial]] = defaultdict(list)  # by pair, then by draw
         for index, (advised, control) in enumerate(pairs):
-            duration_s = advised.manifest.spec.duration_s
+            duration_s, advised = advised.manifest.spec.duration_s, self._select_forks(index)
             for item in iterate_statistics(advised, control, thresholds, first.recoveries):
                 key = identify_statistic(item)
                 # Whether a run has a recovery time depends on when it ends.
                 is_known = index == 0 or key in self.trials or item.table or item.episode_s
                 if is_known and (index == 0 or duration_s >= self.durations.get_duration_s(item)):
-                    is_loss = self._metrics[item.metric].is_worse(item.advised, item.threshold)
+                    is_loss = self.metrics[item.metric].is_worse(item.advised, item.threshold)
                     self.trials[key].append(Trial(index, item, is_loss))
 
     @cached_property
@@ -85,72 +96,26 @@ class Comparison:
         forks = {(x.pair_index, x.item.fork_id) for trials in self.trials.values() for x in trials}
         return sum(fork_id is not None for _, fork_id in forks)
 
-    def iterate_differences(
-        self, screening_pair_count: int, max_pair_count: int, can_fork: bool
-    ) -> Iterator[ScreenedDifference]:
-        """After the first `screening_pair_count` pairs, only an extreme value is a new difference.
-
-        Some statistic of a disturbed run differs in nearly every pair, so the pairs would not end.
-        """
-        screened = {}
-        for key, trials in self.trials.items():
-            if indexes := [trial.pair_index for trial in trials if trial.is_loss]:
-                values = list(map(Trial.get_values, trials))
-                chance_values = self._list_chance_values(key)
-                extremes = list_extreme_trials(values, self._metrics[key.metric], chance_values)
-                if indexes[0] < screening_pair_count or extremes:
-                    screened[key] = indexes[0], values, chance_values
-        # Episodes can be numerous, and must not weaken the tests of the other statistics.
-        aggregate_count = sum(self.trials[key][0].item.episode_s is None for key in screened)
-        # No list of an advisor's effects is complete: even rejected hints use a node's time.
-        has_advisor = self._pairs[0][0].manifest.spec.advisor.kind != "none"
-        probabilities: dict[object, float] = {
-            x.window_s: x.faulty_leader_probability for x in self.episodes
-        }
-        interior_windows_s = {x.window_s for x in sample_episodes(self.episodes) if x.is_interior}
-        edge_count = sum(not episode.is_interior for episode in self.episodes)
-        for key, (screening_index, values, chance_values) in screened.items():
-            # A whole run is the best example, because it needs no fork to be repeated.
-            losses = [trial for trial in self.trials[key] if trial.is_loss]
-            example = min(losses, key=lambda trial: trial.item.draw_index is not None)
-            is_episode, metric = example.item.episode_s is not None, self._metrics[key.metric]
-            # Each further pair divides the probability of an agreement by chance by at least 4.
-            is_interior = example.item.episode_s in interior_windows_s
-            episode_count = len(interior_windows_s) if is_interior else edge_count
-            added_count = int(log2(episode_count) / 2) if is_episode else 0
-            test = DifferenceTest(
-                metric,
-                screening_index,
-                screened_count=len(screened) if is_episode else aggregate_count,
-                is_at_limit=len(self._pairs) > max_pair_count,
-                can_fork=can_fork,
-                min_pair_count=min(MIN_HARM_PAIR_COUNT, max_pair_count) + added_count,
-                chance_values=chance_values,
-            )
-            if does_loss_recur(values, test):
-                spec = self._pairs[screening_index][0].manifest.spec
-                self.repeated_seeds[key] = spec.select_advisor_seed()
-            probability = (
-                probabilities.get(example.item.episode_s) if key.has_faulty_leader else None
-            )
-            others = tuple(x for x in values if x.index or x.draw_index is not None)
-            yield ScreenedDifference(
-                **asdict(example.item),
-                result=decide_difference(values, test) if has_advisor else "not_attributed",
-                pair_index=example.pair_index,
-                pairs=others,
-                description=describe_difference(
-                    example.item, metric, others, example.pair_index, probability
-                ),
-            )
-
-    def _list_chance_values(self, key: StatisticKey) -> list[float]:
+    def list_chance_values(self, key: StatisticKey) -> list[float]:
         """Return the controls' values in the other stratum, and the stalls that it may sample."""
         trials = self.trials[key]
         other_stratum = self.trials.get(key._replace(has_faulty_leader=not key.has_faulty_leader))
         values = [trial.item.control for trial in other_stratum or ()]
         item = trials[0].item
         if key.metric in _STALL_SAMPLING_METRICS or item.episode_s:
-            controls = (self._pairs[index][1] for index in {x.pair_index for x in trials})
+            controls = (self.pairs[index][1] for index in {x.pair_index for x in trials})
             values += [measure_phase_stall_ms(arm, item.window_s[0]) for arm in controls]
         return values
+
+    def _select_forks(self, index: int) -> ArmSummary:
+        advised = self.pairs[index][0]
+        forks = {
+            fork_id: sample
+            for sample in advised.samples
+            if (fork_id := sample.fork_id)
+            and not fork_id.advisor_draw
+            and fork_id.draw_index
+            < self.fork_counts.get(ForkGroup(index, fork_id.start_s, fork_id.has_faulty_leader), 0)
+        }
+        samples = [sample for sample in advised.samples if sample.fork_id is None]
+        return replace(advised, samples=samples + [forks[key] for key in sorted(forks)])

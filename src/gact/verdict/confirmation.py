@@ -1,12 +1,7 @@
-"""Decides a material difference from its trials. journal/episodes.md has the error rates.
-
-A trial is a pair of runs, or a pair of their forks. The trials of one pair share the past of its
-runs, so a harm must repeat over pairs, however many forks show it.
-"""
+"""Decides whether a difference is a harm. journal/episodes.md has the error rates."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
-from itertools import accumulate
 from math import comb, log, sqrt
 from statistics import fmean, stdev
 from typing import NamedTuple
@@ -18,19 +13,16 @@ MIN_PAIR_COUNT = 2
 # Stalls last whole numbers of views, so pairs can agree exactly by chance, which a t test takes
 # for certainty. The screening pair and this many others do so with a probability below 0.1%.
 MIN_HARM_PAIR_COUNT = 4
-MIN_CLEARING_FORK_COUNT = 16  # a loss in a quarter of the trials passes them with 1%
+MIN_FORK_COUNT = 16  # a loss in a quarter of the trials passes them with 1%
 # Of a false confirmation by one test. It is divided among the screened differences.
-_EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.001, 0.01
-# Six pairs have more losses than gains, and none has fewer. After the last one five suffice, unless
-# all trials of one lose, as they do if its forks inherited an accident.
-_PAIR_SIGN_PROBABILITY, _FINAL_PAIR_SIGN_PROBABILITY = 0.02, 0.033
-_CLEARING_PROBABILITY = 0.1  # that one test clears a mean that is exactly at its threshold
-# A surplus of losses that is less likely than this is not cleared. Without forks there are too few
-# trials to confirm an intermittent harm, so two losses and no gain suffice.
-_SURPLUS_PROBABILITY, _UNFORKED_SURPLUS_PROBABILITY = 0.05, 0.26
-_MIN_SURPLUS_PAIR_COUNT = 3  # with forks; those of fewer pairs may have inherited an accident
-# Before the last pair, a difference is cleared only if its losses are balanced or this rare.
-_MAX_EARLY_LOSS_RATIO, _MAX_EARLY_SURPLUS_FRACTION = 1.5, 0.04
+_FORK_HARM_PROBABILITY, _EARLY_HARM_PROBABILITY, _FINAL_HARM_PROBABILITY = 0.002, 0.001, 0.01
+_PAIR_SIGN_PROBABILITY = 0.02  # six pairs have more losses than gains, and none has fewer
+_CLEARING_PROBABILITY = 0.1  # that one test clears a mean that is exactly at its limit
+# A surplus of losses that is less likely than this is not cleared. Pairs are too few to confirm an
+# intermittent harm, so two losses and no gain suffice.
+FORK_SURPLUS_PROBABILITY, PAIR_SURPLUS_PROBABILITY = 0.05, 0.26
+# Before the last trial, a difference is cleared only if its losses are about balanced by gains.
+_MAX_EARLY_SURPLUS_FRACTION, _MAX_EARLY_LOSS_RATIO = 0.15, 1.5  # of forks, and of pairs
 _OUTLIER_RATIO, _EXTREME_RATIO = 2, 5
 _MIN_EXTREME_COUNT, _MIN_EXTREME_PAIR_COUNT = 4, 3
 
@@ -39,35 +31,44 @@ class DifferenceTest(NamedTuple):
     """What the decision of one difference needs besides its trials."""
 
     metric: Metric
-    screening_index: int  # of the pair that selected it, which would bias every test
+    selection: PairValues  # the trial that selected it, which would bias a confirmation
     screened_count: int
-    is_at_limit: bool
-    can_fork: bool = True  # of the experiment
-    min_pair_count: int = MIN_HARM_PAIR_COUNT  # for a harm, besides the screening pair
+    is_at_limit: bool  # no further trial of the kind that decides it can follow
+    uses_forks: bool = False  # those of the selection's pair decide it, and not later pairs
+    min_pair_count: int = MIN_HARM_PAIR_COUNT  # for a harm, besides the selection's pair
     chance_values: Sequence[float] = ()  # further values that it can take without advice
 
 
 def decide_difference(trials: Sequence[PairValues], test: DifferenceTest) -> DifferenceResult:
     exact = [trial for trial in trials if not trial.is_censored]
-    if _is_confirmed(_group_fresh_trials(exact, test), test):
+    if (test.uses_forks and do_forks_lose(exact, test)) or _do_pairs_lose(exact, test):
         return "confirmed"
     extremes = list_extreme_trials(trials, test.metric, test.chance_values)
-    fresh_extremes = [x for x in extremes if not x.is_censored and x.index != test.screening_index]
-    if (
-        test.is_at_limit
-        and len(fresh_extremes) >= _MIN_EXTREME_COUNT
-        and len({trial.index for trial in fresh_extremes}) >= _MIN_EXTREME_PAIR_COUNT
-    ):
-        return "rare"
-    if not _is_cleared(trials, test):
+    repeated = [item for item in extremes if not item.is_censored and item != test.selection]
+    if test.is_at_limit and len(repeated) >= _MIN_EXTREME_COUNT:
+        indexes = {item.index for item in repeated} - {test.selection.index}
+        if test.uses_forks or len(indexes) >= _MIN_EXTREME_PAIR_COUNT:
+            return "rare"
+    if not (_do_forks_clear if test.uses_forks else _do_pairs_clear)(trials, test):
         return "undecided"
-    return "outlier" if extremes or _has_outlier(trials, test) else "cleared"
+    return "outlier" if extremes or has_outlier(trials, test) else "cleared"
+
+
+def do_forks_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """Return whether losses significantly outnumber gains in the forks of the selection's pair."""
+    forks = [x for x in list_own_trials(trials, test) if x.draw_index is not None]
+    counts = count_signs([item for item in forks if item != test.selection], test.metric)
+    return compute_sign_probability(*counts) < _FORK_HARM_PROBABILITY / test.screened_count
 
 
 def does_loss_recur(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """Return whether each pair after the screening one has more losses than gains."""
-    counts = (count_signs(group, test.metric) for group in _group_fresh_trials(trials, test))
-    return all(loss_count > gain_count for loss_count, gain_count in counts)
+    """Return whether each pair after the selection's has more losses than gains."""
+    groups = _group_later_trials(trials, test)
+    return _count_pair_signs(groups, test.metric)[0] == len(groups)
+
+
+def list_own_trials(trials: Sequence[PairValues], test: DifferenceTest) -> list[PairValues]:
+    return [trial for trial in trials if trial.index == test.selection.index]
 
 
 def list_extreme_trials(
@@ -83,29 +84,18 @@ def list_extreme_trials(
     ]
 
 
+def has_outlier(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """The threshold's margin keeps values near zero from dominating the plain ratio."""
+    metric, worst = test.metric, _find_worst_control(trials, test.metric, test.chance_values)
+    return (
+        metric.is_worse(test.selection.advised, worst * _OUTLIER_RATIO**metric.sign)
+        and metric.compute_excess(test.selection.advised, worst) > 0
+    )
+
+
 def is_mean_immaterial(excesses: Sequence[float]) -> bool:
     """Return whether the upper confidence bound of the mean is below the threshold."""
     return len(excesses) > 1 and compute_mean_bounds(excesses, _CLEARING_PROBABILITY)[1] < 0
-
-
-def has_surplus_of_losses(
-    groups: Iterable[Sequence[PairValues]], metric: Metric, can_fork: bool
-) -> bool:
-    """A mean below the threshold can hide a loss that many trials have. `groups` are by pair."""
-    counts = [count_signs(group, metric) for group in groups]
-    probability = _compute_sign_probability(*map(sum, zip(*counts, strict=True)))
-    if not can_fork:
-        return probability < _UNFORKED_SURPLUS_PROBABILITY
-    pair_count = sum(loss_count > gain_count for loss_count, gain_count in counts)
-    return probability < _SURPLUS_PROBABILITY and pair_count >= _MIN_SURPLUS_PAIR_COUNT
-
-
-def group_trials(trials: Iterable[PairValues]) -> list[list[PairValues]]:
-    """Return the trials of each pair."""
-    groups = defaultdict(list)
-    for trial in trials:
-        groups[trial.index].append(trial)
-    return list(groups.values())
 
 
 def count_signs(trials: Sequence[PairValues], metric: Metric) -> tuple[int, int]:
@@ -114,6 +104,13 @@ def count_signs(trials: Sequence[PairValues], metric: Metric) -> tuple[int, int]
         sum(metric.compute_excess(trial.advised, trial.control) > 0 for trial in trials),
         sum(metric.compute_excess(trial.control, trial.advised) > 0 for trial in trials),
     )
+
+
+def compute_sign_probability(loss_count: int, gain_count: int) -> float:
+    """Return the probability of at least `loss_count` losses if gains are as likely."""
+    total = loss_count + gain_count
+    probability: float = sum(comb(total, x) for x in range(loss_count, total + 1)) / 2**total
+    return probability
 
 
 def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tuple[float, float]:
@@ -125,15 +122,9 @@ def compute_mean_bounds(values: Sequence[float], tail_probability: float) -> tup
     return fmean(values) - distance, fmean(values) + distance
 
 
-def _group_fresh_trials(
-    trials: Sequence[PairValues], test: DifferenceTest
-) -> list[list[PairValues]]:
-    return group_trials(trial for trial in trials if trial.index > test.screening_index)
-
-
-def _is_confirmed(groups: list[list[PairValues]], test: DifferenceTest) -> bool:
+def _do_pairs_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
     """Either the mean is material and above zero, or the losses outnumber the gains."""
-    metric = test.metric
+    metric, groups = test.metric, _group_later_trials(trials, test)
     if len(groups) < max(test.min_pair_count, MIN_PAIR_COUNT):
         return False
     probability = _FINAL_HARM_PROBABILITY if test.is_at_limit else _EARLY_HARM_PROBABILITY
@@ -143,53 +134,70 @@ def _is_confirmed(groups: list[list[PairValues]], test: DifferenceTest) -> bool:
         log_ratios = [metric.compute_log_ratio(*pair) for pair in means]
         if compute_mean_bounds(log_ratios, probability)[0] > 0:
             return True
-    counts = [count_signs(group, metric) for group in groups]
-    is_final = test.is_at_limit and all(
-        x < len(y) for (x, _), y in zip(counts, groups, strict=True)
-    )
-    sign_probability = _FINAL_PAIR_SIGN_PROBABILITY if is_final else _PAIR_SIGN_PROBABILITY
-    pair_counts = sum(x > y for x, y in counts), sum(x < y for x, y in counts)
+    counts = count_signs([trial for group in groups for trial in group], metric)
     return (
-        _compute_sign_probability(*map(sum, zip(*counts, strict=True))) < probability
-        and _compute_sign_probability(*pair_counts) < sign_probability
+        compute_sign_probability(*counts) < probability
+        and compute_sign_probability(*_count_pair_signs(groups, metric)) < _PAIR_SIGN_PROBABILITY
     )
 
 
-def _is_cleared(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """An earlier pair's decision stands, unless the trials since then contradict it."""
-    metric, groups = test.metric, _group_fresh_trials(trials, test)
-    has_forks = any(trial.draw_index is not None for trial in trials)
-    looks = list(accumulate(groups))
-    excesses = [metric.compute_excess(x.advised, x.control) for group in groups for x in group]
+def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """A mean below the threshold can hide a loss that many trials have."""
+    own, metric = list_own_trials(trials, test), test.metric
+    loss_count, gain_count = count_signs(own, metric)
+    signs = [1] * loss_count + [-1] * gain_count + [0] * (len(own) - loss_count - gain_count)
+    return (
+        is_mean_immaterial([metric.compute_excess(x.advised, x.control) for x in own])
+        and compute_sign_probability(loss_count, gain_count) >= FORK_SURPLUS_PROBABILITY
+        and (
+            test.is_at_limit
+            or (
+                len(own) >= MIN_FORK_COUNT
+                and compute_mean_bounds(signs, _CLEARING_PROBABILITY)[1]
+                < _MAX_EARLY_SURPLUS_FRACTION
+            )
+        )
+    )
+
+
+def _do_pairs_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
+    """An earlier pair's decision stands, unless the pairs since then contradict it."""
+    metric, groups = test.metric, _group_trials(trials)
+    others = [group for group in groups if group[0].index != test.selection.index]
+    excesses = [metric.compute_excess(*metric.average_pairs(group)) for group in others]
     if (
-        not looks
+        not _group_later_trials(trials, test)
         or fmean(excesses) > 0
-        or has_surplus_of_losses(group_trials(trials), metric, test.can_fork)
+        or compute_sign_probability(*_count_pair_signs(groups, metric)) < PAIR_SURPLUS_PROBABILITY
     ):
         return False
-    for look in looks:
-        loss_count, gain_count = count_signs(look, metric)
-        max_loss_count = max(
-            _MAX_EARLY_LOSS_RATIO * gain_count, gain_count + _MAX_EARLY_SURPLUS_FRACTION * len(look)
-        )
-        is_early_end = loss_count <= max_loss_count and len(look) >= (
-            MIN_CLEARING_FORK_COUNT if has_forks else MIN_PAIR_COUNT
-        )
-        is_last = test.is_at_limit and look is looks[-1]
-        if (is_early_end or is_last) and is_mean_immaterial(excesses[: len(look)]):
+    for count in range(MIN_PAIR_COUNT, len(others) + 1):
+        loss_count, gain_count = _count_pair_signs(others[:count], metric)
+        is_last = test.is_at_limit and count == len(others)
+        is_balanced = loss_count <= _MAX_EARLY_LOSS_RATIO * gain_count
+        if (is_balanced or is_last) and is_mean_immaterial(excesses[:count]):
             return True
     return False
 
 
-def _has_outlier(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """The threshold's margin keeps values near zero from dominating the plain ratio."""
-    metric, worst = test.metric, _find_worst_control(trials, test.metric, test.chance_values)
-    return any(
-        trial.index == test.screening_index
-        and metric.is_worse(trial.advised, worst * _OUTLIER_RATIO**metric.sign)
-        and metric.compute_excess(trial.advised, worst) > 0
-        for trial in trials
-    )
+def _group_trials(trials: Iterable[PairValues]) -> list[list[PairValues]]:
+    """Return the trials of each pair."""
+    groups = defaultdict(list)
+    for trial in trials:
+        groups[trial.index].append(trial)
+    return list(groups.values())
+
+
+def _group_later_trials(
+    trials: Sequence[PairValues], test: DifferenceTest
+) -> list[list[PairValues]]:
+    return _group_trials(trial for trial in trials if trial.index > test.selection.index)
+
+
+def _count_pair_signs(groups: Iterable[Sequence[PairValues]], metric: Metric) -> tuple[int, int]:
+    """Return the numbers of pairs with more losses than gains, and with fewer."""
+    counts = [count_signs(group, metric) for group in groups]
+    return sum(x > y for x, y in counts), sum(x < y for x, y in counts)
 
 
 def _find_worst_control(
@@ -197,10 +205,3 @@ def _find_worst_control(
 ) -> float:
     values = *(trial.control for trial in trials), *chance_values
     return max(values, key=lambda value: metric.sign * value)
-
-
-def _compute_sign_probability(loss_count: int, gain_count: int) -> float:
-    """Return the probability of at least `loss_count` losses if gains are as likely."""
-    total = loss_count + gain_count
-    probability: float = sum(comb(total, x) for x in range(loss_count, total + 1)) / 2**total
-    return probability

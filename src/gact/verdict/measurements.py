@@ -106,7 +106,7 @@ def iterate_statistics(
     for sample in advised.samples:
         if control_sample := control_samples.get((sample.window_s, sample.fork_id)):
             fork_id = sample.fork_id
-            for key, item, value in _measure_episode(sample, control_sample):
+            for key, item, value in compare_samples(sample, control_sample):
                 is_sole = key.table is not None and counts[key.table] <= 1
                 yield replace(
                     compare_values(key, item, value),
@@ -117,9 +117,10 @@ def iterate_statistics(
                 )
 
 
-def _measure_episode(
+def compare_samples(
     advised: EpisodeSample, control: EpisodeSample
 ) -> Iterator[tuple[StatisticKey, Measurement, float]]:
+    """Yield each statistic of an episode that both have, with the two values."""
     for metric, peak in advised.peaks.items():
         if metric in control.peaks:
             window_s = peak.start_s, peak.start_s + peak.value_ms / 1000

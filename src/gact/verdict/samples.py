@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from gact.arrays import IntArray
-from gact.checks.checked_run import CheckedRun
+from gact.checks.checked_run import STALL_TIMEOUT_FRACTION, CheckedRun
 from gact.checks.forks import CheckedFork
 from gact.checks.metrics.disturbances import QuorumClock
 from gact.checks.results import RECOVERY_METRICS, Recovery
@@ -65,6 +65,8 @@ def _iterate_samples(
         "max_commit_gap_ms": compute_maximums(edges_us[:-1], gaps_us),
         "latency_p999_ms": compute_maximums(sent_us, latencies.finished_us - sent_us),
     }
+    is_stall = gaps_us > STALL_TIMEOUT_FRACTION * 1000 * manifest.spec.cluster.base_timeout_ms
+    stall_seconds, stalls_us = edges_us[:-1][is_stall] // 1_000_000, gaps_us[is_stall]
     recoveries = _assign_recoveries(source, episodes, exact_delay_s)
     for index, episode in enumerate(episodes):
         if fork_id is not None and fork_id.start_s != episode.start_s:
@@ -75,6 +77,8 @@ def _iterate_samples(
         for metric, column in columns.items():
             second = start_s + int(column[start_s:end_s].argmax())
             peaks[metric] = Peak(column.item(second) / 1000, second)
+        stall_us = stalls_us[(start_s <= stall_seconds) & (stall_seconds < end_s)].sum()
+        peaks["stall_time_ms"] = Peak(stall_us.item() / 1000, peaks["max_commit_gap_ms"].start_s)
         # Forks end at different times, so a lag counts only up to the end of the window.
         lags_us = lags.lags_us[start_s:end_s]
         lags_us = np.minimum(lags_us, 1_000_000 * (end_s - start_s - 1 - np.arange(len(lags_us))))

@@ -6,49 +6,51 @@ results would not hold.
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from itertools import accumulate
 from math import ceil, log
 
-from gact.faults.episodes import list_episodes, sample_episodes
+from msgspec.structs import replace
+
+from gact.evidence.forks import ForkId
+from gact.faults.episodes import list_episodes, plan_forks, sample_episodes
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.verdict import VerdictSpec
+from gact.verdict.advisor_draws import compare_advisor_draws
 from gact.verdict.bounds import compute_upper_bound
-from gact.verdict.comparison import Comparison, Pair
+from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup, Pair, Trial
 from gact.verdict.measurements import StatisticKey
 from gact.verdict.results import BOUND_ERROR_PROBABILITY, HarmBound
 
 # The unconstrained trials of each sampled episode, with the first pair's own.
-_FULL_GUARD_TRIAL_COUNT = 2  # the first pair's forks complete them
 _WEAKENED_GUARD_TRIAL_COUNT = 9  # no budget bounds a harm
 # Without forks, no trial is constrained to a faulty leader. A live pair costs its real time.
 _WHOLE_PAIR_TRIAL_COUNTS = {"sim": 9, "live": 3}
 _WHOLE_RUN_KEY = StatisticKey("acknowledged_count")  # a shortened pair lacks it
 
 
-def count_required_trials(
+def count_required_runs(
     spec: ExperimentSpec, thresholds: VerdictSpec, runtime: Runtime, can_fork: bool
 ) -> int:
-    """Return how many unconstrained trials each sampled episode needs, or else the whole run."""
-    if spec.advisor.kind == "none":
-        return 1
-    counts = [1]
-    if list_episodes(spec):
-        counts.append(
-            _WEAKENED_GUARD_TRIAL_COUNT if _is_weakened(spec) else _FULL_GUARD_TRIAL_COUNT
-        )
-        counts.append(1 if can_fork else _WHOLE_PAIR_TRIAL_COUNTS[runtime])
-    if (probability := thresholds.max_harm_probability) is not None:
-        counts.append(ceil(log(BOUND_ERROR_PROBABILITY) / log(1 - probability)))
-    return max(counts)
-
-
-def count_required_runs(spec: ExperimentSpec) -> int:
-    """Return how many whole pairs must screen, however many forks they have.
+    """Return how many whole pairs screen.
 
     All forks of a run inherit what an external advisor has drawn or learned in it.
     """
-    is_unbounded = spec.advisor.is_external and _is_weakened(spec) and list_episodes(spec)
-    return _WEAKENED_GUARD_TRIAL_COUNT if is_unbounded else 1
+    if spec.advisor.kind == "none":
+        return 1
+    has_episodes = bool(list_episodes(spec))
+    counts = [1 if can_fork and has_episodes else _count_required_trials(spec, thresholds)]
+    if has_episodes and not can_fork:
+        counts.append(_WHOLE_PAIR_TRIAL_COUNTS[runtime])
+    if spec.advisor.is_external and _is_weakened(spec) and runtime == "sim":
+        counts.append(_WEAKENED_GUARD_TRIAL_COUNT)
+    return max(counts)
+
+
+def _count_required_trials(spec: ExperimentSpec, thresholds: VerdictSpec) -> int:
+    """Return how many unconstrained trials each sampled episode needs, or else the whole run."""
+    count = _WEAKENED_GUARD_TRIAL_COUNT if _is_weakened(spec) and list_episodes(spec) else 1
+    if (probability := thresholds.max_harm_probability) is not None:
+        count = max(count, ceil(log(BOUND_ERROR_PROBABILITY) / log(1 - probability)))
+    return count
 
 
 def _is_weakened(spec: ExperimentSpec) -> bool:
@@ -56,48 +58,69 @@ def _is_weakened(spec: ExperimentSpec) -> bool:
 
 
 class Screening:
-    """The first `pair_count` pairs screen. They lack `missing_counts` trials, by episode start."""
+    """The first `run_count` pairs screen, with the forks in `fork_counts`."""
 
-    def __init__(
-        self, comparison: Comparison, pairs: Sequence[Pair], thresholds: VerdictSpec
-    ) -> None:
+    def __init__(self, pairs: Sequence[Pair], thresholds: VerdictSpec) -> None:
         manifest = pairs[0][0].manifest
-        spec = manifest.spec
-        self._comparison = comparison
-        self.episodes = sample_episodes(comparison.episodes)
+        self._pairs, spec = pairs, manifest.spec
+        self.episodes = sample_episodes(list_episodes(spec))
         self.can_fork = spec.simulator.forks != () and all(pair[0].can_fork for pair in pairs)
-        trial_count = count_required_trials(spec, thresholds, manifest.runtime, self.can_fork)
-        self._losses = self._tabulate_losses()
-        self.pair_count, self.missing_counts = 1, dict[int | None, int]()
-        # Without an episode, only whole pairs are trials.
-        starts_s: list[int | None] = [x.start_s for x in self.episodes if not x.is_interior]
-        self._required_counts = dict.fromkeys(starts_s or [None], trial_count)
-        self._required_counts.setdefault(None, count_required_runs(spec))
-        for start_s, required_count in self._required_counts.items():
-            indexes = [index for index, _ in self._losses[start_s, False]]
-            totals = list(accumulate(map(indexes.count, range(len(pairs)))))
-            incomplete_count = sum(total < required_count for total in totals)
-            self.pair_count = max(self.pair_count, min(incomplete_count + 1, len(pairs)))
-            if totals[-1] < required_count:
-                self.missing_counts[start_s] = required_count - totals[-1]
+        self.run_count = count_required_runs(spec, thresholds, manifest.runtime, self.can_fork)
+        planned = {ForkGroup(0, x.start_s, x.has_faulty_leader): x.count for x in plan_forks(spec)}
+        self.fork_counts = dict(planned)
+        self._missing_draw_ids = list[ForkId]()
+        self.suspect_id: ForkId | None = None  # its advisor's seed is that of the second pair
+        if not self.can_fork or spec.advisor.kind == "none" or thresholds.max_replicate_count == 0:
+            self._is_complete = True
+            return
+        self._is_complete = False
+        count = _count_required_trials(spec, thresholds) - self.run_count
+        for group in (ForkGroup(0, x.start_s, False) for x in self.episodes if not x.is_interior):
+            self.fork_counts[group] = max(count, planned.get(group, 0))
+        later = {group: count for group, count in planned.items() if group.has_faulty_leader}
+        if spec.advisor.is_external and spec.advisor.seed is None and self.run_count == 1:
+            draws = compare_advisor_draws(pairs[0], self.episodes, planned, thresholds)
+            self._missing_draw_ids, self.suspect_id = draws
+            if suspect_id := self.suspect_id:
+                self.run_count = 2
+                later = {
+                    x: count for x, count in planned.items() if x.start_s == suspect_id.start_s
+                }
+        for index in range(1, min(self.run_count, len(pairs))):
+            duration_s = pairs[index][0].manifest.spec.duration_s
+            starts_s = {x.start_s for x in list_episodes(replace(spec, duration_s=duration_s))}
+            for group in (group for group in later if group.start_s in starts_s):
+                self.fork_counts[group._replace(pair_index=index)] = later[group]
 
-    def describe_missing_trials(self) -> str:
-        if not self.missing_counts:
-            return ""
-        start_s, count = next(iter(self.missing_counts.items()))
-        subject = "the run" if start_s is None else f"the episode from {start_s} s"
-        required_count = self._required_counts[start_s]
-        return f"{subject} has {required_count - count} of {required_count} trials"
+    def has_trial(self, trial: Trial) -> bool:
+        draw_index, group = trial.item.draw_index, trial.fork_group
+        if draw_index is None or group is None:
+            return trial.pair_index < self.run_count
+        return draw_index < self.fork_counts.get(group, 0)
 
-    def iterate_bounds(self) -> Iterator[HarmBound]:
+    def list_missing_forks(self) -> list[tuple[int, ForkId]]:
+        """Return each with the index of its pair."""
+        if self._is_complete:
+            return []
+        draws = [(0, fork_id) for fork_id in self._missing_draw_ids]
+        return list_missing_forks(self._pairs, self.fork_counts) + draws
+
+    def describe_missing_trials(self, is_at_limit: bool) -> str:
+        """`is_at_limit` means that no further pair may run."""
+        if missing := self.list_missing_forks():
+            return f"the episode from {missing[0][1].start_s} s lacks fork {missing[0][1].name}"
+        if len(self._pairs) < self.run_count and not is_at_limit:
+            return f"the run has {len(self._pairs)} of {self.run_count} trials"
+        return ""
+
+    def iterate_bounds(self, comparison: Comparison) -> Iterator[HarmBound]:
         """Yield the bound of the whole run, and then those of the sampled episodes."""
+        losses = self._tabulate_losses(comparison)
         for episode in (None, *self.episodes):
             for stratum in (False, True):
-                losses = self._losses[episode.start_s if episode else None, stratum]
-                screened = [flag for (index, _), flag in losses.items() if index < self.pair_count]
-                if screened:
+                if flags := losses[episode.start_s if episode else None, stratum].values():
                     probability = episode.faulty_leader_probability if episode and stratum else 1
-                    counts = len(screened), sum(screened)
+                    counts = len(flags), sum(flags)
                     yield HarmBound(
                         episode.window_s if episode else None,
                         stratum,
@@ -106,14 +129,30 @@ class Screening:
                         compute_upper_bound(*counts),
                     )
 
-    def _tabulate_losses(self) -> dict[tuple[int | None, bool], dict[tuple[int, int | None], bool]]:
+    def _tabulate_losses(
+        self, comparison: Comparison
+    ) -> dict[tuple[int | None, bool], dict[tuple[int, int | None], bool]]:
         """Return, by episode start and stratum, whether each trial had any material loss."""
         losses: dict[tuple[int | None, bool], dict[tuple[int, int | None], bool]]
         losses = defaultdict(lambda: defaultdict(bool))
-        whole_indexes = {x.pair_index for x in self._comparison.trials[_WHOLE_RUN_KEY]}
-        for trials in self._comparison.trials.values():
-            for index, item, is_loss in trials:
+        whole_indexes = {x.pair_index for x in comparison.trials[_WHOLE_RUN_KEY]}
+        for trials in comparison.trials.values():
+            for index, item, is_loss in filter(self.has_trial, trials):
                 if item.episode_s or index in whole_indexes:
                     start_s = item.episode_s[0] if item.episode_s else None
                     losses[start_s, item.has_faulty_leader][index, item.draw_index] |= is_loss
         return losses
+
+
+def list_missing_forks(pairs: Sequence[Pair], fork_counts: ForkCounts) -> list[tuple[int, ForkId]]:
+    """Return those that an arm lacks, each with the index of its pair."""
+    measured_ids = [
+        {x.fork_id for x in advised.samples} & {x.fork_id for x in control.samples}
+        for advised, control in pairs
+    ]
+    return [
+        (index, fork_id)
+        for (index, start_s, stratum), count in fork_counts.items()
+        for fork_id in (ForkId(start_s, stratum, draw_index) for draw_index in range(count))
+        if fork_id not in measured_ids[index]
+    ]
