@@ -92,8 +92,17 @@ def main(
         results = executor.map(measure_experiment, specs)
         for spec, (verdict, first_s, total_s) in zip(specs, results, strict=True):
             status = find_worst((verdict.safety, verdict.liveness, verdict.recovery))
-            reason = next(iter(verdict.reasons.values()), "") if status == "inconclusive" else ""
-            print(spec.name, spec.seed, status, verdict.replicate_count, reason, flush=True)
+            reason = next(iter(verdict.reasons.values()), "")
+            reason = verdict.harms[0].description if verdict.harms else reason
+            print(
+                spec.name,
+                spec.seed,
+                status,
+                verdict.replicate_count,
+                verdict.fork_pair_count,
+                reason,
+                flush=True,
+            )
             experiments[spec.name].append(Experiment(spec, verdict))
             costs = {"pairs": verdict.replicate_count, "first_s": first_s, "total_s": total_s}
             for name in (spec.name, "all"):

@@ -11,11 +11,12 @@ class ForksSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     start_s: Annotated[int, Meta(ge=0)] = 0  # of the episode's window
     has_faulty_leader: bool = False
     count: Annotated[int, Meta(ge=1, le=10_000)] = 1
+    first_index: Annotated[int, Meta(ge=0)] = 0  # the draws before it are omitted
     # 0: the run's own advisor. Otherwise a new one, with the seed that it has in that replicate.
     advisor_draw: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
 
 
 class SimulatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     memoize: bool = True  # false: no node shares a computed result; the trace is the same
-    # None: those of an experiment's first pair. The verdict sets them for each replicate pair.
+    # None: those that an experiment's first pair screens. A replicate has none.
     forks: Annotated[tuple[ForksSpec, ...], Meta(max_length=100_000)] | None = None

@@ -53,7 +53,7 @@ class DifferenceTracker:
         self._episode_count = len(set(groups))
 
     def list_decisions(self) -> list[Decision]:
-        """A loss that episodes account for gets their result, because forks cost less than pairs."""
+        """A loss that episodes account for gets their result: forks cost less than pairs."""
         decisions = {
             key: min((self._decide_loss(key, trial) for trial in trials), key=_rank_decision)
             for key, trials in self._selections.items()

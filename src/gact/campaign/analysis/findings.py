@@ -22,9 +22,11 @@ from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
 from gact.verdict.bounds import compute_upper_bound, describe_bound, find_weakest_bound, pool_bounds
 from gact.verdict.confirmation import (
+    FORK_SURPLUS_PROBABILITY,
+    PAIR_SURPLUS_PROBABILITY,
     compute_mean_bounds,
-    group_trials,
-    has_surplus_of_losses,
+    compute_sign_probability,
+    count_signs,
     is_mean_immaterial,
 )
 from gact.verdict.harms import format_value
@@ -292,6 +294,7 @@ def _test_statistics(
         return
     spec, verdict = experiments[0]
     can_fork = all(item.verdict.fork_pair_count for item in experiments)
+    surplus_probability = FORK_SURPLUS_PROBABILITY if can_fork else PAIR_SURPLUS_PROBABILITY
     metrics = build_metrics(verdict.thresholds or spec.verdict, spec)
     samples: dict[StatisticKey, dict[int, list[PairValues]]] = defaultdict(
         lambda: defaultdict(list)
@@ -343,11 +346,11 @@ def _test_statistics(
             )
             yield "harmed", harm
             continue
-        groups = chain(*map(group_trials, samples[statistic].values()))
+        counts = count_signs([*chain(*samples[statistic].values())], metric)
         is_cleared = is_testable and is_mean_immaterial(excesses)
         if "outlier" in own_results or (
             "undecided" in own_results
-            and (not is_cleared or has_surplus_of_losses(groups, metric, can_fork))
+            and (not is_cleared or compute_sign_probability(*counts) < surplus_probability)
         ):
             yield "inconclusive", None
 

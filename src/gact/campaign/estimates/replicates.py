@@ -3,10 +3,9 @@
 from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, build_pair_jobs
-from gact.faults.episodes import plan_forks
 from gact.verdict.assessment import MAX_PAIR_COUNTS
 from gact.verdict.pairs import PairRequest
-from gact.verdict.screening import count_required_runs, count_required_trials
+from gact.verdict.screening import count_required_runs
 
 
 def list_expected_replicates(verdict_job: Job) -> list[Job]:
@@ -20,26 +19,18 @@ def list_expected_replicates(verdict_job: Job) -> list[Job]:
         return []
     limit = spec.verdict.max_replicate_count
     limit = MAX_PAIR_COUNTS[verdict_job.runtime] if limit is None else limit
-    can_copy = spec.advisor.kind != "command" and (
-        spec.advisor.sandbox or not spec.advisor.is_external
-    )
+    can_copy = spec.advisor.is_isolated or not spec.advisor.is_external
     can_fork = verdict_job.runtime == "sim" and can_copy and spec.simulator.forks != ()
-    forks = plan_forks(spec) if can_fork else ()
-    missing_count = count_required_trials(spec, spec.verdict, verdict_job.runtime, can_fork) - 1
-    if forks:  # one pair's forks supply all trials that the first pair lacks
-        missing_count = int(missing_count > min(item.count for item in forks))
-    last_index = min(max(missing_count, count_required_runs(spec) - 1), limit)
+    run_count = count_required_runs(spec, spec.verdict, verdict_job.runtime, can_fork)
+    last_index = min(run_count - 1, limit)
     if request is not None and request.needed_count > last_index:
         last_index = (request.needed_count + request.max_count) // 2
     first_index = request.needed_count + 1 if request else 1
-
-    def predict_request(index: int) -> PairRequest:
-        return request or PairRequest(0, limit, spec.duration_s, forks if index == 1 else ())
-
+    request = request or PairRequest(0, limit, spec.duration_s)
     return [
         job
         for index in range(first_index, last_index + 1)
-        for job in build_pair_jobs(verdict_job, predict_request(index), index).values()
+        for job in build_pair_jobs(verdict_job, request, index).values()
     ]
 
 
