@@ -9,6 +9,7 @@ from gact.verdict.metrics import build_metrics
 from gact.verdict.results import HARMFUL_RESULTS, OPEN_RESULTS, PairValues
 
 METRICS = build_metrics(VerdictSpec(), ExperimentSpec())
+GAP = METRICS["max_commit_gap_ms"]
 LIMIT = 8
 EQUAL, LOSS, GAIN, EXTREME = (2900, 2900), (5700, 2900), (2900, 5700), (30_000, 2900)
 
@@ -19,7 +20,7 @@ def decide_values(name, screened, pairs, screened_count=1, **options):
     for index, pair in enumerate([screened, *pairs]):
         forks = enumerate(pair) if isinstance(pair, list) else [(None, pair)]
         trials += [PairValues(index, *values, draw_index) for draw_index, values in forks]
-    test = DifferenceTest(METRICS[name], 0, screened_count, len(pairs) == LIMIT, **options)
+    test = DifferenceTest(METRICS[name], trials[0], screened_count, len(pairs) == LIMIT, **options)
     return decide_difference(trials, test)
 
 
@@ -29,12 +30,24 @@ def decide_gaps(values_ms):
         list(map(tuple, item)) if values_ms.ndim == 3 else tuple(item)
         for item in values_ms.tolist()
     )
-    if all(
-        METRICS["max_commit_gap_ms"].compute_excess(*x) <= 0
-        for x in values_ms[0].reshape(-1, 2)[:5]
-    ):
+    if GAP.compute_excess(*values_ms[0].reshape(-1, 2)[0]) <= 0:
         return "immaterial"
     results = (decide_values("max_commit_gap_ms", screened, pairs[:x]) for x in range(LIMIT + 1))
+    return next((item for item in results if item not in OPEN_RESULTS), "open")
+
+
+def decide_forks(values_ms, is_at_limit=False):
+    """The first loss among these forks of one pair selects the difference."""
+    trials = [PairValues(0, *values, index) for index, values in enumerate(values_ms)]
+    selection = next(x for x in trials if GAP.compute_excess(x.advised, x.control) > 0)
+    return decide_difference(trials, DifferenceTest(GAP, selection, 1, is_at_limit, True))
+
+
+def follow_forks(values_ms):
+    """Nine of the 128 forks screen, and then their number doubles."""
+    if all(GAP.compute_excess(*values) <= 0 for values in values_ms[:9]):
+        return "immaterial"
+    results = (decide_forks(values_ms[:count], count == 128) for count in (16, 32, 64, 128))
     return next((item for item in results if item not in OPEN_RESULTS), "open")
 
 
@@ -65,35 +78,50 @@ def test_result_of_a_commit_gap(screened, pairs, expected):
 
 
 @pytest.mark.parametrize(
+    ("forks", "is_at_limit", "expected"),
+    [
+        ([EQUAL] * 14, False, "undecided"),
+        ([EQUAL] * 15, False, "cleared"),
+        ([GAIN, GAIN] + [EQUAL] * 13, False, "cleared"),
+        ([LOSS] + [EQUAL] * 14, False, "undecided"),
+        ([LOSS] + [EQUAL] * 30, False, "cleared"),
+        ([LOSS] * 5 + [EQUAL] * 122, True, "undecided"),  # the mean alone does not clear it
+        ([LOSS] * 8 + [EQUAL] * 55, False, "undecided"),
+        ([LOSS] * 9 + [EQUAL] * 54, False, "confirmed"),  # although the mean is immaterial
+        ([LOSS] * 20 + [GAIN] * 11, False, "undecided"),
+        ([EXTREME] + [EQUAL] * 126, True, "outlier"),
+        ([EXTREME] * 4 + [EQUAL] * 123, True, "rare"),
+    ],
+)
+def test_result_of_independent_forks(forks, is_at_limit, expected):
+    assert decide_forks([LOSS, *forks], is_at_limit) == expected
+
+
+@pytest.mark.parametrize(
     ("pairs", "expected"),
     [
-        ([[EQUAL] * 15], "undecided"),
-        ([[EQUAL] * 16], "cleared"),
-        ([[LOSS, GAIN] + [EQUAL] * 14], "cleared"),
-        ([[LOSS] + [EQUAL] * 15], "undecided"),
-        ([[LOSS] + [EQUAL] * 15, [EQUAL] * 16], "cleared"),
-        ([[EQUAL] * 16, [LOSS] * 16], "cleared"),  # one further pair's accident
-        ([[EQUAL] * 16, [LOSS] * 16, [LOSS] + [EQUAL] * 15], "undecided"),
-        ([[LOSS] * 64], "undecided"),  # the forks of one pair may have inherited an accident
+        ([[EQUAL] * 4], "undecided"),
+        ([[EQUAL] * 4] * 2, "cleared"),
+        ([[EQUAL] * 16, [LOSS] * 16], "undecided"),
+        ([[LOSS] * 64], "undecided"),
         ([[LOSS] * 64, [LOSS] * 64, [GAIN] * 16, [GAIN] * 16], "undecided"),
+        ([[LOSS] * 4] * 4, "confirmed"),
         ([[LOSS] * 3 + [EQUAL] * 13] * 5, "undecided"),
         ([[LOSS] * 3 + [EQUAL] * 13] * 6, "confirmed"),  # although the mean is immaterial
     ],
 )
-def test_result_of_forks(pairs, expected):
-    assert decide_values("max_commit_gap_ms", [LOSS, EQUAL], pairs) == expected
+def test_result_of_forks_that_may_inherit_an_accident(pairs, expected):
+    assert decide_values("max_commit_gap_ms", [LOSS] * 16, pairs) == expected
 
 
-@pytest.mark.parametrize(("count", "expected"), [(1, "outlier"), (4, "outlier"), (5, "rare")])
+@pytest.mark.parametrize(("count", "expected"), [(1, "outlier"), (4, "undecided"), (5, "rare")])
 def test_extreme_values_are_never_cleared_and_several_are_a_harm(count, expected):
     screened, *pairs = [[EXTREME] * (index < count) + [EQUAL] * 8 for index in range(LIMIT + 1)]
     assert decide_values("max_commit_gap_ms", screened, pairs) == expected
 
 
-@pytest.mark.parametrize(("can_fork", "expected"), [(True, "cleared"), (False, "undecided")])
-def test_two_losses_and_no_gain_are_cleared_only_beside_forks(can_fork, expected):
-    pairs = [EQUAL] * 7 + [LOSS]
-    assert decide_values("max_commit_gap_ms", LOSS, pairs, can_fork=can_fork) == expected
+def test_two_losing_pairs_and_no_gain_are_not_cleared():
+    assert decide_values("max_commit_gap_ms", LOSS, [EQUAL] * 7 + [LOSS]) == "undecided"
 
 
 def test_lower_count_is_the_worse_one():
@@ -134,10 +162,19 @@ def test_equal_arms_are_rarely_harm_and_a_tripled_gap_mostly_is(draw_gaps_ms):
     assert compute_harmed_share(gaps_ms) <= 0.005
     # In the worst case, all forks of a run repeat what it had by chance.
     assert compute_harmed_share(gaps_ms[:2000, :, None].repeat(4, axis=2)) <= 0.005
-    assert compute_harmed_share(draw_gaps_ms(generator, (600, LIMIT + 1, 8, 2))) <= 0.005
+    results = list(map(follow_forks, draw_gaps_ms(generator, (2000, 128, 2)).tolist()))
+    assert np.isin(results, HARMFUL_RESULTS).mean() <= 0.005 and results.count("open") <= 60
     controls_ms = 2000 + gaps_ms[:300, :, 1]
     advised_ms = 3 * controls_ms * generator.lognormal(0, 0.2, controls_ms.shape)
     assert compute_harmed_share(np.stack((advised_ms, controls_ms), axis=2)) >= 0.95
+
+
+@pytest.mark.parametrize(("probability", "min_share"), [(0.5, 0.98), (0.25, 0.8), (0.1, 0.23)])
+def test_intermittent_harm_is_found_as_often_as_by_nine_whole_runs(probability, min_share):
+    """The limits are the probabilities that at least two of nine runs meet it, or higher."""
+    is_loss = np.random.default_rng(1).random((500, 128, 1)) < probability
+    results = list(map(follow_forks, np.where(is_loss, LOSS, EQUAL).tolist()))
+    assert np.isin(results, HARMFUL_RESULTS).mean() >= min_share
 
 
 @pytest.mark.parametrize("collapse_probability", [0.02, 0.1, 0.3])

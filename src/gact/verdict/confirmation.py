@@ -142,13 +142,16 @@ def _do_pairs_lose(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
 
 
 def _do_forks_clear(trials: Sequence[PairValues], test: DifferenceTest) -> bool:
-    """A mean below the threshold can hide a loss that many trials have."""
+    """A mean below the threshold can hide a loss that many trials have.
+
+    The sign test omits the selection. The bounds include it, which errs against clearing.
+    """
     own, metric = list_own_trials(trials, test), test.metric
     loss_count, gain_count = count_signs(own, metric)
     signs = [1] * loss_count + [-1] * gain_count + [0] * (len(own) - loss_count - gain_count)
     return (
         is_mean_immaterial([metric.compute_excess(x.advised, x.control) for x in own])
-        and compute_sign_probability(loss_count, gain_count) >= FORK_SURPLUS_PROBABILITY
+        and compute_sign_probability(loss_count - 1, gain_count) >= FORK_SURPLUS_PROBABILITY
         and (
             test.is_at_limit
             or (
