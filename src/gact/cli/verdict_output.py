@@ -8,7 +8,7 @@ from rich.text import Text
 
 from gact.checks.results import RECOVERY_METRICS, PromiseResult, Recovery, RunMetrics
 from gact.report.formatting import escape_line
-from gact.verdict.bounds import describe_bound, find_weakest_bound
+from gact.verdict.bounds import describe_bounds
 from gact.verdict.results import DIMENSIONS, Verdict
 
 _MAX_LISTED_COUNT = 5
@@ -136,9 +136,8 @@ def _describe_findings(verdict: Verdict) -> Iterator[str]:
     ]
     if verdict.liveness == "unharmed" and limits:
         yield f"smallest material difference, as a ratio to the control: {', '.join(limits)}"
-    bound = find_weakest_bound(verdict.bounds)
-    if bound and "unharmed" in (verdict.liveness, verdict.recovery) and not verdict.harms:
-        yield f"weakest bound: {describe_bound(bound)}"
+    if verdict.bounds and "unharmed" in (verdict.liveness, verdict.recovery) and not verdict.harms:
+        yield f"weakest bound: {describe_bounds(verdict.bounds)}"
     if verdict.fork_pair_count:
         yield f"pairs of forks: {verdict.fork_pair_count}"
     if verdict.replicate_count:

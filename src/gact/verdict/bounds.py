@@ -1,7 +1,7 @@
 """Upper bounds on the probability of a material loss, for one experiment or over several."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from math import ceil
 
 from msgspec.structs import replace
@@ -41,6 +41,19 @@ def find_weakest_bound(bounds: Iterable[HarmBound]) -> HarmBound | None:
     """Return the highest one of an episode's unconstrained trials, or else the whole run's."""
     unconstrained = (bound for bound in bounds if not bound.has_faulty_leader)
     return max(unconstrained, key=lambda x: (x.episode_s is not None, x.upper_bound), default=None)
+
+
+def describe_bounds(bounds: Sequence[HarmBound]) -> str:
+    """Describe the weakest one, and the weakest of a stratum, weighted by its probability."""
+    if (bound := find_weakest_bound(bounds)) is None:
+        return ""
+    weighted = [x.stratum_probability * x.upper_bound for x in bounds if x.has_faulty_leader]
+    if not weighted:
+        return describe_bound(bound)
+    return (
+        f"{describe_bound(bound)}; that of a loss which needs a faulty leader is at most "
+        f"{ceil(100 * max(weighted))}%"
+    )
 
 
 def describe_bound(bound: HarmBound) -> str:

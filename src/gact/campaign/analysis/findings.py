@@ -20,7 +20,12 @@ from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import FULL_GUARD
 from gact.campaign.results import list_statuses
 from gact.spec.experiment import ExperimentSpec
-from gact.verdict.bounds import compute_upper_bound, describe_bound, find_weakest_bound, pool_bounds
+from gact.verdict.bounds import (
+    compute_upper_bound,
+    describe_bounds,
+    find_weakest_bound,
+    pool_bounds,
+)
 from gact.verdict.confirmation import (
     FORK_SURPLUS_PROBABILITY,
     PAIR_SURPLUS_PROBABILITY,
@@ -115,10 +120,14 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
         return build_group(self.key, tested) if tested else None
 
     @cached_property
-    def bound(self) -> HarmBound | None:
-        """The weakest one of the episodes, with the trials of all seeds."""
+    def bounds(self) -> list[HarmBound]:
+        """Those of each episode and stratum, with the trials of all seeds."""
         verdicts = (item.verdict for item in self._list_tested_outcomes() if item.verdict)
-        return find_weakest_bound(pool_bounds(x for item in verdicts for x in item.bounds))
+        return pool_bounds(bound for verdict in verdicts for bound in verdict.bounds)
+
+    @property
+    def bound(self) -> HarmBound | None:
+        return find_weakest_bound(self.bounds)
 
     @cached_property
     def seed_bound(self) -> float | None:
@@ -136,7 +145,7 @@ class PooledFinding(Struct, frozen=True, kw_only=True, dict=True):
     def describe_bounds(self) -> str:
         if self.bound is None or self.seed_bound is None:
             return ""
-        return f"{describe_bound(self.bound)}; with each seed as one trial, {self.seed_bound:.0%}"
+        return f"{describe_bounds(self.bounds)}; with each seed as one trial, {self.seed_bound:.0%}"
 
     def _list_tested_outcomes(self) -> list[ExperimentOutcome]:
         return [item for item in self.outcomes if not list_untested_reasons(item)]
