@@ -4,7 +4,7 @@ from collections.abc import Callable, Container, Sequence
 from pathlib import Path
 from typing import Literal
 
-from msgspec import Struct, field, json
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from gact.campaign.estimates.resources import (
@@ -17,7 +17,6 @@ from gact.campaign.estimates.resources import (
 )
 from gact.campaign.layout import CONTROLS_DIRECTORY, EXPERIMENTS_DIRECTORY, LOGS_DIRECTORY
 from gact.campaign.plan import CampaignPlan, PlannedExperiment
-from gact.crypto.hashing import hash_bytes
 from gact.evidence.forks import ForkId
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
@@ -137,10 +136,8 @@ def build_pair_jobs(verdict_job: Job, request: PairRequest, index: int) -> dict[
     """
     jobs, spec = {}, verdict_job.spec
     suffix = f"-{request.duration_s:.0f}s" if request.duration_s < spec.duration_s else ""
-    if request.forks:
-        suffix += "-forks" + hash_bytes(json.encode(request.forks)).hex()[:8]
     directories = verdict_job.directory, verdict_job.control_directory or ""
-    runs = list_pair_runs(spec, index, request.duration_s, request.forks, request.advisor_seed)
+    runs = list_pair_runs(spec, index, request.duration_s, request.advisor_seed)
     for run, directory in zip(runs, directories, strict=True):
         name = f"{Path(directory).name}-{index}{suffix}"
         if request.advisor_seed is not None and run.path.endswith(ADVISED_DIRECTORY):

@@ -1,4 +1,4 @@
-"""Measures a fork from its evidence, and checks that its nodes agree."""
+"""Measures a fork from its evidence, and checks the rules that do not depend on its past."""
 
 from collections.abc import Sequence
 from pathlib import Path
@@ -9,11 +9,14 @@ from msgspec.structs import astuple, replace
 
 from gact.arrays import IntArray
 from gact.checks.agreement import AgreementChecker
+from gact.checks.envelope import EnvelopeChecker
 from gact.checks.findings import Findings
 from gact.checks.metrics.latency import Latencies
 from gact.checks.metrics.node_lag import NodeLags
 from gact.checks.metrics.recovery import RecoveryTracker
+from gact.checks.protocol.voting import VotingChecker
 from gact.checks.results import PromiseResult, Recovery
+from gact.checks.scanning.decisions import Decisions, DecisionState
 from gact.checks.scanning.heights import HeightRows
 from gact.errors import EvidenceError
 from gact.evidence.clients import read_client_evidence
@@ -28,7 +31,7 @@ class CheckedFork(NamedTuple):
 
     id: ForkId
     manifest: Manifest
-    agreement: PromiseResult
+    promises: dict[str, PromiseResult]
     latencies: Latencies
     commit_times_us: IntArray
     recoveries: tuple[Recovery, ...]
@@ -41,8 +44,13 @@ def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedF
     Raise GactError if the evidence is damaged.
     """
     record, manifest = read_fork(directory)
-    spec, findings = manifest.spec, Findings()
-    agreement = AgreementChecker(spec.cluster.node_count, findings)
+    spec, findings = manifest.spec, {"agreement": Findings(), "envelope": Findings()}
+    agreement = AgreementChecker(spec.cluster.node_count, findings["agreement"])
+    voting, envelope = VotingChecker(manifest, findings["agreement"]), None
+    # A plug-in's rule may read what a node observed before the fork.
+    if spec.advisor.kind != "none" and spec.guard.level != "off" and not spec.plugins.rules:
+        envelope = EnvelopeChecker(manifest, findings["envelope"])
+    decision_state = DecisionState(spec.cluster.node_count)
     # A node that catches up commits old blocks, whose first commits precede the fork.
     heights = range(1, max(record.heights) + 1)
     agreement.first_commit_us.update(zip(heights, past_commit_times_us, strict=False))
@@ -51,7 +59,11 @@ def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedF
     is_correct = np.ones(spec.cluster.node_count, np.bool_)
     is_correct[list(spec.list_byzantine_nodes())] = False
     for segment in iterate_segments(directory, manifest.trace):
-        changes = HeightRows(segment.select_nodes(is_correct))
+        segment = segment.select_nodes(is_correct)
+        voting.check_segment(segment)
+        if envelope is not None:
+            envelope.check_decisions(Decisions(segment, decision_state))
+        changes = HeightRows(segment)
         agreement.check_blocks(changes)
         recovery.add_changes(changes, agreement.first_commit_us)
     if not read_client_evidence(directory, spec.load.session_count).is_complete:
@@ -64,12 +76,14 @@ def check_fork(directory: Path, past_commit_times_us: Sequence[int]) -> CheckedF
     outcomes = RequestOutcomes(*(column[rows] for column in astuple(outcomes)))
     latencies = Latencies(outcomes, manifest.end_us, timeout_us)
     commit_times_us = agreement.list_commit_times_us()
-    result = findings.build_result()
-    violations = tuple(f"fork {directory.name}: {text}" for text in result.violations)
+    promises = {}
+    for name, result in zip(findings, map(Findings.build_result, findings.values()), strict=True):
+        violations = tuple(f"fork {directory.name}: {text}" for text in result.violations)
+        promises[name] = replace(result, violations=violations)
     return CheckedFork(
         record.id,
         manifest,
-        replace(result, violations=violations),
+        promises,
         latencies,
         commit_times_us,
         recovery.list_recoveries(commit_times_us, latencies),

@@ -81,7 +81,7 @@ def get_fork_record(manifest: Manifest) -> ForkRecord | None:
 
 def iterate_fork_ids(forks: Iterable[ForksSpec]) -> Iterator[ForkId]:
     for item in forks:
-        for index in range(item.count):
+        for index in range(item.first_index, item.count):
             yield ForkId(item.start_s, item.has_faulty_leader, index, item.advisor_draw)
 
 

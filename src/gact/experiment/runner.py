@@ -113,9 +113,7 @@ def run_experiment(
 
         while request := complete_trials(directory, spec, report_trials):
             pair_count += 1
-            pair = list_pair_runs(
-                spec, pair_count, request.duration_s, request.forks, request.advisor_seed
-            )
+            pair = list_pair_runs(spec, pair_count, request.duration_s, request.advisor_seed)
             runs = {directory / run.path: run.spec for run in pair}
             execute_arms(runs, f"replicate pair {pair_count} of at most {request.max_count}: ")
         verdict = write_verdict(directory)

@@ -62,7 +62,7 @@ def run_for_findings(
             while request := complete_trials(Path(directory), spec):
                 pair_count += 1
                 advised_run, control_run = list_pair_runs(
-                    spec, pair_count, request.duration_s, request.forks, request.advisor_seed
+                    spec, pair_count, request.duration_s, request.advisor_seed
                 )
                 execute_run(advised_run.spec, Path(directory, advised_run.path), runtime)
                 _link_control(control_run.spec, runtime, cache, Path(directory, control_run.path))

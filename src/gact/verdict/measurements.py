@@ -106,7 +106,15 @@ def iterate_statistics(
     for sample in advised.samples:
         if control_sample := control_samples.get((sample.window_s, sample.fork_id)):
             fork_id = sample.fork_id
+            # A stall time is material only if it would make that of the whole run so.
+            own_sample = control_samples.get((sample.window_s, None))
+            other_stall_ms = control.metrics.stall_time_ms - (
+                own_sample.peaks["stall_time_ms"].value_ms if own_sample else 0
+            )
             for key, item, value in compare_samples(sample, control_sample):
+                if key.metric == "stall_time_ms" and other_stall_ms > 0:
+                    item = item._replace(value=item.value + other_stall_ms)
+                    value += other_stall_ms
                 is_sole = key.table is not None and counts[key.table] <= 1
                 yield replace(
                     compare_values(key, item, value),

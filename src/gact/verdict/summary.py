@@ -38,7 +38,7 @@ ModeCell = tuple[int, int, int, float]  # a row of modes.parquet
 class ForkSummary(Struct, frozen=True):
     trace_digest: str
     samples: list[EpisodeSample]
-    agreement: PromiseResult
+    promises: dict[str, PromiseResult]
     has_advisor_failed: bool
 
 
@@ -178,7 +178,7 @@ def summarize_fork(directory: Path, past_commit_times_us: Sequence[int]) -> Fork
     fork, status = check_fork(directory, past_commit_times_us), _read_advisor_status(directory)
     has_failed = bool(status and status.has_failed)
     samples = [] if has_failed else measure_episodes(fork)
-    return ForkSummary(fork.manifest.trace.digest, samples, fork.agreement, has_failed)
+    return ForkSummary(fork.manifest.trace.digest, samples, fork.promises, has_failed)
 
 
 def add_forks(run: ArmSummary, forks: Iterable[ForkSummary]) -> ArmSummary:
@@ -187,8 +187,9 @@ def add_forks(run: ArmSummary, forks: Iterable[ForkSummary]) -> ArmSummary:
     for fork in forks:
         samples += fork.samples
         can_fork &= not fork.has_advisor_failed
-        if fork.agreement.status == "fail" != promises["agreement"].status:
-            promises["agreement"] = fork.agreement
+        for name, result in fork.promises.items():
+            if result.status == "fail" != promises[name].status:
+                promises[name] = result
     return replace(run, samples=samples, promises=promises, can_fork=can_fork)
 
 

@@ -40,7 +40,8 @@ class PairPlanner:
         required: list[Job] = []
         speculative: list[Job] = []
         if request := verdict_job.pair_request:
-            for index in range(request.needed_count, request.max_count + 1):
+            last_index = max(request.needed_count, request.likely_count)
+            for index in range(request.needed_count, last_index + 1):
                 runs = build_pair_jobs(verdict_job, request, index)
                 is_required = index == request.needed_count
                 pair = {
