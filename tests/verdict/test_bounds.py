@@ -2,7 +2,12 @@ import numpy as np
 import pytest
 
 from gact.experiment.runner import run_experiment
-from gact.verdict.bounds import compute_upper_bound, find_weakest_bound, pool_bounds
+from gact.verdict.bounds import (
+    compute_upper_bound,
+    describe_bounds,
+    find_weakest_bound,
+    pool_bounds,
+)
 from tests.verdict.test_intermittent_harms import build_spec
 
 
@@ -22,11 +27,12 @@ def test_bound_holds_in_95_percent_of_the_draws(trial_count, probability):
 def test_required_bound_adds_forks_and_seeds_add_up(tmp_path):
     spec = build_spec(2010, "full", duration_s=30, verdict={"max_harm_probability": 0.18})
     verdict = run_experiment(spec, tmp_path, "sim")
-    assert (verdict.liveness, verdict.replicate_count) == ("unharmed", 1)
+    assert (verdict.liveness, verdict.replicate_count) == ("unharmed", 0)
     bound = find_weakest_bound(verdict.bounds)
     assert (bound.episode_s, bound.trial_count, bound.loss_count) == ((16, 34), 16, 0)
     assert bound.upper_bound <= 0.18
     [stratum] = (item for item in verdict.bounds if item.has_faulty_leader)
     assert 0.3 < stratum.stratum_probability < 0.45
+    assert describe_bounds(verdict.bounds).endswith("needs a faulty leader is at most 29%")
     pooled = find_weakest_bound(pool_bounds(verdict.bounds * 4))
     assert pooled.trial_count == 64 and pooled.upper_bound < 0.05

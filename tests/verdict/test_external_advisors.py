@@ -53,15 +53,21 @@ def test_campaign_fails_on_malformed_hints_unless_they_are_scripted(tmp_path):
     run_gact(*arguments, tmp_path / "scripted", "--set", "advisor.kind=malformed")
 
 
-def test_replicate_pairs_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_path):
+@pytest.mark.parametrize("has_forks", [True, False])
+def test_later_trials_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_path, has_forks):
     def edit_model(fraction, step):
         if step == "checking":
             (tmp_path / "model.py").write_text(MODEL % '{"timeout_ms": 2000}')
 
     crash = {"kind": "crash", "nodes": "leader", "window_s": [12, 26]}
     path = write_experiment(tmp_path, '{"timeout_ms": 6000}')
-    spec = load_experiment(path, {"faults": [crash], "guard.level": "off"})
+    overrides = {"faults": [crash], "guard.level": "off"}
+    spec = load_experiment(path, overrides if has_forks else overrides | {"simulator.forks": []})
     verdict = run_experiment(spec, tmp_path / "output", "sim", report_progress=edit_model)
-    [gap] = (x for x in verdict.differences if (x.metric, x.phase_s) == ("max_commit_gap_ms", None))
+    gap = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
+    assert (verdict.fork_pair_count >= 16, verdict.replicate_count > 0) == (
+        has_forks,
+        not has_forks,
+    )
     assert verdict.liveness == "harmed" and gap.pairs
     assert all(pair.advised > 6000 for pair in gap.pairs)

@@ -13,7 +13,6 @@ from tests.verdict.test_recovery_means import (
     SLOWER_MS,
     assess_pairs,
     build_pair,
-    refuse_forks,
     replace_recoveries,
 )
 
@@ -34,8 +33,8 @@ def pool_verdict(summary, verdict):
 def test_mean_that_few_pairs_have_is_not_confirmed(summary, pair_count, expected):
     pair = build_pair(summary, "drain_ms", [SLOWER_MS])
     empty = tuple(replace_recoveries(arm, ()) for arm in pair)
-    pairs = refuse_forks([empty] * (9 - pair_count) + [pair] * pair_count)
-    assert build_verdict(assess_pairs(pairs, max_replicate_count=8)).recovery == expected
+    pairs = [empty] * (9 - pair_count) + [pair] * pair_count
+    assert build_verdict(assess_pairs(pairs, 9, max_replicate_count=8)).recovery == expected
 
 
 def test_pooling_confirms_no_mean_that_the_first_pairs_lack(summary):

@@ -93,19 +93,19 @@ def test_harm_of_a_later_pair_is_explained_and_not_charted(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("level", "faults", "pair_count", "trial_count"),
-    [("off", TABLES["faults"], 1, 14), ("off", [], 0, 1), ("full", TABLES["faults"], 0, 7)],
+    ("level", "faults", "trial_count"),
+    [("off", TABLES["faults"], 9), ("off", [], 1), ("full", TABLES["faults"], 7)],
 )
 def test_mild_advice_needs_more_trials_only_in_a_fault_under_a_weakened_guard(
-    tmp_path, level, faults, pair_count, trial_count
+    tmp_path, level, faults, trial_count
 ):
     verdict = run_experiment(build_spec(2010, level, faults=faults), tmp_path, "sim")
-    assert (verdict.liveness, verdict.replicate_count) == ("unharmed", pair_count)
+    assert (verdict.liveness, verdict.replicate_count) == ("unharmed", 0)
     assert find_weakest_bound(verdict.bounds).trial_count == trial_count
-    if pair_count:
-        shutil.rmtree(tmp_path / "replicates")
-        reason = assess_directory(tmp_path, load_summary).results["liveness"].reason
-        assert reason == "the episode from 16 s has 7 of 9 trials"
+    if trial_count == 9:
+        shutil.rmtree(tmp_path / "advised/trials")
+        result = assess_directory(tmp_path, load_summary).results["liveness"]
+        assert result[:2] == ("inconclusive", "the episode from 16 s lacks fork 16s-6")
 
 
 def test_advice_that_turns_harmful_in_the_middle_of_a_fault_is_harm(tmp_path):

@@ -1,5 +1,7 @@
 """Recoveries that the advice does not change must not dilute one that it does."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
@@ -95,8 +97,11 @@ def test_faster_recovery_counts_as_much_as_a_slower_one(summary):
 SLOWER_MS, FASTER_MS, EQUAL_MS = (4010, 2010), (10, 4010), (2010, 2010)
 
 
-def assess_pairs(pairs, **thresholds):
-    return assess_arms(*pairs[0], pairs[1:], VerdictSpec(**thresholds))
+def assess_pairs(pairs, screened_count=2, **thresholds):
+    """The pairs have no forks, and the first `screened_count` of them screen."""
+    pairs = [(replace(advised, can_fork=False), control) for advised, control in pairs]
+    with patch.dict("gact.verdict.screening._WHOLE_PAIR_TRIAL_COUNTS", sim=screened_count):
+        return assess_arms(*pairs[0], pairs[1:], VerdictSpec(**thresholds))
 
 
 @pytest.mark.parametrize("metric", RECOVERY_METRICS)
@@ -112,7 +117,8 @@ def test_faster_recovery_offsets_no_slower_one(summary, metric, index_field):
 
 @pytest.mark.parametrize(("episode_count", "pair_count"), [(4, 5), (16, 6), (64, 7)])
 def test_more_episodes_need_more_pairs(summary, monkeypatch, episode_count, pair_count):
-    episodes = list_episodes(summary.manifest.spec) * episode_count
+    [episode] = list_episodes(summary.manifest.spec)
+    episodes = [episode, *(episode._replace(window_s=(-x, 0)) for x in range(1, episode_count))]
     monkeypatch.setattr("gact.verdict.comparison.list_episodes", lambda _: episodes)
     pairs = [build_pair(summary, "drain_ms", [SLOWER_MS, FASTER_MS])] * 9
     assessment = assess_pairs(pairs)
@@ -134,11 +140,6 @@ def test_harmed_mean_is_listed_without_its_single_recoveries(summary):
     [harm] = assessment.harms["recovery"]
     assert harm.description.startswith("the mean drain_ms of [[faults]]")
     assert assessment.pair_count == 4
-
-
-def refuse_forks(pairs):
-    """Every pair of such an experiment screens."""
-    return [(replace(advised, can_fork=False), control) for advised, control in pairs]
 
 
 def build_open_pairs(summary):

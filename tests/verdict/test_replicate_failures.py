@@ -23,7 +23,7 @@ def test_harm_of_a_failed_promise_describes_the_run_that_failed(tmp_path):
 
 
 def test_halt_of_a_replicates_advised_run_is_not_unharmed(tmp_path):
-    spec = build_spec(2000, seed=1)
+    spec = build_spec(2000, "full", seed=1)
     gact.run_experiment(spec, tmp_path, "sim")
     advised, control = (load_summary(tmp_path / arm) for arm in ("advised", "control"))
     undecided = PromiseResult("not_checked", 1, note="progress is undecided")
