@@ -323,9 +323,11 @@ def _iterate_exposures(
         view_count = 1 + (end_s - start_s) / view_s
         if item.nodes and start_s < end_s:
             probability = 1 - (1 - len(item.nodes) / spec.cluster.node_count) ** view_count
-            if probability <= _MAX_STRATUM_PROBABILITY:
-                first_s, last_s = (item.time_s + x * timeout_s for x in _REPEAT_TIMEOUT_COUNTS)
-                last_s = min(last_s, item.window_s[1], spec.duration_s)
-                is_short = not item.is_end and item.window_s[1] < first_s
+            first_s, last_s = (item.time_s + x * timeout_s for x in _REPEAT_TIMEOUT_COUNTS)
+            last_s = min(last_s, item.window_s[1], spec.duration_s)
+            is_short = not item.is_end and item.window_s[1] < first_s
+            # In a short disturbance, only an early leader shows the whole stall.
+            has_others = len(item.nodes) < spec.cluster.node_count
+            if probability <= _MAX_STRATUM_PROBABILITY or (is_short and has_others):
                 repeat_window_s = (first_s, last_s) if end_s <= first_s < last_s else None
                 yield Exposure((start_s, end_s), item.nodes, is_short, probability, repeat_window_s)

@@ -11,8 +11,6 @@ from gact.faults.episodes import Episode
 from gact.verdict.comparison import Comparison, Trial
 from gact.verdict.measurements import StatisticKey
 
-_SETTLING_TIMEOUT_COUNT = 3
-
 
 class _Counterpart(NamedTuple):
     metric: str  # of an episode
@@ -80,13 +78,12 @@ def are_forks_independent(comparison: Comparison, pair_index: int, episode: Epis
 
     Without a delay, they inherit each run's position in the views.
     """
-    timeout_s = comparison.spec.cluster.base_timeout_ms / 1000
-    first_s = max(0, round(episode.fork_time_s - _SETTLING_TIMEOUT_COUNT * timeout_s))
     pair = comparison.pairs[pair_index]
     usual_ms = min(arm.metrics.latency_p50_ms for arm in pair)
     limit_us = 1000 * comparison.metrics["latency_p999_ms"].compute_threshold(usual_ms)
-    return episode.can_delay and all(
-        max(arm.series[name][first_s : episode.fork_time_s], default=0) <= limit_us
+    return episode.can_delay and not any(
+        duration_us > max(limit_us, 1_000_000 * (episode.fork_time_s - start_s - 1))
         for arm in pair
         for name in ("latency_p999_us", "commit_gap_us", "node_lag_us")
+        for start_s, duration_us in enumerate(arm.series[name][: episode.fork_time_s])
     )

@@ -78,7 +78,10 @@ def redraw_simulation(
     delayed_view = layout.get_view(round_number) + lead_count
     if exposure is not None:
         views = range(delayed_view, delayed_view + len(leaders))
-        list_views = partial(_list_overlapping_views, layout, views, round_number, start_us / 1e6)
+        round_s = simulation.now_us / 1e6 / round_number
+        list_views = partial(
+            _list_overlapping_views, layout, views, round_number, round_s, start_us / 1e6
+        )
         for view in _select_faulty_views(exposure, list_views, spec.cluster.base_timeout_ms / 1000):
             leaders[view - delayed_view] = random.choice(exposure.nodes)
     leaders = [*islice(cycle(earlier), delayed_view - first_view), *leaders]
@@ -178,10 +181,15 @@ def _select_faulty_views(
 
 
 def _list_overlapping_views(
-    layout: ViewLayout, views: range, round_number: int, now_s: float, start_s: float, end_s: float
+    layout: ViewLayout,
+    views: range,
+    round_number: int,
+    round_s: float,
+    now_s: float,
+    start_s: float,
+    end_s: float,
 ) -> list[int]:
-    """Return at least one. Views are expected to continue at the run's mean rate of rounds."""
-    round_s = now_s / round_number
+    """Return at least one. `now_s` omits the fork's delay, as the episode's times do."""
     starts_s = {
         x: now_s + (layout.get_last_round(x - 1) + 0.5 - round_number) * round_s for x in views
     }
