@@ -111,13 +111,11 @@ def list_episodes(spec: ExperimentSpec) -> list[Episode]:
 
 
 def _can_delay(spec: ExperimentSpec, times_s: list[float], episode: Episode) -> bool:
-    """A delay must not move a start past the load, or change the gap to another transition."""
-    if episode.is_interior:
-        return bisect(times_s, episode.fork_time_s) == bisect(times_s, episode.start_s)
-    first = episode.transitions[0]
+    """A delay must not move the window past the load, or change the gap to another transition."""
+    first_s = episode.transitions[0].time_s if episode.transitions else episode.start_s + 1
     return (
-        bisect(times_s, episode.fork_time_s) == bisect_left(times_s, first.time_s)
-        and first.time_s + get_cycle_duration_s(spec) < spec.duration_s
+        bisect(times_s, episode.fork_time_s) == bisect_left(times_s, first_s)
+        and episode.window_s[1] + get_cycle_duration_s(spec) <= spec.duration_s
         and all(item.kind != "burst" for item in episode.transitions)
     )
 

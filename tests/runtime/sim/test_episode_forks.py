@@ -70,7 +70,7 @@ def test_both_arms_get_one_order_and_meet_the_faulty_leader(directory):
 )
 def test_forks_inherit_no_position_in_the_views(tmp_path, tables):
     """A stall that the manifest omits puts the second run in other rounds than the first."""
-    table = TABLES | tables | {"duration_s": 30, "advisor": {"kind": "none"}}
+    table = TABLES | tables | {"duration_s": 34, "advisor": {"kind": "none"}}
     spec = build_experiment(table | {"cluster": {"leader_schedule": "round-robin"}})
     pause = {"kind": "pause", "nodes": "all", "window_s": [2, 3.1]}
     stalled = build_experiment(table | {"faults": [*table["faults"], pause]}).faults

@@ -82,7 +82,9 @@ def redraw_simulation(
         list_views = partial(
             _list_overlapping_views, layout, views, round_number, round_s, start_us / 1e6
         )
-        for view in _select_faulty_views(exposure, list_views, spec.cluster.base_timeout_ms / 1000):
+        for view in _select_faulty_views(
+            exposure, episode, list_views, spec.cluster.base_timeout_ms / 1000
+        ):
             leaders[view - delayed_view] = random.choice(exposure.nodes)
     leaders = [*islice(cycle(earlier), delayed_view - first_view), *leaders]
     simulation.replace_leaders(first_view, tuple(leaders))
@@ -133,10 +135,13 @@ def _delay_episode(
     layout = build_cluster_config(spec).views
     cycle_count = RESERVED_VIEW_PERIOD * layout.round_count
     target_round = random.randrange(cycle_count)
-    if exposure is not None:  # a reserved view then begins with the exposure
-        lead_count = round(1e6 * (exposure.window_s[0] - episode.fork_time_s) / round_us)
+    offset_us = random.randrange(round_us)
+    if exposure is not None:  # it begins late in an early round of a reserved view: the worst case
+        lead_us = round(1e6 * (exposure.window_s[0] - episode.fork_time_s))
+        offset_us = (-lead_us - offset_us // 3) % round_us
         first_round = layout.get_last_round(RESERVED_VIEW_PERIOD - 1) + 1
-        target_round = first_round - lead_count - target_round % layout.round_count
+        round_index = target_round % ceil(layout.round_count / 2)
+        target_round = first_round + round_index - (lead_us + offset_us - 1) // round_us
     delay_us = random.randrange(cycle_count * round_us)
     # Rounds can take longer than their minimum interval.
     max_delay_us = delay_us // 2 + (cycle_count + 2) * round_us
@@ -150,7 +155,7 @@ def _delay_episode(
                 break
             step_us = round_us // (_POLL_COUNT if distance == 1 else 2)
             simulation.run_until(min(simulation.now_us + step_us, last_us))
-        delay_us = simulation.now_us - start_us + delay_us % round_us
+        delay_us = simulation.now_us - start_us + offset_us
     simulation.run_until(start_us + delay_us)
     simulation.delay_schedule(start_us, delay_us - max_delay_us)
     return delay_us
@@ -168,12 +173,16 @@ def delay_advisor(compute_answer: AnswerFunction, record: ForkRecord) -> AnswerF
 
 
 def _select_faulty_views(
-    exposure: Exposure, list_views: Callable[[float, float], list[int]], timeout_s: float
+    exposure: Exposure,
+    episode: Episode,
+    list_views: Callable[[float, float], list[int]],
+    timeout_s: float,
 ) -> Iterator[int]:
     """A reserved view is preferred, because advice cannot replace its leader."""
     views = list_views(*exposure.window_s)
     yield (view := next(filter(is_reserved_view, views), views[0]))
-    if exposure.is_short and view > views[0] + 1:
+    # The fault may end, or reputation may skip its nodes, before a late reserved view.
+    if (exposure.is_short or not episode.can_delay) and view > views[0] + 1:
         yield views[0]
     if exposure.repeat_window_s is not None:  # the first failed view delays the later ones
         views = list_views(*(time_s - timeout_s for time_s in exposure.repeat_window_s))
@@ -193,7 +202,7 @@ def _list_overlapping_views(
     starts_s = {
         x: now_s + (layout.get_last_round(x - 1) + 0.5 - round_number) * round_s for x in views
     }
-    first_s = start_s - layout.round_count * round_s / 2
+    first_s = start_s - 0.75 * layout.round_count * round_s
     inside = [view for view in views if first_s <= starts_s[view] < end_s - round_s]
     return inside or [max((x for x in views if starts_s[x] <= start_s), default=views[0])]
 
