@@ -86,7 +86,7 @@ def test_interruption_in_the_middle_of_the_pairs_changes_no_result(tmp_path):
         if step.startswith("replicate pair 2") and fraction > 0.6:
             raise KeyboardInterrupt
 
-    overrides = SMALL | {"duration_s": 70, "faults": TWO_CRASHES[:1]}
+    overrides = SMALL | {"duration_s": 70, "faults": TWO_CRASHES[:1], "simulator.forks": []}
     expected = run_case("leader-crash-stall", tmp_path / "uninterrupted", overrides)
     with pytest.raises(KeyboardInterrupt):
         run_case("leader-crash-stall", tmp_path / "interrupted", overrides, interrupt_second_pair)

@@ -293,21 +293,22 @@ def _iterate_transitions(spec: ExperimentSpec) -> Iterator[Transition]:
 def _iterate_disturbances(
     spec: ExperimentSpec,
 ) -> Iterator[tuple[str, tuple[float, float], tuple[int, ...], str]]:
-    schedule, describe_entry = spec.draw_schedule(), cache(_describe_entry)
+    schedule, get_settings = spec.draw_schedule(), cache(describe_entry)
     for fault in schedule.faults:
         minorities = sorted(fault.groups, key=len)[:-1]
         nodes = tuple(sorted(chain(*minorities))) if fault.groups else fault.nodes
-        yield fault.spec.kind, fault.window_s, nodes, describe_entry(fault.spec)
+        yield fault.spec.kind, fault.window_s, nodes, get_settings(fault.spec)
     for entry in schedule.byzantine:
         for window_s in entry.windows_s:
-            yield entry.spec.behavior, window_s, entry.nodes, describe_entry(entry.spec)
+            yield entry.spec.behavior, window_s, entry.nodes, get_settings(entry.spec)
     times_s, multipliers = spec.load.list_rate_segments(spec.duration_s)
     for start_s, end_s in spec.load.list_burst_windows_s(spec.duration_s):
         multiplier = multipliers[bisect(times_s, start_s, hi=len(multipliers)) - 1]
         yield "burst", (start_s, end_s), (), f"{multiplier} for {end_s - start_s:.3f} s"
 
 
-def _describe_entry(entry: FaultSpec | ByzantineSpec) -> str:
+def describe_entry(entry: FaultSpec | ByzantineSpec) -> str:
+    """The result is equal for entries that differ only in their start."""
     return repr(replace(entry, window_s=(0, round(entry.window_s[1] - entry.window_s[0], 3))))
 
 

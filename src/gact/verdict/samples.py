@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from gact.arrays import IntArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION, CheckedRun
@@ -14,9 +15,11 @@ from gact.checks.metrics.disturbances import QuorumClock
 from gact.checks.results import RECOVERY_METRICS, Recovery
 from gact.checks.scanning.faults import list_outages
 from gact.evidence.forks import ForkId, get_fork_record
-from gact.faults.episodes import Episode, list_episodes
+from gact.faults.episodes import Episode, describe_entry, list_episodes
+from gact.spec.experiment import ExperimentSpec
 
 _MAX_LIVE_LEAD_TIMEOUT_FRACTION = 0.1  # by which a live transition may precede its scheduled time
+_MIN_MERGED_COUNT = 3
 
 
 class Peak(Struct, frozen=True, array_like=True):
@@ -88,7 +91,10 @@ def _iterate_samples(
                 lags_us.max().item() / 1000, second, lags.nodes.item(second)
             )
         yield EpisodeSample(
-            window_s=episode.window_s, fork_id=fork_id, peaks=peaks, recoveries=recoveries[index]
+            window_s=episode.window_s,
+            fork_id=fork_id,
+            peaks=peaks,
+            recoveries=_merge_repetitions(manifest.spec, recoveries[index]),
         )
 
 
@@ -106,3 +112,31 @@ def _assign_recoveries(
             index = indexes[max(0, bisect_right(times_s, time_s) - 1)]
             recoveries[index].append((metric, recovery))
     return recoveries
+
+
+def _merge_repetitions(
+    spec: ExperimentSpec, recoveries: list[tuple[str, Recovery]]
+) -> list[tuple[str, Recovery]]:
+    """Of many equal faults in an episode, keep the longest time, under the first one's indexes.
+
+    One stall spans several of them, and which ones it meets is chance.
+    """
+    groups = defaultdict[tuple[str, str, object], list[Recovery]](list)
+    for metric, item in recoveries:
+        is_fault = item.table == "faults"
+        settings = describe_entry(spec.faults[item.fault_index]) if is_fault else item.fault_index
+        groups[metric, item.table, settings].append(item)
+    merged = []
+    for (metric, *_), items in groups.items():
+        if len(items) >= _MIN_MERGED_COUNT:
+            longest = max(
+                items, key=lambda x: x.lower_bounds_ms.get(metric) or getattr(x, metric) or 0
+            )
+            first = items[0]
+            items = [
+                replace(
+                    longest, fault_index=first.fault_index, occurrence_index=first.occurrence_index
+                )
+            ]
+        merged += [(metric, item) for item in items]
+    return merged
