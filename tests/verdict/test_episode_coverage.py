@@ -75,6 +75,7 @@ def test_each_of_several_faults_in_an_episode_gets_a_faulty_leader(tmp_path):
 def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tmp_path):
     phases = [{"timeout_ms": "baseline"}, {"timeout_ms": 6000, "window_s": [22, 36]}]
     tables = {
+        "seed": 2,
         "duration_s": 44,
         "cluster": {"node_count": 31, "leader_schedule": "round-robin"},
         "guard": {"disabled_rules": ["leader-heartbeat"]},
@@ -84,6 +85,7 @@ def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tm
         "verdict": {"max_replicate_count": 1},
     }
     verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
+    assert verdict.advised.stall_time_ms == 0  # the crashed node does not lead in the run itself
     differences = [x for x in verdict.differences if x.metric == "max_commit_gap_ms"]
     [difference] = (x for x in differences if x.episode_s == (24, 36))
     assert difference.advised > difference.threshold

@@ -270,6 +270,7 @@ def test_stall_harms_liveness_and_recovery_and_names_the_advice(tmp_path):
     phase = {"window_s": [10, 31], "timeout_ms": 1}
     tables = {"duration_s": 40, "faults": [CRASH], "load": {"rate_per_s": 200, "session_count": 2}}
     tables |= {"advisor": {"kind": "neutral", "phases": [phase]}, "guard": {"level": "off"}}
+    tables["network"] = {"round_trip_ms": [[20]]}  # so that no round succeeds within 1 ms
     spec = build_experiment(tables | {"simulator": {"forks": []}})
     verdict = run_experiment(spec, tmp_path, "sim")
     assert get_dimensions(verdict) == ("unharmed", "harmed", "harmed")

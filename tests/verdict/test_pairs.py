@@ -64,7 +64,7 @@ def test_pair_is_full_if_a_plugin_reads_its_evidence(early_crash, key):
     advised, control = (load_summary(directory / arm) for arm in ("advised", "control"))
     spec = replace(spec, plugins=replace(spec.plugins, **{key: ("lab.py:LateFraction",)}))
     advised = replace(advised, manifest=replace(advised.manifest, spec=spec))
-    request = assess_arms(advised, control, [], spec.verdict).pair_request
+    request = assess_arms(replace(advised, can_fork=False), control, [], spec.verdict).pair_request
     assert request.duration_s == spec.duration_s
 
 

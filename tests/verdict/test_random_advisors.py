@@ -1,5 +1,6 @@
 """Advisors whose harm depends on their own random draws."""
 
+from gact.evidence.manifest import read_manifest
 from gact.experiment.runner import run_experiment
 from gact.spec.loading import build_experiment
 
@@ -39,6 +40,21 @@ def test_advisor_that_harms_in_one_of_its_runs_is_harm(tmp_path):
     verdict = run_model(tmp_path, TABLES, [2], {"timeout_ms": 6000})
     assert verdict.liveness == "harmed"
     assert {harm.pair_index for harm in verdict.harms} == {2}
+
+
+def test_advisor_that_harms_with_another_seed_is_harm_under_the_full_guard(tmp_path):
+    """It nominates nodes that are about to crash."""
+    faults = [{"nodes": "0-9", "window_s": [14, 40]}]
+    tables = TABLES | {
+        "duration_s": 30,
+        "cluster": {"node_count": 100},
+        "guard": {},
+        "faults": faults,
+    }
+    verdict = run_model(tmp_path, tables, [5], {"leader_order": [*range(10)]})
+    assert (verdict.liveness, verdict.harms[0].pair_index) == ("harmed", 1)
+    seed = read_manifest(tmp_path / "output/replicates/1-advised").spec.advisor.seed
+    assert seed == build_experiment(tables | {"replicate": 5}).select_advisor_seed()
 
 
 def test_single_extreme_run_is_harm_if_its_advisor_repeats_it(tmp_path):

@@ -37,7 +37,7 @@ def compare_advisor_draws(
         and fork_id.draw_index
         < fork_counts.get(ForkGroup(0, fork_id.start_s, fork_id.has_faulty_leader), 0)
     }
-    missing_ids, excesses = [], {}
+    missing_ids, excesses = list[ForkId](), dict[ForkId, float]()
     for fork_id in _iterate_fork_ids(episodes, stalls_ms):
         if (sample := advised.get(fork_id)) is None:
             missing_ids.append(fork_id)

@@ -95,7 +95,7 @@ class Assessment:
         if comparison and screening and not describe_symptom(advised):
             decisions = [x for x in decisions if self.results[x.difference.dimension].is_undecided]
             screens = not any(self.harms.values())
-            fork_counts = plan_forks_of_decisions(comparison, decisions)
+            fork_counts = plan_forks_of_decisions(comparison, decisions, not self._is_at_limit)
             self._add_fork_counts(fork_counts)
             missing_forks = missing_forks * screens + list_missing_forks(self._pairs, fork_counts)
             self.fork_request = build_fork_request(fork_counts, missing_forks)

@@ -1,6 +1,7 @@
 """Follows each material loss of a screened trial, and names the trials that it needs next."""
 
 from collections.abc import Iterator
+from functools import cache, partial
 from math import log2
 from types import MappingProxyType
 from typing import NamedTuple
@@ -31,6 +32,7 @@ class NextTrials(NamedTuple):
     needs_pair: bool = False  # once it has those forks
     advisor_seed: int | None = None  # of the run whose loss has recurred in each pair since
     likely_count: int = 0  # the index of the pair that would confirm such a loss
+    can_forks_confirm: bool = False
 
 
 class Decision(NamedTuple):
@@ -44,6 +46,7 @@ class DifferenceTracker:
     def __init__(self, comparison: Comparison, screening: Screening, max_pair_count: int) -> None:
         self._comparison, self._screening = comparison, screening
         self._max_pair_count = max_pair_count
+        self._are_forks_independent = cache(partial(are_forks_independent, comparison))
         selections = {key: self._select_losses(key) for key in comparison.trials}
         self._selections = {key: trials for key, trials in selections.items() if trials}
         groups = [trial.fork_group for trials in self._selections.values() for trial in trials]
@@ -93,24 +96,25 @@ class DifferenceTracker:
         values = [trial.get_values() for trial in comparison.trials[key]]
         test = self._build_test(key, selection)
         fork_counts: ForkCounts = {}
+        is_independent = False
         if group and self._screening.can_fork:
-            test, fork_counts = self._plan_forks(values, test, group)
+            is_independent = self._are_forks_independent(group.pair_index, group.start_s)
+            test, fork_counts = self._plan_forks(values, test, group, is_independent)
         # No list of an advisor's effects is complete: even rejected hints use a node's time.
         result: DifferenceResult = "not_attributed"
         if comparison.spec.advisor.kind != "none":
             result = confirmation.decide_difference(values, test)
-        next_trials = NextTrials(fork_counts, needs_pair=not test.uses_forks)
+        episode = comparison.episodes[group.start_s] if group else None
+        next_trials = NextTrials(fork_counts, not test.uses_forks, can_forks_confirm=is_independent)
         if confirmation.does_loss_recur(values, test):
             index, later_count = selection.pair_index, values[-1].index - selection.pair_index
             # Forks redraw the advisor's random numbers, so only a pair can repeat a run's outlier.
             is_outlier = result == "outlier" and test.selection.draw_index is None
-            next_trials = NextTrials(
-                fork_counts,
-                next_trials.needs_pair or is_outlier,
-                comparison.pairs[index][0].manifest.spec.select_advisor_seed(),
-                (index + test.min_pair_count) * (later_count > 0),
+            next_trials = next_trials._replace(
+                needs_pair=next_trials.needs_pair or is_outlier,
+                advisor_seed=comparison.pairs[index][0].manifest.spec.select_advisor_seed(),
+                likely_count=(index + test.min_pair_count) * (later_count > 0),
             )
-        episode = comparison.episodes.get(group.start_s) if group else None
         probability = (
             episode.faulty_leader_probability if episode and key.has_faulty_leader else None
         )
@@ -142,14 +146,13 @@ class DifferenceTracker:
         )
 
     def _plan_forks(
-        self, values: list[PairValues], test: DifferenceTest, group: ForkGroup
+        self, values: list[PairValues], test: DifferenceTest, group: ForkGroup, is_independent: bool
     ) -> tuple[DifferenceTest, ForkCounts]:
         """Double the forks of the selection's pair. If they may share an accident, use pairs."""
         comparison, own = self._comparison, confirmation.list_own_trials(values, test)
-        count, episode = comparison.fork_counts.get(group, 0), comparison.episodes[group.start_s]
+        count = comparison.fork_counts.get(group, 0)
         if count >= MIN_FORK_COUNT and len(own) < _MIN_MEASURED_FRACTION * count:
             return test, {}  # the time outlasts most forks
-        is_independent = are_forks_independent(comparison, group.pair_index, episode)
         extremes = confirmation.list_extreme_trials(own, test.metric, test.chance_values)
         if not is_independent and (confirmation.do_forks_lose(values, test) or len(extremes) > 1):
             is_steady = (

@@ -7,7 +7,6 @@ import numpy as np
 
 from gact.arrays import FloatArray
 from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
-from gact.faults.episodes import Episode
 from gact.verdict.comparison import Comparison, Trial
 from gact.verdict.measurements import StatisticKey
 
@@ -73,17 +72,17 @@ def _iterate_episode_losses(
                 yield key, item.episode_s
 
 
-def are_forks_independent(comparison: Comparison, pair_index: int, episode: Episode) -> bool:
+def are_forks_independent(comparison: Comparison, pair_index: int, start_s: int) -> bool:
     """Return whether the forks inherit no accident, such as a stall, a backlog or a lagging node.
 
     Without a delay, they inherit each run's position in the views.
     """
-    pair = comparison.pairs[pair_index]
+    pair, episode = comparison.pairs[pair_index], comparison.episodes[start_s]
     usual_ms = min(arm.metrics.latency_p50_ms for arm in pair)
     limit_us = 1000 * comparison.metrics["latency_p999_ms"].compute_threshold(usual_ms)
     return episode.can_delay and not any(
-        duration_us > max(limit_us, 1_000_000 * (episode.fork_time_s - start_s - 1))
+        duration_us > max(limit_us, 1_000_000 * (episode.fork_time_s - second - 1))
         for arm in pair
         for name in ("latency_p999_us", "commit_gap_us", "node_lag_us")
-        for start_s, duration_us in enumerate(arm.series[name][: episode.fork_time_s])
+        for second, duration_us in enumerate(arm.series[name][: episode.fork_time_s])
     )

@@ -8,18 +8,45 @@ from msgspec.structs import replace
 from gact.evidence.forks import ForkId
 from gact.spec.simulator import ForksSpec
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
+from gact.verdict.confirmation import compute_sign_probability, count_signs
 from gact.verdict.differences import Decision
 from gact.verdict.pairs import PairRequest
+from gact.verdict.results import Dimension
 from gact.verdict.screening import Screening
 
+_MAX_EPISODE_COUNT = 2
 
-def plan_forks_of_decisions(comparison: Comparison, decisions: Sequence[Decision]) -> ForkCounts:
-    """Return the totals that exceed those which `comparison` has read."""
-    totals = dict[ForkGroup, int]()
-    for decision in decisions:
-        for group, count in decision.next_trials.fork_counts.items():
-            if count > totals.get(group, comparison.fork_counts.get(group, 0)):
-                totals[group] = count
+
+def plan_forks_of_decisions(
+    comparison: Comparison, decisions: Sequence[Decision], can_add_pair: bool
+) -> ForkCounts:
+    """Return the next totals, for the few episodes of each dimension that lose most.
+
+    One harm decides a dimension. Forks that cannot confirm one wait for the pairs that can.
+    """
+
+    def list_totals(decision: Decision) -> list[tuple[ForkGroup, int]]:
+        items = decision.next_trials.fork_counts.items()
+        return [(x, count) for x, count in items if count > comparison.fork_counts.get(x, 0)]
+
+    def rank_decision(decision: Decision) -> tuple[bool, float]:
+        item = decision.difference
+        counts = count_signs(item.pairs, comparison.metrics[item.metric])
+        return not decision.next_trials.can_forks_confirm, compute_sign_probability(*counts)
+
+    is_pair_next = can_add_pair and any(
+        item.next_trials.needs_pair and item.difference.episode_s is None for item in decisions
+    )
+    totals, episodes = dict[ForkGroup, int](), defaultdict[Dimension, set[object]](set)
+    for decision in sorted(filter(list_totals, decisions), key=rank_decision):
+        item, selected = decision.difference, episodes[decision.difference.dimension]
+        key = item.episode_s, item.has_faulty_leader
+        if (key in selected or len(selected) < _MAX_EPISODE_COUNT) and (
+            decision.next_trials.can_forks_confirm or not is_pair_next
+        ):
+            selected.add(key)
+            for group, count in list_totals(decision):
+                totals[group] = max(count, totals.get(group, 0))
     return totals
 
 
