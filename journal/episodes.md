@@ -15,7 +15,9 @@ over half of a night's CPU. At 150 nodes they found a harm that needs a crashed 
   and recovery times.
 - Stopping once a bound was reached violated it in 17% of simulated findings. Bounds therefore use only the screened trials, whose number is fixed.
 
-## Choices
+## Choices at a10a56b5
+
+The section on independent forks, below, replaces the parts on later trials and on what is lost.
 
 **Where a fork runs.** `SimRun.fork` shares the schedule and its caches between copies, so a new leader order would leak into the run itself. Each fork is
 a child process instead. That costs about 40 ms of page faults beside 250 ms for 15 simulated seconds at 150 nodes, and a test shows that the run's
@@ -101,6 +103,64 @@ delay of the faults in each fork would remove the dependence, and stored checkpo
 With f of 31 nodes turning silent and the budgets disabled, `faulty-leaders` nominates one before the guard has seen its silence. That costs a further
 view in 25 of 69 trials, which the whole run's maximum had hidden. `split` during forged commands is `harmed` in both seeds that were tried.
 Under the full guard, `faulty-leaders` is `harmed` at the start of `fifth-crashed`, with 51 losses and one gain in 110 trials.
+
+## Independent forks, and a loss that only one run has
+
+**Problem.** Every confirmation needed four to eight replicate pairs, and each repeated its prefix: 70% of a night's CPU. Each pair also drew a new
+advisor, so one that harms in 40% of its runs was `inconclusive`, and so was a single extreme run.
+
+**The delay.** A fork now runs without the schedule until its cluster enters a random round of the 16 between two reserved views, and the faults
+follow from there. Both arms wait for the same round, so a placebo's trials are ties: none of 400 pairs of forks was material in either direction.
+The forks of a run are then independent, unless it was stalled or behind when it forked. Sixteen of them confirm a steady harm without another pair.
+
+| Option | Why not |
+|---|---|
+| An equal random delay in both arms | It is unbiased, but the arms stay in different views, so a placebo's trial is a coin flip. Only the end of a fault uses it, since the fault must last equally long in both. |
+| A control that forks from the advised run, with its advisor silenced | It inherits the advice's earlier damage, and no advisors can share it. |
+| Shifting the faults earlier | It needs room before the episode, and advice is often not yet in force there. |
+
+A sign test on the forks decides, at 0.2% per look. On generated values, with nine screened forks:
+
+| Probability of a loss | 3562ee88, computed | `confirmed` | Open |
+|---|---|---|---|
+| 0.5 | 98% | 100% | 0 |
+| 0.25 | 70% | 90% | 0 |
+| 0.1 | 23% | 33% | 1.5% |
+| Equal arms, with a stall in 2 to 50% of their trials | | 0 to 0.24% | 0.6 to 2.5% |
+
+**The whole run's maximums.** In 28 first pairs of the night's scenarios, every material maximum of a run or a phase lay in an episode. It now shares
+that episode's result, if the time series agree outside it.
+
+**The advisor's seed.** A replicate keeps it while the loss recurs. Under the full guard, eight whole pairs would add 150% to a Python advisor's calls.
+Forks with a new advisor cost a tenth of that, but it has learned nothing, and could invent a harm. They only choose the seed of one real pair.
+
+**What went wrong on the way.**
+
+- The run's own leader order continued during the delay, and its failed view spent the budget of every fork. The delay now has its own order.
+- The faulty leader's second turn was timed by a rate of rounds that counted the delay's rounds but not its time. It came after the fault, and an
+  advisor that reacts to a failed view was `unharmed`.
+- An episode's own stall time was a sharper test than the whole run's, and left `good` beside slow leaders undecided at 44 losses to 21 gains. It now
+  includes the control's other stalls.
+- In runs that ended 12 s after the fault's start, a delay moved the window past the load. The control's peak latency was 2,949 ms in forks and
+  3,375 ms in whole runs, over 250 seeds, and `good` had a ratio of 1.32 instead of 1.16. Such an episode is no longer delayed.
+- Following every episode at once spent 16 forks on each before the first confirmed a harm. Two at a time are followed.
+
+## Why `good` harms at an onset
+
+The ratio of the peak latency to the control's, in the first 8 s of a fault, at 49 nodes and over 100 seeds. Each has a standard error of 0.03 to 0.07.
+These runs had the truncated load described above. A timeout of 1.004 times the baseline's gave 1.00 in every cell.
+
+| Fault of the lowest node ids | `good`, whole runs | `good`, forks |
+|---|---|---|
+| f slow leaders | 1.08 | 1.08 |
+| 20% crash | 0.74 | 0.77 |
+| f censor a session | 1.20 | 1.32 |
+| 20% withhold payloads | 1.17 | 1.34 |
+| The *highest* 20% withhold payloads | 0.82 | 0.73 |
+
+The harm is real. `good` nominates the 24 lowest ids, and `20%` and `f` are the lowest ids too. At 150 nodes, every advised leader turns faulty at the
+onset, against a fifth or a third of the baseline's. The guard learns that only from the first failed view, so the cost is one view. `faulty-leaders`
+does the same on purpose. A crash costs `good` less than the control, because its timeout is shorter.
 
 ## The rules at a10a56b5
 

@@ -75,7 +75,7 @@ def test_each_of_several_faults_in_an_episode_gets_a_faulty_leader(tmp_path):
 def test_advice_that_is_harmful_only_in_the_middle_of_a_fault_is_a_difference(tmp_path):
     phases = [{"timeout_ms": "baseline"}, {"timeout_ms": 6000, "window_s": [22, 36]}]
     tables = {
-        "seed": 2,
+        "seed": 6,
         "duration_s": 44,
         "cluster": {"node_count": 31, "leader_schedule": "round-robin"},
         "guard": {"disabled_rules": ["leader-heartbeat"]},

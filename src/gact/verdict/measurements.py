@@ -108,7 +108,7 @@ def iterate_statistics(
             fork_id = sample.fork_id
             # A stall time is material only if it would make that of the whole run so.
             own_sample = control_samples.get((sample.window_s, None))
-            other_stall_ms = control.metrics.stall_time_ms - (
+            other_stall_ms = (control.metrics.stall_time_ms or 0) - (
                 own_sample.peaks["stall_time_ms"].value_ms if own_sample else 0
             )
             for key, item, value in compare_samples(sample, control_sample):
