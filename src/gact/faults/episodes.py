@@ -103,18 +103,18 @@ def list_episodes(spec: ExperimentSpec) -> list[Episode]:
         episode = _build_episode(spec, start_s, group)
         if episode.exposures:
             episodes[start_s] = episode._replace(transitions=())
-    times_s = [item.time_s for item in transitions]
+    ends_s = [item.time_s for item in transitions if item.is_end]
     return [
-        episode._replace(can_delay=_can_delay(spec, times_s, episode))
+        episode._replace(can_delay=_can_delay(spec, ends_s, episode))
         for episode in _add_probe_times(spec, transitions, sorted(episodes.values()))
     ]
 
 
-def _can_delay(spec: ExperimentSpec, times_s: list[float], episode: Episode) -> bool:
-    """A delay must not move the window past the load, or change the gap to another transition."""
+def _can_delay(spec: ExperimentSpec, ends_s: list[float], episode: Episode) -> bool:
+    """A delay must not move the window past the load, or lengthen an earlier disturbance."""
     first_s = episode.transitions[0].time_s if episode.transitions else episode.start_s + 1
     return (
-        bisect(times_s, episode.fork_time_s) == bisect_left(times_s, first_s)
+        bisect(ends_s, episode.fork_time_s) == bisect_left(ends_s, first_s)
         and episode.window_s[1] + get_cycle_duration_s(spec) <= spec.duration_s
         and all(item.kind != "burst" for item in episode.transitions)
     )
