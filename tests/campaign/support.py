@@ -30,6 +30,7 @@ _UNGUARDED_EXPERIMENT = """
 duration_s = 40
 load = { rate_per_s = 50, session_count = 2 }
 guard.level = "off"
+simulator.forks = []  # they would confirm the harm without a replicate
 advisor = { kind = "scripted", phases = [{ timeout_ms = %d }] }
 faults = [{ kind = "crash", nodes = "leader", window_s = [12, 26] }]
 """
