@@ -85,6 +85,8 @@ verdict then ran seven more pairs of 1,535 s, and had used 925 CPU-s when it was
 
 ## Designs that were not built
 
+[The classes of nodes](node-classes.md) has what replaced designs 1 and 2, and the measurement that refutes design 4.
+
 1. **Collect pieces in a routine.** A routine without a state is recorded once per run, if its item has no round and it looks up no table. So the caller looks up the stripes
    and passes the key, the bit and the counts as arguments, and the routine owns the registers of all collections. It returns one of: dropped, stored, relayed, complete. The
    repair timer and the queries must use the same routine, and the signature check has to move before the test for duplicates, which changes virtual time and so the digests.
