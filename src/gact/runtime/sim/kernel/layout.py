@@ -14,7 +14,7 @@ from gact.faults import links
 NONE = -1
 NO_OBJECT, TIMER_OBJECT = 0, 1
 LINE_BYTES = 64  # of the processor's caches
-INPUT_HASH_MASK = 63  # see `prefetch`
+INPUT_HASH_MASK, LINE_WORD_COUNT = 63, 4  # see `prefetch`
 ADDRESS_BITS = 20
 """A retained message is stored as its object id << ADDRESS_BITS | its signer."""
 
@@ -183,7 +183,7 @@ RUN = _create_dtype(
     # The event that is being handled, and how far its program got.
     "is_pending node time_us sender message signer depth call_effect_count "
     "bucket word event_us has_failed "
-    "register_lines free_page free_event_count free_report free_report_count "
+    "free_page free_event_count free_report free_report_count "
     "row_count report_count memo_count "
     "max_disk_count arena_count column_count timer_count "
     "margin disk_margin arena_margin held_count "
@@ -318,7 +318,7 @@ def create_arrays(node_count: int, address_count: int, max_hint_count: int) -> A
         objects=np.zeros(1 << 10, OBJECT),
         columns=np.zeros(96, COLUMN),
         registers=create_integers(node_count, 96),
-        register_lines=create_integers(INPUT_HASH_MASK + 1),
+        register_lines=create_integers(INPUT_HASH_MASK + 2, LINE_WORD_COUNT),
         arena=create_integers(1),
         constants=create_integers(1 << 10),
         mailboxes=create_integers(node_count, max_hint_count, 2),
