@@ -220,10 +220,10 @@ class Translator:
         for entry, value in rows:
             flag = has_backlog if type(entry) in conversion.BACKLOG_TYPES else 1
             words += (layout.TRACE, flag * objects.intern_object(entry), value, 0)  # or NO_OBJECT
-        recorded, window_bytes = extract_window(cast(RecordedOutcome, recorded))
+        template, window_bytes = extract_window(cast(RecordedOutcome, recorded))
         if window_bytes is not None:
             words += (layout.TRACE, WINDOW_ENTRY_ID, window_bytes, 0)
-        words += (layout.TRACE, objects.intern_object(recorded), round_us, 0)
+        words += (layout.TRACE, objects.intern_object(template), round_us, 0)
         words += (layout.WORK, self._costs.round_entry_us, 0, 0)
         self.decision_count += 1
         if self._has_advisor:
