@@ -24,6 +24,7 @@ the learned night's load and network, 450 nodes and its 1M-parameter model. `bur
 | | `bursts` | 10.7, 11.2, 11.9 | 9.8, 10.5, 11.0 | 7 to 8% |
 | The last four together | `steady` | 5.17, 5.72, 5.46 | 5.01, 5.60, 5.37 | 2 to 3% |
 
+The row of `steady`, and its later figures here, include a longer wait on a LAN that was [withdrawn](submission-batches.md#result).
 The two changes of one row were not timed apart. By the profile, each saves 0.5 to 1 ms a round.
 
 - **Chunks.** A chunk of the workload was limited to 512 KiB with its values, although those are in a shared pool. At 512 B that made

@@ -9,8 +9,7 @@ link, so they arrived one by one. With their framework, they were a sixth of a r
 
 A submit is now an ordinary simulated message, with its own time on the links and on the node's processor. It then waits in the node's
 *inbox*, and one step gets all that wait. That step comes before each of the node's timers, and every proposal starts at a timer, so
-no block misses a request. Otherwise a submit waits for 1 ms if it asks for an answer. A continuation waits for a quarter of a round,
-or for a whole one where round trips are short.
+no block misses a request. Otherwise a submit waits for 1 ms if it asks for an answer. A continuation waits for a quarter of a round.
 
 The model differs from a live node in two ways. A guard sees a backlog that lacks up to a quarter of a round's requests, and the
 refusal of a continuation, or its redirect, comes later. It is closer in one way: a batch no longer arrives with its last message, or
@@ -28,7 +27,11 @@ found it, because leader advice was in force less often. Such a node now gets ea
 
 ## Result
 
-A round of the learned night has 12 such steps, and one of `steady` 1.5 instead of 4.5. [The gains](command-path-cost.md) are 7 to 11% on a WAN.
+A round of the learned night has 12 such steps. [The gains](command-path-cost.md) are 7 to 11% on a WAN.
+
+On a LAN, a wait of a whole round left 1.5 steps of 4.5, and gained 2 to 3%. It was withdrawn, because it raised the ratio in the test of
+`stretch-timeout` from 1.496 to 1.508, past its limit of 1.5. That ratio has a random part of the same size: the attack shrinks the window
+to one request, and the recovery doubles from whichever request that is. The LAN figures below are with that longer wait.
 
 The night's scenarios, six times compressed, were run with `good`, with these waits and without any. Mean latencies in ms:
 

@@ -18,10 +18,10 @@ def test_waiting_submits_miss_no_proposal(tables, tmp_path, monkeypatch):
         return take_submissions(driver, count)
 
     monkeypatch.setattr(clients.ClientDriver, "take_submissions", count_step)
-    for wait_us in (400_000, 0):
-        monkeypatch.setattr(clients, "_compute_max_wait_us", lambda _, us=wait_us: us)
+    for divisor in (1, 1 << 30):  # a submit waits for up to a round, or not at all
+        monkeypatch.setattr(clients, "_WAIT_DIVISOR", divisor)
         step_counts.append(0)
-        run = run_and_check(tmp_path / str(wait_us), load={}, **tables)
+        run = run_and_check(tmp_path / str(divisor), load={}, **tables)
         assert run.metrics.acknowledged_count == run.metrics.offered_count
         latencies_ms.append(run.metrics.latency_mean_ms)
     assert 1.5 * step_counts[0] < step_counts[1]

@@ -26,16 +26,8 @@ else:
     kernels = KernelModule("gact.runtime.sim.client_kernels")
 
 _MIN_WAIT_US = 1_000
-
-
-def _compute_max_wait_us(config: ClusterConfig) -> int:
-    """Return how long a continuation may stay in an inbox, where its node's guard does not see it.
-
-    A leader's guard reads the backlog at a certificate, two round trips after the proposal that has
-    emptied the inbox. So it misses at most the requests of a quarter of a round.
-    """
-    quarter_us = config.round_interval_us // 4
-    return config.round_interval_us if 2 * config.max_round_trip_us <= quarter_us else quarter_us
+_WAIT_DIVISOR = 4
+"""A continuation stays in an inbox, where no guard sees it, for at most this part of a round."""
 
 
 class ClientDriver:
@@ -53,7 +45,7 @@ class ClientDriver:
         self.generator = generator
         self._kernel = kernel
         self._objects = objects
-        waits_us = np.full(kernel.node_count, _compute_max_wait_us(config))
+        waits_us = np.full(kernel.node_count, config.round_interval_us // _WAIT_DIVISOR)
         for entry in spec.draw_schedule().byzantine:
             if entry.spec.behavior == "censor" and entry.spec.delay_ms is not None:
                 waits_us[list(entry.nodes)] = 0  # its delay counts from the step
