@@ -173,6 +173,7 @@ def test_envelope_fails_if_the_guard_misapplies_a_rule(
 
 
 BUILTIN_PLUGINS = """
+from gact.core.views import ViewLayout
 from gact.guard import baseline, builtin_rules, window
 class NearRoundTime(builtin_rules.TimeoutNearRoundTime, frozen=True):
     margin_percent: int = 100
