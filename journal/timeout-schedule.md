@@ -133,6 +133,9 @@ With round trips of 0.9 to 3.5 s, with and without f silent nodes, and with slow
   times its longest round. That gives 6.0, 8.5 and 6.0 s against 5.1, 7.1 and 5.3 s, and changes no row above by more than 1%.
 - **Five steps only from the second failed view in a row** cost slow networks a failed view at each onset. There a QC arrives after
   the expiry, which a stalling leader does not cause.
+- **Single steps still added up over eight stretching leaders in a row.** The mean latency was 1.49 to 1.51 times that under a
+  fixed timeout, at a test's limit of 1.5, so unrelated changes of 1% decided the test. From the fourth failed view in a row, a view
+  with three certified slow rounds now adds no step: it has committed blocks. That gives 1.30, and a longest gap of 6.9 s instead of 9.3 s.
 - The floor from the declared bandwidth was the only rule that no leader can feign, and it gained 23% on declared links. It was dropped
   because it did nothing for undeclared ones, and needed a third exponent.
 - A leader can feign each confirmation, with a late QC or a header that claims a large block. The count of slow rounds bounds what

@@ -97,13 +97,13 @@ def test_timeout_reaches_its_cap_after_four_failed_views_whose_blocks_arrived():
     assert [round(item.timeout_ms, -2) for item in values] == [2200, 3200, 4700, 6000, 6000]
 
 
-def test_stretched_views_add_only_single_steps():
+def test_stretched_views_add_only_three_single_steps():
     state, exponents = BaselineState(window=FAST_WINDOW), []
     for _ in range(6):
         state = advance_state(complete_view(state, [SLOW] * 3), "timeout", 3)
         state = fail_view(state, round_sample=FAILED)
         exponents.append(state.timeout_exponent)
-    assert exponents == [1, 2, 3, 4, 5, 6]
+    assert exponents == [1, 2, 3, 3, 3, 3]
     assert (state.failure_count, state.view) == (3, ViewProgress())
     state = complete_view(state, [FAST] * 4)
     assert (get_timeout_ms(state), state.failure_count, state.view) == (2000, 0, ViewProgress())

@@ -81,6 +81,8 @@ class BuiltinBaseline(Struct, frozen=True):
                 step_count = delay_exponent = max_exponent  # no leader can feign that
             elif _is_timeout_too_short(state, facts):
                 step_count, delay_exponent = _SLOW_VIEW_STEP_COUNT, max_exponent
+            elif min(failure_count, state.view.slow_round_count) == _MAX_FAILURE_COUNT:
+                step_count = 0  # the view has committed blocks, and its leader may gain from more
             exponent = min(max(exponent + step_count, facts.failed_view_count), max_exponent)
             failure_count = min(failure_count + 1, _MAX_FAILURE_COUNT)
         elif facts.trigger == "qc" and self.window.views.starts_view(facts.round):
