@@ -14,6 +14,7 @@ from gact.core.config import ClusterConfig
 from gact.core.environment import Environment, Slot
 from gact.core.local import read_exact
 from gact.core.local_parameters import WINDOW_BYTES
+from gact.core.views import SPAN_ROUND_COUNT
 from gact.replication.mempool import submit_row
 from gact.replication.mempool.requests import Mempool, load_mempool
 from gact.replication.messages.clients import Refusal, SessionReply, UploadGrant, UploadReceipt
@@ -159,7 +160,7 @@ def _issue_grants(
 ) -> Iterator[UploadGrant]:
     """The session that has waited longest goes first. One request may exceed the limit.
 
-    The node holds uploads for one view's blocks, so they stop while its link delays the blocks.
+    The node holds uploads for four blocks, so they stop while its link delays the blocks.
     """
     offers, grants, view = uploads.offers, uploads.grants, replica.entry.view
     link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
@@ -180,7 +181,7 @@ def _issue_grants(
     share_bytes, is_overtaking = limit_bytes // (len(offers) + len(grants)), False
     for session in sorted(offers, key=get_rank):
         offer, free_bytes = offers[session], factor * limit_bytes - granted_bytes
-        max_held_bytes = config.views.round_count * max(block_bytes, offer.max_request_bytes)
+        max_held_bytes = SPAN_ROUND_COUNT * max(block_bytes, offer.max_request_bytes)
         if held_bytes + overtaking_bytes >= max_held_bytes:
             break
         is_overtaking |= count >= factor and offer.max_request_bytes > free_bytes
