@@ -133,10 +133,10 @@ def test_each_screened_difference_has_its_pairs(page, study):
     open_experiment(page, study, REPLICATED)
     rows = page.locator("#differences tbody tr")
     expect(rows.locator(".status")).to_have_text([item.result for item in verdict.differences])
-    pairs = verdict.differences[0].pairs
+    index, pairs = next((x, y.pairs) for x, y in enumerate(verdict.differences) if y.pairs)
     assert len(pairs) >= 2
     expected = [f"{pair.control:,.0f} → {pair.advised:,.0f}" for pair in pairs]
-    expect(rows.first.locator(".pairs span")).to_have_text(expected)
+    expect(rows.nth(index).locator(".pairs span")).to_have_text(expected)
 
 
 def test_metrics_sort_by_value_or_by_change(page, study):

@@ -68,8 +68,10 @@ class DifferenceTracker:
                     decisions[x] for x in locate_loss(self._comparison, trial) if x in decisions
                 ]
                 if parts:
-                    result = min(parts, key=_rank_decision).difference.result
-                    decisions[key] = Decision(replace(difference, result=result), NextTrials())
+                    part = min(parts, key=_rank_decision).difference
+                    text = f"{difference.description}; in its episode, {part.description}"
+                    difference = replace(difference, result=part.result, description=text)
+                    decisions[key] = Decision(difference, NextTrials())
         return list(decisions.values())
 
     def _select_losses(self, key: StatisticKey) -> list[Trial]:
