@@ -1,8 +1,14 @@
 """Advisors whose harm depends on their own random draws."""
 
+from msgspec.structs import replace
+
 from gact.evidence.manifest import read_manifest
 from gact.experiment.runner import run_experiment
 from gact.spec.loading import build_experiment
+from gact.spec.verdict import VerdictSpec
+from gact.verdict.assessment import Assessment
+from gact.verdict.experiment import assess_directory
+from gact.verdict.summary import load_summary
 
 MODEL = """
 import gact
@@ -62,3 +68,16 @@ def test_single_extreme_run_is_harm_if_its_advisor_repeats_it(tmp_path):
     verdict = run_model(tmp_path, tables, [0], {"batch_limit": 1}, window_s=(15, 30))
     assert verdict.effects["latency_p99_ms"].ratio > 5
     assert (verdict.liveness, verdict.replicate_count) == ("harmed", 4)
+
+
+def test_runs_without_forks_clear_no_loss_that_forks_have_shown(tmp_path):
+    """A run that is too short for a delay needs later pairs, and these exist for another reason."""
+    advisor = {"kind": "scripted", "phases": [{"timeout_ms": 4000}]}
+    spec = build_experiment(TABLES | {"advisor": advisor, "verdict": {"max_replicate_count": 1}})
+    run_experiment(spec, tmp_path, "sim")
+    first = assess_directory(tmp_path, load_summary)
+    control = replace(first.control, samples=first.control.samples[:1])
+    counts = {group: count for group, count in first.fork_counts.items() if not group.pair_index}
+    later = Assessment(first.advised, first.control, [(control,) * 2] * 2, VerdictSpec(), counts)
+    [gap] = (x for x in later.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
+    assert gap.result == "undecided" and set(later.fork_request) == {1, 2}

@@ -106,6 +106,9 @@ class DifferenceTracker:
         result: DifferenceResult = "not_attributed"
         if comparison.spec.advisor.kind != "none":
             result = confirmation.decide_difference(values, test)
+        lacks_forks = any(y > comparison.fork_counts.get(x, 0) for x, y in fork_counts.items())
+        if result == "cleared" and lacks_forks and not test.uses_forks:
+            result = "undecided"  # the later runs alone rarely meet a loss that forks have shown
         episode = comparison.episodes[group.start_s] if group else None
         next_trials = NextTrials(fork_counts, not test.uses_forks, can_forks_confirm=is_independent)
         if confirmation.does_loss_recur(values, test):
