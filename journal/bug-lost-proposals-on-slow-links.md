@@ -1,4 +1,4 @@
-# Nodes on slow links await proposals that do not arrive (open)
+# Nodes on slow links await proposals that do not arrive
 
 **Found by** a model's independent test of catch-up, in the simulator.
 
@@ -13,4 +13,4 @@ probably late or lost at the sender. A block that is fetched only for its QC als
 
 **Not tried.** End the wait while the node receives well under its link's measured rate.
 
-**Test.** `tests/known_issues/test_lost_proposals_on_slow_links.py`, expected to fail.
+**Test.** The case `slow-third` of `tests/faults/test_catch_up.py`. [The rewrite](catch-up.md#the-rewrite-ranges-under-one-window) has fixed it.

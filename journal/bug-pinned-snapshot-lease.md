@@ -1,4 +1,4 @@
-# A faulty node displaces the snapshot of a long transfer (open)
+# A faulty node displaces the snapshot of a long transfer
 
 **Found by** a model, from a tester's lead. Shown only in virtual time.
 
@@ -12,4 +12,4 @@ A correct node's snapshot is then dropped at the second checkpoint, and it keeps
 transfers, and a faulty member can inflate a limit that doubles. A different priority of the members at each source would give most
 lagging nodes one source that retains their snapshot, but needs leases per member.
 
-**Test.** `tests/known_issues/test_pinned_snapshot_lease.py`, expected to fail, with a control.
+**Test.** `test_long_transfer_finishes_while_a_member_renews_every_lease`. [Tenures](catch-up.md#leases) have fixed it.

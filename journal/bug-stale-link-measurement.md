@@ -26,7 +26,7 @@ Trusting a keepalive's order while QCs form failed `test_block_that_needs_longer
 **Still open.** If the link stays slow, the node first receives what its peers have queued. With 1 MB blocks at 80% of 0.7 or 1 Mbit/s,
 the mean gaps were 67 to 168 s, against 72 to 230 s before. With 200 kB blocks at 1.1 Mbit/s they were 6 s at 4 nodes and 48 s at 7,
 against 15 and 168 s. In a model of the link, dropping proposals on a connection with a backlog of 6 s shortened these by at most a
-quarter, and made two catch-ups at 4 nodes miss their limit. `tests/known_issues/test_backlog_of_a_slow_link.py` shows it.
+quarter, and made two catch-ups at 4 nodes miss their limit. [The rewrite](catch-up.md#the-rewrite-ranges-under-one-window) has fixed it.
 
 **Test.** `test_cluster_commits_after_a_slow_link_becomes_fast_and_a_source_stops`.
 

@@ -1,4 +1,4 @@
-# A lagging node awaited withheld blocks for too long (partly open)
+# A lagging node awaited withheld blocks for too long
 
 **Found by** a model's independent test of 47fbe21, which caused both regressions.
 
@@ -23,8 +23,8 @@ Ignoring a source's notices while its last one is undelivered changed none of th
 Subtracting the notice latency from small probes gave 11-25 s and 17-39 s in the last two rows. But one node then never committed a block
 of `test_advised_withholders_do_not_eclipse_a_node` in the run's last 66 s. The cause is unknown.
 
-**Tests.** The case `withholder-slow-link` of `tests/faults/test_catch_up.py`. The last two rows are open:
-`tests/known_issues/test_withheld_blocks_on_a_long_round_trip.py`, expected to fail.
+**Tests.** The case `withholder-slow-link` of `tests/faults/test_catch_up.py`. The last two rows stayed open, and
+[the rewrite](catch-up.md#the-rewrite-ranges-under-one-window) has since fixed them.
 
 **Cost.** During a download, proposals of committed rounds are verified too. A withheld block still costs several round trips.
 By reading, a faulty node that repeats large signed proposals can still raise the wait on a slow link to the time of 16 MiB. Not measured live.

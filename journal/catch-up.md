@@ -117,24 +117,86 @@ The two changes were not measured apart. What failed on the way:
 - **Lowering the rate at every silent timeout, and a transfer time in the first query's timeout,** let withholders lengthen the
   timeouts: the eclipsed nodes' worst lag rose from 2.8 to 3.7 s over eight seeds. It is now 2.7 s.
 
-## The rules at bfa1273
+## The rewrite: ranges under one window
 
-A node that holds a QC without its block asks one source for a gap of up to eight rounds, and then two. If neither
-attempt advances it, or the gap is longer, it fetches certified blocks from up to eight sources at once. It keeps the
-proposals that reach it meanwhile, so it fetches only the gap. A source that has pruned the blocks offers its snapshot
-instead. The node then fetches the blocks after the snapshot and each distinct chunk, which it checks against the digest
-in a certified header. On slow links it fetches chunks in byte ranges.
+A block was never split, and each pair of nodes had one queue. So silence could mean a slow link, a dead source or a liar,
+and the code guessed with notices, padded probes and 51 constants. It still halted in four known cases. Now:
 
-Each source has a window of requested bytes, from 32 KiB to 8 MiB. The window doubles each round trip, and halves while
-answers queue for more than a sixteenth of `base_timeout_ms`. All sources also share one window, which follows the measured
-rate of the node's own link, and a query's timeout allows for the bytes requested before it. The queries of a source that
-times out or sends invalid data go to other sources. After a base timeout without such a failure, a new source is tried in
-place of the slowest.
+- Messages of up to 4 KiB have their own connection. The rule is by size, so it holds for any protocol.
+- A node that lacks what is asked for says so. Only silence needs a timeout.
+- A *listing* has certified headers and the small payloads. Large payloads and chunks are fetched in ranges from 12 KiB, which
+  fits TCP's initial window, to 4 MiB.
+- The window is the bytes that all sources delivered during one range's flight, scaled to a target latency. It at least
+  triples each round trip until a response is late.
 
-A node prunes its blocks once a header that carries the snapshot's digest is certified. It retains a pruned snapshot and
-its blocks if a peer asked for them in the last four base timeouts. The fetching node moves to a newer snapshot when no
-source delivers the older one, or at a deadline that starts at eight base timeouts and doubles. It reuses unchanged
-chunks.
+A range cannot be verified by itself. A payload's digest is not a Merkle root over bytes, and stored blocks must still
+verify. So one source sends an item, and a mismatch names it. Another source may continue the item, until such a mixed item
+has failed once.
 
-A source serves members round-robin at half of `network.bandwidth_mbit_per_s`, at most 256 MB/s, and at a quarter of
-that rate while it leads. One member gets at most half of the rate.
+These are simulated catch-ups behind a link that all connections share equally. The bound is the snapshot's size over the
+bandwidth that the load leaves free.
+
+| Link, Mbit/s | Load | Snapshot, MB | Time, s | Over the bound |
+|---|---|---|---|---|
+| 10 | 0% | 9 | 7.4 | 1.03 |
+| 10 | 60% | 9 | 19 | 1.08 |
+| 4 | 67% | 6 | 39 | 1.09 |
+| 1.5 | 44%, in blocks of 1 MB | 4 | 44 | 1.14 |
+| 1 | 80% | 4 to 6 | 178 to 264 | 1.10 to 1.12 |
+| 0.25 | 16% | 2 | 117 | 1.54 |
+
+At 0.25 Mbit/s the headers of empty blocks take a fifth of the link, which the bound omits. The smallest window then lasts
+1.6 s, so that is the supported minimum.
+
+### Proposals that are only late
+
+Ranges do not remove this problem: a pushed proposal is still one message, and a fetched copy delays it. Each row replaces
+the one before, at a load of 80% of 1 Mbit/s.
+
+| A missing block is awaited for | Result |
+|---|---|
+| Twice the lateness of recent proposals | Never caught up: the sample comes after the copy has been fetched |
+| Twice its time at the best source's rate, in one queue per leader | Never caught up: several connections for chunks starved the relay's one |
+| The same, and chunks pause while old proposals are queued | 2.0 to 2.9 times the bound: one relay carries the blocks of several leaders |
+| The same in one queue, whose clock restarts at each arrival | 1.1 times the bound |
+
+With 49 of 150 nodes behind 4 Mbit/s, catch-up itself took 30 s against a bound of 23. The nodes then fell behind again:
+
+| Change, cumulative | Longest later lag, three seeds |
+|---|---|
+| None | over 30 s |
+| On a slow link, ask one source at a time for the current payload, and lease the awaited blocks | 11 to 20 s |
+| A probe fetches one range of an awaited block, because the rate was measured while a proposal blocked the link | 7 to 17 s |
+| Wait twice the transit time instead of three times | 8 to 11 s |
+
+### A region that loses packets
+
+In `region-outages`, 200 s of 2% loss took 230 of a run's 372 CPU-s at 750 nodes. The guess was that catch-up's steps were
+too expensive. In fact the region should not have been fetching. Under CUBIC a connection into it carries about 100 kB/s, so
+eight sources do not match the load of 1.3 MB/s, but the stripes of four other regions do. Two rules defeated them. A node
+asked its own stripe's relays for whole copies after about 250 ms, which blocked those connections for 10 s. And it dropped
+pieces that were four rounds late. These are CPU-s for that window at 150 nodes:
+
+| Version | CPU-s | Longest lag, s |
+|---|---|---|
+| Before | 46 | 212 |
+| Ranges, with 16 open rounds and the whole copies | 107 | 224 |
+| No whole copies, 16 open rounds | 28 | 133 |
+| No whole copies, 32 open rounds, always awaited | 19 | 8 |
+| Final: two whole copies from another stripe; the wait is four times the recent lateness; two seeds | 13 to 17 | 10 to 32 |
+
+Always awaiting 32 rounds after one late piece let nodes lag by 18 s under `selective-send`, instead of 3 s. Without any
+whole copies, 5% fewer blocks committed beside f silent nodes. Keeping 48 pruned blocks instead of 6 gained nothing reliable.
+
+### Leases
+
+A source retains two pruned generations. The newer one used to be displaced at each checkpoint, so a member that leased
+every generation kept others from finishing. Now a leased generation has a *tenure*: its snapshot's time on half of the
+slowest supported link. A third generation replaces one only after that. Faulty members can thus delay a long transfer by one
+tenure, but they cannot interrupt it.
+
+### What else failed
+
+- Filling the fastest source first. It took all of the window's growth, so no second source was ever added.
+- A round trip from an offer and the *last* retry. It was too short, and the window never grew.
+- Trusting the first response of a paced source. Its limiter charges after the fact, so the declared rate now caps the window.

@@ -53,16 +53,16 @@ def test_acknowledgements_beyond_the_log_are_reported(tmp_path, monkeypatch):
 
 
 def install_corrupt_snapshot(patch):
-    original = snapshot_transfer.SnapshotTransfer.build_checkpoint
+    original = snapshot_transfer.build_checkpoint
 
-    def build_checkpoint(transfer):
-        if (checkpoint := original(transfer)) is None:
+    def build_checkpoint(pool):
+        if (checkpoint := original(pool)) is None:
             return None
         *chunks, last = checkpoint.snapshot.chunks
         snapshot = replace(checkpoint.snapshot, chunks=(*chunks, last[::-1]))
         return replace(checkpoint, snapshot=snapshot)
 
-    patch.setattr(snapshot_transfer.SnapshotTransfer, "build_checkpoint", build_checkpoint)
+    patch.setattr(snapshot_transfer, "build_checkpoint", build_checkpoint)
 
 
 def test_installed_corrupt_snapshot_fails_agreement_and_durability(tmp_path, monkeypatch):

@@ -87,3 +87,22 @@ def test_a_third_of_the_nodes_catch_up_on_thin_links_while_commits_continue(is_d
 def test_withholder_keeps_a_node_on_a_slow_link_under_40_s_behind(seed, tmp_path):
     times_s = record_commit_times(load_case("withholder-slow-link", seed=seed), tmp_path)
     assert compute_max_lag_s(times_s, [3], 25, 130) < 40
+
+
+def test_a_third_of_150_nodes_stay_near_the_tip_behind_links_with_a_load_of_30_percent(tmp_path):
+    times_s = record_commit_times(load_case("slow-third"), tmp_path)
+    # The store needs 23 s on the free bandwidth, and the window starts after three times that.
+    assert compute_max_lag_s(times_s, range(101, 150), 120, 135) < 15
+
+
+@pytest.mark.parametrize("seed", [8, 11])
+def test_withheld_blocks_halt_commits_for_under_30_s_on_a_long_round_trip(seed, tmp_path):
+    """With slow start, a round of such a block would exceed the longest timeout."""
+    network = {"regions": ["a"], "round_trip_ms": [[1200]], "congestion_control": "none"}
+    spec = load_case("withholder-long-round-trip", seed=seed, network=network)
+    assert measure_max_commit_gap_s(spec, tmp_path) < 30
+
+
+def test_region_that_loses_packets_follows_by_its_late_pieces(tmp_path):
+    times_s = record_commit_times(load_case("lossy-region"), tmp_path)
+    assert compute_max_lag_s(times_s, range(150), 0, 50) < 15

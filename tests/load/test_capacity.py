@@ -4,6 +4,7 @@ from gact.load.capacity import describe_capacity_warning
 from gact.load.workload import Workload, list_schedules
 from gact.spec.loading import build_experiment
 
+SMALL_LOAD = {"rate_per_s": 1}
 LARGE_LOAD = {"rate_per_s": 1, "command_size_bytes": 1 << 20}
 
 
@@ -16,6 +17,8 @@ def build_tables(round_trip_ms, algorithm, loss_fraction=0.0):
     ("tables", "expected"),
     [
         ({"cluster": {"node_count": 1000}, "network": {"preset": "wan"}}, None),
+        ({"load": SMALL_LOAD, "network": {"bandwidth_mbit_per_s": 0.25}}, None),
+        ({"load": SMALL_LOAD, "network": {"bandwidth_mbit_per_s": 0.2}}, "minimum is 0.25 Mbit/s"),
         (build_tables(1990, "none"), None),
         (build_tables(3000, "none"), "can take 6.0 s"),
         (build_tables(3000, "none") | {"guard": {"timeout_envelope_ms": [500, 9010]}}, None),

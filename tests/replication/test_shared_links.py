@@ -142,4 +142,19 @@ def test_restarted_nodes_catch_up_mostly_from_their_own_host():
         network.start_node(node)
     network.run_for(2)
     assert len(network.list_trace_events("caught_up")) == len(nodes[::3])
-    assert counts["local"] > 2 * counts["remote"] > 0
+    assert counts["local"] > 2 * counts["remote"]
+
+
+def test_restarted_node_catches_up_although_its_host_withholds_everything():
+    network, nodes = build_network(snapshot_interval_block_count=4)
+    network.stop_node(nodes[0])
+    network.run_to_round(20)
+    counts = count_deliveries(
+        network,
+        nodes[:1],
+        SyncResponse | ChunkResponse,
+        lambda sender, destination, _: sender in nodes and destination == nodes[0],
+    )
+    network.start_node(nodes[0])
+    network.run_until(lambda: network.list_trace_events("caught_up"), timeout_s=10)
+    assert counts["remote"]

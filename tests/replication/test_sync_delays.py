@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from gact.replication.messages.blocks import Proposal
-from gact.replication.messages.payloads import PayloadResponse
 from gact.replication.messages.sync import ChunkQuery, ChunkResponse, SyncResponse
 from gact.replication.orphans import OrphanPool
 from tests.replication.test_sync_limits import (
@@ -98,35 +97,6 @@ def test_work_per_orphan_does_not_grow_with_the_pool():
         line_counts.append(count_executed_lines(add_orphan))
     assert len(pools[-1].orphans) == 300
     assert line_counts[-1] <= line_counts[20]
-
-
-def test_block_that_needs_longer_than_any_timeout_is_awaited():
-    network = ScriptedNetwork(snapshot_interval_bytes=1 << 30)
-    network.stop_node(0)
-    for _ in range(6):
-        network.submit_requests(network.build_request(command_count=1, value=bytes(MEBIBYTE)))
-        network.run_until_commits()
-    responses = []
-
-    def hold_large_responses(sender, destination, message):
-        if type(message) is SyncResponse and message.proposals[0].requests:
-            responses.append((sender, message))
-            return True
-        return destination == 0 and type(message) in (Proposal, PayloadResponse)
-
-    network.drop_messages(hold_large_responses)
-    network.start_node(0)
-    request_counts = []
-    while network.get_replica(0).tree.tip.header.first_position < 5:
-        network.run_for(20)  # the link carries one block in this time
-        missing = [
-            (sender, message)
-            for sender, message in responses
-            if message.proposals[0].header.height == network.get_replica(0).tree.tip.height + 1
-        ]
-        request_counts.append(len(responses))
-        network.deliver(missing[0][0], 0, missing[0][1])
-    assert request_counts[-1] - request_counts[-2] <= 2  # it has measured the link by then
 
 
 @pytest.mark.parametrize("repeats_failure", [False, True])

@@ -1,11 +1,11 @@
-"""A catch-up limits the copies of a block, and keepalives detect lost ones."""
+"""A catch-up limits the copies of a block, and replaces sources that fail, stall or lie."""
+
+from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
-from gact.replication.messages.sync import ChunkQuery, ChunkResponse, SyncNotice, SyncResponse
-from gact.replication.sync.source import MAX_PADDING_BYTES, MAX_QUERY_COUNT, NO_CHUNK
-from tests.replication.test_sync_limits import build_network_with_snapshot
+from gact.replication.messages.sync import ChunkResponse, SyncResponse
 from tests.replication.test_sync_under_load import STEP_S, IngressLink
 from tests.support.scripted_network import SECOND, ScriptedNetwork
 
@@ -27,6 +27,11 @@ def build_halted_network(node_count=13):
     return network
 
 
+def count_sent_bytes(network):
+    range_bytes = sum(len(response.chunk) for response in network.list_sent(ChunkResponse))
+    return range_bytes + sum(response.size_bytes for response in network.list_sent(SyncResponse))
+
+
 def test_cluster_commits_when_it_needs_a_node_that_lags_behind_an_idle_slow_link():
     network = build_halted_network()
     link, target_height = IngressLink(network, mbit_per_s=1), network.get_height(1) + 2
@@ -44,6 +49,7 @@ def test_cluster_commits_when_a_lagging_node_needs_20_s_for_each_of_three_blocks
     for _ in range(round(DEADLINE_S / STEP_S)):
         link.run_step()
     assert network.get_height(1) > height
+    assert count_sent_bytes(network) < 3_750_000
 
 
 def test_catch_up_uses_other_sources_if_a_link_stays_cut_beside_f_stopped_nodes():
@@ -60,10 +66,8 @@ def test_catch_up_uses_other_sources_if_a_link_stays_cut_beside_f_stopped_nodes(
 
 
 @pytest.mark.parametrize("empty_block_count", [2, 20], ids=["short-gap", "long-gap"])
-@pytest.mark.parametrize(("stopped_nodes", "max_copy_count"), [((2, 3), 1), ((), 3)])
-def test_copies_of_a_large_block_on_a_slow_link_are_bounded(
-    empty_block_count, stopped_nodes, max_copy_count
-):
+@pytest.mark.parametrize("stopped_nodes", [(2, 3), ()])
+def test_large_block_crosses_a_slow_link_once(empty_block_count, stopped_nodes):
     network = ScriptedNetwork(7, snapshot_interval_bytes=12 << 20)
     network.run_until_commits(3)
     network.stop_node(0)
@@ -77,48 +81,65 @@ def test_copies_of_a_large_block_on_a_slow_link_are_bounded(
     for _ in range(round(50 / STEP_S)):  # one copy takes 8 s
         link.run_step()
     assert network.get_height(0) >= target_height
-    proposals = [
-        item for response in network.list_sent(SyncResponse) for item in response.proposals
-    ]
-    assert sum(bool(proposal.requests) for proposal in proposals) <= max_copy_count
+    assert count_sent_bytes(network) < 1_250_000
 
 
-@pytest.mark.parametrize("claimed_bytes", [None, 1 << 40])
+def corrupt_range(response):
+    return [replace(response, chunk=bytes(len(response.chunk)))]
+
+
+FAULTS = {
+    "withholds": lambda response, count: [],
+    "refuses": lambda response, count: [replace(response, chunk=b"", total_bytes=0)],
+    "stops": lambda response, count: [response] if count < 2 else [],
+    "corrupts": lambda response, count: corrupt_range(response),
+    "corrupts-and-stops": lambda response, count: corrupt_range(response) if count < 2 else [],
+    "truncates": lambda response, count: [replace(response, chunk=response.chunk[:1])],
+    "claims-a-terabyte": lambda response, count: [replace(response, total_bytes=1 << 40)],
+    "claims-one-byte": lambda response, count: [replace(response, chunk=b"x", total_bytes=1)],
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize(("delay_us", "timeout_s"), [(1_000, 10), (100_000, 25)])
-def test_sources_that_repeat_notices_without_a_response_are_replaced(
-    claimed_bytes, delay_us, timeout_s
-):
-    """The first f sources that announce a block send nothing else from then on."""
-    network, notices = build_halted_network(), {}
+def test_sources_that_list_blocks_and_do_not_deliver_them_are_replaced(fault, delay_us, timeout_s):
+    """The first f sources that are asked for a range are faulty."""
+    network, counts = build_halted_network(), Counter()
 
-    def withhold_message(sender, destination, message):
-        if type(message) is SyncNotice and len({*notices, sender}) <= network.config.f:
-            size_bytes = claimed_bytes or message.header.payload_bytes
-            header = replace(message.header, payload_bytes=size_bytes)
-            notices[sender] = replace(message, header=header)
-            return [notices[sender]]
-        return [] if sender in notices else [message]
+    def forge_range(sender, destination, message):
+        if type(message) is ChunkResponse and len({*counts, sender}) <= network.config.f:
+            counts[sender] += 1
+            return FAULTS[fault](message, counts[sender])
+        return [message]
 
     for node in range(network.config.node_count):
         if node not in network.nodes:
             network.start_node(node)
-    network.intercept, network.delay_us = withhold_message, delay_us
+    network.intercept, network.delay_us = forge_range, delay_us
     target_height = network.get_height(1)
-    for _ in range(10 * timeout_s):
-        network.run_for(0.1)
-        for sender, notice in notices.items():
-            network.deliver(sender, 0, notice)
-    assert len(notices) == network.config.f
+    network.run_until(lambda: network.get_height(0) >= target_height, timeout_s)
+    assert len(counts) == network.config.f
+    assert not network.has_fork()
+
+
+def test_source_that_sends_each_range_just_in_time_loses_its_block():
+    network, held = build_halted_network(), []
+
+    def hold_range(sender, destination, message):
+        is_held = type(message) is ChunkResponse and (not held or sender == held[0][0])
+        held.extend([(sender, destination, message)] * is_held)
+        return is_held
+
+    network.drop_messages(hold_range)
+    network.start_node(0)
+    target_height, index = network.get_height(1), 0
+    for _ in range(20):
+        network.run_for(0.24)
+        if index < len(held):
+            network.deliver(*held[index])
+            index += 1
+    assert index
     assert network.get_height(0) >= target_height
-
-
-@pytest.mark.parametrize(
-    ("size_bytes", "expected_bytes"), [(-1, 0), (5000, 5000), (2**64 - 1, MAX_PADDING_BYTES)]
-)
-def test_padding_of_a_keepalive_is_bounded(size_bytes, expected_bytes):
-    network = ScriptedNetwork()
-    network.deliver(2, 1, ChunkQuery(0, NO_CHUNK, size_bytes=size_bytes))
-    assert [len(item.chunk) for item in network.list_sent(ChunkResponse)] == [expected_bytes]
 
 
 @pytest.mark.parametrize("outage_s", [5, 20, 200])
@@ -132,16 +153,3 @@ def test_catch_up_resumes_after_the_responses_of_all_sources_were_lost(outage_s)
     network.drop_messages(lambda *_: False)
     network.run_for(15)
     assert network.get_height(0) >= target_height
-
-
-def test_keepalives_evict_no_queued_query_and_are_answered_last():
-    network = build_network_with_snapshot(bytes(50_000), egress_bytes_per_s=1_000_000)
-    snapshot = network.get_replica(1).tree.checkpoint.snapshot
-    query_ids = range(1 + MAX_QUERY_COUNT)  # the first is answered at once
-    for query_id in query_ids:
-        query = ChunkQuery(snapshot.height, len(snapshot.chunks) - 1, query_id=query_id)
-        network.deliver(2, 1, query)
-    for query_id in (100, 101):
-        network.deliver(2, 1, ChunkQuery(snapshot.height, NO_CHUNK, query_id=query_id))
-    network.run_for(5)
-    assert [item.query_id for item in network.list_sent(ChunkResponse)] == [*query_ids, 101]

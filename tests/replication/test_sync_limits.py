@@ -12,6 +12,7 @@ from gact.replication.blocks import MAX_FAILED_VIEW_COUNT, MAX_UNCOMMITTED_DEPTH
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.rounds import Vote
 from gact.replication.messages.sync import (
+    BlockQuery,
     ChunkQuery,
     ChunkResponse,
     SnapshotOffer,
@@ -19,7 +20,7 @@ from gact.replication.messages.sync import (
     SyncResponse,
 )
 from gact.replication.orphans import MAX_UNCERTIFIED_COUNT, OrphanPool
-from gact.replication.sync.source import MAX_QUERY_COUNT, NO_CHUNK
+from gact.replication.sync.state import MAX_QUERY_COUNT
 from gact.transport.packets import decode_packet, encode_packet
 from tests.support.scripted_network import ScriptedNetwork
 
@@ -47,7 +48,11 @@ def test_repeated_chunks_are_fetched_once():
     network.run_until(lambda: network.list_sent(SnapshotOffer))
     run_until_installed(network, timeout_s=0.1)  # below one query timeout
     digests = network.list_sent(SnapshotOffer)[0].chunk_digests
-    assert len(network.list_sent(ChunkQuery)) == len(set(digests)) == len(digests) - 6
+    indexes = {query.index for query in network.list_sent(ChunkQuery)}
+    assert len(indexes) == len(set(digests)) == len(digests) - 6
+    chunks = set(network.get_replica(0).tree.checkpoint.snapshot.chunks)
+    sent_bytes = sum(len(response.chunk) for response in network.list_sent(ChunkResponse))
+    assert sent_bytes < 1.1 * sum(map(len, chunks))
 
 
 def test_byte_range_of_a_chunk_survives_the_wire_encoding():
@@ -87,18 +92,41 @@ def test_transfer_moves_to_a_newer_snapshot_after_the_leases_expire():
     assert network.get_height(0) >= network.get_height(1) - 1
 
 
-@pytest.mark.parametrize("drops_keepalives", [False, True])
-def test_slow_transfer_is_restarted_with_longer_deadlines_until_it_finishes(drops_keepalives):
+@pytest.mark.parametrize("drops_renewals", [False, True])
+def test_transfer_that_outlasts_many_snapshots_is_not_restarted(drops_renewals):
     network = build_network_with_snapshot(bytes(MEBIBYTE), 13, egress_bytes_per_s=100_000)
-    if drops_keepalives:  # the idle sources then prune the snapshot and offer newer ones
-        network.drop_messages(
-            lambda _, __, item: type(item) is ChunkQuery and item.index == NO_CHUNK
-        )
+    if drops_renewals:  # the idle sources then prune the snapshot and offer newer ones
+        network.drop_messages(lambda _, __, item: type(item) is ChunkQuery and not item.size_bytes)
     network.start_node(0)
     run_until_installed(network, timeout_s=150)
-    # The transfer needs 42 s, so two deadlines expire. Each switch may try one stale offer first.
-    assert 3 <= len({query.height for query in network.list_sent(ChunkQuery)}) <= 5
+    assert len({query.height for query in network.list_sent(ChunkQuery)}) == 1
     assert network.get_height(0) >= network.get_height(1) - 1
+
+
+def test_source_that_alone_holds_a_snapshot_and_delivers_it_slowly_is_given_up():
+    network = build_network_with_snapshot(random.Random(1).randbytes(4 * MEBIBYTE))
+    first_offers, held = [], []
+
+    def hold_message(sender, destination, message):
+        """The others hear no query until they have pruned the first snapshot."""
+        if type(message) is SnapshotOffer and not first_offers:
+            first_offers.append((sender, message.anchor.height, network.now_us))
+        if not first_offers or type(message) not in (ChunkQuery, ChunkResponse):
+            return False
+        source, height, start_us = first_offers[0]
+        if sender == source and message.height == height:
+            held.append((sender, destination, message))
+            return True
+        return destination not in (0, source) and network.now_us < start_us + 12_000_000
+
+    network.drop_messages(hold_message)
+    network.start_node(0)
+    for _ in range(20):
+        network.run_for(3)
+        if held:
+            network.deliver(*held.pop(0))
+    [height] = network.list_trace_events("snapshot_installed", 0)
+    assert height > first_offers[0][1]
 
 
 def test_blocks_are_pipelined_while_the_cluster_waits_for_the_node():
@@ -109,20 +137,11 @@ def test_blocks_are_pipelined_while_the_cluster_waits_for_the_node():
         network.run_until_commits()
     network.stop_node(1)
     network.run_for(5)
-    held_queries = []
-
-    def hold_later_queries(sender, destination, message):
-        if type(message) is SyncQuery and destination != 1 and network.get_height(0) >= 8:
-            held_queries.append(destination)
-            return True
-        return False
-
-    network.drop_messages(hold_later_queries)
+    network.delay_us, target_height = 50_000, network.get_height(2)
     network.start_node(0)
-    network.run_until(lambda: held_queries)
-    network.run_for(0.1)
-    assert max(Counter(held_queries).values()) >= 4
-    network.drop_messages(lambda *_: False)
+    network.run_until(lambda: network.list_sent(BlockQuery))
+    # One block per round trip and source would take 2 s.
+    network.run_until(lambda: network.get_height(0) >= target_height, timeout_s=0.8)
     network.run_until_commits()
 
 
@@ -185,7 +204,8 @@ def test_query_fields_out_of_range_get_a_bounded_answer_or_none(value):
     network = build_network_with_snapshot(b"value")
     replica = network.get_replica(1)
     sync_query = SyncQuery(replica.entry.certificates, bytes(32), 15)
-    for query in (sync_query, ChunkQuery(replica.tree.checkpoint_height, 0)):
+    block_query = BlockQuery(replica.tree.tip.height, replica.tree.tip.digest, 0, 100, 1)
+    for query in (sync_query, block_query, ChunkQuery(replica.tree.checkpoint_height, 0)):
         for name in query.__struct_fields__:
             if type(getattr(query, name)) is int:
                 assert len(network.deliver(2, 1, replace(query, **{name: value}))) <= 1
@@ -266,3 +286,24 @@ def test_replayed_abandoned_proposal_is_stored_once():
     for _ in range(100):
         network.deliver(1, 0, proposal)
     assert len(network.disks[0].records) == record_count + 1
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_long_transfer_finishes_while_a_member_renews_every_lease(is_faulty):
+    """The transfer outlasts several snapshots, and each of them has a new value."""
+    generator, heights = random.Random(1), set()
+    network = build_network_with_snapshot(generator.randbytes(500_000), egress_bytes_per_s=200_000)
+    for step in range(200):
+        if step == 20:
+            network.start_node(0)
+        request = network.build_request(command_count=1, value=generator.randbytes(500_000))
+        network.submit_requests(request, nodes=[1, 2, 3])
+        heights.add(network.get_replica(1).tree.checkpoint_height)
+        if is_faulty:
+            network.drop_messages(lambda sender, destination, _: (sender, destination) == (3, 0))
+            for source in (1, 2):
+                for height in (min(heights), max(heights)):
+                    network.deliver(3, source, ChunkQuery(height, 0))
+        network.run_for(1)
+        network.transcript.clear()
+    assert network.get_height(0) > 0

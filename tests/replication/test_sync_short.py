@@ -1,6 +1,7 @@
 """A gap of a few rounds takes one query, and only unanswered ones lead to a download."""
 
 import pytest
+from msgspec.structs import replace
 
 from gact.core.effects import Send
 from gact.replication.messages.sync import SyncQuery, SyncResponse
@@ -40,17 +41,25 @@ def test_only_a_long_gap_starts_a_download(round_count, is_download):
     assert [bool(query.query_id) for query in queries] == [is_download]  # a download numbers them
 
 
-def test_each_unanswered_attempt_asks_one_more_source():
+def test_unanswered_query_starts_a_download_that_asks_two_sources():
     network, lagging = build_lagging_network(3)
     network.drop_messages(
         lambda _, __, message: type(message) is SyncResponse and not message.query_id
     )
     run_until_caught_up(network, lagging)
-    queries = list_queries(network, lagging)[:6]
-    assert [(time_us - queries[0][0]) // 1000 for time_us, _ in queries] == [
-        0,
-        250,
-        250,
-        *[750] * 3,
+    queries = list_queries(network, lagging)
+    assert [(time_us - queries[0][0]) // 1000 for time_us, _ in queries] == [0, 250, 250]
+    assert [bool(query.query_id) for _, query in queries] == [False, True, True]
+
+
+def test_refused_query_starts_a_download_at_once():
+    network, lagging = build_lagging_network(3)
+    network.intercept = lambda _, __, message: [
+        replace(message, proposals=())
+        if type(message) is SyncResponse and not message.query_id
+        else message
     ]
-    assert [bool(query.query_id) for _, query in queries] == [False] * 3 + [True] * 3
+    run_until_caught_up(network, lagging)
+    assert [time_us for time_us, _ in list_queries(network, lagging)][1:] == [
+        list_queries(network, lagging)[0][0] + 2 * network.delay_us
+    ]

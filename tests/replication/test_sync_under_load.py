@@ -6,8 +6,9 @@ from collections import defaultdict, deque
 import pytest
 from msgspec.structs import replace
 
+from gact.core.config import MIN_SUPPORTED_BYTES_PER_S
 from gact.replication.messages.sync import ChunkQuery, ChunkResponse, SyncResponse
-from gact.transport.connection import get_response_key
+from gact.transport.link_time import MAX_CONTROL_BYTES
 from gact.transport.packets import encode_packet
 from tests.replication.test_sync_limits import build_network_with_snapshot
 from tests.support.scripted_network import SECOND, ScriptedNetwork
@@ -16,7 +17,7 @@ STEP_S = 0.01
 
 
 class IngressLink:
-    """Node 0's link. Each sender's connection delivers in order, and all get equal shares."""
+    """Node 0's link. Each of a sender's connections delivers in order, and all get equal shares."""
 
     def __init__(self, network, mbit_per_s):
         self._network, self._step_bytes = network, mbit_per_s * 125_000 * STEP_S
@@ -26,16 +27,14 @@ class IngressLink:
     def _queue_message(self, sender, destination, message):
         if destination != 0:
             return False
-        queue, key = self._queues[sender], get_response_key(message)
-        # As in `Connection.send_packet`, a response that is in transit is not repeated.
-        if key is None or all(get_response_key(queued) != key for _, queued in queue):
-            queue.append([len(encode_packet(message).body), message])
+        size_bytes = len(encode_packet(message).body)
+        self._queues[sender, size_bytes <= MAX_CONTROL_BYTES].append([size_bytes, message])
         return True
 
     def run_step(self):
         self._network.run_for(STEP_S)
-        busy = {sender: queue for sender, queue in self._queues.items() if queue}
-        for sender, queue in busy.items():
+        busy = {route: queue for route, queue in self._queues.items() if queue}
+        for (sender, _), queue in busy.items():
             free_bytes = self._step_bytes / len(busy)
             while queue and queue[0][0] <= free_bytes:
                 size_bytes, message = queue.popleft()
@@ -97,12 +96,13 @@ class LoadedCluster:
         (1, 2_000_000, 30_000, 0.4),
     ],
 )
-def test_catch_up_uses_a_third_of_the_free_bandwidth(
+def test_catch_up_takes_at_most_one_and_a_half_times_its_time_on_the_free_bandwidth(
     mbit_per_s, store_bytes, value_bytes, interval_s
 ):
     free_bytes_per_s = mbit_per_s * 125_000 - value_bytes / interval_s
     cluster = LoadedCluster(mbit_per_s, store_bytes, value_bytes, interval_s)
-    cluster.run_until_caught_up(timeout_s=3 * store_bytes / free_bytes_per_s)
+    missing_bytes = store_bytes + 1_000_000  # the snapshot has the last value too
+    cluster.run_until_caught_up(timeout_s=1.5 * missing_bytes / free_bytes_per_s)
 
 
 @pytest.mark.parametrize(
@@ -144,6 +144,22 @@ def test_node_catches_up_under_a_load_of_four_fifths_of_its_link():
         cluster.run_until_caught_up(timeout_s=3 * s_per_mb * store_mb)
         total_s += (cluster.network.now_us - start_us) / SECOND
     assert total_s < 2.5 * s_per_mb * (3 + 4 + 5)
+
+
+def test_node_catches_up_behind_the_slowest_supported_link():
+    cluster = LoadedCluster(MIN_SUPPORTED_BYTES_PER_S / 125_000, 500_000, 10_000, interval_s=2)
+    cluster.run_until_caught_up(timeout_s=3 * 1_500_000 / MIN_SUPPORTED_BYTES_PER_S)
+
+
+def test_cluster_commits_when_it_needs_a_node_that_lags_behind_a_loaded_link():
+    cluster = LoadedCluster(0.7, store_bytes=100_000, value_bytes=1_000_000, interval_s=14)
+    cluster.run_for(90)
+    network = cluster.network
+    network.stop_node(1)
+    cluster.run_for(1)
+    height = network.get_height(2)
+    cluster.run_for(50.4)  # the progress deadline with one faulty leader
+    assert network.get_height(2) > height
 
 
 def test_leases_outlast_responses_that_queue_on_a_slow_link():

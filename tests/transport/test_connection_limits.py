@@ -5,16 +5,12 @@ import errno
 from unittest.mock import Mock
 
 import pytest
-from msgspec.structs import replace
 
 from gact.core.config import ClusterConfig
-from gact.replication.messages.blocks import Proposal
-from gact.replication.messages.sync import SyncResponse
 from gact.transport import tcp
 from gact.transport.authentication import FRAME_HEADER_BYTES
 from gact.transport.membership import Endpoint, create_cluster_directory
 from gact.transport.reserves import NodeReserve
-from tests.support.scripted_network import ScriptedNetwork
 from tests.transport.support import (
     Member,
     RawPeer,
@@ -187,44 +183,6 @@ async def test_frames_without_a_reservation_take_bounded_memory(directory, liste
     for peer in peers:
         peer.writer.write(peer.frame[-1:])
     assert {(await node.received.get())[0] for _ in peers} == set(SESSIONS[4:30])
-
-
-@run_in_event_loop
-async def test_sync_response_is_not_repeated_while_it_is_in_transit(directory, listeners):
-    node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
-    network = ScriptedNetwork()
-    network.run_until_commits(2)
-    first, second = (
-        SyncResponse(
-            (Proposal(replace(proposal.header, signature=bytes(5000)), ()),),
-            proposal.header.parent_qc,
-            2,
-            0,
-        )
-        for proposal in network.list_sent(Proposal)[:2]
-    )
-    sender.send(0, build_message(0, 5000))
-    await node.received.get()
-    node._inbound[1 | tcp.DATA_FLAG].stream.pause_reading()
-    messages = [build_message(1, 6 << 20), first, replace(first, query_id=1), second]
-    for message in messages:
-        sender.send(0, message)
-    node._inbound[1 | tcp.DATA_FLAG].stream.resume_reading()
-    assert [(await node.received.get())[1] for _ in range(3)] == [messages[0], first, second]
-    node.send(1, build_message(2, 5000))  # this carries the TCP acknowledgement, as a query would
-    await sender.received.get()
-    sender.send(0, first)
-    assert await asyncio.wait_for(node.received.get(), 10) == (1, first)
-
-
-@run_in_event_loop
-async def test_whole_chunk_is_not_repeated_while_it_is_in_transit(directory, listeners):
-    node, sender = await start_node(directory, listeners, 0), Member(directory, 1)
-    backlog, chunk, byte_range = (build_message(1, size) for size in (4 << 20, 1 << 20, 1 << 19))
-    for message in (backlog, chunk, replace(chunk, query_id=1), byte_range, byte_range):
-        sender.send(0, message)
-    received = [(await node.received.get())[1] for _ in range(4)]
-    assert [len(message.chunk) for message in received] == [4 << 20, 1 << 20, 1 << 19, 1 << 19]
 
 
 @run_in_event_loop

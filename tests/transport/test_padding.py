@@ -14,9 +14,8 @@ from gact.replication.messages.clients import Submit
 from gact.replication.messages.launcher import TimeZero
 from gact.replication.messages.restart import Poll, PollResult
 from gact.replication.messages.rounds import Accusation, SignedShare
-from gact.replication.messages.sync import SnapshotOffer, SyncResponse
+from gact.replication.messages.sync import MAX_RESPONSE_BLOCK_COUNT, SnapshotOffer, SyncResponse
 from gact.replication.messages.unions import Encapsulated
-from gact.replication.sync.answers import MAX_RESPONSE_BLOCK_COUNT
 from gact.state.commands import REQUEST_OVERHEAD_BYTES, Commands, Request, SessionHead
 from gact.transport.packets import Packet, decode_session_message, encode_packet
 from gact.transport.padding import is_padded

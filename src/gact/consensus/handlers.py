@@ -29,7 +29,13 @@ from gact.replication.messages.rounds import (
     TimeoutSignal,
     Vote,
 )
-from gact.replication.payloads import dissemination, piece_receiver, piece_repair, piece_sender
+from gact.replication.payloads import (
+    dissemination,
+    lateness,
+    piece_receiver,
+    piece_repair,
+    piece_sender,
+)
 from gact.replication.payloads import server as payload_server
 from gact.replication.payloads.piece_collections import REPAIR_TIMER, is_round_open
 from gact.replication.protocol import Handlers, Timers
@@ -100,21 +106,18 @@ def _adopt_header(replica: Replica, header: Header, entry: RoundEntry) -> bool:
 
 def _handle_proposal(replica: Replica, proposal: Proposal, is_decoded: bool = False) -> None:
     header = proposal.header
-    is_obsolete = header.round <= replica.tree.committed.round
-    if is_obsolete and not sync.has_download(replica):
+    if header.round <= replica.tree.committed.round:
         return
     entry = replica.shared.verifier.check_header(header)
     if entry is None or not replica.shared.validator.has_matching_payload(proposal):
         return
-    sync.record_proposal(replica, header)
-    if not is_obsolete:
-        if not is_decoded:
-            dissemination.relay_proposal(replica, proposal)
-        dissemination.record_relayed(replica, header)
-        previous_tip = replica.tree.tip
-        _accept_proposal(replica, proposal, entry)
-        if replica.tree.tip is not previous_tip:
-            sync.record_relayed_progress(replica)
+    if not is_decoded:
+        dissemination.relay_proposal(replica, proposal)
+    dissemination.record_relayed(replica, header)
+    previous_tip, was_lagging = replica.tree.tip, sync.is_lagging(replica)
+    _accept_proposal(replica, proposal, entry)
+    if was_lagging and replica.tree.tip is not previous_tip:
+        sync.record_relayed_progress(replica)
 
 
 def _handle_piece(replica: Replica, piece: Piece) -> None:
@@ -126,6 +129,7 @@ def _handle_piece(replica: Replica, piece: Piece) -> None:
     if (proposal := piece_receiver.collect_piece(replica, piece)) is None:
         return
     if replica.shared.validator.has_matching_payload(proposal):
+        lateness.record_decoded_proposal(replica, header)
         _handle_proposal(replica, proposal, is_decoded=True)
     else:
         dissemination.record_undecodable(replica, header)

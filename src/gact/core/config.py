@@ -16,6 +16,9 @@ MAX_RESULT_BYTES = 8 << 20
 MAX_BLOCK_RESULT_BYTES = 8 * MAX_RESULT_BYTES
 """Bounds the values that the gets of one block return."""
 
+MIN_SUPPORTED_BYTES_PER_S = 31_250
+"""0.25 Mbit/s. On a slower link, a lagging node's smallest window outlasts its timeouts."""
+
 MIN_RELAYED_BYTES = 2 << 10
 """No limit on a request is lower, on any link."""
 

@@ -7,14 +7,11 @@ import sys
 import termios
 import time
 from asyncio.trsock import TransportSocket
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Protocol, cast
 
 from gact.core.config import ClusterConfig
-from gact.replication.messages.sync import ChunkResponse, SyncResponse
-from gact.replication.messages.unions import Message
-from gact.state.snapshots import CHUNK_BYTES
 from gact.transport.authentication import (
     CHALLENGE_BYTES,
     FRAME_HEADER_BYTES,
@@ -65,16 +62,6 @@ def get_queue_limit_bytes(packet: Packet, max_body_bytes: int) -> int:
     return SEND_QUEUE_BYTES if is_bulk else SEND_QUEUE_BYTES + 2 * max_body_bytes
 
 
-def get_response_key(message: Message) -> Hashable | None:
-    """Return a value that is equal for the responses to a sync query and to its retries."""
-    if type(message) is SyncResponse and message.proposals:
-        return message.proposals[0].header.digest
-    # A response names no offset, and shorter ranges of equal length can be disjoint.
-    if type(message) is ChunkResponse and len(message.chunk) > CHUNK_BYTES // 2:
-        return message.height, message.index, len(message.chunk)
-    return None
-
-
 class ConnectionOwner(Protocol):
     address: int
     config: ClusterConfig
@@ -118,8 +105,6 @@ class Connection(asyncio.BufferedProtocol):
         self._challenge = b""
         self._queued: list[Packet] = []
         self._queued_bytes = 0
-        self._written_bytes = 0  # of messages' frames
-        self._response_ends: dict[Hashable, int] = {}  # in those bytes, by `get_response_key`
         self._expected_bytes = HELLO_BYTES if self.is_inbound else CHALLENGE_BYTES
         self._unparsed = bytearray()  # at most one read, after the start of a unit
         self._has_job = False  # in the scheduler; reading pauses while it waits
@@ -149,11 +134,6 @@ class Connection(asyncio.BufferedProtocol):
         self._expects_bytes = True
         if not self.is_open or self.send_queue.size_bytes > limit_bytes:
             return
-        if (key := get_response_key(packet.message)) is not None:
-            if self._is_in_transit(key):
-                return  # on a slow link, each retry's copy would delay all later blocks
-            self._response_ends[key] = self._written_bytes + get_frame_bytes(packet)
-        self._written_bytes += get_frame_bytes(packet)
         self.idle_sweep_count, self._needs_heartbeat = 0, False
         header = self.channel.outgoing.build_frame_header(packet)
         self.send_queue.write_frame(header, packet.body)
@@ -171,12 +151,6 @@ class Connection(asyncio.BufferedProtocol):
         # A complete frame is in transit until the scheduler delivers it.
         missing_bytes = 0 if self._large_body is None else max(self.count_missing_bytes(), 1)
         return self.count_unacknowledged_bytes(), missing_bytes
-
-    def _is_in_transit(self, response_key: Hashable) -> bool:
-        """Return whether the peer's kernel has yet to acknowledge a response with that key."""
-        offset = self._written_bytes - self.count_unacknowledged_bytes()
-        self._response_ends = {key: end for key, end in self._response_ends.items() if end > offset}
-        return response_key in self._response_ends
 
     def record_sweep(self) -> None:
         """Advance the deadlines, and send a heartbeat if the peer's bytes have no reply yet."""

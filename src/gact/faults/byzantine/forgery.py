@@ -1,6 +1,7 @@
 """Behaviors that alter the content of messages."""
 
 from collections.abc import Sequence
+from typing import Any, cast
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from gact.replication.messages.restart import PollAnswer, PollResult, RestartAns
 from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
 from gact.replication.messages.sync import ChunkResponse, SnapshotOffer, SyncResponse
 from gact.replication.messages.unions import Message
+from gact.replication.payloads.coders import ModelledData
 from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
 from gact.replication.payloads.stripe_plans import StripePlan
 from gact.replication.quorum.statements import (
@@ -261,13 +263,16 @@ class SyncCorrupter(_Forger):
         validator = self.logic.shared.validator
         if isinstance(message, PayloadResponse):
             return PayloadResponse(_corrupt_proposal(validator, message.proposal))
-        if isinstance(message, SyncResponse):
+        if isinstance(message, SyncResponse) and message.proposals:
             first, *others = message.proposals
             return replace(message, proposals=(_corrupt_proposal(validator, first), *others))
         if isinstance(message, SnapshotOffer) and attack.replica.entry.round % 2:
             return replace(message, chunk_digests=tuple(map(_flip_last_bit, message.chunk_digests)))
         if isinstance(message, ChunkResponse):
-            return replace(message, chunk=_flip_last_bit(message.chunk))
+            data: Any = message.chunk
+            if isinstance(data, ModelledData):
+                return replace(message, chunk=cast(bytes, replace(data, digest=b"")))
+            return replace(message, chunk=_flip_last_bit(data))
         if isinstance(message, RestartAnswer | PollAnswer | PollResult):
             genesis = Certificates(self.logic.shared.genesis_qc, None)
             return replace(message, certificates=genesis)

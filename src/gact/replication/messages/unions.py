@@ -27,10 +27,10 @@ from gact.replication.messages.rounds import (
     Vote,
 )
 from gact.replication.messages.sync import (
+    BlockQuery,
     ChunkQuery,
     ChunkResponse,
     SnapshotOffer,
-    SyncNotice,
     SyncQuery,
     SyncResponse,
 )
@@ -38,7 +38,7 @@ from gact.replication.messages.sync import (
 ShareMessage = Vote | Timeout | TimeoutSignal | AbstentionNotice | PollAnswer | FinalizeVote
 
 
-FetchQuery = PayloadQuery | SyncQuery | ChunkQuery
+FetchQuery = PayloadQuery | SyncQuery | BlockQuery | ChunkQuery
 
 
 PeerMessage = (
@@ -57,7 +57,7 @@ PeerMessage = (
     | PieceQuery
     | SyncQuery
     | SyncResponse
-    | SyncNotice
+    | BlockQuery
     | SnapshotOffer
     | ChunkQuery
     | ChunkResponse

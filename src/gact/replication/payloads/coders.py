@@ -1,6 +1,8 @@
-"""The content of pieces. Live nodes encode and hash it, and the simulator models both."""
+"""The content of pieces and of byte ranges. Live nodes encode it, and the simulator models it."""
 
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
+from itertools import accumulate
 from typing import Annotated, Protocol, cast
 
 from msgspec import DecodeError, Meta, Struct
@@ -9,11 +11,12 @@ from msgspec.msgpack import Decoder, encode
 from gact.core.config import ClusterConfig
 from gact.core.effects import Effect
 from gact.core.environment import Environment, Register, Slot
+from gact.core.record_cache import RecordCache
 from gact.crypto.hashing import hash_bytes
 from gact.crypto.scheme import ContentHash
 from gact.replication.blocks import BlockValidator
 from gact.replication.effects import ModelledDecoding
-from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.blocks import Header, Proposal
 from gact.replication.messages.payloads import Piece
 from gact.replication.payloads.reed_solomon import decode_pieces, encode_pieces
 from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
@@ -23,6 +26,7 @@ _PIECES: tuple[Slot[dict[int, bytes]], ...] = tuple(
     Slot(f"pieces_{index}", {}) for index in range(OPEN_ROUND_COUNT)
 )
 _TOKEN_SUMS = tuple(Register(f"piece_token_sum_{index}") for index in range(OPEN_ROUND_COUNT))
+_OFFSETS = RecordCache[list[int]]("request_offsets")
 
 
 class PieceCoder(Protocol):
@@ -48,6 +52,14 @@ class PieceCoder(Protocol):
         The flag `has_parity` is set if any has an index from `data_count` on.
         The caller compares the result with the header's payload digest.
         """
+
+    def cut_range(self, proposal: Proposal, start: int, stop: int) -> tuple[bytes, int]:
+        """Return a byte range of the encoded requests, and the size of the whole encoding."""
+
+    def join_ranges(
+        self, header: Header, parts: Sequence[bytes], effects: list[Effect]
+    ) -> Proposal | None:
+        """Decode consecutive ranges. The caller compares the result with the payload digest."""
 
 
 def create_piece_coder(
@@ -86,14 +98,34 @@ class ExactCoder:
         self, environment: Environment, piece: Piece, has_parity: int, effects: list[Effect]
     ) -> Proposal | None:
         pieces = environment.load_slot(_PIECES[piece.header.round % OPEN_ROUND_COUNT])
+        return self._decode_payload(piece.header, decode_pieces(pieces))
+
+    def cut_range(self, proposal: Proposal, start: int, stop: int) -> tuple[bytes, int]:
+        """Only the requests in the range are encoded, so a small range of a block is cheap."""
+        requests = proposal.requests
+        prefix = encode([None] * len(requests))[: -len(requests) or None]  # the array's length
+        if (offsets := _OFFSETS.get_value(proposal)) is None:
+            offsets = [*accumulate([len(encode(item)) for item in requests], initial=len(prefix))]
+            _OFFSETS.store_value(proposal, offsets)
+        first = max(bisect_right(offsets, start) - 1, 0)
+        encoded = b"".join(map(encode, requests[first : bisect_left(offsets, stop)]))
+        tail = encoded[max(start - offsets[first], 0) : max(stop - offsets[first], 0)]
+        return prefix[start:stop] + tail, offsets[-1]
+
+    def join_ranges(
+        self, header: Header, parts: Sequence[bytes], effects: list[Effect]
+    ) -> Proposal | None:
+        return self._decode_payload(header, b"".join(parts))
+
+    def _decode_payload(self, header: Header, data: bytes | memoryview) -> Proposal | None:
         try:
-            return Proposal(piece.header, self._decode_requests(decode_pieces(pieces)))
+            return Proposal(header, self._decode_requests(data))
         except (DecodeError, RecursionError, UnicodeDecodeError):
             return None
 
 
 class ModelledData(Struct, frozen=True, eq=False):
-    """Any piece of `proposal`. All indexes have equal ones, so nodes share their steps."""
+    """Any piece or range of `proposal`. All indexes have equal ones, so nodes share their steps."""
 
     proposal: Proposal
     digest: bytes  # of the requests, which a faulty leader's header may not match
@@ -146,3 +178,18 @@ class ModelledCoder:
         if data.proposal.header is piece.header:
             return data.proposal
         return Proposal(piece.header, data.proposal.requests)
+
+    def cut_range(self, proposal: Proposal, start: int, stop: int) -> tuple[bytes, int]:
+        header = proposal.header
+        size_bytes = max(min(stop, header.payload_bytes) - start, 0)
+        data = ModelledData(proposal, header.payload_digest, size_bytes)
+        return cast(bytes, data), header.payload_bytes
+
+    def join_ranges(
+        self, header: Header, parts: Sequence[bytes], effects: list[Effect]
+    ) -> Proposal | None:
+        ranges = cast(Sequence[ModelledData], parts)
+        if not ranges or any(item.digest != header.payload_digest for item in ranges):
+            return None
+        effects.append(ModelledDecoding(ranges[0].proposal, 0))
+        return ranges[0].proposal

@@ -8,6 +8,7 @@ from gact.core.local_parameters import get_binding_timeout_us
 from gact.replication import sources
 from gact.replication.messages.blocks import Header, Proposal
 from gact.replication.messages.payloads import PayloadQuery
+from gact.replication.payloads import lateness
 from gact.replication.payloads.piece_sender import count_uncommitted_views, send_pieces
 from gact.replication.replica import Replica
 from gact.replication.sync import catch_up as sync
@@ -131,6 +132,13 @@ def request_payload(replica: Replica) -> None:
         environment[FETCH_TIMER] = environment.now_us + max(1_000, replica.config.fetch_delay_us)
         return
     query_count = int(environment[_QUERY_COUNT])
+    # On a slow link, each earlier copy may still be in transit.
+    due_us = environment[_HEADER_TIME] + (query_count + 1) * lateness.estimate_transit_us(
+        replica, header
+    )
+    if environment.now_us < due_us:
+        environment[FETCH_TIMER] = due_us
+        return
     query, peers = PayloadQuery(header.round, header.digest), _select_peers(replica, query_count)
     for index, peer in enumerate(peers):
         is_new = 1
@@ -162,7 +170,8 @@ def _select_peers(replica: Replica, query_count: int) -> list[int]:
             query_us = environment.load_value(_QUERY_TIMES, peer)
             return 1 - flag_less(query_us, environment[_HEADER_TIME])
 
-        source_count = 1 if has_shared_links and query_count == 1 else _RETRY_SOURCE_COUNT
+        is_single = (has_shared_links and query_count == 1) or lateness.flag_slow_link(replica)
+        source_count = 1 if is_single else _RETRY_SOURCE_COUNT
         attempts = range(query_count, query_count + source_count)
         peers = [sources.select_source(replica, item, flag_overdue=flag_asked) for item in attempts]
         sources.record_timeouts(replica, flag_asked)

@@ -1,14 +1,15 @@
 """What a node records of the pieces of its open rounds, and the loss that it infers from them."""
 
+from functools import cache
 from typing import NamedTuple
 
 from gact.core.environment import LONG_AGO, NEVER, Environment, MessageTable, Register, Timer
 from gact.core.local import flag_less, get_maximum, get_minimum, read_exact, select_value
-from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
 from gact.replication.replica import Replica
 
 REPAIR_TIMER = Timer("piece_repair")
-OWN_PIECES = MessageTable("own_pieces", OPEN_ROUND_COUNT + 1)
+OWN_PIECES = MessageTable("own_pieces", REPAIR_ROUND_COUNT + 1)
 """Those of the node's stripe, by round. The last index takes the writes that do not apply."""
 
 ZONE_SENT_US = Register("zone_sent_us", LONG_AGO)  # when the roots of this zone last had pieces
@@ -36,10 +37,17 @@ class Collection(NamedTuple):
     repair_us: Register
 
 
+@cache
+def _get_register(name: str, position: int) -> Register:
+    return Register(f"piece_{name}_{position}", NEVER if name == "repair_us" else 0)
+
+
+# Rounds share the counts of lost pieces, so that `update_loss` gets them after a few rounds.
+_PERIODS = {"relayed_count": REPAIR_ROUND_COUNT, "sent_count": REPAIR_ROUND_COUNT}
 COLLECTIONS = tuple(
     Collection(
         *[
-            Register(f"piece_{name}_{index}", NEVER if name == "repair_us" else 0)
+            _get_register(name, index % _PERIODS.get(name, OPEN_ROUND_COUNT))
             for name in Collection._fields
         ]
     )
@@ -54,12 +62,21 @@ def is_round_open(replica: Replica, round_number: int) -> bool:
     return entry.round - OPEN_ROUND_COUNT < round_number <= entry.round and not has_failed
 
 
-def set_repair_time(environment: Environment, collection: Collection, time_us: int) -> None:
-    environment[collection.repair_us] = time_us
-    for other in COLLECTIONS:
-        if other is not collection:
-            time_us = get_minimum(time_us, environment[other.repair_us])
+def list_repair_rounds(replica: Replica) -> range:
+    return range(replica.entry.round - REPAIR_ROUND_COUNT + 1, replica.entry.round + 1)
+
+
+def update_repair_timer(replica: Replica) -> None:
+    environment, time_us = replica.environment, NEVER
+    for round_number in list_repair_rounds(replica):
+        collection = COLLECTIONS[round_number % OPEN_ROUND_COUNT]
+        time_us = get_minimum(time_us, environment[collection.repair_us])
     environment[REPAIR_TIMER] = time_us
+
+
+def set_repair_time(replica: Replica, collection: Collection, time_us: int) -> None:
+    replica.environment[collection.repair_us] = time_us
+    update_repair_timer(replica)
 
 
 def update_loss(environment: Environment, relayed_count: int, sent_count: int) -> None:

@@ -16,11 +16,12 @@ from gact.replication.payloads.piece_collections import (
     OWN_PIECES,
     ZONE_SENT_US,
     Collection,
+    list_repair_rounds,
     set_repair_time,
     update_loss,
 )
 from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
-from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
 from gact.replication.quorum.statements import build_piece_statement
 from gact.replication.replica import Replica
 
@@ -77,7 +78,7 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
     )
     proposal = shared.piece_coder.join_pieces(environment, piece, has_parity, replica.effects)
     shared.piece_coder.clear_pieces(environment, header.round)
-    set_repair_time(environment, collection, NEVER)
+    set_repair_time(replica, collection, NEVER)
     return proposal or Proposal(header, ())
 
 
@@ -152,15 +153,17 @@ def _open_collection(replica: Replica, collection: Collection, piece: Piece, key
     environment[collection.sent_count] = piece.sent_count
     environment[collection.sent_bits] = _compute_sent_bits(replica, piece)
     environment[collection.idle_us], environment[collection.repair_count] = idle_us, 0
-    set_repair_time(environment, collection, environment.now_us + idle_us)
+    is_repaired = header.round in list_repair_rounds(replica)
+    set_repair_time(replica, collection, environment.now_us + idle_us if is_repaired else NEVER)
 
 
 def _relay_piece(replica: Replica, piece: Piece, is_own: int, is_root: int) -> None:
     """Retain and send the piece if the flag `is_own` is set, as it is with `is_root`."""
     environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
     header, node = piece.header, environment.node_id
-    position = select_value(is_own, header.round % OPEN_ROUND_COUNT, OPEN_ROUND_COUNT)
-    environment.retain_message(OWN_PIECES, position)
+    if header.round in list_repair_rounds(replica):
+        position = select_value(is_own, header.round % REPAIR_ROUND_COUNT, REPAIR_ROUND_COUNT)
+        environment.retain_message(OWN_PIECES, position)
     relays, start, count = layout.get_relays(node)
     replica.effects.append(Relay(relays, start, start + is_root * count, NO_NODE, piece))
     members, start, stop = layout.get_receivers(node, header.parent_qc.voters)

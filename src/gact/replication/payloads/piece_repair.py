@@ -14,17 +14,20 @@ from gact.core.local import (
 from gact.replication.effects import Resend
 from gact.replication.messages.payloads import PieceQuery
 from gact.replication.payloads import server
+from gact.replication.payloads.lateness import get_overdue_round
 from gact.replication.payloads.piece_collections import (
     COLLECTIONS,
     OWN_PIECES,
     Collection,
     is_round_open,
-    set_repair_time,
+    list_repair_rounds,
+    update_repair_timer,
 )
-from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
+from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT, REPAIR_ROUND_COUNT
 from gact.replication.replica import Replica
 
-_PIECE_REPAIR_COUNT, _MAX_REPAIR_COUNT = 2, 8  # the later ones ask for a whole copy
+_PIECE_REPAIR_COUNT, _MAX_REPAIR_COUNT = 2, 4  # the later ones ask for a whole copy
+_MAX_LATE_ROUND_COUNT = 8  # a node that awaits pieces for longer asks for no whole copy
 _MAX_QUERY_COUNT = 8  # per repair
 _QUERIES_PER_PIECE = 3  # with f faulty relays, about a third of the queries get an answer
 
@@ -34,8 +37,8 @@ _STRIPE_SELECTION = Routine("stripe_selection", has_mailbox=False)
 
 def request_pieces(replica: Replica) -> None:
     """For each round whose pieces have stopped arriving, ask the relays of another group."""
-    environment, entry_round = replica.environment, replica.entry.round
-    for round_number in range(entry_round - OPEN_ROUND_COUNT + 1, entry_round + 1):
+    environment = replica.environment
+    for round_number in list_repair_rounds(replica):
         collection = COLLECTIONS[round_number % OPEN_ROUND_COUNT]
         if environment.now_us < environment[collection.repair_us]:
             continue
@@ -51,7 +54,8 @@ def request_pieces(replica: Replica) -> None:
             count = environment[collection.repair_count] = environment[collection.repair_count] + 1
             is_last = 1 - flag_less(count, _MAX_REPAIR_COUNT)
             due_us = select_value(is_last, NEVER, environment.now_us + idle_us)
-        set_repair_time(environment, collection, due_us)
+        environment[collection.repair_us] = due_us
+    update_repair_timer(replica)
 
 
 def _lacks_payload(replica: Replica, round_number: int) -> bool:
@@ -70,7 +74,11 @@ def _send_queries(replica: Replica, collection: Collection, round_number: int) -
     attempt = environment[collection.repair_count]
     query = PieceQuery(round_number, is_whole=bool(attempt >= _PIECE_REPAIR_COUNT))
     if query.is_whole:
-        count, stripes = 1, [look_up(layout.stripes, node) % layout.stripe_count]
+        # The relays of its own stripe send the node pieces, which would queue behind the copy.
+        stripes = [(look_up(layout.stripes, node) + 1) % layout.stripe_count]
+        count = flag_less(
+            replica.entry.high_qc.round - _MAX_LATE_ROUND_COUNT, get_overdue_round(replica)
+        )
     else:
         bits = environment[collection.sent_bits], environment[collection.held_bits]
         arguments = *bits, _QUERIES_PER_PIECE * environment[collection.missing_count], attempt
@@ -108,7 +116,7 @@ def handle_query(replica: Replica, query: PieceQuery) -> None:
     """Send the piece of this node's stripe, unless the requester has got it or a later one."""
     environment, layout = replica.environment, replica.shared.relay_tree.stripe_layout
     position, requester = query.round % OPEN_ROUND_COUNT, environment.sender
-    if not 0 < query.round <= replica.entry.round:
+    if query.round <= 0 or query.round not in list_repair_rounds(replica):
         return
     if query.is_whole:
         server.send_round_payload(replica, query.round)
@@ -118,4 +126,4 @@ def handle_query(replica: Replica, query: PieceQuery) -> None:
     is_due *= 1 - flag_different(environment[collection.round], query.round)
     if is_due * flag_less(environment.load_value(_ANSWERED_ROUNDS, requester), query.round):
         environment.store_value(_ANSWERED_ROUNDS, requester, query.round)
-        replica.effects.append(Resend(requester, OWN_PIECES, position))
+        replica.effects.append(Resend(requester, OWN_PIECES, query.round % REPAIR_ROUND_COUNT))

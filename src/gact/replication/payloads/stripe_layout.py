@@ -19,8 +19,11 @@ from gact.crypto.bitmaps import unpack_bitmap
 from gact.crypto.hashing import hash_fields
 from gact.replication.payloads.reed_solomon import MAX_PIECE_COUNT
 
-OPEN_ROUND_COUNT = 4
-"""A node collects the pieces of this many consecutive rounds at once."""
+OPEN_ROUND_COUNT = 32
+"""A node collects the pieces of this many rounds at once: on a lossy path they take seconds."""
+
+REPAIR_ROUND_COUNT = 4
+"""It asks for missing pieces, and answers such queries, only in the newest of those rounds."""
 
 _GROUP_NODE_COUNT = 30
 _MAX_ADOPTED_GROUP_COUNT = 3
@@ -73,7 +76,7 @@ class StripeLayout:
             for group, following in zip(zone, zone[1:] + zone[:1], strict=True):
                 self._successors[list(group[: self.stripe_count])] = following[: self.stripe_count]
         self.find_absent_nodes = lru_cache(2)(self._find_absent_nodes)
-        self._list_stops = lru_cache(OPEN_ROUND_COUNT)(self._compute_stops)
+        self._list_stops = lru_cache(REPAIR_ROUND_COUNT)(self._compute_stops)
 
     def get_index(self, stripe: int, leader: int) -> int:
         """Return the index of the stripe's piece. The leader's own stripe carries none."""

@@ -1,92 +1,125 @@
-"""The answers to a lagging node's queries for blocks and snapshot chunks."""
+"""The answers to a lagging node's queries. A node that lacks what is asked for says so."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import cast
 
-from gact.replication.block_tree import PRUNED_PROPOSAL_COUNT
+from gact.replication.block_tree import PRUNED_PROPOSAL_COUNT, Generation
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.sync import (
+    HEADER_BYTES,
+    MAX_RESPONSE_BLOCK_COUNT,
+    NO_CHUNK,
+    BlockQuery,
     ChunkQuery,
     ChunkResponse,
     SnapshotOffer,
-    SyncNotice,
     SyncQuery,
     SyncResponse,
 )
 from gact.replication.replica import Replica
 from gact.replication.sync.retention import CURRENT_GENERATION, renew_lease
-from gact.replication.sync.source import MAX_PADDING_BYTES, NO_CHUNK
+from gact.replication.sync.window import MAX_RANGE_BYTES
 from gact.state.digests import Snapshot
 
-MAX_RESPONSE_BLOCK_COUNT = 64
-_MAX_RESPONSE_BYTES = 4 << 20
-_MIN_ANNOUNCED_BYTES = 64 << 10
+Query = SyncQuery | BlockQuery | ChunkQuery
+Answer = SyncResponse | ChunkResponse | SnapshotOffer
 
 
-def answer_sync_query(replica: Replica, query: SyncQuery) -> SyncResponse | SnapshotOffer | None:
+def answer_query(replica: Replica, query: Query) -> Answer:
+    if isinstance(query, SyncQuery):
+        return _list_blocks(replica, query)
+    refusal = ChunkResponse(query.height, NO_CHUNK, b"", query.query_id)
+    if min(query.offset, query.size_bytes) < 0:
+        return refusal
+    start, stop = query.offset, query.offset + min(query.size_bytes, 2 * MAX_RANGE_BYTES)
+    if isinstance(query, BlockQuery):
+        if (proposal := _lease_block(replica, query)) is not None:
+            data, total_bytes = replica.shared.piece_coder.cut_range(proposal, start, stop)
+            return ChunkResponse(query.height, NO_CHUNK, data, query.query_id, total_bytes)
+        is_pruned = query.height <= replica.tree.checkpoint_height
+    else:
+        snapshot = _lease_snapshot(replica, query.height)
+        if snapshot is not None and 0 <= query.index < len(snapshot.chunks):
+            # Simulated nodes pass the response by reference, so all ranges share the chunk's bytes.
+            data = chunk = tuple(snapshot.chunks)[query.index]
+            if start or stop < len(chunk):
+                data = cast(bytes, memoryview(chunk)[start:stop])
+            return ChunkResponse(query.height, query.index, data, query.query_id, len(chunk))
+        is_pruned = snapshot is None and query.height < replica.tree.checkpoint_height
+    return (is_pruned and _offer_snapshot(replica)) or refusal
+
+
+def renew_item_lease(replica: Replica, query: BlockQuery | ChunkQuery) -> None:
+    if isinstance(query, ChunkQuery):
+        _lease_snapshot(replica, query.height)
+    elif query.height > replica.tree.checkpoint_height:
+        renew_lease(replica, CURRENT_GENERATION)
+    else:
+        _lease_block(replica, query)
+
+
+def _list_blocks(replica: Replica, query: SyncQuery) -> SyncResponse | SnapshotOffer:
     """Return the requested certified blocks or, if those are pruned, an offer."""
     tree = replica.tree
+    refusal = SyncResponse((), replica.shared.genesis_qc, query.query_id)
     if query.tip_digest == tree.tip.digest:
-        return None
-    chain = tree.build_generation().blocks
-    last_qc, height = tree.tip_qc, _find_first_height(chain, query) or query.committed_height + 1
-    if not chain or not 0 < height <= tree.tip.height:
-        return None
-    if height < chain[0].header.height:
-        for index, generation in reversed(list(enumerate(tree.retained_generations))):
-            chain, last_qc = generation.blocks, generation.last_qc
-            # Blocks that do not extend the sender's tip may all be known to it, and would be sent
-            # again at each query, which also renews their lease.
-            height = _find_first_height(chain, query)
-            if chain[0].header.height <= height <= chain[-1].header.height:
-                renew_lease(replica, index)
-                break
-        else:
-            return _offer_snapshot(replica)
-    elif height <= tree.tip.height - PRUNED_PROPOSAL_COUNT:
-        renew_lease(replica, CURRENT_GENERATION)
-    start = height - chain[0].header.height
-    max_end = min(len(chain), start + min(query.block_count, MAX_RESPONSE_BLOCK_COUNT))
-    max_bytes = min(replica.config.max_block_bytes, query.max_bytes, _MAX_RESPONSE_BYTES)
-    end, size_bytes = start + 1, chain[start].header.payload_bytes
-    while end < max_end:
-        size_bytes += chain[end].header.payload_bytes
-        if size_bytes > max_bytes:
+        return refusal
+    for index, generation in _iterate_generations(replica):
+        chain = generation.blocks
+        height = _find_first_height(chain, query)
+        # Pruned blocks that do not extend the sender's tip may all be known to it, and would be
+        # sent again at each query, which also renews their lease.
+        if index == CURRENT_GENERATION:
+            height = height or query.committed_height + 1
+            if not 0 < height <= tree.tip.height:
+                return refusal
+        if chain and chain[0].header.height <= height <= chain[-1].header.height:
+            _lease_generation(replica, index, height)
+            return _build_listing(generation, height - chain[0].header.height, query)
+    return _offer_snapshot(replica) or refusal
+
+
+def _build_listing(generation: Generation, start: int, query: SyncQuery) -> SyncResponse:
+    chain = generation.blocks
+    proposals: list[Proposal] = []
+    free_bytes = min(query.max_bytes, MAX_RANGE_BYTES)
+    max_payload_bytes = min(query.max_payload_bytes, free_bytes)
+    for proposal in chain[start : start + min(max(query.block_count, 1), MAX_RESPONSE_BLOCK_COUNT)]:
+        is_omitted = proposal.header.payload_bytes > max_payload_bytes
+        free_bytes -= HEADER_BYTES + (0 if is_omitted else proposal.header.payload_bytes)
+        if proposals and free_bytes < 0:
             break
-        end += 1
-    if end < len(chain):
-        last_qc = chain[end].header.parent_qc
-    return SyncResponse(chain[start:end], last_qc, tree.tip.height, query.query_id)
+        proposals.append(Proposal(proposal.header, ()) if is_omitted else proposal)
+    end = start + len(proposals)
+    last_qc = chain[end].header.parent_qc if end < len(chain) else generation.last_qc
+    return SyncResponse(tuple(proposals), last_qc, query.query_id)
 
 
-def build_notice(response: SyncResponse) -> SyncNotice | None:
-    """Return the notice that precedes `response`, or None if all of its blocks are small."""
-    headers = [proposal.header for proposal in response.proposals]
-    qcs = [header.parent_qc for header in headers[1:]] + [response.last_qc]
-    header, qc = max(zip(headers, qcs, strict=True), key=lambda pair: pair[0].payload_bytes)
-    is_large = header.payload_bytes >= _MIN_ANNOUNCED_BYTES
-    return SyncNotice(header, qc, response.query_id) if is_large else None
+def _iterate_generations(replica: Replica) -> Iterator[tuple[int, Generation]]:
+    """Yield each generation after its index for `renew_lease`, the newest first."""
+    yield CURRENT_GENERATION, replica.tree.build_generation()
+    yield from reversed(list(enumerate(replica.tree.retained_generations)))
 
 
-def answer_chunk_query(replica: Replica, query: ChunkQuery) -> ChunkResponse | SnapshotOffer | None:
-    """Return the requested byte range or, if its snapshot is pruned, an offer of a newer one.
+def _lease_generation(replica: Replica, index: int, height: int) -> None:
+    """The last few blocks outlive a checkpoint without a lease."""
+    if index != CURRENT_GENERATION or height <= replica.tree.tip.height - PRUNED_PROPOSAL_COUNT:
+        renew_lease(replica, index)
 
-    A query for NO_CHUNK is a keepalive: it renews the snapshot's lease, and gets only padding.
-    """
-    snapshot = _lease_snapshot(replica, query.height)
-    if query.index == NO_CHUNK:
-        padding = bytes(max(0, min(query.size_bytes, MAX_PADDING_BYTES)))
-        return ChunkResponse(query.height, NO_CHUNK, padding, query.query_id)
-    if snapshot is None:
-        is_pruned = query.height < replica.tree.checkpoint_height
-        return _offer_snapshot(replica) if is_pruned else None
-    if not 0 <= query.index < len(snapshot.chunks) or min(query.offset, query.size_bytes) < 0:
-        return None
-    # Simulated nodes pass the response by reference, so all ranges share one copy of the chunk.
-    data = tuple(snapshot.chunks)[query.index]
-    if query.offset or query.size_bytes < len(data):
-        data = cast(bytes, memoryview(data)[query.offset : query.offset + query.size_bytes])
-    return ChunkResponse(query.height, query.index, data, query.query_id)
+
+def _lease_block(replica: Replica, query: BlockQuery) -> Proposal | None:
+    block = replica.tree.find_block(query.block_digest)
+    if block is not None and block.proposal.requests:
+        return block.proposal
+    for index, generation in _iterate_generations(replica):
+        chain = generation.blocks
+        position = query.height - chain[0].header.height if chain else -1
+        if 0 <= position < len(chain) and chain[position].header.digest == query.block_digest:
+            _lease_generation(replica, index, query.height)
+            return chain[position]
+    # Nodes that lag together have different parts of their gap.
+    orphans = replica.orphans.certified + replica.orphans.uncertified
+    return next((item.proposal for item in orphans if item.digest == query.block_digest), None)
 
 
 def _lease_snapshot(replica: Replica, height: int) -> Snapshot | None:

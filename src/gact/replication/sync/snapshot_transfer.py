@@ -1,14 +1,21 @@
-"""The download of one snapshot, each chunk checked against a certified digest."""
+"""Which snapshot a download fetches, and when it moves to a newer one."""
 
-from collections.abc import Sequence
-from copy import copy
+from msgspec.structs import replace
 
+from gact.core.config import MIN_SUPPORTED_BYTES_PER_S
+from gact.replication.messages.blocks import Header
 from gact.replication.messages.sync import SnapshotOffer
 from gact.replication.records import Checkpoint
-from gact.replication.shared import SharedChunk, SharedWork
-from gact.replication.sync.source import PendingQuery, SyncSource
+from gact.replication.shared import SharedWork
+from gact.replication.sync.items import Chunk
+from gact.replication.sync.pool import SourcePool
+from gact.replication.sync.state import Source
 from gact.state.digests import Snapshot, hash_snapshot
 from gact.state.snapshots import CHUNK_BYTES
+
+_INITIAL_SWITCH_TIMEOUT_COUNT = 8
+_SILENT_TIMEOUT_COUNT = 4  # a source that has sent nothing for longer counts as gone
+_ORPHAN_BYTES_PER_CHUNK = 4 * CHUNK_BYTES  # the blocks of two snapshot intervals
 
 
 def is_valid_offer(offer: SnapshotOffer, shared: SharedWork) -> bool:
@@ -23,82 +30,105 @@ def is_valid_offer(offer: SnapshotOffer, shared: SharedWork) -> bool:
     )
 
 
-class SnapshotTransfer:
-    """Equal chunks are fetched once. One source sends all ranges of a chunk, and answers for it."""
+def record_offer(pool: SourcePool, source: Source, offer: SnapshotOffer) -> None:
+    """An offer answers its sender's oldest query for something that precedes the snapshot."""
+    state, height = pool.state, offer.anchor.height
+    refused = [
+        query
+        for query in source.expired_queries + source.queries
+        if isinstance(query.subject, Header) or query.subject.is_pruned(height)
+    ]
+    if not refused or not is_valid_offer(offer, pool.replica.shared):
+        return
+    pool.record_response(source, refused[0], 0)
+    subject = refused[0].subject
+    if isinstance(subject, Header) and subject.height < source.snapshot_height:
+        return  # it answers a retry, and the source still has the snapshot of its first offer
+    source.snapshot_height = max(source.snapshot_height, height)
+    source.remove_queries([query for query in refused if not query.is_listing])
+    if not _is_missing(pool, offer.anchor):
+        # The source knows no child of an abandoned tip, but it has those of its anchor.
+        source.branch = pool.replica.tree.tip.header, offer.anchor
+    elif state.newer_offer is None:
+        state.newer_offer, state.newer_offer_us = offer, pool.now_us
+    elif height > state.newer_offer.anchor.height:
+        state.newer_offer = offer
 
-    def __init__(self, offer: SnapshotOffer, previous: "SnapshotTransfer | None") -> None:
-        """Chunks that are unchanged since the `previous` transfer's snapshot are reused."""
-        self.offer = offer
-        known = previous._chunks if previous else {}
-        self._chunks: dict[bytes, SharedChunk] = {
-            digest: known[digest] for digest in offer.chunk_digests if digest in known
-        }
-        indexes = {digest: index for index, digest in enumerate(offer.chunk_digests)}
-        # By chunk index: when the chunk was last assigned to a source.
-        self._missing = {index: 0 for digest, index in indexes.items() if digest not in known}
 
-    def create_copy(self) -> "SnapshotTransfer":
-        transfer = copy(self)
-        transfer._chunks, transfer._missing = self._chunks.copy(), self._missing.copy()
-        return transfer
+def build_checkpoint(pool: SourcePool) -> Checkpoint | None:
+    """Return the checkpoint to install, once every chunk has arrived."""
+    offer = pool.state.offer
+    if offer is None or pool.state.missing_chunks or not _is_missing(pool, offer.anchor):
+        return None
+    anchor, digests = offer.anchor, offer.chunk_digests
+    chunks = tuple(pool.state.chunks[digest].data for digest in digests)
+    return Checkpoint(offer, Snapshot(anchor.height, anchor.digest, digests, chunks))
 
-    def find_unassigned_chunk(self, active: Sequence[SyncSource]) -> int | None:
-        assigned = {index for source in active for index in source.partial_chunks}
-        return next((index for index in self._missing if index not in assigned), None)
 
-    def assign_range(
-        self, source: SyncSource, active: Sequence[SyncSource], now_us: int, hedge_delay_us: int
-    ) -> tuple[int, int] | None:
-        """Return the chunk index and the offset to query from `source` next.
+def update_transfer(pool: SourcePool) -> None:
+    state = pool.state
+    if state.offer and not _is_missing(pool, state.offer.anchor):
+        _set_offer(pool, None)
+        state.newer_offer_us = pool.now_us
+    if (offer := state.newer_offer) is not None:
+        is_newer = not state.offer or offer.anchor.round > state.offer.anchor.round
+        if not is_newer or not _is_missing(pool, offer.anchor):
+            state.newer_offer = None
+        elif _should_switch(pool, offer):
+            state.newer_offer = None
+            _set_offer(pool, offer)
 
-        An idle source duplicates a chunk that another has not finished within `hedge_delay_us`.
-        """
-        for own_index, parts in list(source.partial_chunks.items()):
-            queries = [item for item in source.queries if item.chunk_index == own_index]
-            ends = [item.offset + item.size_bytes for item in queries]
-            offset = max([sum(map(len, parts)), *ends])
-            if own_index not in self._missing:
-                del source.partial_chunks[own_index]
-            elif offset < CHUNK_BYTES and not (queries and own_index in source.ended_chunks):
-                return own_index, offset
-        index = self.find_unassigned_chunk(active)
-        if index is None:
-            index = min(self._missing, key=self._missing.__getitem__, default=None)
-            if index is None or source.queries or now_us < self._missing[index] + hedge_delay_us:
-                return None
-        self._missing[index], source.partial_chunks[index] = now_us, ()
-        return index, 0
 
-    def add_range(
-        self, shared: SharedWork, source: SyncSource, query: PendingQuery, data: bytes
-    ) -> bool:
-        """Return False if `data` completes a chunk that does not match its digest."""
-        index = query.chunk_index
-        parts = source.partial_chunks.get(index)
-        if parts is None or index not in self._missing:
-            return True
-        prefix_bytes = sum(map(len, parts))
-        if query.offset > prefix_bytes:
-            # A short range can overtake longer ones. It is requested again after those.
-            if len(data) < query.size_bytes:
-                source.ended_chunks.add(index)
-            return True
-        parts += (data[prefix_bytes - query.offset :],)
-        if len(data) == query.size_bytes and sum(map(len, parts)) < CHUNK_BYTES:
-            source.partial_chunks[index] = parts
-            return True
-        del source.partial_chunks[index]
-        digest, chunk = self.offer.chunk_digests[index], b"".join(parts)
-        if (verified := shared.verify_chunk(digest, chunk)) is None:
-            return False
-        self._chunks[digest] = verified
-        del self._missing[index]
+def _should_switch(pool: SourcePool, offer: SnapshotOffer) -> bool:
+    """Return whether no source delivers what precedes `offer`, or its deadline has passed.
+
+    Such a source may be deliberately slow. The deadline doubles with each switch, so that a
+    transfer of any duration finishes. While the cluster advances without this node, each received
+    byte extends it by its time on half of the slowest supported link.
+    """
+    state, timeout_us, height = pool.state, pool.config.max_query_timeout_us, pool.get_base().height
+    is_stalled = pool.now_us >= state.qc_us + timeout_us
+    recent_us = max(pool.now_us - timeout_us * (1 if is_stalled else _SILENT_TIMEOUT_COUNT), 0)
+    if not any(
+        (
+            item.snapshot_height <= min(height, offer.anchor.height - 1)
+            and item.response_us > recent_us
+        )
+        or (0 < item.snapshot_height == height and not item.excluded_us)  # it has not failed yet
+        for item in pool.sources.values()
+    ):
         return True
+    delay_us = _INITIAL_SWITCH_TIMEOUT_COUNT * pool.config.base_timeout_us << state.switch_count
+    if state.offer and not is_stalled:
+        received_bytes = state.window.received_bytes - state.offer_bytes
+        size_bytes = min(received_bytes, CHUNK_BYTES * len(state.offer.chunk_digests))
+        delay_us += 2_000_000 * size_bytes // MIN_SUPPORTED_BYTES_PER_S
+    is_due = pool.now_us >= state.newer_offer_us + delay_us
+    state.switch_count += is_due
+    return is_due
 
-    def build_checkpoint(self) -> Checkpoint | None:
-        """Return the checkpoint once every chunk has arrived."""
-        if self._missing:
-            return None
-        anchor, digests = self.offer.anchor, self.offer.chunk_digests
-        chunks = tuple(self._chunks[digest].data for digest in digests)
-        return Checkpoint(self.offer, Snapshot(anchor.height, anchor.digest, digests, chunks))
+
+def _set_offer(pool: SourcePool, offer: SnapshotOffer | None) -> None:
+    """Chunks that are unchanged since the previous snapshot are reused."""
+    state, digests = pool.state, offer.chunk_digests if offer else ()
+    pool.remove_assemblies(state.missing_chunks.keys() - digests)
+    chunks = {digest: state.chunks[digest] for digest in digests if digest in state.chunks}
+    if digests and chunks.keys() == set(digests):
+        chunks.popitem()  # the snapshot is installed when its last chunk arrives
+    state.offer, state.offer_bytes, state.chunks = offer, state.window.received_bytes, chunks
+    state.missing_chunks = {
+        digest: Chunk(digest, pool.get_base().height, index)
+        for index, digest in enumerate(digests)
+        if digest not in chunks
+    }
+    if offer is not None:
+        orphans, extra_bytes = pool.replica.orphans, _ORPHAN_BYTES_PER_CHUNK * len(digests)
+        obsolete = {item.digest for item in orphans.orphans if item.round <= offer.anchor.round}
+        orphans = orphans.remove_digests(obsolete)
+        pool.replica.orphans = replace(orphans, extra_capacity_bytes=extra_bytes)
+
+
+def _is_missing(pool: SourcePool, anchor: Header) -> bool:
+    """The tip does not decide this: an abandoned branch can pass the anchor's round."""
+    tree = pool.replica.tree
+    return anchor.round > tree.committed.round and tree.find_block(anchor.digest) is None

@@ -1,61 +1,100 @@
-"""The state of one catch-up. A step changes only its own copy."""
+"""The state of one download. A step changes only its own copy."""
 
+from collections.abc import Mapping
 from copy import copy
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from gact.replication.messages.blocks import Header
 from gact.replication.messages.sync import SnapshotOffer
-from gact.replication.sync.snapshot_transfer import SnapshotTransfer
-from gact.replication.sync.source import SyncSource
-from gact.replication.sync.window import DownloadWindow
+from gact.replication.shared import SharedChunk
+from gact.replication.sync.items import Assembly, Chunk, Item, Payload
+from gact.replication.sync.window import MIN_RANGE_BYTES, Window
+
+MAX_QUERY_COUNT = 8  # pending at one source
 
 
-class RateProbe(Struct, frozen=True):
-    """An unanswered keepalive that asks for `size_bytes` of padding."""
+class Query(Struct, frozen=True):
+    query_id: int
+    subject: Item | Header  # a header: it is a listing of the blocks that follow
+    offset: int
+    size_bytes: int
+    sent_us: int
+    deadline_us: int
+    total_received_bytes: int  # from all sources, until `sent_us`
+    source_received_bytes: int
+
+    @property
+    def is_listing(self) -> bool:
+        return isinstance(self.subject, Header)
+
+
+class Source(Struct):
+    """Its fields are immutable values, so a shallow copy is independent."""
 
     peer: int
-    query_id: int
-    sent_us: int
-    size_bytes: int
-    previous_latency_us: int  # of the smaller one that `peer` has just answered, or 0
+    window: Window  # only sizes its ranges and ranks it
+    is_active: bool = True
+    excluded_us: int = 0  # until this time, an inactive source is not selected again
+    queries: tuple[Query, ...] = ()  # oldest first
+    expired_queries: tuple[Query, ...] = ()  # a late response still counts
+    assemblies: Mapping[bytes, Assembly] = {}  # by the item's digest
+    round_trip_us: int = 0  # its shortest response time; 0 before the first
+    bytes_per_s: int = 0  # smoothed over its responses; unlike the window, without growth
+    response_us: int = 0  # the time of its last data
+    listing_id: int = 0  # of its last query for blocks
+    snapshot_height: int = 0  # of its last offer; it has pruned what precedes that
+    branch: tuple[Header, Header] | None = None  # an abandoned tip, and the block to follow instead
 
+    @property
+    def queued_bytes(self) -> int:
+        return sum([query.size_bytes for query in self.queries])
 
-class HeightSample(Struct, frozen=True):
-    time_us: int
-    qc_round: int  # of the node's highest QC
-    max_height: int  # an upper bound for that QC's block, because a failed round adds no block
+    @property
+    def has_capacity(self) -> bool:
+        """A source's window is at least one range."""
+        free_bytes = self.window.size_bytes - self.queued_bytes
+        return not self.queries or (
+            len(self.queries) < MAX_QUERY_COUNT and free_bytes >= MIN_RANGE_BYTES
+        )
+
+    def find_query(self, query_id: int) -> Query | None:
+        queries = self.queries + self.expired_queries
+        return next((query for query in queries if query.query_id == query_id), None)
+
+    def remove_queries(self, removed: list[Query]) -> None:
+        ids = {query.query_id for query in removed}
+        self.queries = tuple([item for item in self.queries if item.query_id not in ids])
+        expired = [item for item in self.expired_queries if item.query_id not in ids]
+        self.expired_queries = tuple(expired)
+
+    def estimate_completion_us(self, item: Item) -> int:
+        assembly = self.assemblies.get(item.digest)
+        size_bytes = item.expected_bytes if assembly is None else assembly.missing_bytes
+        return self.round_trip_us + self.window.estimate_transfer_us(size_bytes)
 
 
 class DownloadState(Struct, kw_only=True):
     query_id: int
-    block_bytes: int  # the expected size
-    switch_delay_us: int
-    probe_us: int
-    keepalive_us: int  # when the next keepalives are due
-    poll_us: int = 0  # the same for unresponsive sources
-    window: DownloadWindow
-    sources: dict[int, SyncSource] = {}
-    is_probe_postponed: bool = False  # by a failure since the last probe
-    backoff: int = 1  # grows with each timeout
-    qc_round: int = 0  # of the node's highest QC
+    window: Window  # limits the pending queries of all sources together
+    latency_us: int  # of the last response, or an estimate
+    probe_us: int  # when the next source is tried
+    renewal_us: int = 0  # of the leases
+    sources: dict[int, Source] = {}
+    backoff: int = 1  # doubles with each timeout during which nothing arrived
+    may_mix: bool = True  # until an item from several sources has failed its digest
+    qc_round: int = 0  # of the highest QC
     qc_us: int = 0  # when the download first saw that QC
-    block_delay_us: int = 0  # on a slow link, a block is requested only after missing this long
-    height_samples: tuple[HeightSample, ...] = ()  # oldest first
-    link_sample_us: int = 0  # the time of the last large response, or late proposal on a slow link
-    notice_latency_us: int = 0  # the shortest time from a query to its `SyncNotice`
-    notice_qc_round: int = 0  # of the highest QC, when the wait for announced blocks began
-    is_rate_measured: bool = False  # the rate probes have reached their full size
-    rate_probes: tuple[RateProbe, ...] = ()  # oldest first
-    rate_probe_us: int = 0  # the earliest time of the next one
-    probed_bytes_per_s: int = 0  # of the last answered one
-    probed_us: int = 0  # when that rate was set
-    carried_bytes: int = 0  # the integral of that rate until `probed_us`
-    transfer: SnapshotTransfer | None = None
+    listing_failure_count: int = 0  # since the last useful listing
+    payloads: Mapping[bytes, Payload] = {}  # listed and missing, by digest, in the order of rounds
+    offer: SnapshotOffer | None = None  # of the snapshot that is being fetched
+    offer_bytes: int = 0  # what the window had received when that began
+    chunks: Mapping[bytes, SharedChunk] = {}  # by digest, so equal chunks are fetched once
+    missing_chunks: Mapping[bytes, Chunk] = {}
     newer_offer: SnapshotOffer | None = None
     newer_offer_us: int = 0  # when a source first refused what is being fetched
+    switch_count: int = 0  # of the transfers that were given up while a source still delivered
 
     def create_copy(self) -> "DownloadState":
-        state = copy(self)
-        state.sources = {peer: source.create_copy() for peer, source in self.sources.items()}
-        state.transfer = self.transfer and self.transfer.create_copy()
-        return state
+        return replace(self, sources={peer: copy(item) for peer, item in self.sources.items()})

@@ -116,7 +116,10 @@ class CostModel:
             case Encapsulated():
                 return self.measure_message(message.message)
             case SyncResponse():
-                costs = [self.measure_message(proposal) for proposal in message.proposals]
+                costs = [
+                    self.measure_message(item if item.requests else item.header)
+                    for item in message.proposals
+                ]
                 return (
                     FRAME_BYTES + sum(size_bytes for size_bytes, _ in costs),
                     sum(cost_us + self.round_entry_us for _, cost_us in costs),
