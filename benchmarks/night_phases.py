@@ -8,7 +8,14 @@ from typing import NamedTuple
 import numpy as np
 import psutil
 
-from gact.evidence.layout import ARM_SUMMARY_FILE, FORKS_DIRECTORY, MANIFEST_FILE, VERDICT_FILE
+from gact.campaign.progress import read_progress
+from gact.evidence.layout import (
+    ARM_SUMMARY_FILE,
+    FORKS_DIRECTORY,
+    MANIFEST_FILE,
+    TRIALS_DIRECTORY,
+    VERDICT_FILE,
+)
 from gact.evidence.manifest import read_manifest
 
 CPU_STATES = ("user", "nice", "system", "softirq", "iowait", "idle", "steal")
@@ -39,7 +46,7 @@ def list_jobs(directory: Path, start_s: float) -> dict[str, list[FinishedJob]]:
     """Return the jobs by phase. A run's job ends with its summary, which follows its checks."""
     jobs = defaultdict(list)
     for path in directory.rglob(MANIFEST_FILE):
-        if path.parent.parent.name == FORKS_DIRECTORY:  # its run's manifest has its time
+        if path.parent.parent.name in (FORKS_DIRECTORY, TRIALS_DIRECTORY):
             continue
         manifest, name = read_manifest(path.parent), path.parent.relative_to(directory)
         summary_path = path.with_name(ARM_SUMMARY_FILE)
@@ -62,6 +69,23 @@ def describe_usage(first: HostSample, last: HostSample) -> dict[str, float]:
     }
 
 
+def describe_trial_costs(directory: Path) -> dict[str, object]:
+    """The share compares all that the verdicts add with the first pairs and their checks."""
+    cpu_s = read_progress(directory).cpu_s
+    first_runs = [*directory.glob("controls/*"), *directory.glob("experiments/*/advised")]
+    resources = [read_manifest(run).resources for run in first_runs]
+    for key in ("fork_cpu_s", "checkpoint_cpu_s"):
+        cpu_s[key.removesuffix("_cpu_s")] = sum(item.get(key, 0) for item in resources)
+    cpu_s["replicate"] = sum(read_manifest(run).cpu_s for run in directory.glob("replicates/*"))
+    cpu_s["run"] -= sum(cpu_s[key] for key in ("fork", "checkpoint", "replicate"))
+    added_s = sum(cpu_s.get(key, 0) for key in ("fork", "checkpoint", "replicate", "trials"))
+    return {
+        "cpu_s": {key: round(value) for key, value in cpu_s.items()},
+        "trial_share": round(added_s / cpu_s["run"], 3),
+        "later_trial_count": len(list(directory.rglob(f"{TRIALS_DIRECTORY}/*/{MANIFEST_FILE}"))),
+    }
+
+
 def describe_phases(directory: Path, samples: list[HostSample]) -> dict[str, object]:
     start_s = samples[0].time_s
     phases = list_jobs(directory, start_s)
@@ -71,6 +95,7 @@ def describe_phases(directory: Path, samples: list[HostSample]) -> dict[str, obj
     tail_s = start_s + jobs[totals_s.searchsorted(0.9 * totals_s[-1])].end_s
     boundary = min(samples, key=lambda sample: abs(sample.time_s - tail_s))
     return {
+        **describe_trial_costs(directory),
         "phases": {
             phase: {
                 "count": len(items),

@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from resource import RUSAGE_CHILDREN, RUSAGE_SELF, getrusage
 
 from gact.cgroups import list_core_limits
 
@@ -38,6 +39,12 @@ def get_cache_directory() -> Path:
 
 def get_state_directory() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "gact")
+
+
+def measure_cpu_s() -> float:
+    """Return the CPU time of this process, and of its children that have exited."""
+    usages = map(getrusage, (RUSAGE_SELF, RUSAGE_CHILDREN))
+    return sum(usage.ru_utime + usage.ru_stime for usage in usages)
 
 
 def measure_free_bytes(path: Path) -> int:

@@ -6,6 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from gact.campaign.layout import is_campaign_directory
+from gact.campaign.limits import remove_limits
 from gact.campaign.plan import CampaignPlan, PlannedExperiment, build_experiment_id, read_plan
 from gact.experiment.identity import compute_input_digest
 
@@ -38,4 +39,4 @@ def _build_key(experiment: PlannedExperiment) -> str:
     """It omits the advisor's files, whose change a resumption reports by itself."""
     if experiment.spec is None:
         return repr((experiment.name, experiment.parameters))
-    return compute_input_digest(experiment.spec, experiment.runtime)
+    return compute_input_digest(remove_limits(experiment.spec), experiment.runtime)

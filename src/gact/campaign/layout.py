@@ -13,6 +13,7 @@ EFFECTS_FILE = "effects.parquet"
 FINDINGS_FILE = "findings.parquet"
 EXPERIMENTS_DIRECTORY = "experiments"
 CONTROLS_DIRECTORY = "controls"  # each experiment's `control` is a symbolic link into it
+PROVISIONAL_VERDICT_FILE = "provisional.json"  # in an experiment that a deadline may leave pending
 ATTEMPTS_DIRECTORY = "failed-attempts"  # of experiments that were repeated after an outage
 STAGING_DIRECTORY = "staging"  # outputs of running jobs, renamed when they are complete
 LOGS_DIRECTORY = "logs"  # what workers wrote to standard error

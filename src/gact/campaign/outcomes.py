@@ -1,16 +1,23 @@
 """Reads the current state of each experiment from an output directory."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from gact.campaign.jobs import JobFailure, get_verdict_job_id
-from gact.campaign.layout import EXPERIMENTS_DIRECTORY, PLAN_FILE, is_campaign_directory
+from gact.campaign.jobs import get_advised_job_id, get_verdict_job_id
+from gact.campaign.layout import (
+    EXPERIMENTS_DIRECTORY,
+    PLAN_FILE,
+    PROVISIONAL_VERDICT_FILE,
+    is_campaign_directory,
+)
 from gact.campaign.plan import PlannedExperiment, read_plan
-from gact.campaign.progress import read_progress
+from gact.campaign.progress import CampaignProgress, read_progress
 from gact.errors import GactError, InputError
+from gact.evidence.documents import read_document
 from gact.evidence.layout import ADVISED_DIRECTORY, VERDICT_FILE
 from gact.evidence.manifest import read_manifest
 from gact.verdict.experiment import read_verdict
@@ -23,9 +30,10 @@ class ExperimentOutcome(Struct, frozen=True):
     experiment: PlannedExperiment
     directory: Path
     status: OutcomeStatus  # "failed": it could not be completed
-    verdict: Verdict | None = None  # unless "finished", one that still lacks its control
+    verdict: Verdict | None = None  # unless "finished", a provisional one or one without control
     error: str | None = None
     code_digest: str = ""  # of the gact that ran it
+    is_interrupted: bool = False  # a deadline stopped its advised run, which advice may prolong
 
 
 class OutcomeSet(Struct, frozen=True):
@@ -38,9 +46,9 @@ def read_outcomes(directory: Path) -> OutcomeSet:
     """`directory` is the output of `gact run`, or of `gact campaign`, which may be running."""
     if is_campaign_directory(directory):
         plan = read_plan(directory)
-        failures = read_progress(directory).failures
+        progress = read_progress(directory)
         outcomes = [
-            _read_outcome(directory, item, failures, plan.has_controls) for item in plan.experiments
+            _read_outcome(directory, item, progress, plan.has_controls) for item in plan.experiments
         ]
         outcomes = [replace(item, code_digest=plan.code_digest) for item in outcomes]
         return OutcomeSet(plan.name, True, outcomes)
@@ -66,13 +74,13 @@ def read_outcomes(directory: Path) -> OutcomeSet:
 def _read_outcome(
     campaign_directory: Path,
     experiment: PlannedExperiment,
-    failures: dict[str, JobFailure],
+    progress: CampaignProgress,
     expects_control: bool,
 ) -> ExperimentOutcome:
     directory = campaign_directory / EXPERIMENTS_DIRECTORY / experiment.id
     if experiment.spec is None:
         return ExperimentOutcome(experiment, directory, "invalid", error=experiment.error)
-    verdict, failure = None, failures.get(get_verdict_job_id(experiment))
+    verdict, failure = None, progress.failures.get(get_verdict_job_id(experiment))
     if (directory / VERDICT_FILE).exists():
         try:
             verdict = read_verdict(directory)
@@ -94,7 +102,19 @@ def _read_outcome(
     if failure:
         status: OutcomeStatus = "invalid" if failure.is_bad_input else "failed"
         return ExperimentOutcome(experiment, directory, status, verdict, failure.message)
-    return ExperimentOutcome(experiment, directory, "pending", verdict)
+    verdict = verdict or _find_provisional_verdict(directory)
+    is_interrupted = get_advised_job_id(experiment) in progress.interrupted_ids
+    return ExperimentOutcome(
+        experiment, directory, "pending", verdict, is_interrupted=is_interrupted
+    )
+
+
+def _find_provisional_verdict(directory: Path) -> Verdict | None:
+    with suppress(GactError):
+        verdict = read_document(directory / PROVISIONAL_VERDICT_FILE, Verdict)
+        if read_manifest(directory / ADVISED_DIRECTORY).trace.digest == verdict.trace_digest:
+            return verdict
+    return None
 
 
 def _is_from_another_run(verdict: Verdict, directory: Path) -> bool:

@@ -16,6 +16,7 @@ from msgspec.structs import asdict, replace
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.definition import CampaignSpec, EntrySpec, expand_entry
 from gact.campaign.layout import PLAN_BACKUP_FILE, PLAN_FILE
+from gact.campaign.limits import find_relaxed_limit, remove_limits
 from gact.errors import GactError, InputError
 from gact.evidence.documents import SealedDocument, read_document, write_document
 from gact.evidence.manifest import get_versions
@@ -208,9 +209,9 @@ def find_plan_change(
 ) -> str | None:
     """Describe a change that rules out resuming.
 
-    Adding experiments or correcting an invalid one does not. Nor does correcting an external
-    advisor, as long as none of `started_ids`, the experiments with results, used its files. None
-    stands for all ids.
+    Adding experiments or trials, or correcting an invalid one, does not. Nor does correcting an
+    external advisor, as long as none of `started_ids`, the experiments with results, used its
+    files. None stands for all ids.
     """
     if previous.code_digest != current.code_digest:
         return "the code of gact changed"
@@ -223,6 +224,9 @@ def find_plan_change(
         started_ids = {item.id for item in previous.experiments}
     used_digests = {item.advisor_digest for item in previous.experiments if item.id in started_ids}
     for old, new in zip(previous.experiments, current.experiments, strict=False):
+        change = old.spec and new.spec and find_relaxed_limit(old.spec, new.spec, new.runtime)
+        if change and old.id in started_ids:
+            return f"{change} in {old.id}"
         if old.spec is None or (old.id, old.input_digest) == (new.id, new.input_digest):
             continue
         is_advisor_correction = (
@@ -255,8 +259,9 @@ def _read_entry(
 
 def _assign_spec(experiment: PlannedExperiment, spec: ExperimentSpec, advisor_digest: str) -> None:
     experiment.advisor_digest = advisor_digest
-    experiment.input_digest = compute_input_digest(spec, experiment.runtime, advisor_digest)
-    experiment.control_id = compute_input_digest(build_control_spec(spec), experiment.runtime)[:20]
+    inputs, runtime = remove_limits(spec), experiment.runtime
+    experiment.input_digest = compute_input_digest(inputs, runtime, advisor_digest)
+    experiment.control_id = compute_input_digest(build_control_spec(inputs), runtime)[:20]
     experiment.spec, experiment.name = spec, spec.name
 
 

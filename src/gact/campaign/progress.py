@@ -19,6 +19,9 @@ class CampaignProgress(Document, kw_only=True):
     running: dict[str, float] = field(default_factory=dict)  # completed fraction by job id
     failures: dict[str, JobFailure] = field(default_factory=dict)  # by job id; not retried again
     retry_count: int = 0
+    cpu_s: dict[str, float] = field(default_factory=dict)  # of the ended jobs, by kind
+    has_reached_deadline: bool = False
+    interrupted_ids: tuple[str, ...] = ()  # of the jobs that the deadline stopped
 
 
 def read_progress(campaign_directory: Path) -> CampaignProgress:

@@ -61,6 +61,8 @@ class CampaignRepair:
                 _restore_manifest(outcome.directory / name, digest)
             with suppress(GactError):  # the advised run may have been deleted
                 spec = read_manifest(outcome.directory / ADVISED_DIRECTORY).spec
+                if outcome.verdict and outcome.verdict.thresholds:  # its limits may be later ones
+                    spec = replace(spec, verdict=outcome.verdict.thresholds)
                 store_spec_file(outcome.directory, self._directory, spec)
                 if (planned := outcome.experiment.spec) and get_copy_root(spec.advisor):
                     copier.copy_files(planned.advisor, self._directory)
@@ -120,7 +122,8 @@ class CampaignRepair:
         if may_have_control and not os.path.lexists(directory / CONTROL_DIRECTORY):
             return  # its job restores the links
         read_stored_verdict(directory)  # raises EvidenceError if a control is lost
-        assessment = assess_directory(directory, read_stored_summary)
+        thresholds = outcome.experiment.spec.verdict if outcome.experiment.spec else None
+        assessment = assess_directory(directory, read_stored_summary, thresholds)
         if not has_requests(assessment):
             self._outcomes.append(replace(outcome, verdict=store_assessment(directory, assessment)))
 

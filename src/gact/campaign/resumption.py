@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from gact.advisors.hosting.copies import AdvisorCopier
 from gact.campaign.jobs import Job, build_jobs
 from gact.campaign.layout import EXPERIMENTS_DIRECTORY, is_campaign_directory
+from gact.campaign.limits import has_other_limits, remove_limits
 from gact.campaign.plan import (
     CampaignPlan,
     PlannedExperiment,
@@ -41,7 +42,8 @@ def create_copier(plan: CampaignPlan, directory: Path) -> AdvisorCopier:
         previous, started_ids = read_plan(directory).experiments, _list_started_ids(directory)
         used_digests = {item.advisor_digest for item in previous if item.id in started_ids}
         for old, new in zip(previous, plan.experiments, strict=False):
-            if new.spec and old.advisor_digest in used_digests and old.spec == new.spec:
+            is_equal = old.spec and new.spec and remove_limits(old.spec) == remove_limits(new.spec)
+            if new.spec and old.advisor_digest in used_digests and is_equal:
                 copier.resume_copy(new.spec.advisor, old.advisor_digest, directory)
     return copier
 
@@ -159,9 +161,9 @@ def is_job_finished(job: Job, campaign_directory: Path) -> bool:
     if verdict is None or not verdict.is_complete(job.control_directory is not None):
         return False
     lacks_replay = job.replay_id and verdict.promises["replay"].status == "not_checked"
-    if has_intact_series(directory) and not lacks_replay:
+    if has_intact_series(directory) and not (lacks_replay or has_other_limits(verdict, job.spec)):
         return True
-    # Without its evidence, the verdict is kept although neither can be rebuilt.
+    # Without its evidence, the verdict is kept although it cannot be completed.
     return any(list_mismatches(directory, verdict).values())
 
 

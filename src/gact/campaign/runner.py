@@ -1,5 +1,6 @@
 """Runs or resumes a campaign."""
 
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -30,6 +31,7 @@ from gact.campaign.resumption import (
 )
 from gact.campaign.retries import archive_failed_attempts
 from gact.campaign.run_links import SharedRuns
+from gact.campaign.scheduling.deadline import Deadline, rank_seeds
 from gact.campaign.scheduling.scheduler import Scheduler
 from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.campaign.store import open_store
@@ -51,13 +53,16 @@ def run_campaign(
     store_fragment: Callable[..., object] | None = None,
     retry_failed: bool = False,
     store_directory: str | Path | None = None,
+    deadline_s: float | None = None,
 ) -> CampaignSummary:
     """Run the jobs of `plan` that `output_directory` has no results for, and write the tables.
 
     After each verdict, its worker calls `store_fragment(directory, spec=spec)`, which is pickled.
     With `retry_failed`, it repeats the experiments whose advisor died or hung.
     Campaigns with the same `store_directory` share equal controls and advisor files.
+    After `deadline_s` seconds it stops every job. The same call resumes the pending experiments.
     """
+    end_s = None if deadline_s is None else time.monotonic() + deadline_s
     require_worker_count(worker_count)
     directory = Path(output_directory).absolute()
     observer = observer or CampaignObserver()
@@ -102,7 +107,8 @@ def run_campaign(
                         restored,
                     )
                     jobs = [_attach_function(job, store_fragment) for job in jobs]
-                    scheduler = Scheduler(jobs, plan.retry_count, worker_count)
+                    deadline = None if end_s is None else Deadline(end_s, rank_seeds(plan, jobs))
+                    scheduler = Scheduler(jobs, plan.retry_count, worker_count, deadline)
                     for job_id, failure in failures.items():
                         if job := scheduler.graph.unfinished.get(job_id):
                             observer.handle_failure(job, failure, False)

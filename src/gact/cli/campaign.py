@@ -1,8 +1,10 @@
 """`gact campaign` and `gact status`."""
 
 import sys
+import time
 from contextlib import redirect_stdout
 from functools import partial
+from math import inf
 from pathlib import Path
 from typing import Annotated
 
@@ -40,6 +42,10 @@ def run_campaign_file(
     retry_failed: Annotated[
         bool, typer.Option("--retry-failed", help="Repeat experiments whose advisor died or hung.")
     ] = False,
+    deadline: Annotated[
+        str | None,
+        typer.Option(metavar="8h", help="Report what is known after this time. It can be resumed."),
+    ] = None,
     store_directory: Annotated[
         Path | None,
         typer.Option(
@@ -62,10 +68,12 @@ def run_campaign_file(
 
     It ends by explaining its worst harms, and writing the result tables and the report.
     """
+    from gact.campaign.estimates.resources import estimate_campaign_overhead
     from gact.campaign.extension import align_plan
     from gact.campaign.outcomes import read_outcomes
     from gact.campaign.plan import load_campaign
     from gact.campaign.runner import run_campaign
+    from gact.campaign.scheduling.deadline import parse_duration_s
     from gact.campaign.store import get_default_store_directory
     from gact.cli.campaign_output import (
         TerminalObserver,
@@ -75,7 +83,7 @@ def run_campaign_file(
     )
     from gact.cli.gate import exit_on_failures
     from gact.cli.progress import show_progress
-    from gact.report.explanations import explain_worst_harms
+    from gact.report.explanations import MAX_EXPLANATION_S, explain_worst_harms
     from gact.report.fragments import compute_max_point_count, store_chart_fragment
     from gact.report.page import write_report
     from gact.report.refresh import refresh_report
@@ -83,6 +91,7 @@ def run_campaign_file(
     from gact.series.nights import summarize_night
     from gact.spec.overrides import parse_assignments
 
+    end_s = inf if deadline is None else time.monotonic() + parse_duration_s(deadline)
     conditions = parse_conditions(fail_on, CAMPAIGN_CONDITIONS)
     if conditions and not control:
         raise InputError("--fail-on needs controls; expected it without --no-control")
@@ -94,6 +103,7 @@ def run_campaign_file(
     if output_directory is None:
         raise InputError("missing option --output DIR")
     store_directory = store_directory or get_default_store_directory(output_directory)
+    report_s = estimate_campaign_overhead(len(plan.experiments), 0).wall_s
     has_live_runs = any(experiment.runtime == "live" for experiment in plan.experiments)
     with (
         show_progress(plan.name) as display,
@@ -113,9 +123,11 @@ def run_campaign_file(
             store_fragment,
             retry_failed,
             store_directory=None if no_store else store_directory,
+            deadline_s=None if deadline is None else end_s - report_s - time.monotonic(),
         )
     outcome_set = read_outcomes(output_directory)
-    if summary.harmed and explanation_count:
+    has_time = end_s - report_s - time.monotonic() > explanation_count * MAX_EXPLANATION_S
+    if summary.harmed and explanation_count and has_time:
         with show_progress("explaining the worst harms") as display, redirect_stdout(sys.stderr):
             _, notes = explain_worst_harms(
                 outcome_set, output_directory, explanation_count, worker_count, ray_address, display
@@ -127,6 +139,8 @@ def run_campaign_file(
     cases = list_gate_cases(outcome_set, min_advised_fraction)
     write_junit(output_directory, outcome_set, cases, conditions)
     print_summary(outcome_set)
+    if summary.pending_count:
+        print("The deadline has passed. The same command resumes the pending experiments.")
     print(escape_line(f"Report: {report_path}"))
     if conditions:
         exit_on_failures(

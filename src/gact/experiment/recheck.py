@@ -114,7 +114,9 @@ def recheck_experiment(
             report_progress(next(run_indexes) / run_count)
         return compute_summary(run_directory, thresholds=thresholds)
 
-    assessment = assess_directory(directory, summarize_run, rechecks_trials=True)
+    # A campaign may have raised the limits of the runs' own `[verdict]` table.
+    table = thresholds or (stored.thresholds if stored else None)
+    assessment = assess_directory(directory, summarize_run, table, rechecks_trials=True)
     verdict = build_verdict(assessment)
     if stored is not None:
         verdict = _keep_replay_results(stored, verdict)

@@ -30,7 +30,7 @@ from gact.runtime.workers.pool import WorkerPool
 from gact.system import count_available_cores
 
 CPU_LIMIT_S = 45  # per explanation at the end of a campaign, by the estimated cost of its run
-_TIMEOUT_S = 3 * CPU_LIMIT_S
+MAX_EXPLANATION_S = 3 * CPU_LIMIT_S
 _RETRY_COUNT = 1
 _MEMORY_FACTOR = 3  # of a run's, for the checkpoints
 
@@ -150,7 +150,9 @@ def _build_job(
                 spec=spec,
                 runtime="sim",
                 estimate=estimate,
-                timeout_s=compute_default_timeout_s(estimate) if max_arm_count else _TIMEOUT_S,
+                timeout_s=compute_default_timeout_s(estimate)
+                if max_arm_count
+                else MAX_EXPLANATION_S,
                 function=partial(
                     explain_harm, harm=harm, max_arm_count=arm_count, report_progress=send_progress
                 ),

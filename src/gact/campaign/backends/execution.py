@@ -14,6 +14,7 @@ from gact.experiment.advisor_trials import reject_queued_run
 from gact.experiment.worker import RUN_MODULES, execute_checked_run, preload_code
 from gact.runtime.workers.child import send_progress
 from gact.runtime.workers.pool import Task, WorkerPool
+from gact.system import measure_cpu_s
 
 # Each kind loads only its own code. Its own server also gives a replay other hash seeds.
 _MODULES = {
@@ -91,4 +92,4 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
             if job.kind != "verdict":  # a verdict does not depend on what is derived from it
                 raise
             traceback.print_exc()
-    return replace(result, wall_s=time.monotonic() - start_s)
+    return replace(result, wall_s=time.monotonic() - start_s, cpu_s=measure_cpu_s())

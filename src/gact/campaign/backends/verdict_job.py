@@ -7,6 +7,7 @@ from msgspec import DecodeError
 from zstandard import ZstdError
 
 from gact.campaign.jobs import Job, JobContext, JobResult
+from gact.campaign.limits import has_other_limits
 from gact.campaign.run_links import link_runs, store_spec_file
 from gact.campaign.run_summaries import (
     has_damaged_verdict,
@@ -18,6 +19,7 @@ from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     CONTROL_DIRECTORY,
     REPLICATES_DIRECTORY,
+    SPEC_FILE,
 )
 from gact.evidence.manifest import read_replay_result
 from gact.experiment.integrity import require_original_controls
@@ -27,6 +29,7 @@ from gact.experiment.recheck import (
     require_intact_evidence,
     store_replay_results,
 )
+from gact.verdict.document import build_verdict
 from gact.verdict.experiment import assess_directory, read_verdict, store_assessment
 from gact.verdict.summary import ArmSummary, load_summary
 from gact.verdict.trials import list_trial_requests
@@ -48,7 +51,8 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
     control = {CONTROL_DIRECTORY: job.control_directory} if job.control_directory else {}
     link_runs(directory, root, control)
     stored, _ = read_stored_verdict(directory)
-    if stored is not None and stored.control is not None:
+    is_extended = stored is not None and has_other_limits(stored, job.spec)
+    if stored is not None and stored.control is not None and not is_extended:
         if job.replay_id:
             return JobResult(is_unfinished=True)
         recheck_experiment(directory)  # rebuilds the time series, and keeps every finding
@@ -74,7 +78,7 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
 
     if context.has_evidence:
         require_intact_evidence(directory, None, summaries)
-    assessment = assess_directory(directory, summarize_run)
+    assessment = assess_directory(directory, summarize_run, job.spec.verdict)
     if has_damaged_verdict(directory):  # another job may have repeated a control meanwhile
         require_original_controls(directory)
     if stored is not None and stored.promises["replay"].status == "fail":
@@ -82,8 +86,13 @@ def _assess_runs(job: Job, context: JobContext) -> JobResult:
     pair_request, trial_requests = assessment.pair_request, list_trial_requests(assessment)
     if pair_request or trial_requests or job.replay_id:
         return JobResult(
-            is_unfinished=True, pair_request=pair_request, trial_requests=trial_requests
+            is_unfinished=True,
+            pair_request=pair_request,
+            trial_requests=trial_requests,
+            provisional_verdict=build_verdict(assessment),
         )
+    if is_extended:  # it has the earlier limits
+        (directory / SPEC_FILE).unlink(missing_ok=True)
     store_spec_file(directory, root, job.spec)
     _unlink_pairs(directory, store_assessment(directory, assessment).evidence_digests)
     return JobResult()

@@ -48,6 +48,10 @@ class Forecast:
             self._measured_s += wall_s
             self._estimated_s += job.estimate.wall_s
 
+    def estimate_slowdown(self) -> float | None:
+        """Return None until a sim job has finished."""
+        return self._measured_s / self._estimated_s if self._measured_s else None
+
     def estimate_remaining_s(self) -> float | None:
         """Return the work per core or the longest chain of jobs, whichever takes longer.
 

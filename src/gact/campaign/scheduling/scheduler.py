@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from gact.campaign.jobs import Job, JobFailure
+from gact.campaign.scheduling.deadline import Deadline
 from gact.campaign.scheduling.graph import JobGraph
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt, Host, HostSet, HostState
 
@@ -23,13 +24,15 @@ class _Rank(IntEnum):
     VERDICT = auto()  # first, so that results appear while the campaign is running
     PAIR = auto()  # or trials; more may follow, and the run's checkpoints wait for them
     RUN = auto()
+    CONFIRMATION = auto()  # with a deadline, this rank and the next replace PAIR
+    TIGHTENING = auto()  # of a bound; the weakest come first
     SECOND_ATTEMPT = auto()  # this rank and the next use only idle cores
     SPECULATIVE_PAIR = auto()
 
 
 class _Entry(NamedTuple):
     rank: _Rank
-    order: float
+    order: tuple[float, float]
     sequence: int
     job_id: str
 
@@ -42,7 +45,14 @@ class Scheduler:
     its advisor's `max_concurrent_run_count` blocks no other job.
     """
 
-    def __init__(self, jobs: Sequence[Job], retry_count: int, worker_count: int | None) -> None:
+    def __init__(
+        self,
+        jobs: Sequence[Job],
+        retry_count: int,
+        worker_count: int | None,
+        deadline: Deadline | None = None,
+    ) -> None:
+        self.deadline = deadline
         self.graph = JobGraph(jobs)
         self.hosts = HostSet(worker_count)
         self.worker_count = worker_count
@@ -56,9 +66,13 @@ class Scheduler:
         self._heap: list[_Entry] = []
         self._entries: dict[str, _Entry] = {}  # by job id; the heap's other entries are obsolete
         self._deferred: list[_Entry] = []  # out of the heap until a limited advisor's run ends
+        self._overlong: list[_Entry] = []  # out of the heap until `_max_wall_s` rises
+        self._max_wall_s = inf
         self._sequence = count()
         self._pair_orders: dict[str, int] = {}  # by job id; pairs with a lower index come first
-        self._orders = {key: -length_s for key, length_s in self.graph.path_lengths_s.items()}
+        self._priorities: dict[str, tuple[_Rank, float]] = {}  # of the jobs that verdicts request
+        ranks, lengths_s = deadline.seed_ranks if deadline else {}, self.graph.path_lengths_s
+        self._orders = {key: (ranks.get(key, 0), -length_s) for key, length_s in lengths_s.items()}
         for job in jobs:
             self._align_control(job)
         for job in filter(self.graph.is_ready, jobs):
@@ -74,12 +88,20 @@ class Scheduler:
                 self._queue_second_attempt(job_id, attempts)
         return lost
 
+    def limit_duration(self, max_wall_s: float) -> None:
+        """Start no job whose estimate is longer."""
+        while self._overlong and max_wall_s > self._max_wall_s:
+            heapq.heappush(self._heap, self._overlong.pop())
+        self._max_wall_s = max_wall_s
+
     def get_next_job(self) -> Job | None:
         while self._heap:
             entry = self._heap[0]
             if self._entries.get(entry.job_id) is entry:
                 if (job := self._get_job(entry.job_id)) is None:
                     del self._entries[entry.job_id]
+                elif job.estimate.wall_s > self._max_wall_s:
+                    self._overlong.append(entry)
                 elif self._exceeds_run_limit(job):
                     self._deferred.append(entry)
                 else:
@@ -157,11 +179,17 @@ class Scheduler:
                 self.graph.unfinished.pop(dependency_id, None)
 
     def repeat_job(
-        self, attempt: Attempt, job: Job, required: Sequence[Job], speculative: Sequence[Job]
+        self,
+        attempt: Attempt,
+        job: Job,
+        required: Sequence[Job],
+        speculative: Sequence[Job],
+        bound: float | None = None,
     ) -> None:
         """Queue `job` in place of the job of `attempt`, after `required`.
 
         If only the latter has a `replay_id`, that replay starts, and `job` waits for it too.
+        `bound` is the one that `required` would tighten, if no difference needs them.
         """
         self._remove_attempt(attempt)
         self._cancel_attempts(job.id)
@@ -176,13 +204,17 @@ class Scheduler:
             self.graph.failures[job.id] = failure
             return
         self.graph.extend_job(job, required, speculative)
+        priority = (_Rank.CONFIRMATION, 0.0) if bound is None else (_Rank.TIGHTENING, -bound)
+        priority = priority if self.deadline else (_Rank.PAIR, 0)
         for order, item in enumerate((*required, *speculative)):
             self._pair_orders[item.id] = order
+            self._priorities[item.id] = min(priority, self._priorities.get(item.id, priority))
             if item.id not in self.attempts and self._get_job(item.id):
                 self._queue_job(item)
         if job.replay_id is None and (replay := self._get_job(attempt.job.replay_id or "")):
             self.graph.held_ids.remove(replay.id)
-            self._queue_job(replay, _Rank.PAIR)
+            self._priorities[replay.id] = priority
+            self._queue_job(replay)
         if self.graph.is_ready(job):
             self._queue_job(job)
 
@@ -218,12 +250,15 @@ class Scheduler:
                 self._orders[run.id] = min(self._orders[item.id] for item in runs)
 
     def _queue_job(self, job: Job, rank: _Rank | None = None) -> None:
-        order = self._orders.get(job.id, -self.graph.path_lengths_s[job.id])
+        usual_rank, tier = self._priorities.get(job.id, (_Rank.RUN, 0))
+        order: tuple[float, float] = tier, -self.graph.path_lengths_s[job.id]
         if job.id in self.graph.speculative:
-            rank, order = _Rank.SPECULATIVE_PAIR, self._pair_orders[job.id]
+            rank, order = _Rank.SPECULATIVE_PAIR, (0, self._pair_orders[job.id])
         elif job.kind == "verdict":
-            rank = rank or _Rank.VERDICT
-        rank = rank or (_Rank.PAIR if job.id in self._pair_orders else _Rank.RUN)
+            usual_rank = _Rank.VERDICT
+        elif usual_rank == _Rank.RUN:
+            order = self._orders[job.id]
+        rank = rank or usual_rank
         if (entry := self._entries.get(job.id)) is None or entry.rank != rank:
             entry = self._entries[job.id] = _Entry(rank, order, next(self._sequence), job.id)
             heapq.heappush(self._heap, entry)

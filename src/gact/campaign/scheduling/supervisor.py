@@ -6,6 +6,7 @@ An attempt passes through three events: its process ends, its outputs arrive, an
 import logging
 import shutil
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
@@ -20,8 +21,9 @@ from gact.campaign.backends.backend import Backend, Execution
 from gact.campaign.backends.execution import describe_failure
 from gact.campaign.estimates.forecast import Forecast
 from gact.campaign.jobs import Job, JobFailure, JobResult
-from gact.campaign.layout import MISMATCH_SUFFIX, PROGRESS_FILE
+from gact.campaign.layout import MISMATCH_SUFFIX, PROGRESS_FILE, PROVISIONAL_VERDICT_FILE
 from gact.campaign.progress import CampaignProgress
+from gact.campaign.scheduling.deadline import find_tightened_bound
 from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt
 from gact.campaign.scheduling.pairs import PairPlanner
 from gact.campaign.scheduling.scheduler import Scheduler
@@ -76,8 +78,10 @@ class Supervisor:
         self._storage = ThreadPoolExecutor(_STORAGE_THREAD_COUNT)
         self._progress_write: Future[None] | None = None
         self._retry_count = 0
+        self._cpu_s = defaultdict[str, float](float)
         self._fraction = 0.0
-        self._is_disk_full = False
+        self._is_disk_full = self._has_reached_deadline = False
+        self._interrupted_ids: tuple[str, ...] = ()
         self._worker_wait_s = 0.0
         self._start_s = self._last_update_s = time.monotonic()
 
@@ -87,7 +91,7 @@ class Supervisor:
             self._reject_oversized_jobs()
             self._update_hosts()
             next_report_s = 0.0
-            while self._start_attempts():
+            while not self._check_deadline() and self._start_attempts():
                 if time.monotonic() >= next_report_s:
                     self._update_hosts()
                     self._report_progress()
@@ -107,6 +111,19 @@ class Supervisor:
                 f"{self._directory}: the disk is full ({self._measure_free_bytes()} bytes free). "
                 "Finished experiments are kept; free some space and run the same command to resume"
             )
+
+    def _check_deadline(self) -> bool:
+        """Return whether it has passed, or no waiting job could end before it."""
+        scheduler = self._scheduler
+        if scheduler.deadline is None or not scheduler.graph.unfinished:
+            return False
+        remaining_s = scheduler.deadline.end_s - time.monotonic()
+        if slowdown := self._forecast.estimate_slowdown():
+            scheduler.limit_duration(remaining_s / slowdown)
+        if remaining_s <= 0 or not (scheduler.attempts or scheduler.get_next_job()):
+            self._has_reached_deadline = True
+            self._interrupted_ids = tuple(scheduler.attempts)
+        return self._has_reached_deadline
 
     def _measure_free_bytes(self) -> int:
         return shutil.disk_usage(self._directory).free
@@ -173,6 +190,7 @@ class Supervisor:
     def _handle_end(self, attempt: Attempt) -> None:
         job, execution = attempt.job, self._executions[attempt]
         result = execution.get_result()
+        self._cpu_s[job.kind] += result.cpu_s
         if result.log:
             with suppress(OSError):
                 _append_log(job.get_log_path(self._directory), result.log)
@@ -205,7 +223,13 @@ class Supervisor:
             )
             required, speculative = self._pairs.list_missing_runs(job)
             required += self._trials.list_jobs(job)
-            self._scheduler.repeat_job(attempt, job, required, speculative)
+            bound = None
+            if self._scheduler.deadline and (verdict := result.provisional_verdict):
+                bound = find_tightened_bound(verdict)
+                with suppress(OSError):  # the verdict job's next attempt reports a full disk
+                    path = self._directory / job.directory / PROVISIONAL_VERDICT_FILE
+                    write_document(path, verdict)
+            self._scheduler.repeat_job(attempt, job, required, speculative, bound)
             return
         self._record_failure(attempt, JobFailure(message))
 
@@ -240,6 +264,7 @@ class Supervisor:
         del self._executions[attempt]
         self._scheduler.record_success(attempt)
         if attempt.job.kind == "verdict":
+            (self._directory / attempt.job.directory / PROVISIONAL_VERDICT_FILE).unlink(True)
             self._storage.submit(delete_checkpoints, self._trials.release_runs(attempt.job))
             self._observer.handle_verdict(self._directory / attempt.job.directory)
 
@@ -306,6 +331,9 @@ class Supervisor:
             running={attempt.job.id: attempt.fraction for attempt in self._executions},
             failures=dict(self._scheduler.graph.failures),
             retry_count=self._retry_count,
+            cpu_s=dict(self._cpu_s),
+            has_reached_deadline=self._has_reached_deadline,
+            interrupted_ids=self._interrupted_ids,
         )
 
     def _report_progress(self) -> None:

@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing
 from pathlib import Path
-from resource import RUSAGE_CHILDREN, RUSAGE_SELF, getrusage
 
 from gact.advisors.hosting.builtin import AnswerFunction
 from gact.advisors.hosting.sim import open_sim_advisor
@@ -23,6 +22,7 @@ from gact.runtime.sim.forks import ForkRunner, branch_advisor
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.spec.simulator import ForksSpec
+from gact.system import measure_cpu_s
 from gact.trace.archive import ArchiveRecorder
 from gact.trace.recorder import Recorder
 
@@ -35,7 +35,7 @@ class SimRun(AbstractContextManager["SimRun"]):
     def __init__(self, spec: ExperimentSpec, run_directory: Path) -> None:
         self.run_directory = run_directory
         self._spec = spec
-        self._start_s, self._start_cpu_s = time.monotonic(), _get_cpu_s()
+        self._start_s, self._start_cpu_s = time.monotonic(), measure_cpu_s()
         self._recorder = ArchiveRecorder(run_directory, spec.cluster.node_count)
         self._details: dict[str, object] = {}
         self._resources: dict[str, int | float] = {}
@@ -54,7 +54,7 @@ class SimRun(AbstractContextManager["SimRun"]):
         copier = GraphCopier(self.run_directory, run_directory)
         self.simulation.prepare_copier(copier, compute_answer)
         fork = copier.copy_object(self)
-        fork._start_s, fork._start_cpu_s = time.monotonic(), _get_cpu_s()
+        fork._start_s, fork._start_cpu_s = time.monotonic(), measure_cpu_s()
         return fork
 
     def run_to_end(
@@ -117,7 +117,7 @@ class SimRun(AbstractContextManager["SimRun"]):
             trace=self._recorder.close(),
             faults=simulation.fault_log.list_records(),
             wall_s=time.monotonic() - self._start_s,
-            cpu_s=_get_cpu_s() - self._start_cpu_s,
+            cpu_s=measure_cpu_s() - self._start_cpu_s,
             resources=self._resources,
             runtime_details=self._details,
         )
@@ -162,9 +162,3 @@ def create_simulation(
         simulation = Simulation(spec, run_directory, recorder, advisor)
         resources.pop_all()
         return simulation
-
-
-def _get_cpu_s() -> float:
-    """Include the processes of external advisors, which have exited by the end of the run."""
-    usages = map(getrusage, (RUSAGE_SELF, RUSAGE_CHILDREN))
-    return sum(usage.ru_utime + usage.ru_stime for usage in usages)
