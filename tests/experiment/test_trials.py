@@ -7,6 +7,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from gact.advisors.hosting.command_session import CommandSession
 from gact.evidence.forks import ForkId, list_checkpoints, read_forks
 from gact.evidence.manifest import read_manifest
 from gact.experiment.advisor_trials import complete_advisor
@@ -118,6 +119,16 @@ def test_trial_is_equal_from_its_run_from_a_checkpoint_and_from_the_prefix(
         assert list_digests(directory) == list_digests(first)
         assert read_trial_summary(directory).samples == load_summary(first).samples
     assert len(set(list_digests(first))) == 2
+
+
+def test_fork_with_a_new_advisor_repeats_no_call(tmp_path, monkeypatch):
+    spec, (fork_id, _) = simulate_run(run := tmp_path / "run", ADVISORS["python"])
+    rebuilt = shutil.copytree(run, tmp_path / "rebuilt", ignore=shutil.ignore_patterns("check*"))
+    max(list_checkpoints(run).items())[1].unlink()
+    monkeypatch.setattr(CommandSession, "restore_state", lambda *_: pytest.fail("it repeated"))
+    for directory in (run, rebuilt):
+        add_trials(spec, directory, [replace(fork_id, advisor_draw=1)])
+    assert list_digests(run) == list_digests(rebuilt) != []
 
 
 def test_replay_covers_the_trials(tmp_path):

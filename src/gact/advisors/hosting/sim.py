@@ -53,7 +53,7 @@ class AnswerSource(Struct):
 
 
 class SavedProcess(NamedTuple):
-    caller: SavedCaller | None  # None: it has failed
+    caller: SavedCaller | None  # None: it gives no further answer
 
 
 class OpenCall(NamedTuple):

@@ -2,9 +2,11 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
+from math import inf
 from pathlib import Path
 from tempfile import mkdtemp
 
+from gact.advisors.hosting.sim import SavedProcess
 from gact.durable_files import open_unsynced_directory
 from gact.evidence.forks import ForkId
 from gact.evidence.layout import TRIALS_DIRECTORY
@@ -36,10 +38,13 @@ def iterate_trials(
     runner, checkpoints = ForkRunner(stored_spec), CheckpointWriter(stored_spec, output_directory)
     output_directory.mkdir(parents=True, exist_ok=True)
     with open_unsynced_directory("scratch-", str(output_directory)) as name, ExitStack() as stack:
-        simulation = None
+        simulation, has_advisor = None, True
         for time_us, group in group_forks_by_time(spec, fork_ids).items():
             after_us = simulation.now_us if simulation else 0
             checkpoint = load_checkpoint(stored_spec, run_directory, after_us, time_us)
+            if checkpoint and checkpoint.process and all(item.advisor_draw for item in fork_ids):
+                # No fork continues the run's advisor, so its calls need not be repeated.
+                checkpoint, has_advisor = checkpoint._replace(process=SavedProcess(None)), False
             if checkpoint or simulation is None:
                 stack.close()
                 simulation = _open_simulation(spec, Path(mkdtemp(dir=name)), checkpoint, stack)
@@ -49,7 +54,7 @@ def iterate_trials(
                 checkpoints.restart_interval()
             if simulation.now_us < max(time_us, 1):  # no fork precedes the first step
                 simulation.run_steps(time_us)
-                checkpoints.offer_simulation(simulation, LIKELY_COST_RATIO)
+                checkpoints.offer_simulation(simulation, LIKELY_COST_RATIO if has_advisor else inf)
             for fork_id in group:
                 directory = output_directory / TRIALS_DIRECTORY / fork_id.name
                 branch = branch_advisor(spec, simulation.advisor, fork_id)
