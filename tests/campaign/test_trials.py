@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from itertools import chain
 
 import pytest
 from msgspec.structs import replace
@@ -11,6 +12,7 @@ from gact.campaign.backends.ray_task import JobAgent, pack_inputs
 from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import JobContext, build_jobs, build_trial_job
 from gact.campaign.outcomes import read_outcomes
+from gact.campaign.scheduling import trials
 from gact.campaign.scheduling.graph import JobGraph
 from gact.campaign.scheduling.pairs import PairPlanner
 from gact.campaign.scheduling.trials import TrialPlanner
@@ -113,7 +115,9 @@ def test_jobs_on_another_host_repeat_a_trial_and_its_verdict(campaign):
     assert read_outcomes(output).outcomes[0].verdict == outcome.verdict
 
 
-def test_fork_is_in_one_job_and_no_two_jobs_repeat_a_long_prefix(tmp_path):
+def test_fork_is_in_one_job_and_no_two_jobs_repeat_a_long_prefix(tmp_path, monkeypatch):
+    monkeypatch.setattr(trials, "_JOB_DURATION_S", 0.2)
+
     def request_forks(job, start_s, count):
         fork_ids = tuple(ForkId(start_s, False, index) for index in range(count))
         required = planner.list_jobs(job := replace(job, trial_requests={"control": fork_ids}))
@@ -127,11 +131,8 @@ def test_fork_is_in_one_job_and_no_two_jobs_repeat_a_long_prefix(tmp_path):
     assert request_forks(first, end.start_s, 10) == [[*range(10)]]
     (checkpoints := tmp_path / first.control_directory / "checkpoints").mkdir(parents=True)
     (checkpoints / f"{1_000_000 * end.fork_time_s}.checkpoint").touch()
-    assert request_forks(second, end.start_s, 20) == [
-        [*range(10)],
-        [*range(10, 15)],
-        [*range(15, 20)],
-    ]
+    shared, *added = request_forks(second, end.start_s, 20)
+    assert shared == [*range(10)] and len(added) > 1 and [*chain(*added)] == [*range(10, 20)]
     assert request_forks(second, start.start_s, 2) == [[0, 1]]
     control = tmp_path / first.control_directory
     assert [control in planner.release_runs(job) for job in (first, second)] == [False, True]

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from math import ceil
 from pathlib import Path
 
+from gact.campaign.estimates.resources import AdvisorCosts, estimate_trials
 from gact.campaign.jobs import Job, build_trial_job
 from gact.campaign.scheduling.graph import JobGraph
 from gact.campaign.scheduling.pairs import PairPlanner
@@ -15,8 +16,8 @@ from gact.experiment.trials import list_missing_forks
 from gact.faults.fork_times import group_forks_by_time
 from gact.spec.experiment import ExperimentSpec
 
-_MAX_FORK_COUNT = 8  # of a job that costs little more than its forks
-_MAX_DISTANCE_US = 40_000_000  # from the checkpoint of such a job to its forks
+# Forks that are this close to their checkpoint are divided into jobs of this estimated duration.
+_MAX_DISTANCE_US, _JOB_DURATION_S = 40_000_000, 10
 
 
 class TrialPlanner:
@@ -81,5 +82,6 @@ def _divide_forks(
     repeats_calls = spec.advisor.is_external and spec.advisor.max_batch_size is None
     for start_us, group in groups.items():
         is_cheap = last_times_us[start_us] - start_us <= _MAX_DISTANCE_US and not repeats_calls
-        size = ceil(len(group) / ceil(len(group) / _MAX_FORK_COUNT)) if is_cheap else len(group)
+        wall_s = estimate_trials(spec, group, start_us, AdvisorCosts()).wall_s
+        size = ceil(len(group) / ceil(wall_s / _JOB_DURATION_S)) if is_cheap else len(group)
         yield from ((start_us, group[x : x + size]) for x in range(0, len(group), size))
