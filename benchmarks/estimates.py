@@ -73,7 +73,7 @@ def build_spec(case):
 def measure_case(case):
     with TemporaryDirectory() as directory:
         spec, start_s = build_spec(case), time.monotonic()
-        execute_checked_run(spec, Path(directory), "sim")
+        execute_checked_run(spec, Path(directory), "sim", has_forks=False)
         total_s, sim_s = time.monotonic() - start_s, read_manifest(Path(directory)).wall_s
         files = filter(Path.is_file, Path(directory).rglob("*"))
         retained_bytes = sum(path.stat().st_size for path in files)

@@ -1,20 +1,25 @@
 """Corrects a dry run's estimates with short simulations on this machine.
 
-A *pilot* is a run without faults that takes about a second. As many run at once as in the campaign,
-because cores that share a processor slow each other down.
+A *pilot* is a run of a few seconds, into which its scenario's disturbances are compressed. As many
+run at once as in the campaign, because cores that share a processor slow each other down.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import closing
+from itertools import islice
+from math import inf
 from pathlib import Path
 from statistics import median
 from tempfile import TemporaryDirectory
+from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 
 from gact.campaign.backends.backend import LocalBackend
 from gact.campaign.estimates.costs import SIM_CPU_S, count_quantities
-from gact.campaign.estimates.resources import estimate_run
+from gact.campaign.estimates.resources import add_expected_trials, estimate_run
 from gact.campaign.jobs import Job
 from gact.campaign.progress import CampaignProgress
 from gact.campaign.scheduling.scheduler import Scheduler
@@ -22,11 +27,15 @@ from gact.campaign.scheduling.supervisor import CampaignObserver, Supervisor
 from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.advisor_trials import build_trial_key
 from gact.experiment.worker import SIMULATION_FRACTION
+from gact.spec.advisor import AdvisorSpec
 from gact.spec.experiment import ExperimentSpec, build_control_spec
 
 _ROUND_COUNT = 200
 _MAX_ESTIMATED_S = 2.0
-_TIMEOUT_S = 10.0  # plus an external advisor's `setup_timeout_s`
+_MAX_COMPRESSED_S, _MAX_COMPRESSED_ESTIMATE_S = 150.0, 6.0  # simulated, and real
+_MIN_PERIOD_TIMEOUT_COUNT = 10  # of a compressed disturbance that repeats
+_MAX_SCENARIO_COUNT = 12  # the costliest ones, unless there are more workers
+_TIMEOUT_S = 30.0  # plus an external advisor's `setup_timeout_s`
 
 
 class _ProgressObserver(CampaignObserver):
@@ -38,33 +47,56 @@ class _ProgressObserver(CampaignObserver):
 
 
 def correct_estimates(jobs: Sequence[Job], worker_count: int) -> list[Job]:
-    """Scale each sim job by this machine's speed, and add the time of its external advisor."""
+    """Scale each sim job as the pilots of its scenario suggest, and add its advisor's time.
+
+    A verdict job also gets the costs of the trials that it is expected to request.
+    """
     runs = [job for job in jobs if job.kind == "run" and job.runtime == "sim"]
-    count = min(worker_count, len(runs))
-    sample = [runs[index * len(runs) // count] for index in range(count)]
-    pilots = [_shorten_run(build_control_spec(job.spec), _ROUND_COUNT) for job in sample]
-    ratios = [
-        wall_s / _estimate_sim_s(pilot)
-        for pilot, wall_s in zip(pilots, _measure_runs(pilots, worker_count), strict=True)
-        if wall_s is not None
-    ]
-    slowdown = median(ratios or [1.0])
+    ratios = _measure_ratios(runs, worker_count)
+    slowdown = median([x for items in ratios.values() for x in items.values()] or [1.0])
     # The estimate of a run with a shared replica has the time of its batches.
     external_runs = [
         job for job in runs if job.spec.advisor.is_external and not job.estimate.shared_memory_bytes
     ]
-    advisor_times_s = _estimate_advisor_times_s(external_runs, slowdown, worker_count)
+    advisor_times_s = _estimate_advisor_times_s(external_runs, worker_count)
 
     def correct_job(job: Job) -> Job:
-        wall_s = job.estimate.wall_s * slowdown + advisor_times_s.get(job.id, 0)
-        return replace(job, estimate=replace(job.estimate, wall_s=wall_s))
+        points = ratios.get(_identify_scenario(job.spec)) or {0: slowdown}
+        ratio = float(np.interp(job.spec.cluster.node_count, list(points), list(points.values())))
+        estimate = job.estimate
+        if job.kind == "verdict" and job.control_directory is not None:
+            estimate = add_expected_trials(estimate, job.spec)
+        wall_s = estimate.wall_s * ratio + advisor_times_s.get(job.id, 0)
+        return replace(job, estimate=replace(estimate, wall_s=wall_s))
 
     return [correct_job(job) if job.runtime == "sim" else job for job in jobs]
 
 
-def _estimate_advisor_times_s(
-    jobs: Sequence[Job], slowdown: float, worker_count: int
-) -> dict[str, float]:
+def _measure_ratios(runs: Sequence[Job], worker_count: int) -> dict[str, dict[int, float]]:
+    """Return measured by estimated time: by scenario, for its fewest and its most nodes."""
+    scenarios = defaultdict[str, list[ExperimentSpec]](list)
+    for job in sorted(runs, key=lambda job: -job.estimate.wall_s):
+        spec = build_control_spec(job.spec) if job.spec.advisor.is_external else job.spec
+        scenarios[_identify_scenario(spec)].append(spec)
+    pilots = {
+        (key, spec.cluster.node_count): _compress_run(spec)
+        for key, specs in islice(scenarios.items(), max(_MAX_SCENARIO_COUNT, worker_count))
+        for spec in (select(specs, key=lambda x: x.cluster.node_count) for select in (min, max))
+    }
+    ratios = defaultdict[str, dict[int, float]](dict)
+    times_s = _measure_runs(list(pilots.values()), worker_count)
+    for ((key, node_count), pilot), wall_s in zip(pilots.items(), times_s, strict=True):
+        if wall_s is not None:
+            ratios[key][node_count] = wall_s / _estimate_sim_s(pilot)
+    return ratios
+
+
+def _identify_scenario(spec: ExperimentSpec) -> str:
+    cluster = replace(spec.cluster, node_count=0)
+    return repr((cluster, spec.network, spec.load, spec.faults, spec.byzantine))
+
+
+def _estimate_advisor_times_s(jobs: Sequence[Job], worker_count: int) -> dict[str, float]:
     """A pilot of one round gives the advisor's setup time, and a longer one that of its calls."""
     keys = {job.id: build_trial_key(job.spec) for job in jobs}
     specs = {keys[job.id]: job.spec for job in sorted(jobs, key=lambda job: job.spec.duration_s)}
@@ -73,10 +105,11 @@ def _estimate_advisor_times_s(
         for key, spec in specs.items()
         for round_count in (1, _ROUND_COUNT)
     }
-    times_s = _measure_runs(list(pilots.values()), worker_count)
+    builtins = [replace(pilot, advisor=AdvisorSpec(kind="good")) for pilot in pilots.values()]
+    times_s = _measure_runs([*pilots.values(), *builtins], worker_count)
     excess_s = {
-        key: max(0, (wall_s or 0) - slowdown * _estimate_sim_s(pilot))
-        for (key, pilot), wall_s in zip(pilots.items(), times_s, strict=True)
+        key: max(0, (wall_s or 0) - (builtin_s or 0))
+        for key, wall_s, builtin_s in zip(pilots, times_s, times_s[len(pilots) :], strict=False)
     }
 
     def estimate_advisor_s(job: Job) -> float:
@@ -95,6 +128,36 @@ def _shorten_run(spec: ExperimentSpec, round_count: int) -> ExperimentSpec:
     while spec.duration_s > 10 * round_s and _estimate_sim_s(spec) > _MAX_ESTIMATED_S:
         spec = replace(spec, duration_s=spec.duration_s / 2)
     return spec
+
+
+def _compress_run(spec: ExperimentSpec) -> ExperimentSpec:
+    """Each disturbance keeps its share of the time."""
+    duration_s = min(spec.duration_s, _MAX_COMPRESSED_S)
+    min_period_s = _MIN_PERIOD_TIMEOUT_COUNT * spec.cluster.base_timeout_ms / 1000
+
+    def scale_entry(entry: Any) -> Any:
+        scale = duration_s / spec.duration_s
+        own_scale = min(1, max(scale, min_period_s / (entry.period_s or inf)))
+        start_s, end_s = entry.window_s
+        times_s = {
+            name: value * own_scale
+            for name in ("period_s", "start_jitter_s", "rolling_interval_s")
+            if (value := getattr(entry, name, None))
+        }
+        window_s = start_s * scale, start_s * scale + (end_s - start_s) * own_scale
+        return replace(entry, window_s=window_s, **times_s)
+
+    while True:
+        pilot = replace(
+            spec,
+            duration_s=duration_s,
+            faults=tuple(map(scale_entry, spec.faults)),
+            byzantine=tuple(map(scale_entry, spec.byzantine)),
+            load=replace(spec.load, bursts=tuple(map(scale_entry, spec.load.bursts))),
+        )
+        if duration_s <= 1 or _estimate_sim_s(pilot) <= _MAX_COMPRESSED_ESTIMATE_S:
+            return pilot
+        duration_s *= 0.75
 
 
 def _estimate_sim_s(spec: ExperimentSpec) -> float:

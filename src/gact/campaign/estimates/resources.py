@@ -19,6 +19,9 @@ from gact.system import count_available_cores
 _MEGABYTE = 1_000_000
 _COPY_BYTES_PER_S = 200 * _MEGABYTE  # hashed, written and synced
 _RESTORATION_S = 0.5  # of a checkpoint, with the start of the process
+# journal/checkpoints.md has these: a fork's cost per simulated second, over its run's; and an
+# experiment's later trials in both arms, over the forks of its advised run.
+_FORK_COST_RATIO, _LATER_TRIAL_RATIO = 1.6, 1.0
 _MEMORY_HEADROOM = 1.15
 _DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
 _DATA_MEMORY_FACTOR = 20  # decoded
@@ -100,12 +103,15 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     check_s = costs.CHECK_CPU_S.compute_cost(quantities)
     if runtime == "sim":
         spill = estimate_spill(spec, quantities)
-        time_factor = 1 + estimate_fork_duration_s(spec) / spec.duration_s
+        fork_share = estimate_fork_duration_s(spec) / spec.duration_s
+        time_factor = 1 + _FORK_COST_RATIO * fork_share
         memory_bytes = costs.SIM_MEMORY_BYTES.compute_cost(quantities) + spill.resident_bytes
         return Estimate(
             wall_s=(costs.SIM_CPU_S.compute_cost(quantities) + check_s) * time_factor,
             memory_bytes=ceil(_MEMORY_HEADROOM * memory_bytes),
-            retained_bytes=ceil(costs.SIM_RETAINED_BYTES.compute_cost(quantities) * time_factor),
+            retained_bytes=ceil(
+                costs.SIM_RETAINED_BYTES.compute_cost(quantities) * (1 + fork_share)
+            ),
             temporary_bytes=ceil(spill.file_bytes),
         )
     cpu_s, state_bytes = costs.LIVE_CPU_S.compute_cost(quantities), ceil(quantities.state_bytes)
@@ -129,18 +135,30 @@ def estimate_trials(
     prefix_s = max(episode.fork_time_s for episode, _ in forked) - start_us / 1e6
     return replace(
         run,
-        wall_s=_RESTORATION_S + run.wall_s * (forked_s + prefix_s) / spec.duration_s,
+        wall_s=_RESTORATION_S
+        + run.wall_s * (_FORK_COST_RATIO * forked_s + prefix_s) / spec.duration_s,
         retained_bytes=ceil(run.retained_bytes * forked_s / spec.duration_s),
+    )
+
+
+def add_expected_trials(estimate: Estimate, spec: ExperimentSpec) -> Estimate:
+    run = estimate_run(spec, "sim")
+    unforked = estimate_run(replace(spec, simulator=replace(spec.simulator, forks=())), "sim")
+    added_bytes = ceil(_LATER_TRIAL_RATIO * (run.retained_bytes - unforked.retained_bytes))
+    return replace(
+        estimate,
+        wall_s=estimate.wall_s + _LATER_TRIAL_RATIO * (run.wall_s - unforked.wall_s),
+        retained_bytes=estimate.retained_bytes + added_bytes,
     )
 
 
 def estimate_replay(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     run = estimate_run(spec, "sim")
-    model = costs.SIM_CPU_S if runtime == "sim" else costs.LIVE_CPU_S
+    live_s = costs.LIVE_CPU_S.compute_cost(costs.count_quantities(spec))
     group_count = spec.cluster.node_count // _LIVE_REPLAY_NODES_PER_CORE
     core_count = max(1, min(group_count, count_available_cores())) if runtime == "live" else 1
     return Estimate(
-        wall_s=model.compute_cost(costs.count_quantities(spec)) / core_count,
+        wall_s=run.wall_s if runtime == "sim" else live_s / core_count,
         core_count=core_count,
         memory_bytes=run.memory_bytes,
         temporary_bytes=run.retained_bytes + run.temporary_bytes,
