@@ -3,7 +3,9 @@
 import os
 import secrets
 from contextlib import suppress
+from pathlib import Path
 
+from gact.crypto.hashing import hash_fields
 from gact.durable_files import write_durably
 from gact.system import get_state_directory
 
@@ -23,6 +25,7 @@ def get_checkpoint_key() -> str:
     return os.environ[_KEY_VARIABLE]
 
 
-def build_key_variables() -> dict[str, str]:
-    """Return the environment that gives a worker, on any host, this process's key."""
-    return {_KEY_VARIABLE: get_checkpoint_key()}
+def build_key_variables(campaign_directory: Path) -> dict[str, str]:
+    """Return the environment of a worker on any host. Its key signs nothing of another campaign."""
+    labels = get_checkpoint_key(), bytes(campaign_directory.resolve())
+    return {_KEY_VARIABLE: hash_fields("checkpoint-key", *labels).hex()}

@@ -63,7 +63,7 @@ class LocalBackend:
             campaign_directory=directory.resolve(),
             root_directory=directory,
             ray_address=ray_address,
-            variables=build_key_variables(),
+            variables=build_key_variables(directory),
         )
         self._state = HostState(measure_local_capacity(), is_worker=ray_address is None)
         self._pool = WorkerPool()

@@ -78,7 +78,7 @@ class RayBackend:
         sealed_variables = b""
         if job.calls_advisor and (variables := select_sent_variables(job.spec.advisor)):
             sealed_variables = seal_variables(variables, host.wait_for_key(agent, public_key))
-        variables = build_consent_variables(job.spec.plugins) | build_key_variables()
+        variables = build_consent_variables(job.spec.plugins) | build_key_variables(self._directory)
         context = replace(self._context, variables=variables)
         arguments = key, job, context, inputs, copies, sealed_variables
         return _Submission(agent, *agent.execute_job.options(num_returns=2).remote(*arguments))
