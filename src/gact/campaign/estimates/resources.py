@@ -22,6 +22,7 @@ _RESTORATION_S = 0.5  # of a checkpoint, with the start of the process
 # journal/checkpoints.md has these: a fork's cost per simulated second, over its run's; and an
 # experiment's later trials in both arms, over the forks of its advised run.
 _FORK_COST_RATIO, _LATER_TRIAL_RATIO = 1.6, 1.0
+_CHECKPOINT_BYTES_PER_S = 300_000  # of forked time
 _MEMORY_HEADROOM = 1.15
 _DATA_COPY_COUNT = 1.75  # of embedded data in a run: its manifest, and its compressed summary
 _DATA_MEMORY_FACTOR = 20  # decoded
@@ -103,7 +104,8 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
     check_s = costs.CHECK_CPU_S.compute_cost(quantities)
     if runtime == "sim":
         spill = estimate_spill(spec, quantities)
-        fork_share = estimate_fork_duration_s(spec) / spec.duration_s
+        fork_share = (forked_s := estimate_fork_duration_s(spec)) / spec.duration_s
+        checkpoint_bytes = _CHECKPOINT_BYTES_PER_S * min(forked_s, spec.duration_s, 1000)
         time_factor = 1 + _FORK_COST_RATIO * fork_share
         memory_bytes = costs.SIM_MEMORY_BYTES.compute_cost(quantities) + spill.resident_bytes
         return Estimate(
@@ -112,7 +114,7 @@ def _estimate_nodes(spec: ExperimentSpec, runtime: Runtime) -> Estimate:
             retained_bytes=ceil(
                 costs.SIM_RETAINED_BYTES.compute_cost(quantities) * (1 + fork_share)
             ),
-            temporary_bytes=ceil(spill.file_bytes),
+            temporary_bytes=ceil(spill.file_bytes + checkpoint_bytes),
         )
     cpu_s, state_bytes = costs.LIVE_CPU_S.compute_cost(quantities), ceil(quantities.state_bytes)
     return Estimate(
