@@ -51,3 +51,26 @@ its time and its content. The key is in the user's state directory. A checkpoint
 
 A trial is identified by its run and its fork, so a job never becomes obsolete, and a control's trial serves every advisor. A sampled replay starts after
 its run's last trial, and runs every fork from time zero. It thereby also checks the checkpoints.
+
+Idle cores used to start every pair up to the limit. They now start only those that the rule calls likely. `progress.json` sums the CPU time of the jobs by
+kind, so that no cost is outside every row again.
+
+## What a fork costs
+
+One run each with the advisor `good`, in CPU seconds, on a host with a load of about 25:
+
+| Scenario | Run and checks | Forks | Forked seconds | Their CPU | Their checks | Checkpoints |
+|---|---|---|---|---|---|---|
+| `leader-failures`, 150 nodes | 38.9 | 26 | 520 | 15.4 | 0.7 | 1.3 for 5, 30 MB |
+| `disk-failures`, 150 nodes | 37.5 | 32 | 812 | 24.0 | 1.0 | 1.6 for 6, 35 MB |
+| `silent-nodes`, 750 nodes | 66.5 | 20 | 365 | 24.9 | 0.7 | 1.6 for 4, 34 MB |
+| `bursts`, 150 nodes | 96.3 | 20 | 283 | 20.4 | 0.6 | 2.1 for 4, 41 MB |
+
+A forked second costs 1.4 to 2.1 times the run's mean, because it is a disturbed one, and because a fork's 16,000 page faults take a fifth of its time.
+Copying the heap at once did not help: a fork took 0.48 s, 0.55 s after `MADV_COLLAPSE`, and 0.56 s after `MADV_POPULATE_WRITE`. Each fork also imported
+`numpy.random` for 20 ms, which its parent now does. A job of later trials has a fixed cost of about 1 s, half of it for the checker's table of the offered
+load, so jobs are sized to about 10 s.
+
+What remains is the number of forks and their length. One for a start covers 16 s: a mean delay of 3 s, a lead-in of 4 s, a window of 8 s and the drain.
+One for an end covers 28 s, because its new leaders must be probed and must then meet the fault. The delay could be free if the run itself stepped to each
+fork's position, and the faults came earlier instead of later. That would save about a sixth, and was not built.
