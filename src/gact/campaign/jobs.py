@@ -21,6 +21,7 @@ from gact.evidence.forks import ForkId
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.pairs import PairRequest, list_pair_runs
+from gact.verdict.results import Verdict
 from gact.verdict.trials import TrialRequests
 
 JobKind = Literal["run", "trials", "replay", "verdict", "forks", "explain"]
@@ -107,12 +108,14 @@ class JobResult(Struct, frozen=True, kw_only=True):
     failure: JobFailure | None = None
     log: bytes = b""
     wall_s: float = 0
+    cpu_s: float = 0  # with that of its child processes
     trace_digest: str = ""  # of a run
     # A verdict job has to be repeated: after its requests, with its evidence, or after its replay.
     is_unfinished: bool = False
     pair_request: PairRequest | None = None
     trial_requests: TrialRequests = field(default_factory=dict)
     needs_evidence: bool = False
+    provisional_verdict: Verdict | None = None  # of an unfinished one, from its runs so far
 
 
 def build_jobs(plan: CampaignPlan, controlled_ids: Container[str] = ()) -> list[Job]:
@@ -181,6 +184,10 @@ def compute_default_timeout_s(estimate: Estimate) -> float:
     return _TIMEOUT_FACTOR * estimate.wall_s + _TIMEOUT_MARGIN_S
 
 
+def get_advised_job_id(experiment: PlannedExperiment) -> str:
+    return f"{experiment.id}.advised"
+
+
 def get_verdict_job_id(experiment: PlannedExperiment) -> str:
     return f"{experiment.id}.verdict"
 
@@ -216,7 +223,7 @@ def _build_experiment_jobs(
             dependency_ids=tuple(job.id for job in dependencies),
         )
 
-    advised = build_job(f"{experiment.id}.advised", "run", advised_directory)
+    advised = build_job(get_advised_job_id(experiment), "run", advised_directory)
     control = build_job(f"{experiment.control_id}.control", "run", control_directory)
     control = replace(control, estimate=estimate_run(control.spec, experiment.runtime))
     jobs = [control, advised] if has_control else [advised]

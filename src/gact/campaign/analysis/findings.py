@@ -182,6 +182,10 @@ def compute_findings(
     outcomes: Sequence[ExperimentOutcome], labels: dict[str, Labels] | None = None
 ) -> list[PooledFinding]:
     labels = labels or build_labels(outcome.experiment for outcome in outcomes)
+    interrupted_keys = [
+        labels[item.id]._asdict() | {"guard": item.guard_label, "runtime": item.runtime}
+        for item in (outcome.experiment for outcome in outcomes if outcome.is_interrupted)
+    ]
     findings = []
     for key, members in group_outcomes(outcomes, labels, ("scenario", "advisor")):
         decision, decisions_by_node_count = decide_experiments(
@@ -191,6 +195,9 @@ def compute_findings(
                 if item.experiment.spec and item.verdict
             ]
         )
+        if key in interrupted_keys:  # harmful advice can prolong a run, so the others are biased
+            statuses = decision.statuses
+            statuses.update({x: "inconclusive" for x in DIMENSIONS if statuses[x] == "unharmed"})
         findings.append(
             PooledFinding(
                 key=key,
