@@ -63,17 +63,18 @@ def test_killed_worker_and_runner_resume_to_the_same_results(tmp_path):
     with psutil.Popen(command, stderr=subprocess.PIPE, text=True) as runner:
         try:
             advisor = wait_until(lambda: find_waiting_advisor(runner), 300)
-            (worker,) = list_workers(runner)
+            (worker,) = set(list_workers(runner)) & set(advisor.parents())  # not the report's
             worker.kill()
             wait_until(lambda: has_exited(advisor))
-            wait_until(lambda: find_waiting_advisor(runner), 300)
+            retried = wait_until(lambda: find_waiting_advisor(runner), 300)
             with pytest.raises(InputError, match="another gact process"):
                 gact.run_campaign(gact.load_campaign(path), output)
-            (orphan,) = list_workers(runner)
+            orphans = list_workers(runner)
+            assert len(set(orphans) & set(retried.parents())) == 1
         finally:
             runner.kill()
         assert "will be retried: the worker process ended with signal 9" in runner.stderr.read()
-    wait_until(lambda: has_exited(orphan))
+    wait_until(lambda: all(map(has_exited, orphans)))
     status = json.loads(run_gact("status", output, "--json").stdout)
     assert (status["finished_count"], status["pending_count"], status["is_running"]) == (
         1,

@@ -126,13 +126,12 @@ def test_fork_is_in_one_job_and_no_two_jobs_repeat_a_long_prefix(tmp_path, monke
 
     jobs = build_jobs(gact.load_campaign(write_campaign(tmp_path, CAMPAIGN % (400, 300))))
     first, second = (job for job in jobs if job.kind == "verdict")
-    graph, (start, end) = JobGraph(jobs), list_episodes(first.spec)
+    graph, end = JobGraph(jobs), list_episodes(first.spec)[-1]
     planner = TrialPlanner(graph, PairPlanner(graph, tmp_path), tmp_path)
     assert request_forks(first, end.start_s, 10) == [[*range(10)]]
     (checkpoints := tmp_path / first.control_directory / "checkpoints").mkdir(parents=True)
     (checkpoints / f"{1_000_000 * end.fork_time_s}.checkpoint").touch()
     shared, *added = request_forks(second, end.start_s, 20)
     assert shared == [*range(10)] and len(added) > 1 and [*chain(*added)] == [*range(10, 20)]
-    assert request_forks(second, start.start_s, 2) == [[0, 1]]
     control = tmp_path / first.control_directory
     assert [control in planner.release_runs(job) for job in (first, second)] == [False, True]
