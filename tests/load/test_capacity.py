@@ -3,6 +3,7 @@ import pytest
 from gact.load.capacity import describe_capacity_warning
 from gact.load.workload import Workload, list_schedules
 from gact.spec.loading import build_experiment
+from gact.state import request_row
 
 SMALL_LOAD = {"rate_per_s": 1}
 LARGE_LOAD = {"rate_per_s": 1, "command_size_bytes": 1 << 20}
@@ -50,4 +51,14 @@ def test_estimate_bounds_the_largest_request(rate_per_s):
     workload = Workload(build_experiment({"duration_s": 10, "load": load}))
     bounds = [schedule.bounds for session in list_schedules(workload) for schedule in session]
     largest_bytes = 128 + 70 * max((item[1:] - item[:-1]).max() for item in bounds)
+    assert largest_bytes <= workload.estimate_largest_request_bytes() <= 2 * largest_bytes
+
+
+@pytest.mark.parametrize("large_weight", [0.01, 5, 50])
+def test_estimate_bounds_the_largest_request_of_mixed_sizes(large_weight):
+    sizes = [{"size_bytes": 256, "weight": 95}, {"size_bytes": 3456, "weight": large_weight}]
+    load = {"rate_per_s": 20_000, "read_fraction": 0, "command_sizes": sizes}
+    workload = Workload(build_experiment({"duration_s": 10, "load": load}))
+    chunks = [workload.build_chunk(item) for items in list_schedules(workload) for item in items]
+    largest_bytes = max(chunk.rows[:, request_row.SIZE_BYTES].max() for chunk in chunks)
     assert largest_bytes <= workload.estimate_largest_request_bytes() <= 2 * largest_bytes

@@ -101,15 +101,21 @@ class Workload:
         return hash(self._inputs)
 
     def estimate_largest_request_bytes(self) -> int:
-        """Allow five standard deviations above the busiest session's peak rate."""
+        """Allow five standard deviations above the busiest session's peak rate, and its sizes."""
         load = self._load
         command_count = self._profile.peak_rate_per_s * max(self.population.session_shares)
         command_count *= load.get_request_interval_us() / 1e6
         if load.arrivals == "poisson":
             command_count += 5 * sqrt(command_count) + 1
-        command_bytes = int(self._value_lengths.max()) + KEY_BYTES + COMMAND_OVERHEAD_BYTES
         count = min(ceil(command_count), self._request_command_limit)
-        return REQUEST_OVERHEAD_BYTES + count * command_bytes
+        sizes = load.list_command_sizes()
+        mean_bytes, max_bytes = load.compute_mean_size_bytes(), max(x.size_bytes for x in sizes)
+        squares = [(size.size_bytes - mean_bytes) ** 2 for size in sizes]
+        variance = np.average(squares, weights=[size.weight for size in sizes])
+        # Bernstein's inequality, whose second term covers sizes that are rare and large.
+        excess_bytes = 5 * sqrt(count * variance) + 25 / 3 * (max_bytes - mean_bytes)
+        total_bytes = min(ceil(count * mean_bytes + excess_bytes), count * max_bytes)
+        return REQUEST_OVERHEAD_BYTES + count * COMMAND_OVERHEAD_BYTES + total_bytes
 
     def iterate_schedules(self, session: int) -> Iterator[RequestSchedule]:
         """Unlike a generator, the result can be copied and pickled."""
