@@ -2,8 +2,10 @@
 
 import random
 from collections import Counter
+from itertools import pairwise
 
 import pytest
+from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from gact.core.effects import Send
@@ -197,6 +199,35 @@ def test_member_that_renews_every_lease_retains_two_generations():
         network.run_until_commits()
     assert len(heights) >= 10
     assert len(network.get_replica(1).tree.retained_generations) == 2
+
+
+def test_leased_generations_are_replaced_only_after_their_tenure():
+    network = build_network_with_snapshot(bytes(200_000))  # its tenure is 21 s
+    heights, retained = set(), []
+    for _ in range(35):
+        heights.add(network.get_replica(1).tree.checkpoint_height)
+        for height in heights:
+            network.deliver(2, 1, ChunkQuery(height, 0, size_bytes=0))
+        network.run_for(1)
+        generations = network.get_replica(1).tree.retained_generations
+        retained.append({item.checkpoint.snapshot.height for item in generations})
+    assert len(retained[5]) == 2
+    assert retained[5] == retained[19]
+    assert retained[5].isdisjoint(retained[-1])
+
+
+@pytest.mark.parametrize("request_count", [1, 3, 20])
+def test_any_ranges_of_a_block_join_to_its_payload(request_count):
+    network, generator = ScriptedNetwork(), random.Random(request_count)
+    values = [generator.randbytes(generator.randrange(300)) for _ in range(request_count)]
+    network.submit_requests(*[network.build_request(value=value) for value in values])
+    network.run_until_commits(3)
+    [proposal] = {item for item in network.list_sent(Proposal) if item.requests}
+    coder, expected = network.shared.piece_coder, encode(proposal.requests)
+    offsets = [0, 1, 2, *sorted(generator.choices(range(2, len(expected)), k=40)), 1 << 30]
+    ranges = [coder.cut_range(proposal, start, stop) for start, stop in pairwise(offsets)]
+    assert ranges == [(expected[start:stop], len(expected)) for start, stop in pairwise(offsets)]
+    assert coder.join_ranges(proposal.header, [data for data, _ in ranges], []) == proposal
 
 
 @pytest.mark.parametrize("value", [-(2**63), -1, 0, 2**64 - 1])

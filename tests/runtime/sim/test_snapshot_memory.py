@@ -21,7 +21,6 @@ def measure_restart_bytes(run_directory, node_count, restart_disk, bandwidth_mbi
             "preset": "wan",
             "jitter_ms": 10,
             "bandwidth_mbit_per_s": bandwidth_mbit_per_s,
-            "congestion_control": "none",
         },
         load=LIGHT_LOAD
         | {"rate_per_s": 20, "command_size_bytes": 1000, "key_count": 10_000, "preload_keys": True},
