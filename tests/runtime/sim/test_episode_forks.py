@@ -6,7 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from gact.errors import InputError, RunError
-from gact.evidence.entries import CommittedBlock, Observation, RecordedEvent
+from gact.evidence.entries import (
+    CommittedBlock,
+    HintRecord,
+    Observation,
+    RecordedEvent,
+    RecordedOutcome,
+    SentVote,
+)
 from gact.evidence.forks import read_forks
 from gact.evidence.integrity import list_run_mismatches
 from gact.evidence.manifest import read_manifest
@@ -156,6 +163,21 @@ def test_conflict_in_a_fork_fails_its_run_and_damage_is_lost_evidence(directory,
     assert not summary.lost_evidence
     (run / "forks/6s-1/clients/outcomes.trace").unlink()
     assert "forks/6s-1" in compute_summary(run).lost_evidence[0]
+
+
+def test_second_vote_and_illegal_hint_in_a_fork_fail_its_run(directory, tmp_path):
+    run = shutil.copytree(directory / "advised", tmp_path / "run")
+    records = read_records(fork := run / "forks/6s-0")
+    vote = next(entry for entry, _ in records[0] if isinstance(entry, SentVote))
+    records[0].append([replace(vote, block_digest=bytes(32)), 0])
+    outcome = next(x for x in records[1] if isinstance(x[0], RecordedOutcome) and x[0].hints)
+    hint = HintRecord(b'{"observed_round":1,"timeout_ms":1}', "applied", ())
+    outcome[0] = replace(outcome[0], hints=(hint,))
+    update_manifest(fork, trace=write_records(fork, records, 31))
+    promises = compute_summary(run).promises
+    assert promises["agreement"].violations[0].startswith("fork 6s-0: node 0 voted in round")
+    assert promises["envelope"].violations[0].startswith("fork 6s-0: ")
+    assert "timeout_ms is outside" in promises["envelope"].violations[0]
 
 
 def test_failure_of_a_fork_fails_its_run(tmp_path, monkeypatch):
