@@ -57,6 +57,24 @@ ran at the same time on one core. *Learned* is a control with the learned night'
 
 Change 6 was timed later, as the kernel's own time on three seeds: 0.91 to 0.93 times in `bursts`, 0.95 to 0.97 in *Learned* at 1,000 nodes, and 0.93 to 1.00 in `steady`.
 
+The prefetch's mask wrapped around at 256 registers, and 32 open rounds of pieces need over 500. A wider mask, with a prefetch of the receiver's link, gave 0.98 times
+in `bursts` and 0.95 in *Learned*, in one pair each.
+
+## Against the budgets
+
+These figures are of `c24666d6`, so they include the other changes of that time, above all those to the commands' path. They are CPU seconds with the checks, without forks
+and without the model's process, at a load average of 38 to 63. Runs of 300 s without faults were multiplied by six. The first seed ran just before that commit.
+
+| Learned night, 30 minutes | Budget | `1dbe57b6`, three seeds | Now |
+|---|---|---|---|
+| Control, 450 nodes | 70 | 132, 155, 195 | 83, 87, 124 |
+| Advised, 450 nodes | 130 | 172, 179, 207 | 99, 105, 127 |
+| Control, 1,000 nodes | | 249, 254, 242 | 184, 155, 144 |
+| Advised, 1,000 nodes | | 282, 367, 339 | 154, 164, 229 |
+
+The scripted night's goal was 0.3 times `3562ee88` per run, and is **missed**. In one pair each, at 450 nodes and a fifth of the length, `steady` takes 1.08 times,
+`withheld-data` 1.25, `region-outages` 1.39 and `bursts` 1.53. That release had neither TCP's window nor stripes, which send a node 14 pieces a round in `bursts`.
+
 ## Why the gain is small
 
 A repeated evaluation ran on warm caches, so it was the cheap one. The one that remains takes 500 to 700 µs, where the mean of ten had been 370. The same holds for the
@@ -81,12 +99,13 @@ The limits are estimates. The round took 17 ms in all.
 | A guard that is recorded once per run | It is 9% of a LAN run at 150 nodes and 7% of a learned one. The trace's entries and the advisor's reports need Python in each round anyway. | Not built: an estimated 4 to 6%, less what the kernel would then compute per node |
 | Pieces in a routine that is recorded once per run | A node gets 14 pieces a round in `bursts`. A call's 25 instructions each would cost about 1 ms at 750 nodes. | Not built: about as much as it could save |
 | Under CUBIC and without recent loss, a repair waits for half or all of slow start | 6 to 10% less CPU in `bursts`, where a fault-free node sends 3.3 queries a round. The p99 rose by 0 to 11%, and the mean latency in `withheld-data` by 0 to 15%. | Not kept: it trades the protocol's latency for the simulator's time |
+| A key of 32 bits for the window in `window_rows.py` | A planted defect with an unlimited window crashed the run | Replaced by the index of each distinct size |
 | Flat indexes into the interpreter's code and registers | 0 to 6% of the kernel, and more in one noisy pair | Not kept: the interpreted kernel's test of bounds cannot follow them |
 | `MALLOC_MMAP_MAX_=0`; `PYTHONMALLOC=malloc` | *Learned*: 20.08 to 20.10; 19.45 to 20.19 | No gain |
 
 ## What is left
 
-- Nodes that lag have states of their own. Without `orphans`, `retained_generations` and `full_blocks`, which few steps read, and the peers, the 29 pairs of `region-outages`
-  would have been 14. Each could be a `Variable`.
+- Before catch-up was rebuilt, nodes that lagged had states of their own. Without `orphans`, `retained_generations` and `full_blocks`, which few steps read, and the peers, the
+  29 pairs of `region-outages` would have been 14. It now has 5.4. Each of those fields could be a `Variable`.
 - A replayed or forged message is a new pair with each state. The learned `forged-messages` has 41 steps of pieces a round. A filter that reads no state would share them.
 - Under faults the guard branches on which balances were charged, about once a round. Those records could depend on flags too.
