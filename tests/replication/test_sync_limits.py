@@ -201,6 +201,17 @@ def test_member_that_renews_every_lease_retains_two_generations():
     assert len(network.get_replica(1).tree.retained_generations) == 2
 
 
+def test_listing_has_no_more_requests_than_one_block():
+    """The transport charges the sender of a longer one for padding."""
+    network = ScriptedNetwork(max_block_bytes=20_000, max_run_bytes=10_000)
+    for _ in range(5):
+        network.submit_requests(network.build_request(value=bytes(4_000)))
+        network.run_until_commits()
+    query = SyncQuery(network.get_replica(1).entry.certificates, bytes(32), 0)
+    [effect] = network.deliver(2, 1, query)
+    assert sum(len(proposal.requests) for proposal in effect.message.proposals) == 2
+
+
 def test_leased_generations_are_replaced_only_after_their_tenure():
     network = build_network_with_snapshot(bytes(200_000))  # its tenure is 21 s
     heights, retained = set(), []

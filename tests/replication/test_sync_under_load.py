@@ -2,11 +2,14 @@
 
 import random
 from collections import defaultdict, deque
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
 from gact.core.config import MIN_SUPPORTED_BYTES_PER_S
+from gact.replication.messages.blocks import Proposal
+from gact.replication.messages.payloads import PayloadResponse
 from gact.replication.messages.sync import ChunkQuery, ChunkResponse, SyncResponse
 from gact.transport.link_time import MAX_CONTROL_BYTES
 from gact.transport.packets import encode_packet
@@ -160,6 +163,24 @@ def test_cluster_commits_when_it_needs_a_node_that_lags_behind_a_loaded_link():
     height = network.get_height(2)
     cluster.run_for(50.4)  # the progress deadline with one faulty leader
     assert network.get_height(2) > height
+
+
+def test_repeated_listing_of_a_held_block_does_not_prolong_the_wait_for_a_lost_proposal():
+    cluster = LoadedCluster(1, 1_000_000, 30_000, interval_s=2)
+    network = cluster.network
+    blocks = network.get_replica(1).tree.build_generation().blocks
+    block, child = next(pair for pair in pairwise(blocks) if pair[0].requests)
+    old_listing = SyncResponse((Proposal(block.header, ()),), child.header.parent_qc)
+    queue_message = network.intercept
+    network.intercept = lambda sender, destination, message: (
+        []
+        if destination == 0 and type(message) in (Proposal, PayloadResponse)
+        else queue_message(sender, destination, message)
+    )
+    for _ in range(600):
+        cluster.run_for(0.1)
+        network.deliver(3, 0, old_listing)
+    assert network.get_height(0) >= network.get_height(1) - 15
 
 
 def test_leases_outlast_responses_that_queue_on_a_slow_link():

@@ -75,19 +75,24 @@ def _list_blocks(replica: Replica, query: SyncQuery) -> SyncResponse | SnapshotO
                 return refusal
         if chain and chain[0].header.height <= height <= chain[-1].header.height:
             _lease_generation(replica, index, height)
-            return _build_listing(generation, height - chain[0].header.height, query)
+            return _build_listing(replica, generation, height - chain[0].header.height, query)
     return _offer_snapshot(replica) or refusal
 
 
-def _build_listing(generation: Generation, start: int, query: SyncQuery) -> SyncResponse:
+def _build_listing(
+    replica: Replica, generation: Generation, start: int, query: SyncQuery
+) -> SyncResponse:
     chain = generation.blocks
     proposals: list[Proposal] = []
     free_bytes = min(query.max_bytes, MAX_RANGE_BYTES)
+    free_payload_bytes = replica.config.max_block_bytes
     max_payload_bytes = min(query.max_payload_bytes, free_bytes)
     for proposal in chain[start : start + min(max(query.block_count, 1), MAX_RESPONSE_BLOCK_COUNT)]:
         is_omitted = proposal.header.payload_bytes > max_payload_bytes
-        free_bytes -= HEADER_BYTES + (0 if is_omitted else proposal.header.payload_bytes)
-        if proposals and free_bytes < 0:
+        payload_bytes = 0 if is_omitted else proposal.header.payload_bytes
+        free_bytes -= HEADER_BYTES + payload_bytes
+        free_payload_bytes -= payload_bytes
+        if proposals and min(free_bytes, free_payload_bytes) < 0:
             break
         proposals.append(Proposal(proposal.header, ()) if is_omitted else proposal)
     end = start + len(proposals)

@@ -118,15 +118,17 @@ def record_listing(
 
 
 def add_payloads(pool: SourcePool, payloads: Sequence[Payload]) -> None:
+    remove_held_payloads(pool)
     merged, qc_round = dict(pool.state.payloads), pool.replica.entry.high_qc.round
     for item in payloads:
         sent_us = pool.now_us - (qc_round - item.header.round) * pool.config.round_interval_us
         merged.setdefault(item.digest, replace(item, sent_us=sent_us))
     ordered = sorted(merged.values(), key=attrgetter("header.round"))
     pool.state.payloads = {item.digest: item for item in ordered[:_MAX_PAYLOAD_COUNT]}
+    remove_held_payloads(pool, may_be_arrival=False)  # any member can list an old block again
 
 
-def remove_held_payloads(pool: SourcePool) -> None:
+def remove_held_payloads(pool: SourcePool, may_be_arrival: bool = True) -> None:
     """A listed block's proposal may arrive after all. Later ones were probably queued behind it."""
     replica, state = pool.replica, pool.state
     if not state.payloads:
@@ -137,7 +139,7 @@ def remove_held_payloads(pool: SourcePool) -> None:
     base_round = state.offer.anchor.round if state.offer else replica.tree.committed.round
     for digest, item in state.payloads.items():
         if digest in held or item.header.round <= base_round:
-            has_arrival |= digest in held or not state.offer
+            has_arrival |= may_be_arrival and (digest in held or not state.offer)
             chain.apply_qc(replica, item.qc)
             pool.remove_assemblies((digest,))
         elif has_arrival:

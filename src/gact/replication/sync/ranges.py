@@ -112,7 +112,8 @@ def record_range(pool: SourcePool, source: Source, response: ChunkResponse) -> N
         _record_refusal(pool, source, item)
         return
     remaining_bytes = max(response.total_bytes - query.offset, 0)
-    has_legal_size = min(query.size_bytes, remaining_bytes) <= len(data) <= remaining_bytes
+    max_bytes = min(query.size_bytes + MIN_RANGE_BYTES, remaining_bytes)
+    has_legal_size = min(query.size_bytes, remaining_bytes) <= len(data) <= max_bytes
     if not has_legal_size or response.total_bytes > item.max_bytes:
         pool.reject_source(source)
         return
