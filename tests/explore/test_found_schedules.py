@@ -16,6 +16,7 @@ from gact.explore.findings import run_for_findings
         "large_first_block_under_loss",
         "slow_backoff",
         "late_uploads_in_simplex",
+        "held_uploads_in_simplex",
         "slow_backoff_with_dead_leader",
     ],
 )

@@ -11,10 +11,9 @@ from msgspec import Struct
 
 from gact.arrays import IntArray
 from gact.core.config import ClusterConfig
-from gact.core.environment import Environment, Slot
+from gact.core.environment import NEVER, Environment, Slot
 from gact.core.local import read_exact
 from gact.core.local_parameters import WINDOW_BYTES
-from gact.core.views import SPAN_ROUND_COUNT
 from gact.replication.mempool import submit_row
 from gact.replication.mempool.requests import Mempool, load_mempool
 from gact.replication.messages.clients import Refusal, SessionReply, UploadGrant, UploadReceipt
@@ -160,7 +159,9 @@ def _issue_grants(
 ) -> Iterator[UploadGrant]:
     """The session that has waited longest goes first. One request may exceed the limit.
 
-    The node holds uploads for four blocks, so they stop while its link delays the blocks.
+    The node holds uploads for one view's blocks, so they stop while its link delays the blocks.
+    A view of one round has no such limit. Its uploads arrive after its block and wait for the
+    node's next turn, so the earliest offers would keep out the longest-waiting session's.
     """
     offers, grants, view = uploads.offers, uploads.grants, replica.entry.view
     link_bytes = config.egress_bytes_per_s * config.base_timeout_us // 4_000_000
@@ -179,9 +180,10 @@ def _issue_grants(
     held_bytes, largest_bytes = mempool.measure_uploads(tip_heads, uploads.last_sequences)
     block_bytes = max(largest_bytes, window_bytes)
     share_bytes, is_overtaking = limit_bytes // (len(offers) + len(grants)), False
+    held_block_count = config.views.round_count if config.views.round_count > 1 else NEVER
     for session in sorted(offers, key=get_rank):
         offer, free_bytes = offers[session], factor * limit_bytes - granted_bytes
-        max_held_bytes = SPAN_ROUND_COUNT * max(block_bytes, offer.max_request_bytes)
+        max_held_bytes = held_block_count * max(block_bytes, offer.max_request_bytes)
         if held_bytes + overtaking_bytes >= max_held_bytes:
             break
         is_overtaking |= count >= factor and offer.max_request_bytes > free_bytes
