@@ -74,3 +74,15 @@ load, so jobs are sized to about 10 s.
 What remains is the number of forks and their length. One for a start covers 16 s: a mean delay of 3 s, a lead-in of 4 s, a window of 8 s and the drain.
 One for an end covers 28 s, because its new leaders must be probed and must then meet the fault. The delay could be free if the run itself stepped to each
 fork's position, and the faults came earlier instead of later. That would save about a sixth, and was not built.
+
+## Result
+
+All measured before catch-up was rewritten, with one seed each, on a host with a load of about 45. The target for everything beyond the first pairs is 35%.
+
+| Campaign | First pairs and checks, CPU-s | First forks | Checkpoints | Later trials | Replicate pairs | Share |
+|---|---|---|---|---|---|---|
+| `leader-failures`, `fifth-crashed` and `byzantine-leaders` at 150 nodes, four advisors each | 512 | 173 | 14 | 175 | 13 | 73% |
+| `region-outages`, `withheld-data` and `forged-messages`, one advisor each, stopped | 515 | 236 | 27 | over 1,411 | 0 | over 325% |
+
+The fifth of the night had over 450% in replicate pairs alone. No prefix is repeated any more, so the rest is the number of trials. In the second campaign,
+differences with nearly as many gains as losses, such as 8 to 5 in 32 trials, stayed open for 32 to 128 trials.

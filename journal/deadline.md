@@ -24,5 +24,9 @@ a failed promise, or without its evidence, is kept. Relaxing a limit is refused,
 
 ## The dry run
 
-Its linear model was fitted to one version of the simulator, and pilots without faults corrected only for the machine. `region-outages` cost five times its
-estimate. Each scenario now has its own pilots, for its fewest and its most nodes, with the disturbances compressed into at most 150 s.
+Its linear model was fitted to one version of the simulator, and pilots without faults corrected only for the machine. `region-outages` cost three times the
+model's estimate. Each scenario now has its own pilots, for its fewest and its most nodes, with the disturbances compressed into at most 150 s.
+
+For the six first runs of `region-outages` and `withheld-data` at 150 nodes and `forged-messages` at 750, the estimates were 90 to 105% of the measured wall
+times, against 33 to 82% from the model alone. The pilots took 32 s on four cores. Later trials are counted as one further set of the first forks. That fits the LAN
+scenarios, but these three needed over ten times as much, so a dry run of a WAN campaign is too low. No whole night was compared.

@@ -13,10 +13,11 @@ from gact.experiment.runtimes import execute_run
 from gact.experiment.trials import complete_trials
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.caveats import describe_advisor_failure
-from gact.verdict.experiment import compute_verdict
+from gact.verdict.document import build_verdict
+from gact.verdict.experiment import assess_directory
 from gact.verdict.pairs import list_pair_runs
 from gact.verdict.results import DIMENSIONS, Verdict
-from gact.verdict.summary import compute_summary
+from gact.verdict.summary import compute_summary, load_summary
 
 ERROR = "error"
 ADVISOR_FAILURE = "advisor-failure"
@@ -66,7 +67,7 @@ def run_for_findings(
                 )
                 execute_run(advised_run.spec, Path(directory, advised_run.path), runtime)
                 _link_control(control_run.spec, runtime, cache, Path(directory, control_run.path))
-            verdict = compute_verdict(Path(directory))
+            verdict = build_verdict(assess_directory(Path(directory), load_summary))
             findings = _list_failures(verdict.control_promises) | list_verdict_findings(verdict)
             if verdict.has_advisor_failed:
                 findings[ADVISOR_FAILURE] = "; ".join(verdict.untested_reasons)
