@@ -32,7 +32,7 @@ _MAX_SAMPLE_COUNT = 16  # of the episodes that differ only in settings
 # Above this probability, the unconstrained orders meet a faulty leader often enough.
 _MAX_STRATUM_PROBABILITY = 0.6
 # In a first pair, over both strata. The episodes with a start share a total.
-_END_FORK_COUNT, _MIN_START_FORK_COUNT, _MAX_START_FORK_COUNT, _TOTAL_START_FORK_COUNT = 2, 4, 8, 16
+_END_FORK_COUNT, _MIN_START_FORK_COUNT, _MAX_START_FORK_COUNT, _TOTAL_START_FORK_COUNT = 1, 4, 8, 16
 _FAULTY_LEADER_FORK_COUNT = 2  # at most, unless more sets of nodes are exposed
 
 
