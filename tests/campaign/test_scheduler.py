@@ -85,6 +85,18 @@ def test_control_starts_with_its_longest_advised_run():
     assert start_jobs(create_scheduler(jobs)) == ["control", "advised", "other"]
 
 
+def test_advised_runs_of_one_control_start_together():
+    jobs = [
+        create_job("control"),
+        create_job("long", 5),
+        create_job("short"),
+        create_job("other", 3),
+    ]
+    for name in ("long", "short"):
+        jobs.append(create_job(f"{name}.verdict", 1, "verdict", dependency_ids=("control", name)))
+    assert start_jobs(create_scheduler(jobs)) == ["control", "long", "short", "other"]
+
+
 @pytest.mark.parametrize(("hosts", "core_count"), [(MACHINE, 4), (create_cluster("ab", "", 4), 1)])
 def test_live_run_is_neither_oversubscribed_nor_starved(hosts, core_count):
     live = create_job("live", 5, runtime="live", core_count=core_count)

@@ -73,8 +73,7 @@ class Scheduler:
         self._priorities: dict[str, tuple[_Rank, float]] = {}  # of the jobs that verdicts request
         ranks, lengths_s = deadline.seed_ranks if deadline else {}, self.graph.path_lengths_s
         self._orders = {key: (ranks.get(key, 0), -length_s) for key, length_s in lengths_s.items()}
-        for job in jobs:
-            self._align_control(job)
+        self._group_runs(jobs)
         for job in filter(self.graph.is_ready, jobs):
             self._queue_job(job)
 
@@ -238,16 +237,20 @@ class Scheduler:
         untried_ids = self.hosts.by_id.keys() - self._failed_host_ids[attempt.job.id]
         return attempt.host.id != LOCAL_HOST_ID and bool(untried_ids - {LOCAL_HOST_ID})
 
-    def _align_control(self, job: Job) -> None:
-        """Give the control among the dependencies of `job` the order of the first of them.
+    def _group_runs(self, jobs: Sequence[Job]) -> None:
+        """Give a control and all its advised runs the order of the first of them.
 
-        A control is cheaper than its advised runs. If it started after them, its verdicts would
-        request their pairs only at the end of the campaign.
+        The control's checkpoints stay on disk until its last verdict. The groups also mix runs that
+        wait for a large model with runs that do not.
         """
-        runs = list(filter(None, map(self.graph.unfinished.get, job.dependency_ids)))
-        for run in runs:
-            if run.directory == run.control_directory:
-                self._orders[run.id] = min(self._orders[item.id] for item in runs)
+        groups: dict[str, list[str]] = defaultdict(list)  # by the control's id
+        for job in jobs:
+            runs = list(filter(None, map(self.graph.unfinished.get, job.dependency_ids)))
+            for run in runs:
+                if run.directory == run.control_directory:
+                    groups[run.id] += [item.id for item in runs]
+        for job_ids in groups.values():
+            self._orders |= dict.fromkeys(job_ids, min(self._orders[key] for key in job_ids))
 
     def _queue_job(self, job: Job, rank: _Rank | None = None) -> None:
         usual_rank, tier = self._priorities.get(job.id, (_Rank.RUN, 0))
