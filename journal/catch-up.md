@@ -188,6 +188,18 @@ pieces that were four rounds late. These are CPU-s for that window at 150 nodes:
 Always awaiting 32 rounds after one late piece let nodes lag by 18 s under `selective-send`, instead of 3 s. Without any
 whole copies, 5% fewer blocks committed beside f silent nodes. Keeping 48 pruned blocks instead of 6 gained nothing reliable.
 
+The whole run at 750 nodes now takes 111 CPU-s, of which that window takes 21, against 11 for as long without faults. Other
+changes made the fault-free part a fifth cheaper meanwhile.
+
+With the learned night's load, the window in which one region sends at 200 Mbit/s is still costly: 52 of 107 CPU-s at 150
+nodes. Its relays' queues overflow, so awaited pieces are lost, and sources prune the block during the wait. Over 80 s of it:
+
+| Variant | CPU-s | Longest lag, s |
+|---|---|---|
+| As it is | 14 | 21 |
+| Sources keep 48 pruned blocks | 10 | 22 |
+| No wait for late pieces | 15 | 5 |
+
 ### Leases
 
 A source retains two pruned generations. The newer one used to be displaced at each checkpoint, so a member that leased

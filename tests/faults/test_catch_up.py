@@ -106,3 +106,7 @@ def test_withheld_blocks_halt_commits_for_under_30_s_on_a_long_round_trip(seed, 
 def test_region_that_loses_packets_follows_by_its_late_pieces(tmp_path):
     times_s = record_commit_times(load_case("lossy-region"), tmp_path)
     assert compute_max_lag_s(times_s, range(150), 0, 50) < 15
+
+
+def test_lag_may_end_while_the_answer_to_a_short_gap_is_stored(tmp_path):
+    assert record_commit_times(load_case("gap-ends-within-a-response"), tmp_path)

@@ -139,6 +139,8 @@ def is_short_gap_answer(replica: Replica) -> bool:
 def finish_short_gap_query(replica: Replica) -> None:
     """The answer has advanced the tip. If blocks are still missing, ask again at once."""
     environment = replica.environment
+    if environment[_QUERY_TIME] == NEVER:
+        return  # one of its QCs has ended the lag
     sources.record_delay(replica, environment.sender, environment.now_us - environment[_QUERY_TIME])
     environment[_QUERY_TIME], environment[DOWNLOAD_TIMER] = NEVER, environment.now_us
 
