@@ -103,7 +103,9 @@ def run_campaign_file(
     if output_directory is None:
         raise InputError("missing option --output DIR")
     store_directory = store_directory or get_default_store_directory(output_directory)
-    report_s = estimate_campaign_overhead(len(plan.experiments), 0).wall_s
+    overhead_s = estimate_campaign_overhead(len(plan.experiments), 0).wall_s
+    # A busy host takes longer. A short deadline still leaves most of its time to the jobs.
+    report_s = max(overhead_s, min(10 * overhead_s, (end_s - time.monotonic()) / 10))
     has_live_runs = any(experiment.runtime == "live" for experiment in plan.experiments)
     with (
         show_progress(plan.name) as display,
