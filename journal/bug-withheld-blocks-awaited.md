@@ -24,7 +24,9 @@ Subtracting the notice latency from small probes gave 11-25 s and 17-39 s in the
 of `test_advised_withholders_do_not_eclipse_a_node` in the run's last 66 s. The cause is unknown.
 
 **Tests.** The case `withholder-slow-link` of `tests/faults/test_catch_up.py`. The last two rows stayed open, and
-[the rewrite](catch-up.md#the-rewrite-ranges-under-one-window) has since fixed them.
+[the rewrite](catch-up.md#the-rewrite-ranges-under-one-window) has since fixed them without congestion control.
+Under CUBIC the lagging node has its blocks after 5 s, but commits still halt for 33 to 80 s. A round with 1 MB can take
+17 s there, so the case is outside the capacity condition. That test is in `tests/known_issues`.
 
 **Cost.** During a download, proposals of committed rounds are verified too. A withheld block still costs several round trips.
 By reading, a faulty node that repeats large signed proposals can still raise the wait on a slow link to the time of 16 MiB. Not measured live.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from gact.checks.run import check_run
 from gact.evidence.manifest import read_manifest
 from gact.runtime.sim.experiment import run_sim
 from gact.spec.loading import build_experiment
@@ -109,4 +110,5 @@ def test_region_that_loses_packets_follows_by_its_late_pieces(tmp_path):
 
 
 def test_lag_may_end_while_the_answer_to_a_short_gap_is_stored(tmp_path):
-    assert record_commit_times(load_case("gap-ends-within-a-response"), tmp_path)
+    run_sim(load_case("gap-ends-within-a-response"), tmp_path)
+    assert check_run(tmp_path).promises["trace"].status == "pass"
