@@ -39,7 +39,7 @@ def search_advice(
     ray_address: RayOption = None,
     assignments: SetOption = None,
 ) -> None:
-    """Search for the advice, the faults or the combination that does most harm.
+    """Search for the advice and faults that do most harm.
 
     It writes trials.parquet, report.html and worst.toml, an experiment for `gact run`.
     """
