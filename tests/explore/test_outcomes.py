@@ -58,6 +58,7 @@ def test_promise_that_fails_only_in_a_replicate_recurs(tmp_path, advisor):
         "load": {"rate_per_s": 2000},
         "faults": [{"nodes": "15", "window_s": [15, 23]}],
         "verdict": {"progress_deadline_ms": 4000},
+        "simulator": {"forks": []},  # they would decide the harm before any replicate runs
         "advisor": advisor,
     }
     directory = tmp_path / "run"
