@@ -25,9 +25,9 @@ from gact.search.settings import load_search
 from gact.spec.experiment import build_cluster_config, build_control_spec
 from gact.spec.loading import build_experiment, format_experiment
 from gact.spec.plugins.consent import CONSENT_VARIABLE
-from gact.trace.queries import iterate_decision_rows
 from tests.campaign.support import run_gact
 from tests.runtime.sim.runs import LIGHT_LOAD, compute_digest
+from tests.support.trace_rows import iterate_decision_rows
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "plugins"
 RULE = """

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Iterator
 from functools import lru_cache, partial
-from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -22,9 +21,7 @@ from gact.evidence.entries import (
     RecordedOutcome,
     Start,
 )
-from gact.evidence.manifest import Manifest
 from gact.evidence.packed_lines import unpack_lines
-from gact.evidence.reader import iterate_segments
 from gact.evidence.segment import Segment
 from gact.evidence.words import SegmentWords, has_words
 from gact.guard.hints import OriginalLine, decode_hint, split_original
@@ -68,19 +65,6 @@ class DecisionRow(msgspec.Struct, gc=False):
     balances_us: tuple[int, ...]  # of `charged_uses`
     original_bytes: int | None  # these two describe the advisor's line if `hint` is shortened
     original_digest: str | None
-
-
-def iterate_decision_rows(
-    run_directory: Path,
-    manifest: Manifest,
-    node: int | None = None,
-    rounds: ClosedRange | None = None,
-    time_range_us: ClosedRange | None = None,
-    verdict: str | None = None,
-) -> Iterator[DecisionRow]:
-    segments = iterate_segments(run_directory, manifest.trace, time_range_us)
-    guard_level = manifest.spec.guard.level
-    return select_decision_rows(segments, guard_level, node, rounds, time_range_us, verdict)
 
 
 def select_decision_rows(
@@ -160,14 +144,6 @@ def _build_outcome_columns(default_level: str, outcome: RecordedOutcome) -> dict
         "binding_timeout_ms": outcome.get_expiry_ms(),
         "window_bytes": outcome.window_bytes if outcome.window_bytes < NO_WINDOW_BYTES else None,
     }
-
-
-def iterate_commits(
-    run_directory: Path, manifest: Manifest, node: int | None = None
-) -> Iterator[tuple[int, CommittedBlock, int]]:
-    segments = iterate_segments(run_directory, manifest.trace)
-    for row_node, entry, time_us, _ in select_commits(segments, node):
-        yield row_node, entry, time_us
 
 
 def select_commits(
