@@ -44,6 +44,50 @@ The rules follow the authors' summary at simplex.blog and the description in TON
 - **Equal states.** A node's last forfeited round would tell it apart from the others for the rest of the run. Each node
   forfeits the rounds that are over eight rounds old, so the states merge again.
 
+## Results
+
+The night's scenarios at 150 nodes, with every time divided by 10, one seed and no forks, at df551758. No promise failed, and every
+command was acknowledged. A cell has the mean latency in ms without advice, with `good`, and with the scenario's other advisor.
+
+| Scenario | Other advisor | Jolteon | Simplex |
+|---|---|---|---|
+| `steady` | `flapping` | 638, 638, 638 | 282, 280, 282 |
+| `leader-failures` | `halve-timeouts` | 727, 707, 727 | 360, 341, 360 |
+| `fifth-crashed` | `faulty-leaders` | 734, 671, 733 | 338, 313, 352 |
+| `disk-failures` | `flapping` | 803, 824, 803 | 393, 394, 393 |
+| `silent-nodes` | `adaptive-adversary` | 763, 691, 752 | 385, 361, 409 |
+| `byzantine-leaders` | `faulty-leaders` | 931, 1,004, 956 | 480, 464, 569 |
+| `forged-messages` | `split` | 1,498, 1,464, 1,483 | 1,830, 2,987, 2,190 |
+| `bursts` | `starve-batches` | 1,242, 1,167, 1,242 | 2,057, 2,244, 2,057 |
+| `region-outages` | `halve-timeouts` | 1,535, 1,534, 1,535 | 3,007, 2,934, 3,007 |
+| `withheld-data` | `eclipse` | 1,611, 1,658, 1,542 | 4,406, 4,567, 3,840 |
+
+The rise under `good` in `forged-messages` is unexplained, and has no replicates.
+
+**Cost.** These are ratios of Simplex's CPU time to Jolteon's, for a run and its checks with `good` on `lan`, in alternating runs on a busy host.
+
+| Nodes | 300 s, at b7a0fd84 | 200 s, at df551758 |
+|---|---|---|
+| 150 | 1.56, 1.35, 1.73 | 1.43, 1.55, 1.03 |
+| 1,000 | 1.59, 1.59, 1.38 | 1.31, 1.99, 1.62 |
+
+The target of 1.5 is missed at 1,000 nodes. A round has about twice the messages, and records 5 to 9 steps for its QC instead of 3 to 4. Sending the
+commit QC only to the next leader would save n messages and three recorded steps, but a crash of that leader would then delay the commit. It was not tried.
+
+## The clients' assumptions about views
+
+Two rules of the clients' uploads counted views, and meant four rounds.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A session is late after four rounds, not one view | Median latency on `wan` with 16 and 150 nodes | 11.9 s and 2.3 s | 5.0 s and 1.8 s |
+| A leader holds uploads for four blocks, not one | `tests/explore/late_uploads_in_simplex.toml`, longest wait of a session | Over 280 s | 105 s |
+| It holds them without a limit | `tests/explore/held_uploads_in_simplex.toml`, the same | 408 s | 201 s |
+
+The last change costs throughput in the first of those overloaded schedules: 42% of the load is acknowledged in 600 s, instead of 94%. It was kept because
+`progress` is a promise. Offers that last four views, and uploads to later leaders, did not raise the throughput reliably. Without the TCP model, Simplex has the lower latency on `wan` too:
+864 against 1,050 ms. The rest of the gap is therefore the slow start of each new leader's connections.
+
 ## What failed
 
 - A trailing `commit_qc = None` in `Header`, with `omit_defaults`: msgspec 0.23 encodes it in an array-like struct anyway, so
