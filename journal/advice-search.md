@@ -1,5 +1,7 @@
 # Searching for the worst advice
 
+[guided-search.md](guided-search.md) describes what has replaced this sampler.
+
 **Problem.** The presets and random schedules had missed a permanent stall and a fourfold commit gap.
 Neither maximizes anything.
 
