@@ -81,3 +81,31 @@ def test_runs_without_forks_clear_no_loss_that_forks_have_shown(tmp_path):
     later = Assessment(first.advised, first.control, [(control,) * 2] * 2, VerdictSpec(), counts)
     [gap] = (x for x in later.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
     assert gap.result == "undecided" and set(later.fork_request) == {1, 2}
+
+
+def test_pattern_that_the_first_run_meets_in_a_harmless_period_is_harm(tmp_path):
+    """A fork's lead-in is too short to reach another period."""
+    phase = {
+        "timeout_ms": 6000,
+        "period_ms": 15_000,
+        "period_jitter": 0.9,
+        "pattern": [False, True],
+    }
+    advisor = {"kind": "scripted", "phases": [{"timeout_ms": "baseline"}, phase]}
+    verdict = run_experiment(
+        build_experiment(TABLES | {"seed": 2, "advisor": advisor}), tmp_path, "sim"
+    )
+    assert verdict.advised.max_commit_gap_ms < 3000
+    assert verdict.liveness == "harmed" and verdict.harms[0].pair_index > 0
+
+
+def test_seed_that_happens_to_nominate_a_crashed_node_is_not_repeated(tmp_path):
+    """Forks of the control stall as long, so the replicate has a new seed."""
+    tables = {"seed": 9423, "duration_s": 70, "cluster": {"node_count": 31}}
+    tables["load"] = {"rate_per_s": 200, "session_count": 4, "key_count": 1000}
+    tables["faults"] = [{"nodes": "10%", "window_s": [40, 52]}]
+    tables["advisor"] = {"kind": "scripted", "phases": [{"leader_order": "random"}]}
+    tables["verdict"] = {"max_replicate_count": 1}
+    verdict = run_experiment(build_experiment(tables), tmp_path, "sim")
+    assert verdict.advised.stall_time_ms > 2000 and verdict.control.stall_time_ms == 0
+    assert read_manifest(tmp_path / "replicates/1-advised").spec.advisor.seed is None

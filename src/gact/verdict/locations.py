@@ -10,6 +10,9 @@ from gact.checks.checked_run import STALL_TIMEOUT_FRACTION
 from gact.verdict.comparison import Comparison, Trial
 from gact.verdict.measurements import StatisticKey
 
+_MAX_ORDINARY_RATIO = 1.1  # to the worst control
+_STALL_METRICS = ("max_commit_gap_ms", "latency_p999_ms")
+
 
 class _Counterpart(NamedTuple):
     metric: str  # of an episode
@@ -86,3 +89,17 @@ def are_forks_independent(comparison: Comparison, pair_index: int, start_s: int)
         for name in ("latency_p999_us", "commit_gap_us", "node_lag_us")
         for second, duration_us in enumerate(arm.series[name][: episode.fork_time_s])
     )
+
+
+def are_losses_ordinary(comparison: Comparison, pair_index: int) -> bool:
+    """Return whether the pair's runs differ in episodes, and only by what some control has too.
+
+    Random advice can meet a faulty node as a baseline order does. Its seed would repeat that luck.
+    """
+    flags = []
+    for key, trials in comparison.trials.items():
+        for index, item, is_loss in trials if key.metric in _STALL_METRICS else ():
+            if is_loss and index == pair_index and item.episode_s and item.draw_index is None:
+                worst = max(*(x.item.control for x in trials), *comparison.list_chance_values(key))
+                flags.append(item.advised <= _MAX_ORDINARY_RATIO * worst)
+    return bool(flags) and all(flags)

@@ -10,6 +10,7 @@ from gact.spec.simulator import ForksSpec
 from gact.verdict.comparison import Comparison, ForkCounts, ForkGroup
 from gact.verdict.confirmation import compute_sign_probability, count_signs
 from gact.verdict.differences import Decision
+from gact.verdict.locations import are_losses_ordinary
 from gact.verdict.pairs import PairRequest
 from gact.verdict.results import Dimension
 from gact.verdict.screening import Screening
@@ -35,7 +36,10 @@ def plan_forks_of_decisions(
         return not decision.next_trials.can_forks_confirm, compute_sign_probability(*counts)
 
     is_pair_next = can_add_pair and any(
-        item.next_trials.needs_pair and item.difference.episode_s is None for item in decisions
+        item.next_trials.needs_pair
+        and item.difference.episode_s is None
+        and not are_losses_ordinary(comparison, item.difference.pair_index)
+        for item in decisions
     )
     totals, episodes = dict[ForkGroup, int](), defaultdict[Dimension, set[object]](set)
     for decision in sorted(filter(list_totals, decisions), key=rank_decision):
@@ -79,7 +83,12 @@ def plan_pair(
     spec, durations = comparison.spec, comparison.durations
     waiting = [item for item in decisions if item.next_trials.needs_pair]
     durations_s = [durations.get_duration_s(item.difference) for item in waiting]
-    seeds = [item.next_trials.advisor_seed for item in waiting]
+    seeds = [
+        item.next_trials.advisor_seed
+        for item in waiting
+        if item.difference.episode_s
+        or not are_losses_ordinary(comparison, item.difference.pair_index)
+    ]
     likely_counts = [item.next_trials.likely_count for item in waiting]
     if screening and request.needed_count < screening.run_count:
         if suspect_id := screening.suspect_id:

@@ -11,7 +11,7 @@ from math import ceil, log
 from msgspec.structs import replace
 
 from gact.evidence.forks import ForkId
-from gact.faults.episodes import list_episodes, plan_forks, sample_episodes
+from gact.faults.episodes import get_view_duration_s, list_episodes, plan_forks, sample_episodes
 from gact.spec.experiment import ExperimentSpec, Runtime
 from gact.spec.verdict import VerdictSpec
 from gact.verdict.advisor_draws import compare_advisor_draws
@@ -32,7 +32,8 @@ def count_required_runs(
 ) -> int:
     """Return how many whole pairs screen.
 
-    All forks of a run inherit what an external advisor has drawn or learned in it.
+    All forks of a run inherit what an external advisor has drawn or learned in it, and the
+    position of a scripted one in its pattern.
     """
     if spec.advisor.kind == "none":
         return 1
@@ -40,7 +41,8 @@ def count_required_runs(
     counts = [1 if can_fork and has_episodes else _count_required_trials(spec, thresholds)]
     if has_episodes and not can_fork:
         counts.append(_WHOLE_PAIR_TRIAL_COUNTS[runtime])
-    if spec.advisor.is_external and _is_weakened(spec) and runtime == "sim":
+    is_unbounded = spec.advisor.is_external and _is_weakened(spec)
+    if runtime == "sim" and (is_unbounded or (has_episodes and _has_slow_pattern(spec))):
         counts.append(_WEAKENED_GUARD_TRIAL_COUNT)
     return max(counts)
 
@@ -51,6 +53,16 @@ def _count_required_trials(spec: ExperimentSpec, thresholds: VerdictSpec) -> int
     if (probability := thresholds.max_harm_probability) is not None:
         count = max(count, ceil(log(BOUND_ERROR_PROBABILITY) / log(1 - probability)))
     return count
+
+
+def _has_slow_pattern(spec: ExperimentSpec) -> bool:
+    """A pattern that is shorter than a view runs through within each fork's lead-in."""
+    round_ms = spec.cluster.min_round_interval_ms
+    return any(
+        len(phase.pattern) * (phase.period_ms or round_ms * (phase.period_round_count or 0))
+        > 1000 * get_view_duration_s(spec)
+        for phase in spec.advisor.phases
+    )
 
 
 def _is_weakened(spec: ExperimentSpec) -> bool:
