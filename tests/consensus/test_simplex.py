@@ -135,6 +135,24 @@ def test_collection_completes_although_its_leader_leads_again_meanwhile(network)
     assert network.get_height(destination) == vote.round
 
 
+def test_query_gets_the_finalize_vote_of_an_uncommitted_round_however_many_have_followed():
+    """One node never finalizes, and in each pair of rounds another gets the first QC 30 ms late."""
+    network, withholder = ScriptedNetwork(protocol="simplex", round_interval_us=10_000), 0
+
+    def intercept(sender, destination, message):
+        network.delay_us = 300_000 if isinstance(message, FinalizeQuery) else 1_000
+        if isinstance(message, Certificates | Proposal):
+            qc = message.high_qc if isinstance(message, Certificates) else message.header.parent_qc
+            leaders = network.get_leader(qc.round), network.get_leader(qc.round + 1)
+            if qc.round % 2 and destination == min(network.nodes.keys() - {withholder, *leaders}):
+                network.delay_us = 30_000
+        return [] if isinstance(message, FinalizeVote) and sender == withholder else [message]
+
+    network.intercept = intercept
+    assert network.run_until_commits(1, timeout_s=20) > 0.3
+    assert not network.list_sent(Timeout)
+
+
 def test_next_header_carries_a_commit_qc_that_only_its_leader_got(network):
     network.drop_messages(
         lambda sender, destination, message: (

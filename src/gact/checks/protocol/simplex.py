@@ -25,7 +25,8 @@ from gact.evidence.entries import (
 from gact.evidence.manifest import Manifest
 from gact.evidence.segment import Segment
 
-_LATE_ROUND_COUNT = 9  # a node that loses records may have finalized a round this much later
+_LATE_ROUND_COUNT = 9
+"""A node that loses records may have finalized a round this much later, or until its commit."""
 
 
 class FinalizationChecker(CommitRuleChecker):
@@ -41,7 +42,8 @@ class FinalizationChecker(CommitRuleChecker):
         self._senders: dict[SentFinalizeVote | SentTimeout, BoolArray] = defaultdict(
             lambda: np.zeros(node_count, np.bool_)
         )
-        self._last_heights: set[int] = set()  # at which a node's log ended in an evaluation
+        # The lowest round of an evaluation, by the height at which the node's log ended in it.
+        self._commit_rounds: dict[int, int] = {}
         self._snapshot_heights: set[int] = set()  # from which a node's log began
         # By node.
         self._entered_rounds, self._synced_rounds, self._has_lost_disk, self._is_rolled_back = (
@@ -51,7 +53,8 @@ class FinalizationChecker(CommitRuleChecker):
     def check_segment(self, segment: Segment) -> None:
         for entry, count in zip(segment.entries, segment.entry_row_counts.tolist(), strict=True):
             if type(entry) is Observation and count:
-                self._last_heights.add(entry.committed_height)
+                commit_round = self._commit_rounds.get(entry.committed_height, entry.round)
+                self._commit_rounds[entry.committed_height] = min(commit_round, entry.round)
             elif type(entry) is Start:
                 self._snapshot_heights.add(entry.snapshot_height)
             elif type(entry) is RecordedEvent and entry.kind == "snapshot_installed":
@@ -90,12 +93,15 @@ class FinalizationChecker(CommitRuleChecker):
         for block in log:
             height, round_number = block.header.height, block.header.round
             if height in self._snapshot_heights or not (
-                height in self._last_heights or block is log[-1]
+                height in self._commit_rounds or block is log[-1]
             ):
                 continue
             count = int(self._senders[SentFinalizeVote(round_number, block.header.digest)].sum())
             if count < quorum:
-                rounds = range(round_number, round_number + _LATE_ROUND_COUNT + 1)
+                commit_round = self._commit_rounds.get(height, int(self._entered_rounds.max()))
+                rounds = range(
+                    round_number, max(round_number + _LATE_ROUND_COUNT, commit_round) + 1
+                )
                 count += max(map(count_unobserved, rounds))
             if count < quorum:
                 self._agreement.add_violation(

@@ -15,7 +15,10 @@ from gact.replication.quorum.certificates import RoundEntry
 from gact.replication.replica import Replica
 
 FINALIZABLE_ROUND_COUNT = 8
-"""Older rounds are forfeited, so nodes that gave up different rounds regain equal states."""
+"""Older rounds are forfeited, so nodes that gave up different rounds regain equal states.
+
+An uncommitted round is exempt, because any number of short rounds can precede its query.
+"""
 
 _SYNCED_ROUND = Register("synced_entry_round")
 
@@ -23,7 +26,8 @@ _SYNCED_ROUND = Register("synced_entry_round")
 def handle_entry(replica: Replica, previous: RoundEntry) -> None:
     """Finalize the round that has ended with a QC. A collector first publishes that QC."""
     entry, header, qc = replica.entry, replica.pacemaker.header, replica.entry.high_qc
-    replica.safety = _get_safety(replica).forfeit_rounds(entry.round - 1 - FINALIZABLE_ROUND_COUNT)
+    old_round = min(entry.round - 1 - FINALIZABLE_ROUND_COUNT, replica.tree.committed.round)
+    replica.safety = _get_safety(replica).forfeit_rounds(old_round)
     if entry.certificates.entry_tc is not None:
         return
     collector = previous.leader if previous.round == qc.round else NO_NODE
