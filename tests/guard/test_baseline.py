@@ -125,6 +125,18 @@ FAILURES = {  # the state's fields, the facts' fields, the expected steps
         {"round_sample": build_sample(0, 40)},
         1,
     ),
+    "three-slow-rounds": ({"failure_count": 3, "view": ViewProgress(3, 1)}, {}, 0),
+    "three-slow-rounds-and-late": ({"failure_count": 3, "view": ViewProgress(3, 1, True)}, {}, 5),
+    "three-slow-rounds-and-large": (
+        {"failure_count": 3, "view": ViewProgress(3, 1)},
+        {"round_sample": build_sample(0, 25)},
+        5,
+    ),
+    "two-slow-rounds-and-no-block": (
+        {"failure_count": 3, "view": ViewProgress(2, 1)},
+        {"has_failed_view_block": False},
+        1,
+    ),
     "long-outage": ({"view": ViewProgress(1, 3, True)}, {"failed_view_count": 1}, 1),
     "two-long-views": ({"view": ViewProgress(1, 3, True)}, {"failed_view_count": 2}, MAX_EXPONENT),
     "two-expiries": ({"view": ViewProgress(1, 2, True)}, {"failed_view_count": 2}, 2),
