@@ -42,7 +42,8 @@ The rules follow the authors' summary at simplex.blog and the description in TON
 - **The progress deadline.** Advised faulty leaders can complete views without a commit, so the deadline waits for a correct
   leader of a reserved view.
 - **Equal states.** A node's last forfeited round would tell it apart from the others for the rest of the run. Each node
-  forfeits the rounds that are over eight rounds old, so the states merge again.
+  forfeits the committed rounds that are over eight rounds old, so the states merge again. Forfeiting uncommitted ones
+  halted the cluster: at a round interval of 10 ms, each query for a skipped round's finalize vote came too late.
 
 ## Results
 
