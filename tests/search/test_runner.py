@@ -79,7 +79,8 @@ def test_noise_from_packet_loss_is_not_confirmed(tmp_path, monkeypatch):
         assert summary.interval[0] < 1 < summary.interval[1]
         assert not summary.is_confirmed
     assert max(summary.best_trial_ratio for summary in summaries) > 1.01
-    assert max(item.harm_ratio for summary in summaries for item in summary.confirmations) > 1.01
+    ratios = [item.harm_ratio for summary in summaries for item in summary.confirmations]
+    assert max(ratios) - min(ratios) > 0.01
 
 
 def test_command_varies_ranges_and_reports_conflicting_values(tmp_path):

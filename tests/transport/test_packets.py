@@ -9,14 +9,14 @@ from gact.transport.packets import ProtocolError, decode_message, decode_packet,
 
 MESSAGE = ChunkResponse(1, 2, b"c")
 EQUIVALENT_BODIES = {
-    "wide integer": b"\x95\x0d\xcc\x01\x02\xc4\x01c\x00",
-    "signed integer": b"\x95\x0d\xd0\x01\x02\xc4\x01c\x00",
-    "wide tag": b"\x95\xcc\x0d\x01\x02\xc4\x01c\x00",
-    "wide bytes length": b"\x95\x0d\x01\x02\xc5\x00\x01c\x00",
-    "wide array length": b"\xdc\x00\x05\x0d\x01\x02\xc4\x01c\x00",
-    "extra field": encode([13, 1, 2, b"c", 0, None]),
-    "omitted default": encode([13, 1, 2, b"c"]),
-    "canonical length": b"\x94\x0d\xcc\x01\x02\xc4\x01c",
+    "wide integer": b"\x96\x0d\xcc\x01\x02\xc4\x01c\x00\x00",
+    "signed integer": b"\x96\x0d\xd0\x01\x02\xc4\x01c\x00\x00",
+    "wide tag": b"\x96\xcc\x0d\x01\x02\xc4\x01c\x00\x00",
+    "wide bytes length": b"\x96\x0d\x01\x02\xc5\x00\x01c\x00\x00",
+    "wide array length": b"\xdc\x00\x06\x0d\x01\x02\xc4\x01c\x00\x00",
+    "extra field": encode([13, 1, 2, b"c", 0, 0, None]),
+    "omitted default": encode([13, 1, 2, b"c", 0]),
+    "canonical length": b"\x95\x0d\xcc\x01\x02\xc4\x01c\x00",
 }
 
 
