@@ -143,6 +143,11 @@ Forks with a new advisor cost a tenth of that, but it has learned nothing, and c
   includes the control's other stalls.
 - In runs that ended 12 s after the fault's start, a delay moved the window past the load. The control's peak latency was 2,949 ms in forks and
   3,375 ms in whole runs, over 250 seeds, and `good` had a ratio of 1.32 instead of 1.16. Such an episode is no longer delayed.
+- With the advisor's seed kept, random leaders that had met a crashed node met it in every replicate, and were `harmed` in one of three short experiments,
+  though their forks had 28 losses and 27 gains. A total no longer keeps the seed if a control's fork has stalled as long.
+- All forks inherit a script's position in its pattern, so a long timeout in one period of eight was `unharmed`. Such a script screens nine pairs.
+- A fork's first views have its run's leaders. In a disturbance, two runs without advice that differed only by an early pause had 5 losses and no gain in
+  24 forks. A stall in those views now counts as inherited. Aligning the ends of long disturbances did not reduce that noise, and was dropped.
 - Following every episode at once spent 16 forks on each before the first confirmed a harm. Two at a time are followed.
 
 ## Why `good` harms at an onset

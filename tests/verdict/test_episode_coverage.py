@@ -10,7 +10,10 @@ from gact.runtime.sim.experiment import run_sim
 from gact.spec.experiment import build_control_spec
 from gact.spec.loading import build_experiment
 from gact.spec.simulator import ForksSpec
+from gact.verdict.comparison import Comparison
+from gact.verdict.locations import are_forks_independent
 from gact.verdict.summary import compute_summary
+from tests.trace.builders import simulate_experiment
 
 WINDOWS_S = [20, 25], [50, 55], [80, 85]
 
@@ -103,3 +106,16 @@ def test_fork_lets_no_node_lead_that_reputation_would_have_skipped(tmp_path):
     assert all(7 in record.leaders[:10] for record, _ in read_forks(tmp_path))
     gaps_ms = [x.peaks["max_commit_gap_ms"].value_ms for x in compute_summary(tmp_path).samples]
     assert len(gaps_ms) == 3 and max(gaps_ms) < spec.cluster.base_timeout_ms / 2
+
+
+@pytest.mark.parametrize(("offset_s", "expected"), [(-20, True), (-2, False), (2, False)])
+def test_forks_are_not_independent_of_a_stall_at_their_start(tmp_path, offset_s, expected):
+    """The first views of a fork have the leaders of its run."""
+    fault = {"kind": "latency", "nodes": "all", "delay_ms": 1, "window_s": [2, 45]}
+    simulate_experiment(tmp_path, False, duration_s=60, faults=[fault])
+    run = compute_summary(tmp_path / "advised")
+    episode, gaps_us = list_episodes(run.manifest.spec)[-1], list(run.series["commit_gap_us"])
+    gaps_us[episode.fork_time_s + offset_s] = 4_000_000
+    stalled = replace(run, series=run.series | {"commit_gap_us": gaps_us})
+    comparison = Comparison([(stalled, run)], run.manifest.spec.verdict, {})
+    assert are_forks_independent(comparison, 0, episode.start_s) == expected
