@@ -4,3 +4,41 @@
 
 Does `examples/learned-night.toml` end within an hour on 32 cores that run nothing else, in 64 GB of memory, and what do the cores
 wait for? The development machine is shared, at a load of 45 to 55, so it cannot answer that. One borrowed 32-core machine does.
+
+**It does not.** Two attempts were stopped, after 14 and 9 minutes, because the machine's 23 GB of free disk ran out. Neither is a
+measurement of the whole night. Both started with the costliest experiments.
+
+## First attempt, at the first version of stored checkpoints
+
+The scheduler started each control with its longest advised run, so all 40 runs of the 50M model came first. After 14 minutes four
+verdicts existed. The other three advisors of 47 controls had not started, and so 12 GB of checkpoints waited for them. The cores were
+idle 10 to 23% of the time, because 66 runs waited for three replicas. A control and all its advised runs now start together.
+
+## Second attempt, with that order
+
+CPU seconds of a finished simulation with its first forks, without its checks or its model. The budgets are 70 for a control, and 130 for
+an advised run.
+
+| Scenario, nodes | Control | Advised | First forks | Later trials per advised run, so far |
+|---|---|---|---|---|
+| `steady`, 500 | 54 | 85 to 93 | 0 | 0 |
+| `steady`, 700 | 61 | 94 to 104 | 0 | 0 |
+| `fifth-crashed`, 1,000 | 147 | 185 to 187 | 9 | 20 to 32 |
+| `withheld-data`, 1,000 | 162 | 218 to 242 | 22 | 16 to 31 |
+| `forged-messages`, 500 | 171 to 182 | 217 to 249 | 20 | 0 to 51 |
+| `forged-messages`, 1,000 | 237 | 318 to 337 | 20 | 36 |
+
+Only the six `steady` experiments had a verdict. Finished runs had taken 7,069 CPU-s and finished trials 2,698, and 22 of the 37 running jobs were trials.
+
+## What stands in the way
+
+- **Trials.** Every finished run with a fault had differences to decide. The WAN is noisy near its [capacity](every-vote-needed.md), so
+  differences of both signs are material, and only an upper bound clears them. The campaign's estimate of 63 minutes omits most of them.
+- **Runs with faults** cost twice their budget. At these rates the first pairs alone need about an hour.
+- **Spilled snapshots.** Three jobs failed on the full disk and were retried, two of them `region-outages` at 1,000 nodes. One such run held 1.1 GB
+  of spilled snapshots when sampled, and 47 runs held 7 GB in the first attempt.
+- **Waiting for the model.** While first runs dominated, the cores were idle 11 to 16% of the time. A run with an unbatched model is scheduled as
+  a whole core, but computes 65 to 80% of the time. Its calls pass one server process, which used 59% of a core. With trials running, 3 to 4% were idle.
+- The first minute is nearly serial: advisor trials and pilots.
+
+Memory peaked near 40 GB.

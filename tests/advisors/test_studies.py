@@ -63,6 +63,7 @@ def test_commits_continue_when_a_legal_batch_outlasts_a_legal_timeout(
     overrides = {
         "cluster.protocol": protocol,
         "cluster.min_striped_bytes": 1 << 40,  # a striped batch arrives within the timeout
+        "verdict.max_replicate_count": 0,  # no assertion is about harm
         "network.bandwidth_mbit_per_s": 200,
         "load.bursts": [{"window_s": [15, 16], "rate_multiplier": 25}],
         "advisor.phases": [{"timeout_ms": "minimum", "batch_limit": "maximum"}],
