@@ -142,7 +142,7 @@ def run_campaign_file(
     write_junit(output_directory, outcome_set, cases, conditions)
     print_summary(outcome_set)
     if summary.pending_count:
-        print("The deadline has passed. The same command resumes the pending experiments.")
+        print("The deadline has stopped the campaign. The same command resumes it.")
     print(escape_line(f"Report: {report_path}"))
     if conditions:
         exit_on_failures(

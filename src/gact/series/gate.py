@@ -94,7 +94,7 @@ def write_junit(
         messages = failures or case.list_failures(CAMPAIGN_CONDITIONS)
         results.append((case.scenario, case.name, "failure" if failures else "skipped", messages))
     results += [
-        (item.experiment.name, item.experiment.id, "error", [item.error or "it has not run"])
+        (item.experiment.name, item.experiment.id, "error", [item.error or "it is pending"])
         for item in outcome_set.outcomes
         if item.status != "finished"
     ]
