@@ -120,3 +120,6 @@ delimited by spaces needs `-` in each empty cell, unless it is a lower triangle.
 Without `rate_time_format`, a time is ISO 8601, an unambiguous date, Unix time, or a number of seconds or of the unit in
 its column's name, such as `time_ms`. Times that may also be `20240131`, `203615` (HHMMSS) or minutes and seconds need
 the format.
+
+A data file is stored in its key as `data:application/zstd;version=2;keys=DIGEST;base64,...`, which is compressed JSON.
+`DIGEST` covers the keys with which the file was read, so a later change of them is refused.

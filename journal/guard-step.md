@@ -54,3 +54,12 @@ without repeating the rest. It gained 0.7 of 35 ms with 10 ms of jitter, loss an
 
 A hint is also late if a pause delays its evaluation by more than the deadline, a round interval and the round's
 timeout.
+
+## The rules at 87b7b85d
+
+A certificate can overtake a punctual answer. That miss counts as consecutive, but the next evaluation removes it from
+the streak and the miss window if all of these hold:
+
+- It had no hint, and followed a success with an up-to-date hint.
+- It came at most 1.25 round intervals after that hint's arrival, or a quarter of an interval after that success.
+- The next evaluation is a success with the overtaken answer, delivered within one round interval of its call.

@@ -54,3 +54,7 @@ The overlay and the deferred values of commands were later removed; see `request
 
 Simulated nodes share one copy of the state. Older snapshots move to temporary files, so allow twice the state's size on
 disk for each snapshot interval in which nodes stop.
+
+## The rules at 87b7b85d
+
+Simulated nodes share one copy of the state. Snapshots that stopped nodes still need move to temporary files.

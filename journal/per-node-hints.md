@@ -79,3 +79,8 @@ The advisor's host splits a hint with arrays, or 16 and more hints for one node 
 share and each node's *words* (`core/hint_words.py`). A live node gets the same two parts. The guard takes the words as
 local integers, so one recorded evaluation serves all nodes whose values pass the same comparisons. The checkers compare
 arrays of words, and `gact trace` shows each node's ordinary hint.
+
+## The rules at 87b7b85d
+
+The advisor's host splits per-node hints into a *template* that the nodes share and each node's *words*
+(`core/hint_words.py`). The guard takes the words as local integers, so one recorded evaluation serves many nodes.

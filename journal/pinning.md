@@ -156,3 +156,6 @@ A resumption is refused if a variable in `environment` has another value than fo
 advice in `GACT_IGNORE_VARIABLES`, separated by commas. The output directory has only an HMAC of each value, whose key
 is in `$XDG_STATE_HOME/gact/variable-keys/`. A value that only a Ray host has is not compared, nor is an unlisted one
 with `sandbox = false`.
+
+The copy's `copy.json` has the digest of each copied file, the fingerprints of what is read in place, and the pinned
+packages and programs.

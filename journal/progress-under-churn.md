@@ -37,3 +37,18 @@ Delay and loss still count, because no simple bound says what they cost. A halt 
 then a gap of 2,033 ms followed. Ending at the first block that was proposed after the start would add two rounds to every
 value, and need proposal times. The metric is now the longest gap that starts within one base timeout of the fault. A
 harmless fault gives one round interval, instead of a uniform part of one.
+
+## The rules at 87b7b85d
+
+This derives the progress deadline D, with the symbols of docs/reference/promises.md.
+
+1. A round starts at most I after its entry, and its timer fires after at most M.
+2. Timeouts are resent every T/4 and reach the leaders of the next 12 views within T. If L < 12, one of them is correct
+   and forms the timeout certificate, so collection takes C = T. Otherwise resends pass through all nodes, 16 per T, and
+   C = (2 + floor(n/16)) T.
+3. A view without a commit therefore lasts at most M + I + C.
+4. After a timeout certificate the leader is the baseline one, and one correct leader commits within its own view.
+   Besides the L views of faulty leaders, the deadline allows the current view, two in which restarted nodes abstain,
+   one that an advised or equivocating leader wastes, and the one that commits.
+5. A substitute replaces a leader only after a completed view. A false suspicion ends a view only until M + T/2 after the
+   last commit or the period's start, so the deadline allows S = 1 further view. Under `"round-robin"`, S = 0.

@@ -67,3 +67,7 @@ Groups are paired by seed if most of the smaller group's seeds are in both. Nigh
 compared as independent samples, which gives wider intervals. CPU and wall time appear only in `--json`.
 
 For two runs, it prints the verdicts, inputs and metrics that differ.
+
+## The rules at 87b7b85d
+
+The report offers the first 16 designs as baselines, and also compares swept `cluster` keys.

@@ -75,3 +75,8 @@ A header's `snapshot_version` is 2, and never decreases along a chain. Headers o
 count as version 1 and are hashed without it. Their snapshots also hold read results: a node restores and serves those,
 but takes none. After an upgrade, every node takes a snapshot at the first block of version 2, whichever checkpoint it
 started from. Until then, the execution digests that it computes name no snapshot.
+
+## The rules at 87b7b85d
+
+A snapshot consists of chunks of at most 1 MiB, which are identical on all nodes. It holds the keys, the values and one
+digest of each session's read results, but no result. The interval between snapshots grows with their size.

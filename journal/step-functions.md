@@ -75,3 +75,7 @@ Equal digests with and without memoization held from the first run, so that test
 
 - Recording the guard's arithmetic once, as a subroutine that later rounds reuse. It is under 3% of a run.
 - Keying a vote's program on only the part of the state that it reads. Slots removed the need.
+
+## The rules at 87b7b85d
+
+Work on immutable data, such as checking a certificate, goes through the cache `SharedWork`, on which no result depends.

@@ -44,3 +44,7 @@ The night's scenarios, six times compressed, were run with `good`, with these wa
 | `region-outages`, mean of five | 1,733 | 1,697 |
 
 Single runs of the last three differ by up to 11% in either direction, because other views fail.
+
+## The rules at 87b7b85d
+
+Simulated clients take no time. A node gets their streamed requests in batches, which no proposal misses.

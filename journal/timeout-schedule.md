@@ -219,3 +219,7 @@ each node computes. Three rules bring nodes into the same round:
 - A node answers a timeout from a node that is behind with its own certificates.
 - A stalled collector with too few timeouts broadcasts its certificates, at most once per base timeout.
 - A node that sees no proposal for a third of its timeout in a new view sends its certificates to the leader.
+
+## The rules at 87b7b85d
+
+The baseline timeout grows in steps. A view that other nodes end before half of the timeout adds no step.

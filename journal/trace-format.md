@@ -127,3 +127,10 @@ member's key omits that, consensus is unaffected, but the replay fails.
 | `SelectedSource`, `SentQuery` | Each peer that a node selected to fetch from, and the recipient of each such query |
 | `CommittedBlock` | A header, its execution digests and its sessions' request numbers |
 | `RecordedEvent` | Events such as a view change, `byzantine_action`, `advised_peer` and `timer_late` |
+
+## The rules at 87b7b85d
+
+A file starts with `GACTRACE`, the version and its complement. Each frame has a little-endian header (stored length,
+uncompressed length, CRC-32) and 16 bytes of BLAKE3 over the previous digest and the uncompressed payload. The manifest
+has the last digest, so any change or truncation is reported with its offset. A frame of `trace/nodes.trace` is a
+Zstandard-compressed segment, with each distinct entry once, and then columns of entry indexes and integers.

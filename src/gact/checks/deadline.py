@@ -1,4 +1,4 @@
-"""The deadlines of the `progress` promise. docs/reference/promises.md derives them."""
+"""The deadlines of the `progress` promise. docs/reference/promises.md states them."""
 
 from collections.abc import Iterable, Sequence
 from itertools import groupby

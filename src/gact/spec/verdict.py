@@ -31,5 +31,5 @@ class VerdictSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True)
     max_replicate_count: Annotated[int, Meta(ge=0, le=MAX_REPLICATE_COUNT)] | None = None
     # Adds trials until a run without a loss has this bound. None: only the default trials.
     max_harm_probability: Annotated[float, Meta(ge=0.001, lt=1)] | None = None
-    # Replaces the deadline of the `progress` promise that docs/reference/promises.md derives.
+    # Replaces the deadline of the `progress` promise that docs/reference/promises.md states.
     progress_deadline_ms: Annotated[int, Meta(ge=1)] | None = None
