@@ -212,3 +212,9 @@ tenure, but they cannot interrupt it.
 - Filling the fastest source first. It took all of the window's growth, so no second source was ever added.
 - A round trip from an offer and the *last* retry. It was too short, and the window never grew.
 - Trusting the first response of a paced source. Its limiter charges after the fact, so the declared rate now caps the window.
+
+## The rules at 87b7b85d
+
+One window limits all pending ranges to what arrives within four round trips plus a quarter of the base timeout. A range
+that times out goes to another peer. If proposals or pieces have been arriving late, the node awaits a missing one
+first, because a second copy would delay the next.

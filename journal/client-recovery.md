@@ -98,3 +98,17 @@ also aborts the results of cancelled gets, and the other copies of a finished tr
 
 At exit, a `Client` works in `atexit` handlers. After them, as in a global's `__del__`, its calls raise `RunError`. So
 does a call in a `__del__` that the garbage collector runs in the client's own thread.
+
+## The rules at 87b7b85d
+
+Each new leader needs the sessions' backlog, and votes wait behind it on that leader's link. Four rules keep that link
+free. The journal has their constants.
+
+1. **The leader controls uploads.** A session sends only a small part of its backlog unasked, and *offers* the rest. The
+   node *grants* offers for requests that it lacks, the longest-waiting session first. Where slow start is costly, the
+   next baseline leader and the nominee get the unasked part too, so that a view begins with warm connections.
+2. **Retries are small and back off.** A retry repeats the offer, and not the requests. The interval grows with the
+   number of active clients, up to 40 s.
+3. **Replies are paced.** They take at most three quarters of the link, and less after a stall.
+4. **A large read result is sent once.** The block's proposer sends it. Other nodes only announce it, and the session
+   fetches it from one at a time.

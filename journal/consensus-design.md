@@ -155,3 +155,8 @@ A block must be empty if 8 views in a row have failed, or if it has 8 uncommitte
 | A frame | `max_block_bytes` plus the larger of that and 8 MiB, plus 1 MiB |
 | A send queue | 8 MiB plus two frames |
 | Unauthenticated connections | The number of members plus 64, for 15 s each, or up to 10 s beyond a longest round timeout above 10 s |
+
+## The rules at 87b7b85d
+
+If the QC is overdue, the leader repeats the header. A node that missed the block then fetches it, and one that has
+voted repeats its vote.

@@ -67,3 +67,8 @@ timer, and that run takes 3 s.
 We also tried to extend the faulty leader's own round timer, which expires before its stretched proposal. That weakened
 the behavior: its guard no longer saw the timeouts, kept a longer timeout than the followers, and proposed too late. Four
 nodes reached round 145 in 63 s with the extension, and round 82 in 66 s without it.
+
+## The rules at 87b7b85d
+
+A timeout that advice has lengthened applies only while the leader is alive. The baseline timeout limits its silence.
+That timeout restarts at a late vote, and at each repeated header that gets a vote.

@@ -79,3 +79,5 @@ Equal digests with and without memoization held from the first run, so that test
 ## The rules at 87b7b85d
 
 Work on immutable data, such as checking a certificate, goes through the cache `SharedWork`, on which no result depends.
+
+The kernel knows what each kind of effect costs, but none of the protocol's rules.

@@ -102,3 +102,11 @@ shares across states would remove most of that.
 - A faulty leader can overstate `sent_count`, and so make later leaders send the parity of f withholding relays.
 - A region with one group has no neighbor nearby, so it relies on parity and on fetches from other regions.
 - Uploads went ahead only to the baseline leader, which was [unfair to advised ones](uploads-ahead.md).
+
+## The rules at 87b7b85d
+
+Only the roots' connections cross regions, and every leader of a region uses the same ones, so they stay warm. The
+leader signs each piece, and takes the fewest stripes that are nearly the fastest. It adds Reed-Solomon parity for the
+fraction of recent pieces that its own relays did not bring. A node accepts decoded requests only if they match the
+header's payload digest, so an inconsistent encoding does no more than withholding. A node whose pieces stop arriving
+asks other groups, and then fetches a whole copy. Advised peers become second roots of up to a quarter of the stripes.
