@@ -56,6 +56,11 @@ def update_timer(replica: Replica) -> None:
         environment[DOWNLOAD_TIMER] = environment.now_us + delay_us
 
 
+def suspend_fetching(replica: Replica) -> None:
+    """The certified chain conflicts with the log, so any further source would send the same."""
+    _stop_fetching(replica, replica.environment.now_us + replica.config.max_query_timeout_us)
+
+
 def _stop_fetching(replica: Replica, deadline_us: int) -> None:
     environment = replica.environment
     if has_download(replica):

@@ -46,6 +46,10 @@ def _handle_sync_response(replica: Replica, response: SyncResponse) -> None:
     is_short = not catch_up.has_download(replica) and catch_up.is_short_gap_answer(replica)
     payloads: list[Payload] = []
     is_valid = _add_blocks(replica, response, payloads)
+    headers = [proposal.header for proposal in response.proposals]
+    if is_valid and headers and chain.report_conflict(replica, headers):
+        catch_up.suspend_fetching(replica)
+        return
     chain.link_orphans(replica)
     has_advanced = replica.tree.tip is not previous_tip
     if is_short and has_advanced and not payloads:
@@ -78,7 +82,7 @@ def _add_blocks(replica: Replica, response: SyncResponse, omitted: list[Payload]
             omitted.append(Payload(header.digest, header, qc))
         else:
             chain.add_certified_proposal(replica, proposal, qc)
-    return not headers or not chain.report_conflict(replica, headers)
+    return True
 
 
 def _handle_snapshot_offer(replica: Replica, offer: SnapshotOffer) -> None:
