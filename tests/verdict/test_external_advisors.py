@@ -71,3 +71,24 @@ def test_later_trials_run_the_copy_of_the_advisor_that_the_first_run_used(tmp_pa
     )
     assert verdict.liveness == "harmed" and gap.pairs
     assert all(pair.advised > 6000 for pair in gap.pairs)
+
+
+def test_advice_for_a_fixed_time_is_harm_although_the_delayed_forks_miss_it(tmp_path):
+    hint = '{"timeout_ms": 3900 if 9e6 < observation.time_us < 12.1e6 else 2000}'
+    overrides = {
+        "duration_s": 36,
+        "cluster.node_count": 7,
+        "faults": [{"kind": "crash", "nodes": "leader", "window_s": [12, 22]}],
+        "guard.level": "envelope-only",
+        # As in a long run, the stall does not make a mean or a percentile material.
+        "verdict": {"mean_latency_factor": 3, "tail_latency_factor": 3},
+    }
+    spec = load_experiment(write_experiment(tmp_path, hint), overrides)
+    verdict = run_experiment(spec, tmp_path / "output", "sim")
+    gap = next(x for x in verdict.differences if x.metric == "max_commit_gap_ms" and x.episode_s)
+    run_losses, fork_losses = (
+        [x.advised > gap.threshold for x in gap.pairs if (x.draw_index is None) == is_run]
+        for is_run in (True, False)
+    )
+    assert all(run_losses) and sum(fork_losses) < len(fork_losses) / 2
+    assert (gap.result, verdict.liveness, verdict.recovery) == ("confirmed", "harmed", "harmed")

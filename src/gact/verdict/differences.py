@@ -99,7 +99,7 @@ class DifferenceTracker:
         test = self._build_test(key, selection)
         fork_counts: ForkCounts = {}
         is_independent = False
-        if group and self._screening.can_fork:
+        if group and self._screening.can_fork and not self._do_forks_miss_loss(key, group):
             is_independent = self._are_forks_independent(group.pair_index, group.start_s)
             test, fork_counts = self._plan_forks(values, test, group, is_independent)
         # No list of an advisor's effects is complete: even rejected hints use a node's time.
@@ -130,6 +130,21 @@ class DifferenceTracker:
             **asdict(item), result=result, pair_index=index, pairs=others, description=description
         )
         return Decision(difference, next_trials if result in OPEN_RESULTS else NextTrials())
+
+    def _do_forks_miss_loss(self, key: StatisticKey, group: ForkGroup) -> bool:
+        """Return whether most runs have the loss, and a fork's delay may explain that few forks do.
+
+        A fork delays the faults, but not the clock or the rounds that an external advisor observes.
+        """
+        comparison, trials = self._comparison, self._comparison.trials[key]
+        run_flags = [x.is_loss for x in trials if x.item.draw_index is None]
+        fork_flags = [x.is_loss for x in trials if x.item.draw_index is not None]
+        return (
+            comparison.spec.advisor.is_external
+            and comparison.episodes[group.start_s].can_delay
+            and 2 * sum(run_flags) > len(run_flags)
+            and 2 * sum(fork_flags) < len(fork_flags)
+        )
 
     def _build_test(self, key: StatisticKey, selection: Trial) -> DifferenceTest:
         """Return the test by pairs."""
