@@ -167,6 +167,14 @@ The harm is real. `good` nominates the 24 lowest ids, and `20%` and `f` are the 
 onset, against a fifth or a third of the baseline's. The guard learns that only from the first failed view, so the cost is one view. `faulty-leaders`
 does the same on purpose. A crash costs `good` less than the control, because its timeout is shorter.
 
+## Advice for a fixed time
+
+A Python advisor raised the timeout to 3.9 s from 17 s to 20.3 s, and the leader crashed at 20 s. Every run lost, but the delayed faults
+of the forks mostly came after the advice. Recovery was `unharmed` after 176 pairs of forks, where 0.3.0 found the harm. Stopping an
+external advisor's clock was not tried, because it could break a model that divides by elapsed time. Pairs now decide a loss that most
+runs have and most forks lack: the case is `harmed` after 4 pairs and 8 pairs of forks. A first version counted only the forks of the
+selection's pair, so each later pair that lost got forks of its own.
+
 ## The rules at a10a56b5
 
 The mean over several recoveries covers only those whose times differ materially between the arms, in either direction.
