@@ -1,8 +1,10 @@
+import os
 import shutil
 import sys
 
 import pytest
 import tomli_w
+from filelock import FileLock
 from playwright.sync_api import expect, sync_playwright
 
 import gact
@@ -16,12 +18,11 @@ BROWSER_PATH = next(filter(None, map(shutil.which, BROWSER_NAMES)), None)
 MARKUP_ADVISOR = (
     COMMAND_FUNCTIONS + f"report_ready()\nwhile read_call(): print({MARKUP!r}); send_answer()"
 )
+RESULTS_NAME = "results <b> [1]"
 
 
-@pytest.fixture(scope="session")
-def campaign_directory(tmp_path_factory):
+def run_example_campaign(directory):
     """Two seeds of good advice, a harmful ablation, markup in every text, and an invalid entry."""
-    directory = tmp_path_factory.mktemp("report") / "results <b> [1]"
     forbid_rule = {"name": MARKUP, "when": ["observation.round > 60"]}
     script = directory.with_name("markup.py")
     script.write_text(MARKUP_ADVISOR)
@@ -52,7 +53,19 @@ def campaign_directory(tmp_path_factory):
     path = directory.with_name("campaign.toml")
     path.write_text(tomli_w.dumps(campaign))
     assert gact.run_campaign(gact.load_campaign(path), directory, 2).finished_count == 4
-    return directory
+
+
+@pytest.fixture(scope="session")
+def campaign_directory(tmp_path_factory):
+    """The campaign runs once per pytest run. Tests write reports, so each worker gets a copy."""
+    root = tmp_path_factory.getbasetemp()
+    source = (root.parent if "PYTEST_XDIST_WORKER" in os.environ else root) / "report-source"
+    with FileLock(source.with_suffix(".lock")):
+        if not (finished_marker := source.with_suffix(".finished")).exists():
+            source.mkdir(exist_ok=True)
+            run_example_campaign(source / RESULTS_NAME)
+            finished_marker.touch()
+    return shutil.copytree(source, root / "report-copy", symlinks=True) / RESULTS_NAME
 
 
 @pytest.fixture
