@@ -196,7 +196,9 @@ def test_commit_gap_of_the_whole_run_includes_the_time_without_a_quorum(
 
 
 def test_later_hints_that_start_another_stall_are_not_the_cause(tmp_path):
+    """On a WAN no view succeeds with `timeout_ms` = 1, so the stall starts with the first hint."""
     phases = [HARMLESS, {"timeout_ms": 1, "window_s": [15, 999]}]
-    table = STALL | {"duration_s": 100, "advisor": {"kind": "scripted", "phases": phases}}
+    advisor = {"kind": "scripted", "phases": phases}
+    table = STALL | {"network": {"preset": "wan"}, "advisor": advisor}
     result = run_and_explain(tmp_path, table | {"verdict": {"max_replicate_count": 0}}, "progress")
     assert result.window_s[0] <= result.harm.window_s[0]
