@@ -13,6 +13,7 @@ HELD_COMMANDS = {
     "verdict": {"max_replicate_count": 0},
     "byzantine": [{"behavior": "censor", "nodes": "0-9", "sessions": [0, 1], "delay_ms": 700}],
 }
+WITHOUT_TRIALS = {"load": {"rate_per_s": 100}, "verdict": {"max_replicate_count": 0}}
 
 
 def test_mechanism_names_byzantine_nominees_that_held_commands(tmp_path):
@@ -28,7 +29,7 @@ def test_mechanism_names_byzantine_nominees_that_held_commands(tmp_path):
 
 def test_leader_that_crashes_during_its_view_is_faulty(tmp_path):
     fault = {"kind": "crash", "nodes": "leader", "window_s": [5.5, 6.5]}
-    spec = build_experiment({"duration_s": 12, "load": {"rate_per_s": 100}, "faults": [fault]})
+    spec = build_experiment(WITHOUT_TRIALS | {"duration_s": 12, "faults": [fault]})
     gact.run_experiment(spec, tmp_path, "sim")
     hint_set = HintSet(fields=("timeout_ms",), nodes=frozenset(range(4)), window_s=(0, 12))
     views = Activity(tmp_path / "control", hint_set, 12).views
@@ -43,7 +44,7 @@ def test_views_do_not_depend_on_the_start_of_the_window(tmp_path):
         {"kind": "crash", "nodes": "leader", "window_s": [5.5, 6.5]},
         {"kind": "partition", "nodes": "3", "window_s": [10, 16]},
     ]
-    spec = build_experiment({"duration_s": 20, "load": {"rate_per_s": 100}, "faults": faults})
+    spec = build_experiment(WITHOUT_TRIALS | {"duration_s": 20, "faults": faults})
     gact.run_experiment(spec, tmp_path, "sim")
 
     def list_views(start_s):

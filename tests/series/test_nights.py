@@ -36,6 +36,7 @@ CAMPAIGN = {
                 "guard": {"level": "envelope-only", "batch_limit_envelope": [100, 50_000]},
                 "advisor": {"kind": "python", "target": "model.py:Model"},
                 "advisor.latency": {"p50_ms": 1},
+                "verdict.max_replicate_count": 2,  # the default screens 9 pairs of this advisor
             },
         }
     ],

@@ -206,7 +206,8 @@ def test_single_collapse_needs_pairs_and_is_no_harm(directory, runs):
 
 
 def test_further_and_incomplete_pairs_do_not_change_the_verdict(directory, runs):
-    simulate_hidden_fault(directory / "advised", DELAYED_RECOVERY)
+    spec_without_forks = replace(SPEC, simulator=SimulatorSpec(forks=()))
+    simulate_hidden_fault(directory / "advised", DELAYED_RECOVERY, spec_without_forks)
     add_pair(directory, runs, 8)
     verdict = complete_verdict(directory, runs, DELAYED_RECOVERY)
     assert verdict.recovery == "harmed" and verdict.replicate_count < 7
