@@ -26,7 +26,7 @@ def run_example_campaign(directory):
     forbid_rule = {"name": MARKUP, "when": ["observation.round > 60"]}
     script = directory.with_name("markup.py")
     script.write_text(MARKUP_ADVISOR)
-    markup_advisor = {"kind": "command", "argv": [sys.executable, str(script)]}
+    markup_advisor = {"kind": "command", "argv": [sys.executable, script.name]}
     markup_settings = {
         "advisor": markup_advisor | {"sandbox": False},
         "faults": [],
