@@ -62,3 +62,50 @@ belong to replays and cancelled replicates.
   Then the cost of a WAN round ([its profile](wan-round-cost.md)).
 
 12 experiments were `harmed` and 6 `inconclusive`, all in liveness. Safety and recovery were never harmed.
+
+## The whole night, at 6d568bd6
+
+Trials now start from [checkpoints](checkpoints.md), and [catch-up](catch-up.md) is rewritten. `benchmarks/night.py` ran once on a borrowed 32-core
+machine, and finished in **3,437 s: 419 experiments an hour**, with 29.1 core-hours, 23 GB of resident memory and 11.6 GB of results. 3562ee88 needs about
+14 core-hours on such a machine, so this is still twice as much.
+
+**The limit.** At an estimated 1.5 ms for a round of 500 nodes, 500 runs of 4,500 rounds need 3,400 CPU-s. With 35% for trials, that is 142 s on 32 cores.
+The night took 24 times as long.
+
+| Phase | Count | Half finished, s | 90% | Last | CPU-s |
+|---|---|---|---|---|---|
+| Controls | 100 | 2,201 | 3,257 | 3,309 | 6,072 |
+| Advised runs | 400 | 2,254 | 3,268 | 3,324 | 29,355 |
+| Later trials | 27,152 | not recorded | | | 48,081 |
+| Replicate runs | 222 | 1,952 | 3,125 | 3,363 | 12,699 |
+| Sampled replays | 20 | not recorded | | | 3,371 |
+| Verdicts | 400 | 2,335 | 3,271 | 3,390 | 1,100 |
+
+The runs' rows omit about 3,300 s of checks. The first two include 9,103 CPU-s of first forks and 830 of checkpoints.
+
+| Period | Computing | Waiting for the disk | Idle |
+|---|---|---|---|
+| Until 90% of the runs' CPU time, 3,112 s | 98.4% | 0.1% | 1.2% |
+| The tail, 326 s | 71.1% | 0.1% | 28.8% |
+
+Nothing is sent between machines. The last verdicts were last because they had more work: `region-outages` and `fifth-crashed` at 150 nodes started late,
+being cheap by their estimates, and then needed up to seven replicate pairs in turn.
+
+**What stands in the way.** Forks and replicates take 2.45 times the CPU of the first pairs, against a target of 0.35. Two WAN scenarios have over half of all
+fork pairs, because their differences have both signs and only an upper bound clears them. The first pairs alone take 28,869 CPU-s, 8.5 times their limit, with a
+[flat profile](node-classes.md).
+
+| Scenario, 40 experiments each | `harmed` | `inconclusive` | Fork pairs | Replicate pairs |
+|---|---|---|---|---|
+| `byzantine-leaders` | 30 | 0 | 1,512 | 0 |
+| `withheld-data` | 25 | 10 | 7,437 | 27 |
+| `silent-nodes` | 21 | 1 | 1,700 | 0 |
+| `fifth-crashed` | 18 | 2 | 2,280 | 3 |
+| `region-outages` | 6 | 7 | 5,116 | 77 |
+| `disk-failures` | 2 | 0 | 1,526 | 0 |
+| `forged-messages` | 0 | 1 | 2,030 | 9 |
+| `leader-failures`, `bursts`, `steady` | 0 | 0 | 1,824 | 0 |
+
+No promise failed, and safety was never harmed. Liveness was harmed 101 times, and recovery 13 times. `faulty-leaders` has 30 of the 102 harmed experiments, `good` 21,
+`adaptive-adversary` 20, `command` 10, `slow` 9, `stale` 6, and `eclipse` and `python` 3 each. These verdicts were not examined one by one. The mechanism of
+those that were is in [episodes.md](episodes.md): the nominated leaders are the nodes that then fail.
