@@ -109,3 +109,9 @@ fork pairs, because their differences have both signs and only an upper bound cl
 No promise failed, and safety was never harmed. Liveness was harmed 101 times, and recovery 13 times. `faulty-leaders` has 30 of the 102 harmed experiments, `good` 21,
 `adaptive-adversary` 20, `command` 10, `slow` 9, `stale` 6, and `eclipse` and `python` 3 each. These verdicts were not examined one by one. The mechanism of
 those that were is in [episodes.md](episodes.md): the nominated leaders are the nodes that then fail.
+
+## Half of the short night against 3562ee88
+
+40 experiments, one case of each scenario, ran alternately on one idle 32-core machine. 3562ee88 took 281, 303 and 283 s, with 7,109 to 7,596 CPU-s.
+6d568bd6 was stopped at 900 s in both of its runs, after 11,808 and 13,178 CPU-s. That is over 3.2 times the time and over 1.7 times the CPU. It used only
+13 to 15 cores on average. A long serial tail of trials or pairs is the likely cause, but its output was lost, so a hang is not excluded.
