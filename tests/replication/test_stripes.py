@@ -11,6 +11,7 @@ from gact.core.effects import Multicast, Persist
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.payloads import PayloadQuery, PayloadResponse, Piece, PieceQuery
 from gact.replication.messages.rounds import Vote
+from gact.replication.payloads import coders
 from gact.replication.payloads.piece_receiver import MAX_EXPANSION
 from gact.replication.payloads.piece_sender import PIECE_ORIGINS, build_transmissions
 from gact.replication.payloads.relay_tree import RelayTree
@@ -193,6 +194,23 @@ def test_second_encoding_of_a_round_is_ignored():
     first, second = follower.encode_pieces(), follower.encode_pieces(plan=(2, 6))
     assert not follower.deliver_pieces({0: first[0], 1: second[1], 2: second[2]})
     assert follower.deliver_pieces({1: first[1], 2: first[2]}) == [follower.proposal]
+
+
+def count_collected_pieces(network, node):
+    return sum(map(len, network.nodes[node].environment.load_slot(coders._PIECES).values()))
+
+
+def test_incomplete_pieces_are_freed_at_the_commit_and_later_ones_are_only_relayed():
+    follower = Follower()
+    network, pieces = follower.network, follower.encode_pieces()
+    follower.deliver_pieces({0: pieces[0]})
+    assert count_collected_pieces(network, follower.node) == 1
+    network.run_until(lambda: network.get_replica(follower.node).tree.committed.round >= 2)
+    assert count_collected_pieces(network, follower.node) == 0
+    for index in (1, 2):
+        follower.deliver_pieces({index: pieces[index]})
+        assert count_collected_pieces(network, follower.node) == 0
+    assert network.deliver(follower.leader, follower.roots[0], pieces[0]) != []
 
 
 def test_group_with_a_silent_relay_fetches_only_its_piece():

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from gact.core.effects import Send
 from gact.core.views import JOLTEON_VIEWS
+from gact.replication.block_tree import BlockTree
 from gact.replication.blocks import MAX_FAILED_VIEW_COUNT, MAX_UNCOMMITTED_DEPTH
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.rounds import Vote
@@ -187,6 +188,27 @@ def test_flooding_members_share_a_bounded_rate_equally(member_count, max_share):
     network.run_for(30)
     queued_bytes = count_served_bytes(network, 1).total() - served_bytes.total()
     assert queued_bytes <= member_count * MAX_QUERY_COUNT * 50_000
+
+
+def test_ranges_of_one_byte_are_charged_for_the_request_that_they_encode():
+    network = ScriptedNetwork(snapshot_interval_bytes=1 << 30)
+    network.submit_requests(network.build_request(command_count=1, value=bytes(MEBIBYTE)))
+    network.run_until_commits(3)
+    [header] = {item.header for item in network.list_sent(Proposal) if item.requests}
+    for _ in range(1000):
+        network.deliver(2, 1, BlockQuery(header.height, header.digest, 1000, 1, 0))
+        network.run_for(0.0001)
+    assert 20 < count_served_bytes(network, 1)[2] <= 55  # 500 MB/s for 0.1 s, and the burst
+
+
+def test_lease_renewal_does_not_list_the_chain(monkeypatch):
+    network = build_network_with_snapshot(b"value")
+    pruned = network.get_replica(1).tree.pruned_blocks[0].header
+    monkeypatch.delattr(BlockTree, "build_generation")
+    for digest in (pruned.digest, bytes(32)):
+        assert network.deliver(2, 1, BlockQuery(pruned.height, digest, 0, 0, 0)) == []
+    monkeypatch.undo()
+    network.run_until(lambda: network.get_replica(1).tree.retained_generations)
 
 
 def test_member_that_renews_every_lease_retains_two_generations():

@@ -31,7 +31,6 @@ from gact.replication.messages.rounds import (
 )
 from gact.replication.payloads import (
     dissemination,
-    lateness,
     piece_receiver,
     piece_repair,
     piece_sender,
@@ -129,7 +128,6 @@ def _handle_piece(replica: Replica, piece: Piece) -> None:
     if (proposal := piece_receiver.collect_piece(replica, piece)) is None:
         return
     if replica.shared.validator.has_matching_payload(proposal):
-        lateness.record_decoded_proposal(replica, header)
         _handle_proposal(replica, proposal, is_decoded=True)
     else:
         dissemination.record_undecodable(replica, header)

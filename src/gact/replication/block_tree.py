@@ -76,6 +76,13 @@ class BlockTree(Struct, frozen=True):
         index = height - self.checkpoint_height
         return self.history[index] if 0 <= index < len(self.history) else None
 
+    def get_committed_proposal(self, height: int) -> Proposal | None:
+        """Return it from the history or from `pruned_blocks`, in constant time."""
+        if (depth := self.checkpoint_height - height) >= 0:
+            return self.pruned_blocks[-1 - depth] if depth < len(self.pruned_blocks) else None
+        commit = self.get_commit(height)
+        return commit.proposal if commit else None
+
     def has_view_block(self, views: ViewLayout, view: int) -> bool:
         return any(views.get_view(block.round) == view for block in reversed(self.blocks))
 

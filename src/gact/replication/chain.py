@@ -37,6 +37,7 @@ def install_checkpoint(replica: Replica, checkpoint: Checkpoint) -> None:
     anchor = replica.shared.validator.restore_anchor(checkpoint)
     tree = block_tree.create_tree(anchor, replica.tree.tip_qc, checkpoint)
     replica.tree = replace(tree, retained_generations=replica.tree.retained_generations)
+    replica.shared.piece_coder.release_pieces(replica.environment, anchor.block.round)
     mempool.remove_committed(replica.environment, anchor.block.head_rows, tree.tip.head_rows)
 
 
@@ -105,6 +106,7 @@ def _record_commits(replica: Replica, effects: Sequence[Effect]) -> None:
     if effects:
         replica.effects += effects
         replica.environment[COMMIT_TIME] = replica.environment.now_us
+        replica.shared.piece_coder.release_pieces(replica.environment, tree.committed.round)
         mempool.remove_committed(replica.environment, tree.committed.head_rows, tree.tip.head_rows)
 
 

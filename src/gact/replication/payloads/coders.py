@@ -1,7 +1,7 @@
 """The content of pieces and of byte ranges. Live nodes encode it, and the simulator models it."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from typing import Annotated, Protocol, cast
 
@@ -22,9 +22,7 @@ from gact.replication.payloads.reed_solomon import decode_pieces, encode_pieces
 from gact.replication.payloads.stripe_layout import OPEN_ROUND_COUNT
 from gact.state.commands import REQUEST_OVERHEAD_BYTES, Request
 
-_PIECES: tuple[Slot[dict[int, bytes]], ...] = tuple(
-    Slot(f"pieces_{index}", {}) for index in range(OPEN_ROUND_COUNT)
-)
+_PIECES: Slot[Mapping[int, dict[int, bytes]]] = Slot("pieces", {})  # by round, then by index
 _TOKEN_SUMS = tuple(Register(f"piece_token_sum_{index}") for index in range(OPEN_ROUND_COUNT))
 _OFFSETS = RecordCache[list[int]]("request_offsets")
 
@@ -40,6 +38,9 @@ class PieceCoder(Protocol):
     def hash_data(self, data: bytes, index: int) -> bytes: ...
 
     def clear_pieces(self, environment: Environment, round_number: int) -> None: ...
+
+    def release_pieces(self, environment: Environment, last_round: int) -> None:
+        """Free the pieces of the rounds through `last_round`, which are never joined."""
 
     def store_piece(self, environment: Environment, piece: Piece, index: int) -> None:
         """A round's pieces differ in `index`, and agree in `data_count` and in length."""
@@ -88,16 +89,22 @@ class ExactCoder:
         return hash_bytes(data) + bytes([index])
 
     def clear_pieces(self, environment: Environment, round_number: int) -> None:
-        environment.store_slot(_PIECES[round_number % OPEN_ROUND_COUNT], {})
+        self.release_pieces(environment, round_number - OPEN_ROUND_COUNT)
+        environment.store_slot(_PIECES, {**environment.load_slot(_PIECES), round_number: {}})
+
+    def release_pieces(self, environment: Environment, last_round: int) -> None:
+        rounds = environment.load_slot(_PIECES)
+        environment.store_slot(_PIECES, {key: rounds[key] for key in rounds if key > last_round})
 
     def store_piece(self, environment: Environment, piece: Piece, index: int) -> None:
-        slot = _PIECES[piece.header.round % OPEN_ROUND_COUNT]
-        environment.store_slot(slot, environment.load_slot(slot) | {index: piece.data})
+        rounds, round_number = environment.load_slot(_PIECES), piece.header.round
+        pieces = rounds[round_number] | {index: piece.data}
+        environment.store_slot(_PIECES, {**rounds, round_number: pieces})
 
     def join_pieces(
         self, environment: Environment, piece: Piece, has_parity: int, effects: list[Effect]
     ) -> Proposal | None:
-        pieces = environment.load_slot(_PIECES[piece.header.round % OPEN_ROUND_COUNT])
+        pieces = environment.load_slot(_PIECES)[piece.header.round]
         return self._decode_payload(piece.header, decode_pieces(pieces))
 
     def cut_range(self, proposal: Proposal, start: int, stop: int) -> tuple[bytes, int]:
@@ -163,6 +170,9 @@ class ModelledCoder:
 
     def clear_pieces(self, environment: Environment, round_number: int) -> None:
         environment[_TOKEN_SUMS[round_number % OPEN_ROUND_COUNT]] = 0
+
+    def release_pieces(self, environment: Environment, last_round: int) -> None:
+        """A sum of tokens holds no data."""
 
     def store_piece(self, environment: Environment, piece: Piece, index: int) -> None:
         position = piece.header.round % OPEN_ROUND_COUNT

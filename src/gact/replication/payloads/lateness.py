@@ -39,7 +39,7 @@ def estimate_transit_us(replica: Replica, header: Header) -> int:
     return flag_slow_link(replica) * 1_000_000 * header.payload_bytes // bytes_per_s
 
 
-def record_decoded_proposal(replica: Replica, header: Header) -> None:
+def record_last_piece(replica: Replica, header: Header) -> None:
     """Note if the pieces were still arriving when a later round was certified."""
     environment, round_count = replica.environment, replica.entry.high_qc.round - header.round
     awaited_count = min(_LATE_PIECES_FACTOR * round_count, OPEN_ROUND_COUNT - 1)

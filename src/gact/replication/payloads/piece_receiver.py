@@ -11,6 +11,7 @@ from gact.core.local import flag_different, flag_less, get_maximum, look_up, sel
 from gact.crypto.hashing import hash_fields
 from gact.replication.messages.blocks import Proposal
 from gact.replication.messages.payloads import Piece
+from gact.replication.payloads import lateness
 from gact.replication.payloads.piece_collections import (
     COLLECTIONS,
     OWN_PIECES,
@@ -34,6 +35,7 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
     """Return the unverified proposal, if this piece of an open round completes it.
 
     The header is verified. If the pieces encode no requests, the proposal has none.
+    A piece of a committed round is relayed, but not stored.
     """
     environment, header, shared = replica.environment, piece.header, replica.shared
     layout, node = shared.relay_tree.stripe_layout, environment.node_id
@@ -69,16 +71,20 @@ def collect_piece(replica: Replica, piece: Piece) -> Proposal | None:
         _relay_piece(replica, piece, 1 - is_foreign, is_root)
         relay = select_value(is_foreign, relay, node)
     _count_piece(replica, collection, piece, relay, sent_bits)
-    if is_incomplete or is_completing:
+    is_uncommitted = header.round > replica.tree.committed.round
+    if is_uncommitted and (is_incomplete or is_completing):
         shared.piece_coder.store_piece(environment, piece, index)
     if not is_completing:
+        return None
+    set_repair_time(replica, collection, NEVER)
+    lateness.record_last_piece(replica, header)
+    if not is_uncommitted:
         return None
     has_parity = flag_less(
         (2 << layout.get_stripe(piece.data_count - 1, header.proposer)) - 1, held_bits
     )
     proposal = shared.piece_coder.join_pieces(environment, piece, has_parity, replica.effects)
     shared.piece_coder.clear_pieces(environment, header.round)
-    set_repair_time(replica, collection, NEVER)
     return proposal or Proposal(header, ())
 
 

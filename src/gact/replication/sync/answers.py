@@ -113,17 +113,23 @@ def _lease_generation(replica: Replica, index: int, height: int) -> None:
 
 
 def _lease_block(replica: Replica, query: BlockQuery) -> Proposal | None:
-    block = replica.tree.find_block(query.block_digest)
+    """A renewal is not rate-limited, so this must not take time in the length of the history."""
+    tree = replica.tree
+    block = tree.find_block(query.block_digest)
     if block is not None and block.proposal.requests:
         return block.proposal
-    for index, generation in _iterate_generations(replica):
+    proposal = tree.get_committed_proposal(query.height)
+    if proposal is not None and proposal.header.digest == query.block_digest:
+        _lease_generation(replica, CURRENT_GENERATION, query.height)
+        return proposal
+    for index, generation in reversed(list(enumerate(tree.retained_generations))):
         chain = generation.blocks
         position = query.height - chain[0].header.height if chain else -1
         if 0 <= position < len(chain) and chain[position].header.digest == query.block_digest:
             _lease_generation(replica, index, query.height)
             return chain[position]
     # Nodes that lag together have different parts of their gap.
-    orphans = replica.orphans.certified + replica.orphans.uncertified
+    orphans = replica.orphans.certified + replica.orphans.uncertified if query.size_bytes else ()
     return next((item.proposal for item in orphans if item.digest == query.block_digest), None)
 
 

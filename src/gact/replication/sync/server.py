@@ -11,6 +11,7 @@ from gact.core.environment import NEVER, Register, Slot, Table, Timer
 from gact.core.local import get_maximum, read_exact
 from gact.replication.messages.sync import (
     HEADER_BYTES,
+    BlockQuery,
     ChunkResponse,
     SyncQuery,
     SyncResponse,
@@ -20,6 +21,7 @@ from gact.replication.sync.answers import Answer, Query, answer_query, renew_ite
 from gact.replication.sync.state import MAX_QUERY_COUNT
 
 _MAX_BYTES_PER_S = 256_000_000  # encoding and hashing this takes a quarter of the node's core
+_MIN_WORK_US, _ENCODED_BYTES_PER_US = 200, 1_000  # likewise, for a step and for a copy
 _EGRESS_DIVISOR = 2
 _LEADER_DIVISOR = 4
 _MEMBER_DIVISOR = 2
@@ -83,9 +85,18 @@ def _send_answer(replica: Replica, member: int, query: Query) -> None:
     if environment.node_id == replica.entry.leader:
         rate //= _LEADER_DIVISOR
     cost_us = _estimate_size_bytes(answer) * 1_000_000 // max(1, rate)
+    cost_us = max(cost_us, _estimate_work_us(replica, query, answer))
     environment[_FREE_TIME] = get_maximum(environment[_FREE_TIME], environment.now_us) + cost_us
     start_us = get_maximum(environment.load_value(_MEMBER_FREE_TIMES, member), environment.now_us)
     environment.store_value(_MEMBER_FREE_TIMES, member, start_us + cost_us * _MEMBER_DIVISOR)
+
+
+def _estimate_work_us(replica: Replica, query: Query, answer: Answer) -> int:
+    """A range of a payload needs the encoding of whole requests, up to one at each end."""
+    if not (isinstance(query, BlockQuery) and isinstance(answer, ChunkResponse)):
+        return _MIN_WORK_US
+    encoded_bytes = min(answer.total_bytes, 2 * replica.config.max_run_bytes)
+    return _MIN_WORK_US + encoded_bytes // _ENCODED_BYTES_PER_US
 
 
 def _estimate_size_bytes(answer: Answer) -> int:
