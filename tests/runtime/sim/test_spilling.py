@@ -38,6 +38,29 @@ def test_nodes_at_different_heights_hold_little_memory_and_recover_unchanged(
         assert item.run_to_end().trace.digest == expected_digest
 
 
+def test_snapshot_that_many_nodes_have_fetched_is_spilled_once(tmp_path, monkeypatch):
+    load = {"rate_per_s": 40, "command_size_bytes": 30_000, "key_count": 50, "read_fraction": 0}
+    spec = build_spec(
+        duration_s=40,
+        cluster={"node_count": 31, "snapshot_interval_bytes": 4 << 20},
+        load=LIGHT_LOAD | load,
+        faults=[
+            {"kind": "partition", "nodes": "0-9", "window_s": window_s}
+            for window_s in ([1, 14], [16, 39])
+        ],
+    )
+    monkeypatch.setattr(spilling, "MAX_RESIDENT_BYTES", 0)
+    stored, store_bytes = [], spilling._SpillFile.store_bytes
+    monkeypatch.setattr(
+        spilling._SpillFile,
+        "store_bytes",
+        lambda file, data: stored.append(data) or store_bytes(file, data),
+    )
+    SimRun(spec, tmp_path).simulation.run_until(38_000_000)
+    large_chunks = [data for data in stored if len(data) > 100_000]
+    assert 0 < len(large_chunks) == len(set(large_chunks))
+
+
 def test_old_read_results_take_no_memory_and_change_nothing(tmp_path):
     """Gets return 50 MB in all, and no snapshot is taken."""
     load = {"rate_per_s": 42, "command_size_bytes": 30_000, "key_count": 2, "read_fraction": 0.95}

@@ -7,7 +7,7 @@ from gact.faults.windows import iterate_single_faults
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import SIGNAL_KINDS
 
-_FILE_BYTES = 256 << 20  # a file is deleted only with its last value
+_FILE_BYTES = 16 << 20  # a file is deleted only with its last value
 _MAX_RESIDENT_BYTES = 128 << 20
 _READ_COMMAND_BYTES = 20
 

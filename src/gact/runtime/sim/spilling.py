@@ -22,7 +22,7 @@ MIN_RESIDENT_SNAPSHOT_COUNT = 2
 MAX_RESIDENT_BYTES = 128 << 20
 """Further snapshots stay in memory while they and their logs fit into this."""
 
-_FILE_BYTES = 256 << 20
+_FILE_BYTES = 16 << 20  # a file that has this many takes no further snapshot
 
 
 class _SpillFile:
@@ -93,15 +93,18 @@ class Spiller:
         """`objects` are the nodes' messages and disk operations."""
         checkpoints = [item.checkpoint for item in objects if type(item) is SaveCheckpoint]
         min_height = self._find_resident_height(checkpoints)
-        for checkpoint in checkpoints:
-            snapshot = checkpoint.snapshot
-            if snapshot.height < min_height:
-                CHECKPOINT_EXTENTS.discard_value(checkpoint)
-                if type(snapshot.chunks) is tuple:
-                    chunks = SpilledChunks(map(self._store_bytes, snapshot.chunks))
-                    force_setattr(snapshot, "chunks", chunks)
-                elif isinstance(snapshot.chunks, SpilledChunks):
-                    snapshot.chunks.loaded = None
+        old = [item for item in checkpoints if item.snapshot.height < min_height]
+        # Each node that has fetched a snapshot has its own object for it.
+        spilled: dict[tuple[bytes, ...], SpilledChunks] = {}
+        for checkpoint in old:
+            CHECKPOINT_EXTENTS.discard_value(checkpoint)
+            if isinstance(chunks := checkpoint.snapshot.chunks, SpilledChunks):
+                chunks.loaded, spilled[checkpoint.snapshot.chunk_digests] = None, chunks
+        for snapshot in [item.snapshot for item in old]:
+            if type(snapshot.chunks) is tuple:
+                if snapshot.chunk_digests not in spilled:
+                    spilled[snapshot.chunk_digests] = self._store_chunks(snapshot.chunks)
+                force_setattr(snapshot, "chunks", spilled[snapshot.chunk_digests])
 
     def _find_resident_height(self, checkpoints: list[Checkpoint]) -> int:
         """Return the height of the oldest snapshot that stays in memory, or 0 if all do."""
@@ -115,7 +118,7 @@ class Spiller:
                 return heights[index - 1]
         return 0
 
-    def _store_bytes(self, data: bytes) -> bytes:
+    def _store_chunks(self, chunks: Iterable[bytes]) -> SpilledChunks:
         if self._file is None or self._file.size_bytes >= _FILE_BYTES:
             self._file = _SpillFile(self._directory)
-        return self._file.store_bytes(data)
+        return SpilledChunks(map(self._file.store_bytes, chunks))
