@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from gact.consensus.simplex import safety_rules
+from gact.consensus.simplex import collector, commits, safety_rules
 from gact.consensus.simplex.protocol import Simplex
 from gact.consensus.simplex.safety_rules import SimplexSafetyState
 from gact.core.effects import Send
@@ -17,6 +17,21 @@ def commit_on_a_qc(patch):
     patch.setattr(Simplex, "find_commit", find_commit)
     patch.setattr(Simplex, "select_commit_qc", lambda *arguments: None)
     patch.setattr(blocks, "MAX_UNCOMMITTED_DEPTH", 1000)  # no header shows a commit
+
+
+def commit_without_the_last_finalize_vote(patch):
+    """The leader commits one vote too early, and still collects and broadcasts the commit QC."""
+    original = collector._add_vote
+
+    def add_vote(replica, index, vote):
+        qc = replica.protocol_state.open_qcs[index]
+        commit_qc = original(replica, index, vote)
+        vote_count = replica.environment[collector._VOTES[index].sender_count]
+        if vote_count == replica.config.quorum - 1:
+            commits._try_commit(replica, qc)
+        return commit_qc
+
+    patch.setattr(collector, "_add_vote", add_vote)
 
 
 def finalize_after_a_timeout(patch):

@@ -15,6 +15,19 @@ CASES = {
         "agreement",
         "finalize votes; the quorum is 3",
     ),
+    # Each block of these two gets its quorum after the commit.
+    "commit-on-a-punctual-qc": (
+        injected_simplex.commit_on_a_qc,
+        {},
+        "agreement",
+        "when it had at most 0 finalize votes",
+    ),
+    "commit-without-the-last-finalize-vote": (
+        injected_simplex.commit_without_the_last_finalize_vote,
+        inject_fault("slow_disk", "0-1", delay_ms=40),
+        "agreement",
+        "when it had at most 2 finalize votes",
+    ),
     "finalize-after-a-timeout": (
         injected_simplex.finalize_after_a_timeout,
         LATE_QCS,

@@ -283,7 +283,7 @@ class SentPieces(Stored, frozen=True, tag=21):
 
 
 class SentFinalizeVote(Stored, frozen=True, tag=22):
-    """The runtime released a finalize vote. Value: 0."""
+    """The runtime released a finalize vote. Value: the experiment time."""
 
     round: Integer
     block_digest: bytes

@@ -76,7 +76,7 @@ class Recorder(ABC):
         """`log_records` are those that a completed fsync made durable."""
         self.record_entry(node, conversion.convert_log_records(log_records), 0)
 
-    def record_sent(self, node: int, message: Message) -> bool:
+    def record_sent(self, node: int, time_us: int, message: Message) -> bool:
         """Call this when any message leaves the node. Return whether it was recorded."""
         entry, author = conversion.convert_sent_message(message)
         if entry is None or author not in (NO_NODE, node):
@@ -85,7 +85,7 @@ class Recorder(ABC):
             if self._last_sent.get((node, type(entry))) == entry:
                 return False
             self._last_sent[node, type(entry)] = entry
-        self.record_entry(node, entry, 0)
+        self.record_entry(node, entry, time_us if isinstance(entry, SentFinalizeVote) else 0)
         return True
 
     def record_payload(self, node: int, relays: tuple[int, ...], message: Proposal | Piece) -> None:

@@ -34,7 +34,7 @@ SYNCED_VOTE = [Persist("record", sync=True), Send(1, VOTE)]
 class ScriptedProcess:
     def __init__(self, run_directory, stops_on_conflict=False):
         self.io, self.conditions = Mock(), FaultConditions()
-        self.io.journal.record_sent = lambda node, message: (
+        self.io.journal.record_sent = lambda node, time_us, message: (
             message == VOTE and self.io.journal.record_vote()
         )
         self.node = Mock(deadline_us=NEVER, start=lambda *_: [])

@@ -251,7 +251,7 @@ class NodeDriver:
             self._transmit_packet(*action)
 
     def _transmit_packet(self, destinations: Sequence[int], packet: Packet) -> None:
-        if self._journal.record_sent(self._node_id, packet.message):
+        if self._journal.record_sent(self._node_id, self._clock.get_time_us(), packet.message):
             self._journal.flush()
         for destination in destinations:
             if destination == self._node_id:

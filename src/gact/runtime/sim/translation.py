@@ -12,6 +12,7 @@ from gact.evidence.entries import (
     RecordedEvent,
     RecordedOutcome,
     SelectedSource,
+    SentFinalizeVote,
     SentProposal,
     SentQuery,
     SentTimeout,
@@ -97,7 +98,8 @@ class Translator:
         elif isinstance(entry, SentTimeout):
             self.words += (layout.TRACE_TIMEOUT, entry_id, entry.round, 0)
         else:
-            self.words += (layout.TRACE_VOTE, entry_id, self._costs.vote_us, 0)
+            is_timed = int(isinstance(entry, SentFinalizeVote))
+            self.words += (layout.TRACE_VOTE, entry_id, self._costs.vote_us, is_timed)
 
     def _trace_query(self, message: Message, recipients: Iterable[int], flag: int = 1) -> None:
         """`flag` is a local integer, and 0 if `message` is not sent."""

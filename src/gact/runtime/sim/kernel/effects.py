@@ -69,7 +69,7 @@ def perform_effects(arrays: Arrays, state: int, effects: IntArray, start: int, s
                 processes.add_trace_row(arrays, node, first, 0)
         elif code == layout.TRACE_VOTE:
             charge_cpu(arrays, node, second)
-            processes.add_trace_row(arrays, node, first, 0)
+            processes.add_trace_row(arrays, node, first, process.clock_us * third)
         elif code == layout.TRACE_TIMEOUT:
             if process.timeout_key != second:
                 process.timeout_key = second

@@ -103,7 +103,7 @@ WAITS_FOR_SYNC = 32
     SEND_RANGE,  # an array of nodes, start, stop
     SELECT_SKIPPED,  # -, two nodes that get no copy
     TRACE_PROPOSAL,  # entry, key, proposer; only if the node is the proposer and the key is new
-    TRACE_VOTE,  # entry, microseconds of work
+    TRACE_VOTE,  # entry, microseconds of work, whether its value is the time
     TRACE_TIMEOUT,  # entry, key; only if the key is new
     APPEND_PROPOSAL,  # disk operation, height, bytes
     WRITE_DISK,  # disk operation, its kind, height
