@@ -5,7 +5,7 @@ LOCK := $(BIN)/uv pip compile pyproject.toml --quiet --universal --python-versio
 	--no-annotate --custom-compile-command "make lock"
 # Expanded in the recipe, once gact is installed. Unlike nproc, it respects a container's quota.
 CORE_COUNT = $(shell $(BIN)/python -c 'import gact.system as s; print(s.count_available_cores())')
-PYTEST := $(BIN)/pytest --quiet
+PYTEST := $(BIN)/pytest --quiet --no-loadscope-reorder
 CLUSTER_TESTS := tests/cli tests/compatibility tests/standing
 DEMO_OUTPUT := results/demo-$(shell date +%Y%m%d-%H%M%S)
 

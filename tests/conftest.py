@@ -10,6 +10,8 @@ from gact.core.views import ProtocolName
 os.environ.setdefault("POLARS_MAX_THREADS", "1")
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
+LONG_DIRECTORIES = ("verification", "verdict", "search", "explain", "explore", "campaign")
+
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
 
@@ -21,7 +23,12 @@ def protocol(request):
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """For `--dist loadgroup`: only the tests of a file that share a fixture share a worker."""
+    """For `--dist loadgroup`: only the tests of a file that share a fixture share a worker.
+
+    The directories with the longest tests start first, so that the run has no serial tail.
+    """
+    ranks = {name: rank for rank, name in enumerate(LONG_DIRECTORIES)}
+    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
     for item in items:
         definitions = (stack[-1] for stack in item._fixtureinfo.name2fixturedefs.values())
         if any(

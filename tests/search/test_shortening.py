@@ -1,6 +1,8 @@
+from bisect import bisect
+
 import pytest
 
-from gact.search.shortening import cut_excerpt, shorten_scenario
+from gact.search.shortening import crop_scenario, cut_excerpt, shorten_scenario
 from gact.spec.loading import build_experiment
 
 
@@ -59,3 +61,18 @@ def test_excerpt_has_the_drawn_windows_around_the_selected_entry():
     assert sorted(actual) == sorted(expected)
     assert (excerpt.duration_s, len(actual) > 40) == (40, True)
     assert [fault.window_s for fault in excerpt.faults if fault.follow_leader] == [(14, 19)]
+
+
+def test_excerpt_plays_its_own_part_of_a_rate_file(tmp_path):
+    rows = (f"{second},{900 if 120 <= second < 125 else 100}\n" for second in range(200))
+    (tmp_path / "rates.csv").write_text("time_s,rate_per_s\n" + "".join(rows))
+    spec = build_experiment({"duration_s": 200, "load": {"rate_file": "rates.csv"}}, "", tmp_path)
+
+    def get_rate(spec, time_s):
+        times_s, multipliers = spec.load.list_rate_segments(spec.duration_s)
+        return spec.load.rate_per_s * multipliers[bisect(times_s, time_s) - 1]
+
+    excerpt = crop_scenario(spec, 110, 30)
+    rates = [get_rate(excerpt, second + 0.5) for second in range(30)]
+    assert rates == pytest.approx([get_rate(spec, second + 110.5) for second in range(30)])
+    assert max(rates) == pytest.approx(9 * min(rates))

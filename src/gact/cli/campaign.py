@@ -63,6 +63,10 @@ def run_campaign_file(
     explanation_count: Annotated[
         int, typer.Option("--explain", min=0, metavar="N", help="Explain the N worst harms.")
     ] = 3,
+    confirmation_count: Annotated[
+        int,
+        typer.Option("--confirm", min=0, metavar="N", help="Repeat the N worst harms live."),
+    ] = 0,
 ) -> None:
     """Run many experiments, or resume them.
 
@@ -81,6 +85,7 @@ def run_campaign_file(
         print_capacity_warnings,
         print_summary,
     )
+    from gact.cli.confirm import confirm_worst_harms
     from gact.cli.gate import exit_on_failures
     from gact.cli.progress import show_progress
     from gact.report.explanations import MAX_EXPLANATION_S, explain_worst_harms
@@ -136,6 +141,9 @@ def run_campaign_file(
             )
             for note in notes:
                 display.print_line(f"note: {note}")
+    if summary.harmed and confirmation_count:
+        outcomes = outcome_set.outcomes
+        confirm_worst_harms(outcomes, confirmation_count, ray_address, end_s=end_s - report_s)
     report_path = write_report(output_directory, outcome_set)  # first: stdout may be closed
     summarize_night(output_directory, outcome_set)
     cases = list_gate_cases(outcome_set, min_advised_fraction)

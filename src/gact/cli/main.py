@@ -17,6 +17,7 @@ from gact.cli import (
     check,
     client,
     cluster,
+    confirm,
     examples,
     explain,
     explore,
@@ -56,6 +57,7 @@ app.command("trend")(trend.show_trend)
 app.command("prune")(prune.prune_evidence)
 app.command("search")(search.search_advice)
 app.command("explain")(explain.explain_experiment)
+app.command("confirm")(confirm.confirm_results)
 app.command("export")(export.export_results)
 app.command("explore")(explore.explore_schedules)
 app.command("shrink")(explore.shrink_run)

@@ -17,6 +17,7 @@ from gact.campaign.analysis.untested import list_untested_reasons
 from gact.campaign.outcomes import ExperimentOutcome, OutcomeSet, read_outcomes
 from gact.campaign.summary import summarize_outcomes
 from gact.checks.results import RECOVERY_METRICS
+from gact.confirm.results import read_confirmation
 from gact.explain.results import read_explanation
 from gact.report.commands import format_shell_path, format_trace_arguments, rank_differences
 from gact.report.designs import compare_designs, list_baseline_keys, list_contrasts_by_baseline
@@ -191,6 +192,7 @@ def create_environment(labels: dict[str, Labels]) -> jinja2.Environment:
         trade_off_svg=render_figure,
         trade_off_csv=format_figure_csv,
         explanation=lambda outcome: read_explanation(outcome.directory, outcome.verdict),
+        confirmation=lambda outcome: read_confirmation(outcome.directory, outcome.verdict),
         failed_promises=Verdict.list_failed_promises,
     )
     environment.globals.update(

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from gact.faults.windows import iterate_single_behaviors, iterate_single_faults
 from gact.spec.experiment import ExperimentSpec
 from gact.spec.faults import ByzantineSpec, FaultSpec
-from gact.spec.load import BurstSpec
+from gact.spec.load import BurstSpec, LoadSpec
 from gact.spec.schema import validate_table
 
 _MIN_INTERVAL_TIMEOUT_COUNT = 6
@@ -25,14 +25,15 @@ _EntryT = TypeVar("_EntryT", FaultSpec, ByzantineSpec, BurstSpec)
 def cut_excerpt(
     spec: ExperimentSpec, focus_fraction: float, lead_s: float, duration_s: float
 ) -> ExperimentSpec:
-    """Keep `duration_s`, from `lead_s` before the transition that `focus_fraction` selects.
-
-    A disturbance that is active at the excerpt's start begins at time 0.
-    """
+    """Keep `duration_s`, from `lead_s` before the transition that `focus_fraction` selects."""
     if duration_s >= spec.duration_s:
         return spec
     start_s = _select_transition_s(spec, focus_fraction) - lead_s
-    start_s = min(max(0.0, start_s), spec.duration_s - duration_s)
+    return crop_scenario(spec, min(max(0.0, start_s), spec.duration_s - duration_s), duration_s)
+
+
+def crop_scenario(spec: ExperimentSpec, start_s: float, duration_s: float) -> ExperimentSpec:
+    """A disturbance that is active at `start_s` begins at time 0."""
 
     def crop_entries(entries: Iterable[_EntryT]) -> tuple[_EntryT, ...]:
         cropped = []
@@ -43,10 +44,24 @@ def cut_excerpt(
         return tuple(cropped)
 
     bursts = crop_entries(_list_single_bursts(spec, spec.load.bursts))
+    load = replace(_crop_rate_file(spec, start_s, duration_s), bursts=bursts)
     faults = crop_entries(iterate_single_faults(spec))
     return _replace_schedule(
-        spec, duration_s, bursts, faults, crop_entries(iterate_single_behaviors(spec))
+        spec, duration_s, load, faults, crop_entries(iterate_single_behaviors(spec))
     )
+
+
+def _crop_rate_file(spec: ExperimentSpec, start_s: float, duration_s: float) -> LoadSpec:
+    """`rate_per_s` is the mean over the part that plays, so it changes with that part."""
+    load = spec.load
+    if not load.rate_file:
+        return load
+    times_s, multipliers = replace(load, bursts=()).list_rate_segments(spec.duration_s)
+    mean = np.diff(np.clip(times_s, start_s, start_s + duration_s)) @ multipliers / duration_s
+    if not mean:
+        return replace(load, rate_file=None, rate_per_s=0)
+    rate_start_s = load.rate_start_s + start_s * load.rate_speedup
+    return replace(load, rate_start_s=rate_start_s, rate_per_s=float(mean * load.rate_per_s))
 
 
 def _select_transition_s(spec: ExperimentSpec, fraction: float) -> float:
@@ -102,10 +117,13 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
     duration_s = map_time(spec.duration_s)
     if duration_s >= spec.duration_s:
         return spec
+    load = replace(spec.load, bursts=map_entries(bursts, frequent_bursts))
+    if load.rate_file:  # it plays faster
+        load = replace(load, rate_speedup=load.rate_speedup * spec.duration_s / duration_s)
     return _replace_schedule(
         spec,
         duration_s,
-        map_entries(bursts, frequent_bursts),
+        load,
         map_entries(faults, frequent_faults),
         map_entries(behaviors, frequent_behaviors),
     )
@@ -114,14 +132,11 @@ def shorten_scenario(spec: ExperimentSpec, target_duration_s: float) -> Experime
 def _replace_schedule(
     spec: ExperimentSpec,
     duration_s: float,
-    bursts: tuple[BurstSpec, ...],
+    load: LoadSpec,
     faults: tuple[FaultSpec, ...],
     behaviors: tuple[ByzantineSpec, ...],
 ) -> ExperimentSpec:
-    """A `rate_file` plays faster. Return `spec` if the result exceeds a limit, as on bursts."""
-    load = replace(spec.load, bursts=bursts)
-    if load.rate_file:
-        load = replace(load, rate_speedup=load.rate_speedup * spec.duration_s / duration_s)
+    """Return `spec` if the result exceeds a limit, as on bursts."""
     result = replace(spec, duration_s=duration_s, load=load, faults=faults, byzantine=behaviors)
     try:
         validate_table(msgspec.json.decode(msgspec.json.encode(result), type=ExperimentSpec))

@@ -1,0 +1,26 @@
+# Confirming a simulated harm on live nodes
+
+## The problem
+
+A simulated harm is only as true as the model of the hardware and the network. Checking one by hand meant editing the experiment down to
+a size and a length that a machine can run, and took 415 s for a scenario of 35 s.
+
+## Options
+
+| Option | Why it was or was not taken |
+|---|---|
+| Run the ordinary verdict live on an excerpt | It needs 3 to 5 pairs in turn, and its random leader orders miss a harm that needs a faulty leader. Not built. |
+| Start live nodes from a simulated checkpoint | It would keep the budgets and the advisor's state, but a simulated node has no real keys, log or sockets. Not built. |
+| `gact shrink`, then a live run | Each reduction needs a whole verdict, and the minimum may have another cause. Not built. |
+| **Simulate an excerpt in many draws, and run losing draws live** | Both runtimes derive the leader order from the seed, and rounds follow the clock, so a draw carries over. |
+
+## The rule
+
+- A stand-alone excerpt has full budgets and a new advisor, so it can lack the harm. The simulator checks each excerpt before any live
+  run, with a sign test at 2% over 6, 16 or 48 pairs. The lead-in triples until the harm shows.
+- Each draw moves the excerpt's start within one cycle of views. With a fixed start, a fault would always meet the same round, such as
+  that of a reserved view.
+- The draws are selected for their loss, so two live losses show that the mechanism is real. They do not estimate its probability; the
+  verdict has done that.
+- Live timing can undo the selection. A rejection therefore has to hold even if the live draws were random ones.
+- A saturated or void live run decides nothing. The case shrinks to about four ninths of its nodes, and is simulated again.

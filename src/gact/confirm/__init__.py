@@ -1,0 +1,1 @@
+"""Repeats the episode of a simulated harm on live nodes."""

@@ -1,0 +1,70 @@
+import json
+
+import pytest
+
+from tests.campaign.support import run_gact
+
+SCENARIO = """
+duration_s = 30
+drain_timeout_s = 2
+cluster = { node_count = 7, min_round_interval_ms = 100, base_timeout_ms = 500 }
+load.rate_per_s = 500
+guard.level = "off"
+"""
+LONG_TIMEOUT = """
+advisor = { kind = "scripted", phases = [{ timeout_ms = 2500 }] }
+faults = [{ kind = "crash", nodes = "leader", window_s = [20, 24] }]
+"""
+# A round takes over 250 ms only with these disks.
+INVENTED = """
+hardware.disk = { fsync_p50_ms = 120, fsync_p99_ms = 125, fsync_p999_ms = 130 }
+advisor = { kind = "scripted", phases = [{ timeout_ms = 250, window_s = [20, 24] }] }
+"""
+
+
+def run_simulation(directory, text):
+    (directory / "spec.toml").write_text(text)
+    run_gact("run", directory / "spec.toml", "--runtime", "sim", "--output", directory / "result")
+    return directory / "result"
+
+
+@pytest.mark.live
+def test_campaign_confirms_its_worst_harm_on_live_nodes(tmp_path):
+    (tmp_path / "spec.toml").write_text(SCENARIO + LONG_TIMEOUT)
+    (tmp_path / "night.toml").write_text('runtime = "sim"\n[[experiments]]\nfile = "spec.toml"')
+    output = tmp_path / "night"
+    run_gact("campaign", tmp_path / "night.toml", "-o", output, "--confirm", "1", "--explain", "0")
+    [path] = output.glob("experiments/*/confirmation/confirmation.json")
+    confirmation = json.loads(path.read_text())
+    assert confirmation["status"] == "confirmed", confirmation
+    assert confirmation["case"]["excerpt_s"][0] > 10
+    assert confirmation["summary"] in (output / "report.html").read_text()
+    pair_directory = path.parent / confirmation["pairs"][0]["directory"]
+    assert json.loads((pair_directory / "advised/manifest.json").read_text())["runtime"] == "live"
+    run_gact("check", path.parent.parent)
+
+
+@pytest.mark.live
+def test_harm_that_a_wrong_hardware_model_invents_is_rejected(tmp_path):
+    directory = run_simulation(tmp_path, SCENARIO + INVENTED)
+    output = run_gact("confirm", directory, "--max-nodes", "4").stdout
+    assert "rejected: Live nodes do not show the harm" in output
+    assert "the case was shrunk from 7 nodes" in output
+    assert "only the simulator applies [hardware]" in output
+
+
+def test_excerpt_that_is_too_long_names_the_option(tmp_path):
+    directory = run_simulation(tmp_path, SCENARIO + LONG_TIMEOUT)
+    options = "--json", "--max-duration", "2", "--output", tmp_path / "elsewhere"
+    confirmation = json.loads(run_gact("confirm", directory, *options).stdout)
+    assert (confirmation["status"], confirmation["pairs"]) == ("inconclusive", [])
+    assert "--max-duration" in confirmation["summary"]
+    assert not (directory / "confirmation").exists()
+    result = run_gact("confirm", directory, "--metric", "agreement", exit_status=2)
+    assert "max_commit_gap_ms" in result.stderr
+
+
+def test_experiment_without_a_harm_starts_no_run(tmp_path):
+    directory = run_simulation(tmp_path, SCENARIO)
+    assert "no harm to confirm" in run_gact("confirm", directory).stdout
+    assert not (directory / "confirmation").exists()
