@@ -12,7 +12,7 @@ from gact.consensus.safety_rules import sign_signal
 from gact.core.effects import Multicast, Send, TraceEvent
 from gact.core.environment import LONG_AGO, NEVER, Register, Timer
 from gact.core.local import flag_less, get_maximum, get_minimum, select_value
-from gact.core.local_parameters import TIMEOUT_MS, get_binding_timeout_us
+from gact.core.local_parameters import TIMEOUT_MS, get_binding_timeout_us, get_signal_timeout_us
 from gact.replication.messages.blocks import Header
 from gact.replication.messages.rounds import Timeout, TimeoutSignal, Vote
 from gact.replication.replica import PacemakerState, Replica
@@ -42,11 +42,12 @@ def start_round(replica: Replica, is_new_view: bool) -> None:
         return
     replica.pacemaker = PacemakerState(state.header)
     environment[_NEXT_START] = start_us + interval_us
+    signal_us = get_signal_timeout_us(environment)
     environment[RESEND_TIMER] = (
-        start_us + get_minimum(timeout_us, binding_us) // 3 if is_new_view else NEVER
+        start_us + get_minimum(signal_us, binding_us) // 3 if is_new_view else NEVER
     )
-    is_shortened = flag_less(timeout_us, binding_us)
-    environment[SIGNAL_TIMER] = select_value(is_shortened, start_us + timeout_us, NEVER)
+    is_shortened = flag_less(signal_us, binding_us)
+    environment[SIGNAL_TIMER] = select_value(is_shortened, start_us + signal_us, NEVER)
 
 
 def record_heartbeat(replica: Replica) -> None:

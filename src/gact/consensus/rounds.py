@@ -128,8 +128,18 @@ def _update_parameters(
     is_forced: bool = False,
 ) -> None:
     header, is_caught_up = replica.pacemaker.header, replica.restart.is_caught_up
+    was_abstaining = (
+        replica.restart.nonce is not None or previous.round <= replica.restart.hold_round
+    )
     observation = replica.shared.build_observation(
-        trigger, replica.entry, previous, replica.tree, header, is_caught_up, is_forced
+        trigger,
+        replica.entry,
+        previous,
+        replica.tree,
+        header,
+        is_caught_up,
+        is_forced,
+        was_abstaining,
     )
     backlog, delays = measure_backlog(replica.environment), sources.list_peer_delays(replica)
     replica.update_parameters(observation, (round_us, view_us, *backlog, *delays))

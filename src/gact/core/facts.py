@@ -43,3 +43,4 @@ class Facts(Struct, frozen=True, kw_only=True, gc=False):
     is_view_ended_early: bool = False
     # For a round's first "timeout": the node ran over a quarter of its timeout late.
     is_timer_late: bool = False
+    was_abstaining: bool = False  # in the previous round, after a restart

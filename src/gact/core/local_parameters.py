@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from gact.core.config import NO_NODE
 from gact.core.environment import Environment, Register, Variable
-from gact.core.local import flag_less, get_maximum, select_value
+from gact.core.local import flag_less, get_maximum, get_minimum, select_value
 from gact.core.parameters import UNLIMITED_BYTES, Parameters
 from gact.core.structs import add_hint_attributes, list_trace_attributes
 
@@ -18,9 +18,11 @@ MAX_LOCAL_PEER_COUNT = 32
 
 TIMEOUT_MS = Register("timeout_ms")
 BINDING_TIMEOUT_MS = Register("binding_timeout_ms")
+SIGNAL_TIMEOUT_MS = Register("signal_timeout_ms")
 BATCH_LIMIT = Register("batch_limit")
 WINDOW_BYTES = Register("window_bytes", UNLIMITED_BYTES)
-_NUMBERS = TIMEOUT_MS, BINDING_TIMEOUT_MS, BATCH_LIMIT, WINDOW_BYTES  # named as in `Parameters`
+# These are named as in `Parameters`.
+_NUMBERS = TIMEOUT_MS, BINDING_TIMEOUT_MS, SIGNAL_TIMEOUT_MS, BATCH_LIMIT, WINDOW_BYTES
 _PEERS = tuple(Register(f"peer_{index}") for index in range(MAX_LOCAL_PEER_COUNT))
 _REGISTERS = _NUMBERS + _PEERS
 
@@ -84,3 +86,10 @@ def get_binding_timeout_us(environment: Environment) -> int:
     binding_ms = environment[BINDING_TIMEOUT_MS]
     timeout_ms = select_value(flag_less(0, binding_ms), binding_ms, environment[TIMEOUT_MS])
     return get_maximum(timeout_ms, 1) * 1_000
+
+
+def get_signal_timeout_us(environment: Environment) -> int:
+    """Return when the node signals, provided that this is before the binding timeout."""
+    timeout_ms, signal_ms = environment[TIMEOUT_MS], environment[SIGNAL_TIMEOUT_MS]
+    signal_ms = select_value(flag_less(0, signal_ms), signal_ms, timeout_ms)
+    return get_maximum(get_minimum(timeout_ms, signal_ms), 1) * 1_000

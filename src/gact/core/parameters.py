@@ -76,6 +76,7 @@ class NodeObservation(Struct, frozen=True, cache_hash=True, array_like=True, gc=
     is_block_advised: bool = False  # its proposer is not the baseline leader of its view
     block_wait_counts: WaitCounts = ()
     recent_voters: bytes = b""  # the signers of the known QCs of the last VOTER_ROUND_COUNT rounds
+    was_abstaining: bool = False  # in the previous round, after a restart
 
 
 @add_hint_attributes(lambda field: list_trace_attributes(field)[:1])
@@ -93,3 +94,5 @@ class Parameters(Struct, frozen=True, gc=False):
     # If positive, it ends the view instead of `timeout_ms`. A shorter `timeout_ms` then only causes
     # a signal, and a longer one limits how far the leader's heartbeats extend the round.
     binding_timeout_ms: int = 0
+    # If positive, the node signals after it at the latest. The traced round times determine it.
+    signal_timeout_ms: int = 0

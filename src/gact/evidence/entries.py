@@ -65,6 +65,7 @@ class Observation(Stored, frozen=True, tag=2):
     is_block_advised: bool = False
     block_session_counts: bytes = b""
     block_wait_counts: Annotated[tuple[_WaitRow, ...], Meta(max_length=16)] = ()
+    was_abstaining: bool = False
 
 
 class HintRecord(Stored, frozen=True):

@@ -105,6 +105,7 @@ def measure_interval(
         round_sample=sample,
         slow_round_ms=coarse.slow_round_ms,
         longest_round_ms=int(longest_ms) if policy.has_plugins else longest_ms,
+        was_abstaining=observation.was_abstaining,
         is_timer_late=observation.trigger == "timeout" != usage.trigger
         and bool(4 * observation.previous_round_us > 5 * timer_us),
         is_view_ended_early=observation.is_timeout_forced

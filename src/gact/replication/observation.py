@@ -23,6 +23,7 @@ def build_shared_observation(
     header: Header,
     is_caught_up: bool,
     is_forced: bool,
+    was_abstaining: bool,
 ) -> NodeObservation:
     """Each local integer is 0. `header` is the highest that has arrived."""
     committed, has_header = tree.committed.header, header.round == previous.round
@@ -60,6 +61,7 @@ def build_shared_observation(
         previous_block_bytes=header.payload_bytes if has_header else -1,
         was_previous_block_full=has_header and header.is_full,
         is_timeout_forced=is_forced,
+        was_abstaining=was_abstaining,
         block_round=committed.round,
         is_block_advised=committed.proposer not in (baseline_leader, NO_NODE)
         and not schedule.is_substitute(committed.parent_qc.nominee),

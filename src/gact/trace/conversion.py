@@ -99,6 +99,7 @@ def list_decision_records(decision: records.Decision, has_backlog: bool) -> list
         observation.is_block_advised,
         observation.block_session_counts,
         observation.block_wait_counts,
+        observation.was_abstaining,
     )
     rows += (
         (entry, observation.time_us),
@@ -131,7 +132,8 @@ def _extract_words(decision: records.Decision) -> tuple[Parameters, list[tuple[E
 
 
 def convert_outcome(outcome: records.Outcome) -> RecordedOutcome:
-    baseline = outcome.baseline
+    baseline, parameters = outcome.baseline, asdict(outcome.parameters)
+    del parameters["signal_timeout_ms"]
     return RecordedOutcome(
         hints=tuple(
             [HintRecord(hint.raw, hint.verdict, hint.rules) for hint in outcome.hint_decisions]
@@ -145,7 +147,7 @@ def convert_outcome(outcome: records.Outcome) -> RecordedOutcome:
         baseline_window_bytes=baseline.window_bytes,
         silent_nodes=outcome.silent_nodes,
         excess_packs=outcome.excess_packs,
-        **asdict(outcome.parameters),
+        **parameters,
         **{field.baseline_name: getattr(baseline, field.name) for field in NUMBER_FIELDS},
     )
 

@@ -224,7 +224,8 @@ def _combine_columns(columns: Sequence[NDArray[Any]]) -> IntArray:
 
 def _build_parameters(outcome: RecordedOutcome) -> tuple[Parameters, Parameters]:
     """Return those in force, and the baseline's."""
-    parameters = Parameters(*(getattr(outcome, name) for name in Parameters.__struct_fields__))
+    names = (name for name in Parameters.__struct_fields__ if name != "signal_timeout_ms")
+    parameters = Parameters(**{name: getattr(outcome, name) for name in names})
     values = {field.name: getattr(outcome, field.baseline_name) for field in NUMBER_FIELDS}
     baseline = Parameters(0, 0, NO_NODE, (), outcome.baseline_window_bytes)
     return parameters, replace(baseline, **values)
