@@ -53,6 +53,17 @@ At first such a run only got a warning, and its late hints were applied. Two rem
 | Use the real time of a slow call | A stalled host would change the trace, so results would depend on the workers |
 | Void the run | Chosen. A result stays repeatable, or does not exist, and the message names the key to set |
 
-The run is void after eight calls in a row that exceed both the advice deadline and three times their modelled latency. A share
-of slow calls was rejected as the rule, because two stalls of a busy host are 4% of a short run. For a shared model the rule uses the
-batch's CPU time divided by its size, since the wall time includes other runs. That is only a lower bound.
+The run is void when eight of its last 64 calls exceed both the advice deadline and three times their modelled latency. A share
+of all calls was rejected as the rule, because two stalls of a busy host are 4% of a short run. A shared model's call is repeated
+alone if the replica's wall time for its batch exceeds the deadline. The wait for a replica does not count.
+
+The first rule asked for eight calls in a row, and used a batch's CPU time divided by its size. An independent test broke it three
+ways. Each model took 250 ms from call 70 of 127 on, against a deadline of 100 ms, and all 429 hints were applied.
+
+| Model | With the first rule | Now |
+|---|---|---|
+| Slow in seven of eight calls | A verdict and a warning | Void |
+| Slow in every second call | A verdict and a warning | Void |
+| A `BatchAdvisor` that waits without CPU time, as for a GPU | A verdict and no warning | Void |
+
+Fewer slow calls still cause only the warning, because one run cannot tell them from stalls of its host.

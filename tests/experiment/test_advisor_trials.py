@@ -176,9 +176,7 @@ LATE_SLOWDOWN = """
 import time, gact
 
 def compute_hint(call_id):
-    end_s = time.process_time() + 0.25 * (70 <= call_id < END_CALL_ID)
-    while time.process_time() < end_s:
-        pass
+    time.sleep(0.25 * (call_id in SLOW_CALL_IDS))  # like a GPU's model, it uses no CPU time
     return {"timeout_ms": 1500}
 
 class Model(gact.Advisor):
@@ -190,22 +188,41 @@ class BatchModel(gact.BatchAdvisor):
         return None
 
     def advise_batch(self, observations, states):
-        return [compute_hint(item.call_id) for item in observations], states
+        return [compute_hint(observations[0].call_id)] * len(observations), states
+
+class ModelWithSlowBatches(BatchModel):
+    def advise_batch(self, observations, states):
+        call_id = observations[0].call_id if len(observations) > 1 else 0
+        return [compute_hint(call_id)] * len(observations), states
 """
 
 
+def run_with_slow_calls(tmp_path, table, call_ids, **keys):
+    (tmp_path / "model.py").write_text(LATE_SLOWDOWN.replace("SLOW_CALL_IDS", repr(call_ids)))
+    table |= {"duration_s": 50, "guard": {"advice_deadline_ms": 200}}
+    return run_experiment(tmp_path, table | {"advisor": table["advisor"] | keys})
+
+
 @pytest.mark.parametrize(
-    "keys", [{"target": "model.py:Model"}, {"target": "model.py:BatchModel", "max_batch_size": 2}]
+    ("call_ids", "keys"),
+    [
+        (range(70, 78), {}),
+        (range(70, 118, 6), {}),
+        (range(70, 78), {"target": "model.py:BatchModel", "max_batch_size": 16}),
+    ],
+    ids=["in-a-row", "every-sixth", "batched"],
 )
-def test_model_that_turns_slow_after_its_trial_gets_no_verdict(tmp_path, table, keys):
-    (tmp_path / "model.py").write_text(LATE_SLOWDOWN.replace("END_CALL_ID", "78"))
-    table |= {"duration_s": 40, "guard": {"advice_deadline_ms": 200}}
-    with pytest.raises(RunError, match="the advisor has turned slow: 8 calls in a row"):
-        run_experiment(tmp_path, table | {"advisor": table["advisor"] | keys})
+def test_model_that_turns_slow_after_its_trial_gets_no_verdict(tmp_path, table, call_ids, keys):
+    with pytest.raises(RunError, match="the advisor has turned slow: 8 of the last 64 calls"):
+        run_with_slow_calls(tmp_path, table, call_ids, **keys)
+
+
+def test_slow_batches_of_quick_calls_do_not_void_the_run(tmp_path, table):
+    keys = {"target": "model.py:ModelWithSlowBatches", "max_batch_size": 2}
+    verdict = run_with_slow_calls(tmp_path, table, range(70, 78), **keys)
+    assert verdict.advisor["call_count"] > 78 and verdict.advisor["underrated_call_count"] < 8
 
 
 def test_few_slow_calls_after_the_trial_cause_a_warning(tmp_path, table):
-    (tmp_path / "model.py").write_text(LATE_SLOWDOWN.replace("END_CALL_ID", "73"))
-    table |= {"duration_s": 40, "guard": {"advice_deadline_ms": 200}}
-    warnings = run_experiment(tmp_path, table).warnings
+    warnings = run_with_slow_calls(tmp_path, table, range(70, 73)).warnings
     assert any("exceeded the advice deadline in wall time" in text for text in warnings)

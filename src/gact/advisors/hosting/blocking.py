@@ -30,7 +30,7 @@ from gact.system import Stopwatch, count_available_cores
 CallerMode = Literal["sim", "live", "standing"]
 _LIVE_TIMEOUT_S = 3.0
 _SLOWDOWN_FACTOR = 3
-_MAX_SLOW_CALL_STREAK = 8
+_MAX_SLOW_CALL_COUNT, _RECENT_CALL_COUNT = 8, 64
 
 
 class SavedCaller(NamedTuple):
@@ -53,7 +53,7 @@ class BlockingCaller:
         self._spec = spec
         self._is_measured = spec.latency == "measured"
         self._has_trial_latency = bool(getattr(spec.latency, "trial_digest", None))
-        self._slow_call_streak = 0
+        self._slow_flags: deque[bool] = deque(maxlen=_RECENT_CALL_COUNT)
         self._mode = mode
         self._context = context
         self._tracker = tracker
@@ -82,7 +82,6 @@ class BlockingCaller:
             self._collect_lines(answer)
             return answer
         start_s, self._is_waiting = time.monotonic(), True
-        start_replica_cpu_s = self.status.replica_cpu_s
         self.session.start_call(observation)
         self._collect_lines(answer)
         duration_s = time.monotonic() - start_s
@@ -91,9 +90,6 @@ class BlockingCaller:
         real_us = int(duration_s * 1e6) if self._is_measured or self._mode != "sim" else 0
         answer.latency_us = max(modelled_us, real_us)
         if self._has_trial_latency:
-            # The wait for a batch is no part of the response time, so take a lower bound instead.
-            if (batch_size := self._spec.max_batch_size or 1) > 1:
-                duration_s = (self.status.replica_cpu_s - start_replica_cpu_s) / batch_size
             self._check_trial_latency(answer, 1000 * duration_s)
         return answer
 
@@ -105,15 +101,17 @@ class BlockingCaller:
         modelled_ms, deadline_ms = answer.latency_us / 1000, self._context.policy.advice_deadline_ms
         if modelled_ms > deadline_ms:
             return
+        if isinstance(self.session, BatchSession):
+            duration_ms = 1000 * self.session.measure_lone_call_s(deadline_ms / 1000)
         self.status.underrated_call_count += duration_ms > deadline_ms
-        is_slow = duration_ms > max(deadline_ms, _SLOWDOWN_FACTOR * modelled_ms)
-        self._slow_call_streak = self._slow_call_streak + 1 if is_slow else 0
-        if self._slow_call_streak == _MAX_SLOW_CALL_STREAK:
+        self._slow_flags.append(duration_ms > max(deadline_ms, _SLOWDOWN_FACTOR * modelled_ms))
+        if sum(self._slow_flags) >= _MAX_SLOW_CALL_COUNT:
             raise RunError(
-                f"the run is void, because the advisor has turned slow: {_MAX_SLOW_CALL_STREAK} "
-                f"calls in a row exceeded guard.advice_deadline_ms = {deadline_ms:g}, the last in "
-                f"round {answer.round} with {duration_ms:.0f} ms, but its trial measured about "
-                f'{modelled_ms:.0f} ms; set advisor.latency to its real times or to "measured"'
+                f"the run is void, because the advisor has turned slow: {_MAX_SLOW_CALL_COUNT} of "
+                f"the last {_RECENT_CALL_COUNT} calls exceeded guard.advice_deadline_ms = "
+                f"{deadline_ms:g}, the last in round {answer.round} with {duration_ms:.0f} ms, but "
+                f"its trial measured about {modelled_ms:.0f} ms; set advisor.latency to its real "
+                'times or to "measured"'
             )
 
     @contextmanager

@@ -38,6 +38,7 @@ class Batch(NamedTuple):
 class BatchResult(NamedTuple):
     replies: list[Reply]
     cpu_s: float  # its requests' share of the replica's time, with the padding
+    wall_s: float  # of the whole batch, without the wait for a replica
 
 
 class Failure(NamedTuple):

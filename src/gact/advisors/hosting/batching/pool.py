@@ -174,4 +174,4 @@ class ReplicaPool:
         size = len(requests) // len(works)
         for index, work in enumerate(works):
             replies = result.replies[index * size : (index + 1) * size]
-            work.future.set_result(BatchResult(replies, result.cpu_s / len(works)))
+            work.future.set_result(BatchResult(replies, result.cpu_s / len(works), result.wall_s))

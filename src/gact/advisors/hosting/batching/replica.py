@@ -1,6 +1,7 @@
 """One sandboxed process that holds a model, and is started again after a failure."""
 
 import pickle
+import time
 from contextlib import suppress
 from pathlib import Path
 from tempfile import mkdtemp
@@ -81,7 +82,7 @@ class Replica:
         return b""
 
     def _exchange_messages(self, requests: list[Request], padded_size: int) -> BatchResult | None:
-        process, stopwatch = self._process, Stopwatch()
+        process, stopwatch, start_s = self._process, Stopwatch(), time.monotonic()
         assert process is not None
         process.send_message(pickle.dumps((padded_size, requests), 5))
         if (line := process.read_line(stopwatch, self._timeout_s)) is None:
@@ -100,4 +101,5 @@ class Replica:
             if (part := process.read_bytes(size, stopwatch, self._timeout_s)) is None:
                 return None
             parts.append(part)
-        return BatchResult(list(zip(parts[::2], parts[1::2], strict=True)), header.cpu_s)
+        replies = list(zip(parts[::2], parts[1::2], strict=True))
+        return BatchResult(replies, header.cpu_s, time.monotonic() - start_s)

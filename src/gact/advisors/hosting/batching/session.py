@@ -61,6 +61,7 @@ class BatchSession:
         self._connection: Connection | None = None
         self._info = ModelInfo(None, (), 0)
         self._call_id, self._round = -1, 0
+        self._batch_s = 0.0  # the wall time of the latest batch
         self._request: Request = (CREATE, encode_context(context), b"")
         with ExitStack() as resources:
             resources.callback(self.close)
@@ -89,6 +90,15 @@ class BatchSession:
         # Only the host's own records may contain a newline.
         return Output([line.replace(b"\n", b" ") for line in lines], ends_call=True)
 
+    def measure_lone_call_s(self, limit_s: float) -> float:
+        """Return the latest call's wall time without a batch, or an upper bound within `limit_s`.
+
+        If its batch took longer, the call is repeated alone, and that answer is discarded.
+        """
+        if self._batch_s > limit_s and self._model.spec.max_batch_size != 1 and self.is_running:
+            self.compute_batch([self._request], 1)
+        return self._batch_s
+
     def save_state(self) -> tuple[int, bytes]:
         """The state is opaque: only a replica decodes it."""
         return self._call_id, self._state
@@ -103,6 +113,7 @@ class BatchSession:
         result = self._exchange_messages(Batch(requests, padded_size), timeout_s)
         if isinstance(result, BatchResult):
             self._tracker.status.replica_cpu_s += result.cpu_s
+            self._batch_s = result.wall_s
             return result.replies
         self._disconnect()
         if result is not None:
