@@ -22,6 +22,8 @@ observations, so their own state equals that of a separate run, and so does the 
 part is usually the 8 s of the streak, and policies whose rules never fire share the whole run.
 
 **Resumption repeats the optimizer** on results that are stored by input digest. It needs no study database.
+A search used to resume across versions of Optuna, whose samplers diverge. Optuna is no longer a dependency. The present sampler
+draws from Python's generator, so a resumption refuses another version of Python.
 
 ## The optimizer
 

@@ -7,13 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from gact.replication.block_tree import contradicts_log
+from gact.replication.messages.sync import SyncQuery
 from gact.state.commands import SessionHead
 from tests.replication.builders import GENESIS
 from tests.support.scripted_network import ScriptedNetwork
 
 
-@pytest.mark.parametrize(("abandoned_count", "later_count"), [(3, 30), (12, 30), (40, 3)])
-def test_nodes_with_two_histories_report_the_conflict(abandoned_count, later_count):
+def build_two_histories(abandoned_count, later_count):
+    """Return a network whose node 0 is stopped, and has a log that the others have abandoned."""
     network = ScriptedNetwork()
     network.run_until_commits(2)
     old_disks = copy.deepcopy(network.disks)
@@ -25,8 +26,23 @@ def test_nodes_with_two_histories_report_the_conflict(abandoned_count, later_cou
         network.start_node(node)
     network.run_until_commits(later_count, timeout_s=200)
     assert not network.list_trace_events("commit_conflict")
+    return network
+
+
+@pytest.mark.parametrize(("abandoned_count", "later_count"), [(3, 30), (12, 30), (40, 3)])
+def test_nodes_with_two_histories_report_the_conflict(abandoned_count, later_count):
+    network = build_two_histories(abandoned_count, later_count)
     network.start_node(0)
     network.run_until(lambda: network.list_trace_events("commit_conflict"), timeout_s=10)
+
+
+def test_node_with_a_conflict_queries_once_per_longest_query_timeout():
+    network = build_two_histories(3, 30)
+    network.start_node(0)
+    network.run_until(lambda: network.list_trace_events("commit_conflict", 0), timeout_s=10)
+    query_count = len(network.list_sent(SyncQuery, 0))
+    network.run_for(3.5 * network.config.max_query_timeout_us / 1e6)
+    assert len(network.list_sent(SyncQuery, 0)) == query_count + 3
 
 
 @pytest.mark.parametrize("abandoned_count", [0, 1], ids=["lower-head", "other-head"])

@@ -4,9 +4,11 @@ import shutil
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 import gact
 from gact.errors import InputError
+from gact.evidence.manifest import get_versions
 from gact.search.runner import run_search
 from gact.search.stages import Stages
 from tests.campaign.support import run_gact
@@ -66,6 +68,15 @@ def test_directory_of_another_search_is_refused_unchanged(finished, tmp_path):
     with pytest.raises(InputError, match="another scenario and --seed"):
         run_search(load_scenario(tmp_path, duration_s=13), output, 1, seed=2)
     assert read_trials(output).equals(read_trials(finished[0]))
+
+
+def test_search_of_another_python_version_is_refused(finished, tmp_path, monkeypatch):
+    """The sampler's random draws may differ, so the resumed search would diverge."""
+    output = shutil.copytree(finished[0], tmp_path / "out")
+    versions = replace(get_versions(), python="3.99.0")
+    monkeypatch.setattr("gact.search.runner.get_versions", lambda: versions)
+    with pytest.raises(InputError, match="another version of Python"):
+        run_search(load_scenario(tmp_path), output, TRIAL_COUNT)
 
 
 def test_noise_from_packet_loss_is_not_confirmed(tmp_path, monkeypatch):
