@@ -21,7 +21,16 @@ def test_legacy_header_has_the_digest_of_its_stored_encoding():
 
 @pytest.mark.parametrize(
     ("parent_version", "version", "is_valid"),
-    [(1, 1, True), (1, 2, True), (2, 2, True), (2, 1, False), (2, 3, False), (1, 0, False)],
+    [
+        (1, 1, True),
+        (1, 2, True),
+        (2, 2, True),
+        (2, 3, True),
+        (3, 2, False),
+        (2, 1, False),
+        (3, 4, False),
+        (1, 0, False),
+    ],
 )
 def test_version_never_decreases(parent_version, version, is_valid):
     network = ScriptedNetwork(13)

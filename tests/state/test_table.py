@@ -13,6 +13,8 @@ from gact.state import key_index
 from gact.state.columns import read_commands, split_values
 from gact.state.commands import NO_VALUE, Commands
 from gact.state.requests import describe_requests
+from gact.state.snapshot_builder import SnapshotBuilder
+from gact.state.snapshots import SnapshotMetadata, SnapshotPolicy, decode_columns
 from gact.state.table import Table
 from tests.support.tables import build_request
 
@@ -25,9 +27,22 @@ def apply_groups(table, groups, max_result_bytes):
     return table.apply_requests(describe_requests(requests), max_result_bytes)
 
 
+def begin_snapshot(table):
+    metadata = SnapshotMetadata(SnapshotPolicy(1, 1), b"", b"", b"", b"")
+    return SnapshotBuilder(1, b"", metadata, table)
+
+
+def read_puts(builder):
+    *fields, chunks = astuple(decode_columns(builder.finish_snapshot()))
+    return read_commands(Commands(*fields, b"".join(chunks)))
+
+
 def check_blocks(table, blocks, max_result_bytes=1 << 30, export_interval=3):
-    """Each block is a list of groups, each of requests, each of commands."""
-    model = {}
+    """Each block is a list of groups, each of requests, each of commands.
+
+    Every other snapshot copies one chunk per block, while the blocks change its keys.
+    """
+    model, builder, frozen_puts = {}, None, []
     for index, groups in enumerate(blocks):
         reads = apply_groups(table, groups, max_result_bytes)
         values = bytes(reads.defer_values(slice(None)))
@@ -50,13 +65,16 @@ def check_blocks(table, blocks, max_result_bytes=1 << 30, export_interval=3):
             assert results[: len(expected)] == expected
             del results[: len(expected)]
         assert results == []
-        if index % export_interval == 0 or index == len(blocks) - 1:
-            exported = table.export_columns()
-            *fields, chunks = astuple(exported)
-            commands = Commands(*map(bytes, fields), b"".join(chunks))
-            assert read_commands(commands) == list(model.items())
+        is_due = index % export_interval == 0 or index == len(blocks) - 1
+        if builder and (is_due or not builder.build_next_chunk()):
+            assert read_puts(builder) == frozen_puts
+            builder = None
+        if is_due:
+            builder, frozen_puts = begin_snapshot(table), list(model.items())
             if index % 2:
-                table = Table(exported)
+                assert read_puts(builder) == frozen_puts
+                table = Table(decode_columns(builder.finish_snapshot()))
+    assert read_puts(builder) == frozen_puts
 
 
 def generate_blocks(seed, keys, value_sizes, block_count, command_count):
@@ -137,7 +155,7 @@ def test_table_holds_no_value_besides_two_snapshots_and_the_requests_between_the
             for start in range(0, state_bytes >> 12, 256):
                 puts = [(b"%d" % index, bytes(4096)) for index in range(start, start + 256)]
                 apply_groups(table, [[puts]], 0)
-            table.export_columns()
+            begin_snapshot(table).finish_snapshot()
             peaks_bytes.append(tracemalloc.get_traced_memory())
     finally:
         tracemalloc.stop()
@@ -161,3 +179,36 @@ def test_two_million_keys_keep_their_values():
         apply_groups(table, [[build_integer_commands(batch, batch * 3)]], 0)
     reads = apply_groups(table, [[build_integer_commands(keys[::-7], None)]], 1 << 30)
     assert bytes(reads.defer_values(slice(None))) == (keys[::-7] * 3).tobytes()
+
+
+def test_snapshot_of_many_keys_ignores_later_puts_while_the_table_grows():
+    table, rng = Table(), np.random.default_rng(1)
+    keys = np.arange(1_600_000)
+    values, frozen_count = keys * 3, 600_000
+    apply_groups(table, [[build_integer_commands(keys[:frozen_count], values[:frozen_count])]], 0)
+    builder, expected = begin_snapshot(table), values[:frozen_count].tobytes()
+    for batch in np.split(keys[frozen_count:], 25):
+        batch = np.concatenate([batch, rng.integers(batch[0], size=20_000)])
+        values[batch] += 1
+        apply_groups(table, [[build_integer_commands(batch, values[batch])]], 0)
+        builder.build_next_chunk()
+    assert not builder.build_next_chunk()
+    assert b"".join(decode_columns(builder.finish_snapshot()).value_chunks) == expected
+    reads = apply_groups(table, [[build_integer_commands(keys, None)]], 1 << 30)
+    assert bytes(reads.defer_values(slice(None))) == values.tobytes()
+
+
+def test_each_block_moves_a_bounded_number_of_keys_to_larger_slots(monkeypatch):
+    counts, fill_slots = [], key_index.kernels.fill_slots
+
+    def record_ids(*arguments):
+        counts.append(arguments[-1] - arguments[-2])
+        return fill_slots(*arguments)
+
+    table, batches = Table(), np.split(np.arange(1_800_000), 180)
+    for index, batch in enumerate(batches):
+        if index == 50:
+            monkeypatch.setattr(key_index.kernels, "fill_slots", record_ids)
+        apply_groups(table, [[build_integer_commands(batch, batch)]], 0)
+    assert sum(counts) > 2_000_000
+    assert max(counts) <= 8 * 10_000

@@ -15,6 +15,7 @@ from gact.replication.messages.blocks import Header, Proposal, QuorumCertificate
 from gact.replication.messages.sync import SnapshotOffer
 from gact.replication.protocol import ConsensusProtocol
 from gact.replication.records import Checkpoint
+from gact.state.digests import Snapshot
 
 PRUNED_PROPOSAL_COUNT = 6
 """Kept below a checkpoint, so that a node that lags by a few rounds needs no snapshot."""
@@ -72,6 +73,16 @@ class BlockTree(Struct, frozen=True):
             return None
         return item if _is_required(item, self.committed) else None
 
+    def find_snapshot(self, height: int) -> Snapshot | None:
+        """Return the snapshot at `height`, if the node has installed or completed it."""
+        if self.checkpoint is not None and self.checkpoint.snapshot.height == height:
+            return self.checkpoint.snapshot
+        anchor, last = self.get_committed_block(height), self.executed[-1].state
+        is_pending = last.pending_bytes and last.snapshot_height == height
+        if anchor is None or anchor.state.snapshot_height != height or is_pending:
+            return None
+        return anchor.state.snapshot
+
     def get_commit(self, height: int) -> Commit | None:
         index = height - self.checkpoint_height
         return self.history[index] if 0 <= index < len(self.history) else None
@@ -108,8 +119,8 @@ def _is_required(executed: ExecutedBlock, committed: Block) -> bool:
 
     The others are not kept, because the tables of a block and its state have a row per session.
     """
-    height, snapshot = executed.block.height, executed.state.snapshot
-    is_anchor = snapshot is not None and snapshot.height == height
+    height = executed.block.height
+    is_anchor = executed.state.snapshot_height == height
     return is_anchor or height >= min(committed.header.execution.height, committed.height)
 
 
@@ -213,7 +224,7 @@ def build_checkpoint(tree: BlockTree) -> Checkpoint | None:
     height = tree.tip.header.execution.snapshot_height
     anchor = tree.get_committed_block(height) if height > tree.checkpoint_height else None
     # A legacy header can name a snapshot that this node, which executed the block, did not take.
-    if anchor is None or (snapshot := anchor.state.snapshot) is None or snapshot.height != height:
+    if anchor is None or (snapshot := tree.find_snapshot(height)) is None:
         return None
     offer = SnapshotOffer(
         anchor.block.header,

@@ -98,9 +98,9 @@ class BlockValidator:
         self.genesis = self._build_genesis()
 
     def execute_block(self, block: Block, parent: ExecutedBlock) -> ExecutedBlock:
-        state = parent.state.execute(block.digest, block.requests, block.header.is_legacy)
+        state = parent.state.execute(block.digest, block.requests, block.header.snapshot_version)
         origin = parent.origin
-        if state.digests.snapshot_height == block.height:
+        if state.digests.snapshot_height != parent.state.digests.snapshot_height:
             origin = state.digests.snapshot_digest + state.results.hash_history()
         commit = Commit(block.proposal, state.digests, block.spans)
         return ExecutedBlock(block, state, commit, origin)

@@ -80,8 +80,13 @@ class CachingValidator(BlockValidator):
         key = block.digest + parent.origin
         if (result := self._results.get(key)) is None:
             result = self._add_result(key, super().execute_block(block, parent))
-            result.state.share_snapshot(self._snapshots)
+            if result.origin != parent.origin:
+                result.state.share_snapshot(self._snapshots)
         return result
+
+    def build_next_chunk(self) -> bool:
+        """Continue a pending snapshot ahead of the blocks, or return False if there is none."""
+        return any(item.state.build_next_chunk() for item in self._results.values())
 
     def restore_anchor(self, checkpoint: Checkpoint) -> ExecutedBlock:
         key = checkpoint.offer.anchor.digest

@@ -13,7 +13,7 @@ class ExecutionDigests(Struct, frozen=True, array_like=True, gc=False):
     height: int = 0
     state_digest: bytes = ZERO_DIGEST
     results_root: bytes = ZERO_DIGEST
-    snapshot_height: int = 0  # of the latest snapshot at or below `height`
+    snapshot_height: int = 0  # of the latest snapshot that is complete at `height`
     snapshot_digest: bytes = ZERO_DIGEST
 
 

@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from gact.arrays import ByteArray, IntArray
 from gact.native.memory import (
     Int64Column,
+    UInt32Column,
     copy_memory,
     get_address,
     load_word,
@@ -128,8 +129,12 @@ def resolve_ids(
     return id_count
 
 
-def fill_slots(slots: _Slots, slot_mask: int, seed: int, entries: IntArray, id_count: int) -> int:
-    for key_id in range(1, id_count):
+def fill_slots(
+    slots: _Slots, slot_mask: int, seed: int, entries: IntArray, first_id: int, id_count: int
+) -> int:
+    for key_id in range(first_id, id_count):
+        next_tag = entries[WIDTH * min(key_id + _PREFETCH_DISTANCE, id_count - 1) + TAG]
+        prefetch_memory(get_address(slots) + 4 * (next_tag & slot_mask))
         tag = entries[WIDTH * key_id + TAG]
         slot = tag & slot_mask
         while slots[slot]:
@@ -161,12 +166,14 @@ def apply_commands(
     request_results: IntArray,
     result_lengths: NDArray[np.uint32],
     result_locations: IntArray,
+    value_bytes: IntArray,
 ) -> int:
     """Return the number of results. A put stores the address of its value in the request.
 
-    A request's `request_results` are the counts of its gets, its results and their bytes.
+    A request's `request_results` are the counts of its gets, its results and their bytes. The one
+    item of `value_bytes` is the size of all keys' values.
     """
-    position = result_count = free_bytes = 0
+    position = result_count = free_bytes = added_bytes = 0
     for request in range(request_count):
         row = request * request_row.WIDTH
         session = row + request_row.SESSION
@@ -179,6 +186,7 @@ def apply_commands(
             entry, length = WIDTH * ids[position], load_uint32(lengths, index)
             position += 1
             if length != NO_VALUE:
+                added_bytes += length - entries[entry + VALUE_LENGTH]
                 entries[entry + VALUE_LOCATION], entries[entry + VALUE_LENGTH] = address, length
                 address += length
                 continue
@@ -191,6 +199,7 @@ def apply_commands(
         request_results[3 * request] = get_count
         request_results[3 * request + 1] = result_count - first_count
         request_results[3 * request + 2] = result_bytes
+    value_bytes[0] += added_bytes
     return result_count
 
 
@@ -222,28 +231,52 @@ def copy_results(
     return 0
 
 
-def export_chunk(
-    entries: IntArray, id_count: int, chunks: Int64Column, output: bytes, cursor: IntArray
+def export_values(
+    locations: IntArray,
+    lengths: UInt32Column,
+    count: int,
+    chunks: Int64Column,
+    output: bytes,
+    output_bytes: int,
+    cursor: IntArray,
 ) -> int:
-    """Fill the new `output` with the next chunk of the value column, and return its size.
+    """Append values to the new `output`, and return 1 if that is full, or else 0.
 
-    `cursor` holds a key id, an offset in its value, and that value's offset in the column. The
-    location of each complete value becomes the last of these.
+    `cursor` holds the index of the next value, an offset in that value, and one in `output`.
     """
-    key_id, start, column_offset, size_bytes = cursor[0], cursor[1], cursor[2], 0
-    while key_id < id_count:
-        if key_id + _PREFETCH_DISTANCE < id_count:
-            location = entries[WIDTH * (key_id + _PREFETCH_DISTANCE) + VALUE_LOCATION]
-            prefetch_memory(max(location, get_address(cursor)))
-        entry = WIDTH * key_id
-        location, length = entries[entry + VALUE_LOCATION], entries[entry + VALUE_LENGTH]
-        end = min(length, start + _CHUNK_BYTES - size_bytes)
-        _copy_value(get_address(output) + size_bytes, location, start, end, chunks)
+    index, start, size_bytes = cursor[0], cursor[1], cursor[2]
+    while index < count:
+        if index + _PREFETCH_DISTANCE < count:
+            prefetch_memory(max(locations[index + _PREFETCH_DISTANCE], get_address(cursor)))
+        length = load_uint32(get_address(lengths), index)
+        end = min(length, start + output_bytes - size_bytes)
+        _copy_value(get_address(output) + size_bytes, locations[index], start, end, chunks)
         size_bytes += end - start
         if end < length:
             start = end
             break
-        entries[entry + VALUE_LOCATION] = -column_offset
-        key_id, start, column_offset = key_id + 1, 0, column_offset + length
-    cursor[0], cursor[1], cursor[2] = key_id, start, column_offset
-    return size_bytes
+        index, start = index + 1, 0
+    cursor[0], cursor[1], cursor[2] = index, start, size_bytes
+    return int(size_bytes == output_bytes)
+
+
+def relocate_values(
+    entries: IntArray, is_changed: ByteArray, lengths: UInt32Column, count: int, offset: int
+) -> int:
+    """Give unchanged keys their offsets in a value column with `lengths`, and return its end."""
+    for index in range(count):
+        if not is_changed[index]:
+            entries[WIDTH * index + VALUE_LOCATION] = -offset
+        offset += lengths[index]
+    return offset
+
+
+def select_put_ids(ids: IntArray, requests: IntArray, request_count: int, output: IntArray) -> int:
+    """Copy the `ids` of the puts among the commands to `output`, and return their count."""
+    position = count = 0
+    for row in range(0, request_count * request_row.WIDTH, request_row.WIDTH):
+        for index in range(requests[row + request_row.COMMAND_COUNT]):
+            output[count] = ids[position]
+            count += load_uint32(requests[row + request_row.VALUE_LENGTHS], index) != NO_VALUE
+            position += 1
+    return count

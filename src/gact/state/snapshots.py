@@ -6,13 +6,17 @@ from typing import Annotated
 import msgspec
 import numpy as np
 from msgspec import Meta, Struct, msgpack
+from msgspec.structs import astuple
 
-from gact.crypto.hashing import DIGEST_BYTES, hash_bytes
+from gact.crypto.hashing import DIGEST_BYTES
 from gact.errors import RunError, VersionError
 from gact.state.commands import MAX_SEQUENCE, NO_VALUE
 from gact.state.digests import Snapshot
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+"""A later block's digests name the snapshot, so its metadata names the previous one."""
+BLOCKING_FORMAT_VERSION = 2
+"""The digests of the snapshot's own block name it. Small snapshots still have this format."""
 LEGACY_FORMAT_VERSION = 1
 """It is only read. Its metadata also holds each session's latest read results."""
 
@@ -23,12 +27,11 @@ class SnapshotPolicy(Struct, frozen=True, array_like=True, gc=False):
     interval_bytes: int
     interval_block_count: int
 
-    def scale_intervals(self, snapshot: Snapshot | None) -> tuple[int, int]:
-        """Return the payload bytes and the block count after `snapshot` that cause the next one.
+    def scale_intervals(self, size_bytes: int) -> tuple[int, int]:
+        """Return the payload bytes and the block count after a snapshot that cause the next one.
 
-        Both grow with the snapshot's size, which bounds the cost of snapshots per byte and block.
+        Both grow with the snapshot's `size_bytes`, which bounds the cost per byte and block.
         """
-        size_bytes = sum(map(len, snapshot.chunks)) if snapshot else 0
         multiplier = 1 + size_bytes // max(self.interval_bytes, CHUNK_BYTES)
         return max(self.interval_bytes, 2 * size_bytes), self.interval_block_count * multiplier
 
@@ -41,6 +44,8 @@ class SnapshotMetadata(Struct, frozen=True, array_like=True):
     results_root: bytes
     chain_digests: bytes  # of each session's chain of read results
     last_sequences: bytes  # little-endian int64 per session, of its chain's latest entry
+    # The height and digest that the digests name until this snapshot is complete.
+    previous: tuple[int, bytes] | None = None
 
 
 class _LegacyEntry(Struct, frozen=True, array_like=True):
@@ -78,7 +83,7 @@ class Columns(Struct, frozen=True):
 
     key_lengths: bytes
     value_lengths: bytes
-    keys: bytes | memoryview
+    keys: bytes
     value_chunks: tuple[bytes, ...]  # all but the last have CHUNK_BYTES
 
 
@@ -87,19 +92,18 @@ class _Header(Struct, frozen=True, array_like=True):
     chunk_counts: tuple[int, ...]  # per section
 
 
-def encode_snapshot(
-    height: int, block_digest: bytes, metadata: SnapshotMetadata, columns: Columns
-) -> Snapshot:
-    encoded_metadata = msgpack.encode(metadata)
-    unsplit = (encoded_metadata, columns.key_lengths, columns.value_lengths, columns.keys)
-    sections = [
-        [bytes(data[start : start + CHUNK_BYTES]) for start in range(0, len(data), CHUNK_BYTES)]
-        for data in unsplit
-    ]
-    sections.append(list(columns.value_chunks))
-    header = msgpack.encode(_Header(FORMAT_VERSION, tuple(map(len, sections))))
-    chunks = (header, *[chunk for section in sections for chunk in section])
-    return Snapshot(height, block_digest, tuple(map(hash_bytes, chunks)), chunks)
+def count_chunks(size_bytes: int) -> int:
+    return -(-size_bytes // CHUNK_BYTES)
+
+
+def encode_prefix(metadata: SnapshotMetadata, column_bytes: tuple[int, ...]) -> list[bytes]:
+    """Return the chunks that precede those of four columns with the sizes `column_bytes`."""
+    is_blocking = metadata.previous is None
+    data = msgpack.encode(astuple(metadata)[:-1] if is_blocking else metadata)
+    version = BLOCKING_FORMAT_VERSION if is_blocking else FORMAT_VERSION
+    header = _Header(version, tuple(map(count_chunks, (len(data), *column_bytes))))
+    chunks = [data[start : start + CHUNK_BYTES] for start in range(0, len(data), CHUNK_BYTES)]
+    return [msgpack.encode(header), *chunks]
 
 
 def is_legacy_snapshot(snapshot: Snapshot) -> bool:

@@ -34,7 +34,7 @@ class ValueChunks:
 
 
 class ValueSource:
-    """Keeps valid every location that a table assigns between two exports.
+    """Keeps valid every location that a table assigns between two snapshots.
 
     It retains `chunks` only through their `snapshot`, which a simulation may move to a file.
     """

@@ -11,9 +11,10 @@ from gact.replication.records import DiskStatus
 from gact.storage.files import Directory, Extent, replace_file
 from gact.storage.frames import FrameReader, encode_frame
 
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 """The version of all files in the directory. Earlier ones are read too: version 1 lacks the status
-"old", the requests of version 2 lack stamps, and the log's checksums of version 3 lack a key."""
+"old", the requests of version 2 lack stamps, the log's checksums of version 3 lack a key, and the
+blocks of version 4 take each snapshot at once."""
 
 GENESIS_NAME = "genesis"
 

@@ -232,16 +232,16 @@ def build_epoch_checkpoint(
     while True:
         unsigned_qc = QuorumCertificate(header.round, header.digest, NO_NODE, b"", b"", b"")
         header = replace(_build_child(shared, header, unsigned_qc), execution=state.digests)
-        state = state.execute(header.digest, NO_REQUESTS)
-        if state.snapshot is not None and state.snapshot.height == header.height:
+        state = state.execute(header.digest, NO_REQUESTS, snapshots.BLOCKING_FORMAT_VERSION)
+        if state.snapshot_height == header.height and (snapshot := state.snapshot):
             break
     child = _build_child(shared, header, _certify_header(shared, signers, header))
     child = replace(child, execution=state.digests)
     statement = build_header_statement(shared.config.cluster_id, child)
     child = replace(child, signature=signers[child.proposer].sign(statement))
     qc = _certify_header(shared, signers, child)
-    offer = SnapshotOffer(header, heads, state.snapshot.chunk_digests, child, qc)
-    return Checkpoint(offer, state.snapshot)
+    offer = SnapshotOffer(header, heads, snapshot.chunk_digests, child, qc)
+    return Checkpoint(offer, snapshot)
 
 
 def build_initial_state(checkpoint: Checkpoint) -> RecoveredState:

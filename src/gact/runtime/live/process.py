@@ -25,6 +25,7 @@ from gact.runtime.live.construction import create_node
 from gact.runtime.live.cpu_throttle import CpuThrottle
 from gact.runtime.live.disk import NodeDisk
 from gact.runtime.live.driver import NodeDriver
+from gact.runtime.live.idle_work import IdleWorker
 from gact.runtime.live.launch import NodeLaunch
 from gact.runtime.live.status import StatusWriter
 from gact.runtime.live.tuning import trim_heap_after_growth, tune_process
@@ -109,7 +110,12 @@ async def _serve_node(
         stack.callback(disk.close)
         await asyncio.sleep((1000 - clock.get_time_us()) / 1e6)
 
-        def connect_before_leading(vote: Vote) -> None:
+        # A step of the node would otherwise copy these chunks, between a proposal and the vote.
+        idle_s = directory.config.round_interval_us / 2e6
+        snapshot_worker = IdleWorker(shared.validator.build_next_chunk, idle_s)
+
+        def use_idle_time(vote: Vote) -> None:
+            snapshot_worker.start_period()
             if _predict_next_leader(shared, vote) == node_id:
                 driver.connect_peers()
 
@@ -125,7 +131,7 @@ async def _serve_node(
             journal=journal,
             inputs=inputs,
             publish_status=status.write_status,
-            on_vote=connect_before_leading,
+            on_vote=use_idle_time,
             on_step=throttle.stretch_cpu_time,
             stops_on_conflict=launch.run_directory is None,  # an experiment's checker reports it
         )
