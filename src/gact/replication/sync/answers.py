@@ -135,9 +135,7 @@ def _lease_block(replica: Replica, query: BlockQuery) -> Proposal | None:
 
 def _lease_snapshot(replica: Replica, height: int) -> Snapshot | None:
     # Another node may have seen the snapshot certified before this one does.
-    executed = replica.tree.get_committed_block(height)
-    snapshot = executed.state.snapshot if executed else None
-    if snapshot is not None and snapshot.height == height:
+    if (snapshot := replica.tree.find_snapshot(height)) is not None:
         renew_lease(replica, CURRENT_GENERATION)
         return snapshot
     for index, generation in enumerate(replica.tree.retained_generations):
