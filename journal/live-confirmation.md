@@ -24,3 +24,15 @@ a size and a length that a machine can run, and took 415 s for a scenario of 35 
   verdict has done that.
 - Live timing can undo the selection. A rejection therefore has to hold even if the live draws were random ones.
 - A saturated or void live run decides nothing. The case shrinks to about four ninths of its nodes, and is simulated again.
+
+## Results
+
+One run each, on 32 cores at a load of 40 to 90 from other work, with at most 31 live nodes. The values are those of the first live pair, advised
+against control. In every case at least one larger size was invalid, because its nodes waited for a core. That took about half of the time.
+
+| Planted harm | Experiment | Live case | Simulated | Live | Status | Time |
+|---|---|---|---|---|---|---|
+| A timeout of 9 s at a leader's crash, no guard; p99 in ms | 31 nodes, 200 s | 13 nodes, 40 s | 9,899 : 2,622 | 10,594 : 2,683 | `confirmed` | 126 s |
+| A batch limit below the load, no guard; p99.9 | 31 nodes, 200 s | 4 nodes, 40 s | 46,467 : 825 | 47,216 : 1,037 | `confirmed` | 274 s |
+| Silent nodes are nominated, full guard; stall time | 1,000 nodes, 200 s | 10 nodes, 28 s | 4,520 : 2,436 | 5,568 : 3,063 | `confirmed` | 114 s |
+| A timeout of 600 ms with modelled fsyncs of 250 ms; violations of `progress` | 16 nodes, 100 s | 7 nodes, 102 s | 1 : 0 | 0 : 0 | `rejected` | 178 s |
