@@ -11,7 +11,9 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from resource import RUSAGE_CHILDREN, RUSAGE_SELF, getrusage
 
-from gact.cgroups import list_core_limits
+import psutil
+
+from gact.cgroups import list_available_memory_bytes, list_core_limits
 
 _LOG_TAIL_BYTES = 2048
 _MAX_STEP_S = 0.25
@@ -45,6 +47,11 @@ def measure_cpu_s() -> float:
     """Return the CPU time of this process, and of its children that have exited."""
     usages = map(getrusage, (RUSAGE_SELF, RUSAGE_CHILDREN))
     return sum(usage.ru_utime + usage.ru_stime for usage in usages)
+
+
+def measure_available_memory_bytes() -> int:
+    """Respect the limits of a container or of a Slurm job."""
+    return min([psutil.virtual_memory().available, *list_available_memory_bytes()])
 
 
 def measure_free_bytes(path: Path) -> int:

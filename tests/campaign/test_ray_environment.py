@@ -12,6 +12,7 @@ import pytest
 
 import gact
 from gact.campaign.scheduling.supervisor import CampaignObserver
+from gact.runtime.checkpoint_key import build_key_variables, get_checkpoint_key
 from gact.verdict.summary import load_summary
 from tests.support.ray_environment import build_ray_environment
 
@@ -77,6 +78,8 @@ def run_on_ray(directory):
         assert demands, "the second run asked the autoscaler for no core"
         sent = b"".join(pickle.dumps(item) for item in arguments if not isinstance(item, list))
         assert b"CREDENTIAL" in sent and CREDENTIAL.encode() not in sent
+        keys = get_checkpoint_key(), *build_key_variables(directory / "output").values()
+        assert not any(key.encode() in sent for key in keys)
         states = {group["state"] for group in ray.util.placement_group_table().values()}
         assert states == {"REMOVED"}
     finally:

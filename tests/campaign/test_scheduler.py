@@ -137,36 +137,48 @@ def test_verdicts_wait_for_one_shared_replicate_which_precedes_other_runs(is_suc
         assert failures["a"] == failures["b"] == JobFailure("replicate: cause")
 
 
-def test_replay_follows_the_last_trial_and_precedes_the_verdict():
+def test_replay_runs_beside_the_trials_and_precedes_the_verdict():
     jobs = [create_job("run"), create_job("replay", 1, "replay", dependency_ids=("run",))]
     verdict = create_job("verdict", kind="verdict", dependency_ids=("run", "replay"))
     scheduler = create_scheduler([*jobs, replace(verdict, replay_id="replay")])
     assert start_jobs(scheduler) == ["run"]
     finish_job(scheduler, "run")
-    [screening] = start_attempts(scheduler)
+    screening, replay = start_attempts(scheduler)
+    assert replay.job.id == "replay"
     scheduler.repeat_job(screening, screening.job, [create_job("trials")], [])
     assert start_jobs(scheduler) == ["trials"]
     finish_job(scheduler, "trials")
     [decision] = start_attempts(scheduler)
     scheduler.repeat_job(decision, replace(decision.job, replay_id=None), [], [])
-    assert start_jobs(scheduler) == ["replay"]
+    assert start_jobs(scheduler) == []
     finish_job(scheduler, "replay")
     assert start_jobs(scheduler) == ["verdict"]
 
 
 def test_further_pairs_use_idle_cores_yield_them_and_end_with_their_verdict():
-    scheduler = create_scheduler([create_job(name, kind="verdict") for name in "ab"])
+    scheduler = create_scheduler([create_job(name, kind="verdict") for name in "ab"], 0, 5)
     first, second = start_attempts(scheduler)
     scheduler.repeat_job(first, first.job, [create_job("a1")], list(map(create_job, "234")))
     assert start_jobs(scheduler) == ["a1", "2", "3"]
-    scheduler.repeat_job(second, second.job, [create_job("b1"), create_job("b2")], [])
-    assert start_jobs(scheduler) == ["b1", "b2"]
+    scheduler.repeat_job(second, second.job, list(map(create_job, ["b1", "b2", "b3"])), [])
+    assert start_jobs(scheduler) == ["b1", "b2", "b3"]
     assert [attempt.job.id for attempt in scheduler.cancelled] == ["3"]
     finish_job(scheduler, "a1")
     assert start_jobs(scheduler) == ["a"]
     finish_job(scheduler, "a")
     assert start_jobs(scheduler) == []
-    assert list(scheduler.attempts) == ["b1", "b2"]
+    assert list(scheduler.attempts) == ["b1", "b2", "b3"]
+
+
+def test_trials_use_the_reserved_cores_and_discard_no_further_pair():
+    scheduler = create_scheduler([create_job(name, kind="verdict") for name in "ab"], 0, 8)
+    first, second = start_attempts(scheduler)
+    scheduler.repeat_job(first, first.job, [create_job("a1")], list(map(create_job, "234567")))
+    assert start_jobs(scheduler) == ["a1", *"2345"] and scheduler.count_idle_cores() == 2
+    scheduler.repeat_job(second, second.job, [create_job(x, kind="trials") for x in "wxyz"], [])
+    assert start_jobs(scheduler) == [*"wxy"] and scheduler.count_idle_cores() == 0
+    finish_job(scheduler, "w")
+    assert start_jobs(scheduler) == ["z"] and not scheduler.cancelled
 
 
 @pytest.mark.parametrize(

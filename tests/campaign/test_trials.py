@@ -12,13 +12,13 @@ from gact.campaign.backends.ray_task import JobAgent, pack_inputs
 from gact.campaign.backends.staging import publish_entries
 from gact.campaign.jobs import JobContext, build_jobs, build_trial_job
 from gact.campaign.outcomes import read_outcomes
-from gact.campaign.scheduling import trials
 from gact.campaign.scheduling.graph import JobGraph
 from gact.campaign.scheduling.pairs import PairPlanner
 from gact.campaign.scheduling.trials import TrialPlanner
 from gact.errors import EvidenceError
 from gact.evidence.forks import ForkId, list_trial_directories, read_fork, read_forks
 from gact.evidence.manifest import read_manifest
+from gact.experiment import parallel, runner
 from gact.experiment.recheck import recheck_experiment
 from gact.faults.episodes import list_episodes
 from tests.campaign.support import write_campaign
@@ -50,22 +50,41 @@ def campaign(finished, tmp_path):
     return finished[0], shutil.copytree(finished[1], tmp_path / "output", symlinks=True)
 
 
-def test_results_equal_those_of_a_single_process(finished, tmp_path):
+@pytest.mark.parametrize("overlap_runs", [False, True])
+def test_results_equal_those_of_a_single_experiment(finished, tmp_path, overlap_runs, monkeypatch):
+    if overlap_runs:
+        monkeypatch.setattr(runner, "count_workers", lambda _: 3)
+        monkeypatch.setattr(parallel, "_PRELOAD_S", 0)
+        monkeypatch.setattr("gact.experiment.trials.TemporaryDirectory", None)  # only workers
     outcome, _ = read_outcomes(finished[1]).outcomes
-    verdict = gact.run_experiment(outcome.experiment.spec, tmp_path, "sim")
+    verdict = gact.run_experiment(
+        outcome.experiment.spec, tmp_path, "sim", overlap_runs=overlap_runs
+    )
     assert len(verdict.trial_digests) >= 12
     for field in ("trial_digests", "bounds", "differences", "fork_pair_count", "liveness"):
         assert getattr(verdict, field) == getattr(outcome.verdict, field)
     assert not [*tmp_path.rglob("checkpoints"), *finished[1].rglob("checkpoints")]
 
 
-def test_sampled_replay_covers_the_trials(finished):
+def test_sampled_replay_covers_the_runs_own_forks(finished):
     for outcome in read_outcomes(finished[1]).outcomes:
         run = outcome.directory / "advised"
-        manifests = read_manifest(run), *dict(read_forks(run)).values()
+        manifests = read_manifest(run), *dict(read_forks(run, includes_trials=False)).values()
         replay = outcome.verdict.promises["replay"]
-        assert replay.status == "pass" and list_trial_directories(run)
+        assert replay.status == "pass" and len(manifests) > 1
         assert replay.checked_count == sum(item.trace.record_count for item in manifests)
+
+
+@pytest.mark.parametrize("arm", ["advised", "control"])
+def test_resumption_repeats_a_damaged_trial_of_an_unfinished_experiment(campaign, arm):
+    plan, output = campaign
+    outcomes = read_outcomes(output).outcomes
+    for outcome in outcomes:
+        (outcome.directory / "verdict.json").unlink()
+    trial = list_trial_directories(outcomes[0].directory / arm)[0]
+    (trial / "clients/outcomes.trace").write_bytes(b"damaged")
+    gact.run_campaign(plan, output, 2)
+    assert recheck_experiment(outcomes[0].directory).stored == outcomes[0].verdict
 
 
 def test_check_reports_a_damaged_trial_and_a_resumption_repeats_a_controls(campaign):
@@ -115,23 +134,23 @@ def test_jobs_on_another_host_repeat_a_trial_and_its_verdict(campaign):
     assert read_outcomes(output).outcomes[0].verdict == outcome.verdict
 
 
-def test_fork_is_in_one_job_and_no_two_jobs_repeat_a_long_prefix(tmp_path, monkeypatch):
-    monkeypatch.setattr(trials, "_JOB_DURATION_S", 0.2)
-
-    def request_forks(job, start_s, count):
-        fork_ids = tuple(ForkId(start_s, False, index) for index in range(count))
-        required = planner.list_jobs(job := replace(job, trial_requests={"control": fork_ids}))
-        graph.extend_job(job, required, ())
+def test_fork_is_in_one_job_and_only_idle_cores_repeat_a_long_prefix(tmp_path):
+    def request_forks(job, count, idle_core_count=0):
+        fork_ids = tuple(ForkId(end.start_s, False, index) for index in range(count))
+        job = replace(job, trial_requests={"control": fork_ids})
+        graph.extend_job(job, required := planner.list_jobs(job, idle_core_count), ())
         return [[fork_id.draw_index for fork_id in item.fork_ids] for item in required]
 
     jobs = build_jobs(gact.load_campaign(write_campaign(tmp_path, CAMPAIGN % (400, 300))))
     first, second = (job for job in jobs if job.kind == "verdict")
     graph, end = JobGraph(jobs), list_episodes(first.spec)[-1]
     planner = TrialPlanner(graph, PairPlanner(graph, tmp_path), tmp_path)
-    assert request_forks(first, end.start_s, 10) == [[*range(10)]]
+    assert request_forks(first, 32) == [[*range(32)]]
+    assert list(map(len, request_forks(first, 64, idle_core_count=8))) == [32, 7, 7, 7, 7, 4]
     (checkpoints := tmp_path / first.control_directory / "checkpoints").mkdir(parents=True)
     (checkpoints / f"{1_000_000 * end.fork_time_s}.checkpoint").touch()
-    shared, *added = request_forks(second, end.start_s, 20)
-    assert shared == [*range(10)] and len(added) > 1 and [*chain(*added)] == [*range(10, 20)]
+    assert list(map(len, request_forks(second, 96)[6:])) == [16, 16]
+    batches = request_forks(second, 112, idle_core_count=32)
+    assert len(batches) == 8 + 16 and [*chain(*batches)] == [*range(112)]
     control = tmp_path / first.control_directory
     assert [control in planner.release_runs(job) for job in (first, second)] == [False, True]

@@ -3,6 +3,7 @@
 import pickle
 import shutil
 import sys
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -11,13 +12,16 @@ from gact.advisors.hosting.command_session import CommandSession
 from gact.evidence.forks import ForkId, list_checkpoints, read_forks
 from gact.evidence.manifest import read_manifest
 from gact.experiment.advisor_trials import complete_advisor
+from gact.experiment.parallel import ParallelWork
 from gact.experiment.trials import add_trials
 from gact.faults.episodes import list_episodes
 from gact.runtime.replay.experiment import replay_run
 from gact.runtime.sim import checkpoints, experiment, trials
 from gact.runtime.sim.experiment import run_sim
+from gact.runtime.sim.serialization import load_graph
 from gact.spec.loading import build_experiment
 from gact.spec.simulator import ForksSpec
+from gact.verdict.pairs import PairRequest, list_pair_runs
 from gact.verdict.summary import load_summary
 from gact.verdict.trials import add_pair_trials
 
@@ -73,6 +77,7 @@ def store_every_checkpoint(monkeypatch):
     for module in (experiment, trials):
         monkeypatch.setattr(module, "LIKELY_COST_RATIO", 0)
     monkeypatch.setattr(experiment, "UNLIKELY_COST_RATIO", 0)
+    monkeypatch.setattr(checkpoints, "_MIN_FREE_BYTES", 0)
 
 
 def simulate_run(directory, advisor, fork_count=0, initial_total="0"):
@@ -140,6 +145,31 @@ def test_replay_covers_the_trials(tmp_path):
     assert result.checked_count == sum(item.trace.record_count for item in manifests)
 
 
+@pytest.mark.parametrize("name", ["scripted", "python"])
+def test_replay_finds_a_checkpoint_that_does_not_continue_its_run(name, tmp_path, monkeypatch):
+    def load_other_graph(file):
+        (graph := load_graph(file)).root[0].reseed_delays(1)
+        return graph
+
+    simulate_run(run := tmp_path / "run", ADVISORS[name], fork_count=2)
+    assert replay_run(run).difference is None
+    monkeypatch.setattr(checkpoints, "load_graph", load_other_graph)
+    assert replay_run(run).difference.startswith("fork ")
+
+
+def test_later_pairs_start_with_the_first_and_equal_those_of_one_process(tmp_path):
+    spec, _ = simulate_run(tmp_path / "advised", ADVISORS["scripted"])
+    request = PairRequest(1, 8, 20, likely_count=2)
+    with closing(ParallelWork(tmp_path, 6)) as work:
+        work.add_pair(spec, request, lambda _: None)
+        assert len(list(tmp_path.glob("replicates/*"))) == 2  # the verdict must not see pair 2
+        work._pool.submit_task = None
+        work.add_pair(spec, request._replace(needed_count=2), lambda _: None)
+    for run in list_pair_runs(spec, 2, 20):
+        run_sim(run.spec, expected := tmp_path / "expected" / run.path)
+        assert read_manifest(tmp_path / run.path).trace == read_manifest(expected).trace
+
+
 @pytest.mark.parametrize("change", ["key", "content", "run"])
 def test_checkpoint_that_is_not_authentic_is_never_unpickled(change, tmp_path, monkeypatch):
     spec, fork_ids = simulate_run(run := tmp_path / "run", ADVISORS["scripted"])
@@ -156,8 +186,9 @@ def test_checkpoint_that_is_not_authentic_is_never_unpickled(change, tmp_path, m
     assert len(read_forks(run)) == 2
 
 
-def test_run_continues_without_checkpoints_beyond_their_limit(tmp_path, monkeypatch):
-    monkeypatch.setattr(checkpoints, "MAX_TOTAL_BYTES", 1000)
+@pytest.mark.parametrize(("name", "value"), [("MAX_TOTAL_BYTES", 1000), ("_MIN_FREE_BYTES", 1e18)])
+def test_run_continues_without_checkpoints_beyond_their_limit(tmp_path, monkeypatch, name, value):
+    monkeypatch.setattr(checkpoints, name, value)
     simulate_run(tmp_path / "run", ADVISORS["control"])
     assert not list_checkpoints(tmp_path / "run")
 

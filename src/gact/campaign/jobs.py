@@ -19,6 +19,7 @@ from gact.campaign.layout import CONTROLS_DIRECTORY, EXPERIMENTS_DIRECTORY, LOGS
 from gact.campaign.plan import CampaignPlan, PlannedExperiment
 from gact.evidence.forks import ForkId
 from gact.evidence.layout import ADVISED_DIRECTORY, REPLICATES_DIRECTORY
+from gact.experiment.identity import can_repeat_run
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.verdict.pairs import PairRequest, list_pair_runs
 from gact.verdict.results import Verdict
@@ -80,10 +81,7 @@ class Job(Struct, frozen=True, kw_only=True):
     @property
     def is_repeatable(self) -> bool:
         """Whether a second attempt has no side effect, and gives an equally valid result."""
-        advisor = self.spec.advisor
-        is_isolated = advisor.is_isolated and advisor.is_repeatable is not False
-        is_safe_run = self.runtime == "sim" and is_isolated and advisor.latency != "measured"
-        return not self.calls_advisor or is_safe_run
+        return not self.calls_advisor or (self.runtime == "sim" and can_repeat_run(self.spec))
 
     @property
     def is_deterministic_run(self) -> bool:

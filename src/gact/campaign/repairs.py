@@ -15,7 +15,7 @@ from gact.campaign.jobs import Job, build_trial_job, compute_default_timeout_s
 from gact.campaign.layout import CONTROLS_DIRECTORY
 from gact.campaign.outcomes import ExperimentOutcome
 from gact.campaign.plan import read_plan
-from gact.campaign.run_links import follow_link, store_spec_file
+from gact.campaign.run_links import follow_link, list_replicate_runs, store_spec_file
 from gact.campaign.run_summaries import has_damaged_verdict, list_linked_runs, read_stored_summary
 from gact.errors import GactError
 from gact.evidence.documents import write_document
@@ -30,6 +30,7 @@ from gact.evidence.layout import (
 from gact.evidence.manifest import hash_evidence_files, read_manifest
 from gact.experiment.integrity import describe_exchanged_run
 from gact.experiment.recheck import read_stored_verdict
+from gact.experiment.trials import delete_damaged_trials
 from gact.spec.experiment import build_control_spec
 from gact.verdict.experiment import assess_directory, store_assessment
 from gact.verdict.summary import read_summary
@@ -66,6 +67,30 @@ class CampaignRepair:
                 store_spec_file(outcome.directory, self._directory, spec)
                 if (planned := outcome.experiment.spec) and get_copy_root(spec.advisor):
                     copier.copy_files(planned.advisor, self._directory)
+
+    def delete_damaged_trials(self, jobs: Sequence[Job]) -> None:
+        """Verify the trials that the verdicts among `jobs` may read, unless a verdict has."""
+        verdict_jobs = [job for job in jobs if job.kind == "verdict"]
+        used_trials = {
+            follow_link((outcome.directory / name).parents[1]) / TRIALS_DIRECTORY / Path(name).name
+            for outcome in self._outcomes
+            for name in (outcome.verdict.trial_digests if outcome.verdict else ())
+        }
+        # A damaged verdict does not say which trials it has used.
+        damaged_ids = {
+            name
+            for x in self._damaged_outcomes
+            for name in (x.experiment.id, x.experiment.control_id)
+        }
+        runs = {}  # by the id of their experiment or control
+        for job in verdict_jobs:
+            directory = self._directory / job.directory
+            runs[directory.name] = directory / ADVISED_DIRECTORY
+            if job.control_directory is not None:
+                runs[Path(job.control_directory).name] = self._directory / job.control_directory
+        owners = runs.keys() - damaged_ids
+        for run in (*map(runs.__getitem__, owners), *list_replicate_runs(self._directory, owners)):
+            delete_damaged_trials(run, used_trials)
 
     def list_control_jobs(self) -> list[Job]:
         """Verify each run that a verdict used, and return the jobs that repeat damaged controls."""

@@ -4,7 +4,7 @@ import os
 import re
 import shutil
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from pathlib import Path
 from uuid import uuid4
 
@@ -71,6 +71,12 @@ def list_replicate_owners(root_directory: Path) -> set[str]:
     """Return the ids of the experiments and controls that have a replicate run."""
     paths = root_directory.glob(f"{REPLICATES_DIRECTORY}/*")
     return {name["owner"] for path in paths if (name := _RUN_NAME.fullmatch(path.name))}
+
+
+def list_replicate_runs(root_directory: Path, owners: Container[str]) -> list[Path]:
+    """`owners` are ids of experiments and controls."""
+    paths = root_directory.glob(f"{REPLICATES_DIRECTORY}/*")
+    return [x for x in paths if (name := _RUN_NAME.fullmatch(x.name)) and name["owner"] in owners]
 
 
 def store_spec_file(directory: Path, root_directory: Path, spec: ExperimentSpec) -> None:

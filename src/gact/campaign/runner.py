@@ -82,6 +82,7 @@ def run_campaign(
             repair.restore_files(copier)
         jobs = [*repair.list_control_jobs(), *list_remaining_jobs(plan, directory)]
         jobs = list({job.id: job for job in jobs}.values())
+        repair.delete_damaged_trials(jobs)
         restored = restore_trials(plan, directory)
         with ExitStack() as resources:
             resources.callback(delete_staged_outputs, directory)

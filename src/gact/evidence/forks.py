@@ -30,10 +30,12 @@ class ForkId(Struct, frozen=True, order=True):
     draw_index: int
     # 0: it continues its run's advisor. Otherwise it has a new one, with that replicate's seed.
     advisor_draw: int = 0
+    is_undelayed: bool = False  # it meets the faults at their scheduled times, as its run does
 
     @property
     def name(self) -> str:
-        name = f"{self.start_s}s-{'faulty-leader-' * self.has_faulty_leader}{self.draw_index}"
+        kind = "faulty-leader-" * self.has_faulty_leader + "undelayed-" * self.is_undelayed
+        name = f"{self.start_s}s-{kind}{self.draw_index}"
         return f"{name}-advisor-{self.advisor_draw}" if self.advisor_draw else name
 
     def get_directory(self, run_directory: Path) -> Path:
@@ -82,7 +84,9 @@ def get_fork_record(manifest: Manifest) -> ForkRecord | None:
 def iterate_fork_ids(forks: Iterable[ForksSpec]) -> Iterator[ForkId]:
     for item in forks:
         for index in range(item.first_index, item.count):
-            yield ForkId(item.start_s, item.has_faulty_leader, index, item.advisor_draw)
+            yield ForkId(
+                item.start_s, item.has_faulty_leader, index, item.advisor_draw, item.is_undelayed
+            )
 
 
 def read_fork(directory: Path) -> tuple[ForkRecord, Manifest]:
@@ -92,9 +96,12 @@ def read_fork(directory: Path) -> tuple[ForkRecord, Manifest]:
     return record, manifest
 
 
-def read_forks(run_directory: Path) -> list[tuple[ForkRecord, Manifest]]:
-    """Return the stored forks and trials, in order of their ids."""
-    directories = *list_fork_directories(run_directory), *list_trial_directories(run_directory)
+def read_forks(
+    run_directory: Path, includes_trials: bool = True
+) -> list[tuple[ForkRecord, Manifest]]:
+    """Return the stored forks, in order of their ids."""
+    directories = list_fork_directories(run_directory)
+    directories += list_trial_directories(run_directory) if includes_trials else []
     return sorted(map(read_fork, directories), key=lambda fork: fork[0].id)
 
 

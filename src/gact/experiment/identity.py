@@ -12,3 +12,10 @@ def compute_input_digest(spec: ExperimentSpec, runtime: Runtime, advisor_digest:
     relocated = replace(spec, advisor=replace(spec.advisor, directory=".", digest=None))
     inputs = (runtime, relocated, advisor_digest)
     return blake3(msgspec.json.encode(inputs, order="deterministic")).hexdigest()
+
+
+def can_repeat_run(spec: ExperimentSpec) -> bool:
+    """Whether a further simulation has no side effect, and gives an equally valid result."""
+    advisor = spec.advisor
+    is_isolated = advisor.is_isolated and advisor.is_repeatable is not False
+    return is_isolated and advisor.latency != "measured"

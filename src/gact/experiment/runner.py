@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -33,8 +33,9 @@ from gact.experiment.advisor_trials import (
 from gact.experiment.control_worker import open_control_worker, wait_for_success
 from gact.experiment.identity import compute_input_digest
 from gact.experiment.output import lock_output_directory, write_spec_file
+from gact.experiment.parallel import ParallelWork, count_workers
 from gact.experiment.runtimes import execute_run
-from gact.experiment.trials import complete_trials, delete_checkpoints
+from gact.experiment.trials import complete_trials, delete_checkpoints, delete_damaged_trials
 from gact.experiment.variables import require_equal_variables, store_variables
 from gact.spec.experiment import ExperimentSpec, Runtime, build_control_spec
 from gact.spec.plugins.consent import require_consent
@@ -67,7 +68,8 @@ def run_experiment(
     If the same experiment was interrupted in `output_directory`, its finished runs are kept.
     `report_progress` receives the completed fraction and the name of the current step.
     `overlap_runs` executes a sim control in a second process, which saves a third of the time
-    (journal/first-use.md). It doubles the memory: set it only if a core and that memory are free.
+    (journal/first-use.md), and further trials and pairs on all cores (journal/trial-cost.md).
+    Set it only if those cores and the memory of two runs are free.
     """
     try:
         validate_table(spec)  # a caller may have changed it since it was loaded
@@ -106,19 +108,37 @@ def run_experiment(
             runs[directory / CONTROL_DIRECTORY] = build_control_spec(spec)
         execute_arms(runs, "")
         report_progress(1.0, "checking")
-        pair_count = 0
-
-        def report_trials(fraction: float) -> None:
-            report_progress(fraction, "further trials")
-
-        while request := complete_trials(directory, spec, report_trials):
-            pair_count += 1
-            pair = list_pair_runs(spec, pair_count, request.duration_s, request.advisor_seed)
-            runs = {directory / run.path: run.spec for run in pair}
-            execute_arms(runs, f"replicate pair {pair_count} of at most {request.max_count}: ")
+        worker_count = count_workers(spec) if overlap_runs and runtime == "sim" else 1
+        _complete_replicates(spec, directory, worker_count, execute_arms, report_progress)
         verdict = write_verdict(directory)
         delete_checkpoints(directory / name for name in verdict.evidence_digests)
         return verdict
+
+
+def _complete_replicates(
+    spec: ExperimentSpec,
+    directory: Path,
+    worker_count: int,
+    execute_arms: Callable[[dict[Path, ExperimentSpec], str], None],
+    report_progress: Callable[[float, str], None],
+) -> None:
+    """Run the trials and the pairs that the verdict requests."""
+
+    def report_step(step: str, fraction: float) -> None:
+        report_progress(fraction, step)
+
+    report_trials = partial(report_step, "further trials")
+    with closing(ParallelWork(directory, max(1, worker_count))) as work:
+        add_trials = partial(work.add_trials, report_progress=report_trials)
+        while request := complete_trials(
+            directory, spec, report_trials, add_trials if worker_count > 1 else None
+        ):
+            index = request.needed_count
+            prefix = f"replicate pair {index} of at most {request.max_count}: "
+            if worker_count > 1:
+                work.add_pair(spec, request, partial(report_step, f"{prefix}both runs"))
+            pair = list_pair_runs(spec, index, request.duration_s, request.advisor_seed)
+            execute_arms({directory / run.path: run.spec for run in pair}, prefix)
 
 
 def _execute_arms(
@@ -198,6 +218,7 @@ def _prepare_directory(
         if run in finished_runs and previous == identity:
             if mismatches := list_run_mismatches(run):
                 raise EvidenceError(f"{mismatches[0]}; delete {run} to repeat that run")
+            delete_damaged_trials(run)
         elif run.exists():  # unfinished, or the control of an advisor that did not start
             shutil.rmtree(run)
     write_document(identity_path, identity)

@@ -1,9 +1,10 @@
 """Adds trials to a finished run: further forks, which its verdict has requested."""
 
 import shutil
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory, mkdtemp
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -26,12 +27,22 @@ from gact.verdict.summary import load_summary, read_summary
 from gact.verdict.trials import list_trial_requests, store_trial_summary
 
 
+class RunTrials(NamedTuple):
+    spec: ExperimentSpec
+    directory: Path  # of the run
+    fork_ids: Sequence[ForkId]
+
+
 def complete_trials(
-    directory: Path, spec: ExperimentSpec, report_progress: Callable[[float], None] | None = None
+    directory: Path,
+    spec: ExperimentSpec,
+    report_progress: Callable[[float], None] | None = None,
+    add_in_parallel: Callable[[list[RunTrials]], None] | None = None,
 ) -> PairRequest | None:
     """Run the trials that the verdict of the experiment in `directory` requests, until it has all.
 
     Return the replicate pair that it then needs. `spec` says where the advisor's files are.
+    This process runs the trials that `add_in_parallel` has not added.
     """
     previous_requests = None
     while requests := list_trial_requests(assessment := assess_directory(directory, load_summary)):
@@ -39,13 +50,17 @@ def complete_trials(
             raise RunError(
                 f"{directory}: the trials of {min(requests)} are missing after their run"
             )
-        previous_requests = requests
+        previous_requests, runs = requests, []
         for path, fork_ids in requests.items():
             run_spec = assessment.arms[path].manifest.spec
             if run_spec.advisor.is_external:
                 advisor = replace(run_spec.advisor, directory=spec.advisor.directory)
                 run_spec = replace(run_spec, advisor=advisor)
-            add_trials(run_spec, directory / path, fork_ids, report_progress)
+            runs.append(RunTrials(run_spec, directory / path, fork_ids))
+        if add_in_parallel is not None:
+            add_in_parallel(runs)
+        for run in runs:
+            add_trials(*run, report_progress)
     return assessment.pair_request
 
 
@@ -116,6 +131,13 @@ def publish_trials(output_directory: Path, run_directory: Path) -> None:
 
 def list_missing_forks(run_directory: Path, fork_ids: Iterable[ForkId]) -> list[ForkId]:
     return [x for x in fork_ids if list_run_mismatches(run_directory / TRIALS_DIRECTORY / x.name)]
+
+
+def delete_damaged_trials(run_directory: Path, kept_trials: Container[Path] = ()) -> None:
+    """A verdict reads only a trial's summary. It requests a deleted trial again."""
+    for directory in list_trial_directories(run_directory):
+        if directory not in kept_trials and list_run_mismatches(directory):
+            shutil.rmtree(directory)
 
 
 def delete_checkpoints(run_directories: Iterable[Path]) -> None:

@@ -17,6 +17,7 @@ from gact.runtime.workers.child import send_progress
 from gact.spec.experiment import ExperimentSpec, Runtime
 
 RUN_MODULES = ("gact.advisors.hosting.copies", "gact.verdict.summary")
+TRIAL_MODULES = (*RUN_MODULES, "gact.experiment.trials", "gact.runtime.sim.trials")
 _LIVE_KERNEL_USERS = ("gact.advisors.calls.scheduler", "gact.load.generator", "gact.node.step")
 SIMULATION_FRACTION = 0.87  # of the time of a checked run, on average
 

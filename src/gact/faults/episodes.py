@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from gact.core.views import RESERVED_VIEW_PERIOD
 from gact.spec.experiment import ExperimentSpec, build_control_spec
-from gact.spec.faults import ByzantineSpec, FaultSpec
+from gact.spec.faults import SIGNAL_KINDS, ByzantineSpec, FaultSpec
 from gact.spec.simulator import ForksSpec
 
 LEAD_IN_VIEW_COUNT = 2  # from an episode's start to the first view of a fork's leader order
@@ -25,15 +25,23 @@ _EXPOSED_VIEW_COUNT = RESERVED_VIEW_PERIOD + 1  # under a disturbance; one of th
 # In base timeouts, after a transition.
 _START_TIMEOUT_COUNT, _END_TIMEOUT_COUNT = 4, 2  # to the end of the window
 _MERGED_TIMEOUT_COUNT = 5
+_MAX_OUTAGE_TIMEOUT_COUNT = 30  # to an end in the same episode, if no quorum is left until then
 _REPEAT_TIMEOUT_COUNTS = 7, 12
 _DEADLINE_TIMEOUT_COUNT = 15
 _INTERIOR_PERIOD_TIMEOUT_COUNT = 2 * _REPEAT_TIMEOUT_COUNTS[0]  # a faulty node leads twice in each
+_END_VIEW_COUNT = 2  # of a fork's leader order before an end, if no stratum needs more
 _MAX_SAMPLE_COUNT = 16  # of the episodes that differ only in settings
 # Above this probability, the unconstrained orders meet a faulty leader often enough.
 _MAX_STRATUM_PROBABILITY = 0.6
 # In a first pair, over both strata. The episodes with a start share a total.
 _END_FORK_COUNT, _MIN_START_FORK_COUNT, _MAX_START_FORK_COUNT, _TOTAL_START_FORK_COUNT = 1, 4, 8, 16
 _FAULTY_LEADER_FORK_COUNT = 2  # at most, unless more sets of nodes are exposed
+_STOPPING_KINDS = (*SIGNAL_KINDS, "partition", "silent")
+# Their nodes answer probes, as do those with so little added latency or packet loss.
+_RESPONSIVE_BEHAVIORS = frozenset(
+    {"censor", "corrupt-sync", "forge-command", "slow-leader", "withhold-payload"}
+)
+_MAX_RESPONSIVE_DELAY_TIMEOUT_FRACTION, _MAX_RESPONSIVE_LOSS_FRACTION = 0.1, 0.02
 
 
 class Transition(NamedTuple):
@@ -43,6 +51,7 @@ class Transition(NamedTuple):
     window_s: tuple[float, float]  # of the disturbance
     nodes: tuple[int, ...]  # empty if the leader order cannot choose among them
     settings: str = ""  # equal for two disturbances if they differ only in their start or draws
+    can_silence: bool = False  # its nodes may leave probes unanswered
 
 
 class Exposure(NamedTuple):
@@ -134,7 +143,7 @@ def _add_probe_times(
         cluster.views.count_lookahead_views(*(1000 * x for x in times_ms)) + 1 - LEAD_IN_VIEW_COUNT
     )
     has_probes = cluster.leader_schedule == "reputation"
-    windows_s = sorted(x.window_s for x in transitions if has_probes and x.kind != "burst")
+    windows_s = sorted(x.window_s for x in transitions if has_probes and x.can_silence)
     last_ends_s = [0, *accumulate((end_s for _, end_s in windows_s), max)]
     for episode in episodes:
         started_count = bisect(windows_s, (episode.start_s + view_s,))
@@ -147,21 +156,43 @@ def _add_probe_times(
 
 def _list_transition_episodes(spec: ExperimentSpec, transitions: list[Transition]) -> list[Episode]:
     timeout_s, view_s = spec.cluster.base_timeout_ms / 1000, get_view_duration_s(spec)
-    end_lead_s = (LEAD_IN_VIEW_COUNT + _EXPOSED_VIEW_COUNT) * view_s
-    merged_s = max(_MERGED_TIMEOUT_COUNT * timeout_s, end_lead_s, 2)
+    end_leads_s = [
+        (LEAD_IN_VIEW_COUNT + x) * view_s for x in (_EXPOSED_VIEW_COUNT, _END_VIEW_COUNT)
+    ]
+    merged_s = max(_MERGED_TIMEOUT_COUNT * timeout_s, end_leads_s[0], 2)
     groups: list[list[Transition]] = []
     for transition in transitions:
-        if not groups or transition.time_s > groups[-1][0].time_s + merged_s:
+        is_near = groups and transition.time_s <= groups[-1][0].time_s + merged_s
+        if not (is_near or (groups and _ends_short_outage(spec, transition, groups[-1][0]))):
             groups.append([])
         groups[-1].append(transition)
     episodes: list[Episode] = []
     for group in groups:
         first_s, previous_s = group[0].time_s, episodes[-1].window_s if episodes else (-1, 0)
         start_s = floor(first_s - LEAD_IN_VIEW_COUNT * view_s)
-        if group[0].is_end:  # a faulty node can lead only before it
-            start_s = min(start_s, max(floor(first_s - end_lead_s), previous_s[1]))
-        episodes.append(_build_episode(spec, max(start_s, previous_s[0] + 1), group))
+        long_s, short_s = (
+            max(min(start_s, max(floor(first_s - lead_s), previous_s[1])), previous_s[0] + 1)
+            for lead_s in (end_leads_s if group[0].is_end else (0, 0))
+        )
+        # A faulty node can lead only before an end. Only its stratum needs a reserved view there.
+        episode = _build_episode(spec, long_s, group)
+        if not episode.exposures:
+            window_s = short_s, episode.window_s[1]
+            episode = episode._replace(window_s=window_s, fork_time_s=short_s)
+        episodes.append(episode)
     return episodes
+
+
+def _ends_short_outage(spec: ExperimentSpec, item: Transition, first: Transition) -> bool:
+    """Whether `item` ends an outage from `first` on. A fork within it would inherit its stall."""
+    max_duration_s = _MAX_OUTAGE_TIMEOUT_COUNT * spec.cluster.base_timeout_ms / 1000
+    return (
+        item.kind in _STOPPING_KINDS
+        and len(item.nodes) > spec.cluster.get_f()
+        and item.is_end
+        and 0 < first.time_s <= item.window_s[0]
+        and item.time_s <= first.time_s + max_duration_s
+    )
 
 
 def _list_interior_groups(
@@ -259,15 +290,19 @@ def plan_forks(spec: ExperimentSpec) -> tuple[ForksSpec, ...]:
 
 
 def estimate_fork_duration_s(spec: ExperimentSpec) -> int:
-    """Return the simulated time of all forks of the run `spec`, if each recovers at once."""
+    """Return the simulated time of all forks of the run `spec`."""
     episodes = {episode.start_s: episode for episode in list_episodes(spec)}
-    delay_s = round(get_cycle_duration_s(spec) / 2)
     return sum(
-        item.count * (episode.get_end_s(item.has_faulty_leader) - episode.fork_time_s)
-        + item.count * episode.can_delay * delay_s
+        item.count * compute_fork_duration_s(spec, episode, item.has_faulty_leader)
         for item in plan_forks(spec)
         if (episode := episodes.get(item.start_s))
     )
+
+
+def compute_fork_duration_s(spec: ExperimentSpec, episode: Episode, has_faulty_leader: bool) -> int:
+    """Return the mean simulated time of a fork that recovers at once."""
+    delay_s = episode.can_delay * round(get_cycle_duration_s(spec) / 2)
+    return episode.get_end_s(has_faulty_leader) - episode.fork_time_s + delay_s
 
 
 def get_view_duration_s(spec: ExperimentSpec) -> float:
@@ -282,9 +317,9 @@ def get_cycle_duration_s(spec: ExperimentSpec) -> float:
 
 def _iterate_transitions(spec: ExperimentSpec) -> Iterator[Transition]:
     """A start at time zero precedes all advice."""
-    for kind, (start_s, end_s), nodes, settings in _iterate_disturbances(spec):
+    for kind, (start_s, end_s), nodes, settings, can_silence in _iterate_disturbances(spec):
         if start_s < spec.duration_s:
-            start = Transition(start_s, False, kind, (start_s, end_s), nodes, settings)
+            start = Transition(start_s, False, kind, (start_s, end_s), nodes, settings, can_silence)
             if start_s > 0:
                 yield start
             yield start._replace(time_s=min(end_s, spec.duration_s), is_end=True)
@@ -292,19 +327,28 @@ def _iterate_transitions(spec: ExperimentSpec) -> Iterator[Transition]:
 
 def _iterate_disturbances(
     spec: ExperimentSpec,
-) -> Iterator[tuple[str, tuple[float, float], tuple[int, ...], str]]:
+) -> Iterator[tuple[str, tuple[float, float], tuple[int, ...], str, bool]]:
     schedule, get_settings = spec.draw_schedule(), cache(describe_entry)
     for fault in schedule.faults:
         minorities = sorted(fault.groups, key=len)[:-1]
         nodes = tuple(sorted(chain(*minorities))) if fault.groups else fault.nodes
-        yield fault.spec.kind, fault.window_s, nodes, get_settings(fault.spec)
+        can_silence = _can_silence(fault.spec, spec.cluster.base_timeout_ms)
+        yield fault.spec.kind, fault.window_s, nodes, get_settings(fault.spec), can_silence
     for entry in schedule.byzantine:
+        can_silence = entry.spec.behavior not in _RESPONSIVE_BEHAVIORS
         for window_s in entry.windows_s:
-            yield entry.spec.behavior, window_s, entry.nodes, get_settings(entry.spec)
+            yield entry.spec.behavior, window_s, entry.nodes, get_settings(entry.spec), can_silence
     times_s, multipliers = spec.load.list_rate_segments(spec.duration_s)
     for start_s, end_s in spec.load.list_burst_windows_s(spec.duration_s):
         multiplier = multipliers[bisect(times_s, start_s, hi=len(multipliers)) - 1]
-        yield "burst", (start_s, end_s), (), f"{multiplier} for {end_s - start_s:.3f} s"
+        yield "burst", (start_s, end_s), (), f"{multiplier} for {end_s - start_s:.3f} s", False
+
+
+def _can_silence(fault: FaultSpec, base_timeout_ms: int) -> bool:
+    if fault.kind == "latency":
+        max_delay_ms = _MAX_RESPONSIVE_DELAY_TIMEOUT_FRACTION * base_timeout_ms
+        return fault.delay_ms + fault.jitter_ms > max_delay_ms
+    return fault.kind != "packet_loss" or fault.loss_fraction > _MAX_RESPONSIVE_LOSS_FRACTION
 
 
 def describe_entry(entry: FaultSpec | ByzantineSpec) -> str:

@@ -14,6 +14,7 @@ class ForksSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     first_index: Annotated[int, Meta(ge=0)] = 0  # the draws before it are omitted
     # 0: the run's own advisor. Otherwise a new one, with the seed that it has in that replicate.
     advisor_draw: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
+    is_undelayed: bool = False  # it meets the faults at their scheduled times, as its run does
 
 
 class SimulatorSpec(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

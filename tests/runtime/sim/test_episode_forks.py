@@ -125,8 +125,8 @@ def test_fork_that_draws_nothing_measures_what_its_run_does(tmp_path, monkeypatc
 
 
 def test_fork_during_an_outage_keeps_the_leaders_of_past_views(tmp_path):
-    faults = [{"nodes": "0", "window_s": [0, 30]}, {"nodes": "all", "window_s": [30, 60]}]
-    spec = build_experiment(TABLES | {"duration_s": 70, "cluster": {}, "faults": faults})
+    faults = [{"nodes": "0", "window_s": [0, 30]}, {"nodes": "all", "window_s": [30, 95]}]
+    spec = build_experiment(TABLES | {"duration_s": 105, "cluster": {}, "faults": faults})
     run_sim(spec, tmp_path, None, [ForksSpec(start_s=list_episodes(spec)[-1].start_s)])
     [(record, _)] = read_forks(tmp_path)
     records = read_records(tmp_path)[1]
@@ -198,3 +198,19 @@ def test_many_similar_faults_need_few_forks():
     episodes = list_episodes(spec)
     assert len(episodes) == 99 and sample_episodes(episodes) == [episodes[0], episodes[-1]]
     assert sum(item.count for item in plan_forks(build_control_spec(spec))) == 16
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_times_s"),
+    [
+        ({"nodes": "1"}, (80, 88)),  # its stratum needs a reserved view
+        ({"nodes": "30%"}, (85, 93)),
+        ({"nodes": "30%", "kind": "latency", "delay_ms": 3000}, (85, 93)),
+        ({"nodes": "30%", "kind": "latency", "delay_ms": 100}, (93, 93)),  # it answers probes
+        ({"nodes": "50%"}, (46, 46)),  # a fork within the outage would inherit its stall
+    ],
+)
+def test_fork_of_an_end_starts_only_as_early_as_it_must(fault, expected_times_s):
+    table = {"cluster": {"node_count": 31}, "faults": [fault | {"window_s": [50, 100]}]}
+    episode = list_episodes(build_experiment(table | {"duration_s": 200}))[-1]
+    assert (episode.fork_time_s, episode.start_s) == expected_times_s

@@ -11,7 +11,7 @@ from gact.campaign.jobs import Job, JobContext, JobFailure, JobResult
 from gact.errors import GactError, InputError, RunError
 from gact.evidence.manifest import get_versions, read_manifest
 from gact.experiment.advisor_trials import reject_queued_run
-from gact.experiment.worker import RUN_MODULES, execute_checked_run, preload_code
+from gact.experiment.worker import RUN_MODULES, TRIAL_MODULES, execute_checked_run, preload_code
 from gact.runtime.workers.child import send_progress
 from gact.runtime.workers.pool import Task, WorkerPool
 from gact.system import measure_cpu_s
@@ -19,7 +19,7 @@ from gact.system import measure_cpu_s
 # Each kind loads only its own code. Its own server also gives a replay other hash seeds.
 _MODULES = {
     "run": RUN_MODULES,
-    "trials": (*RUN_MODULES, "gact.experiment.trials", "gact.runtime.sim.trials"),
+    "trials": TRIAL_MODULES,
     "replay": ("gact.runtime.replay.experiment",),
     "forks": ("gact.search.branches",),
     "verdict": ("gact.campaign.backends.verdict_job", "scipy.special"),
@@ -80,7 +80,7 @@ def execute_job(job: Job, context: JobContext) -> JobResult:
     elif job.kind == "replay":
         from gact.runtime.replay.experiment import replay_run
 
-        replay_run(directory, send_progress)
+        replay_run(directory, send_progress, includes_trials=False)  # they are being added
     elif job.kind == "verdict":
         from gact.campaign.backends.verdict_job import decide_verdict
 

@@ -75,11 +75,10 @@ class RayBackend:
             with self._copy_lock:
                 copies.append(self._store_copy(copy_root))
         (agent, public_key), inputs = host.get_agent(), pack_inputs(job, self._directory)
-        sealed_variables = b""
-        if job.calls_advisor and (variables := select_sent_variables(job.spec.advisor)):
-            sealed_variables = seal_variables(variables, host.wait_for_key(agent, public_key))
-        variables = build_consent_variables(job.spec.plugins) | build_key_variables(self._directory)
-        context = replace(self._context, variables=variables)
+        variables = build_key_variables(self._directory)
+        variables |= select_sent_variables(job.spec.advisor) if job.calls_advisor else {}
+        sealed_variables = seal_variables(variables, host.wait_for_key(agent, public_key))
+        context = replace(self._context, variables=build_consent_variables(job.spec.plugins))
         arguments = key, job, context, inputs, copies, sealed_variables
         return _Submission(agent, *agent.execute_job.options(num_returns=2).remote(*arguments))
 

@@ -25,7 +25,6 @@ from gact.evidence.forks import list_checkpoints, list_trial_directories
 from gact.evidence.layout import (
     ADVISED_DIRECTORY,
     ARM_SUMMARY_FILE,
-    CHECKPOINTS_DIRECTORY,
     EXPLANATION_FILE,
     MANIFEST_FILE,
     REFUSAL_FILE,
@@ -130,7 +129,7 @@ def pack_inputs(job: Job, campaign_directory: Path) -> list[Entry]:
 def _iterate_input_paths(job: Job, campaign_directory: Path) -> Iterator[Path]:
     directory = campaign_directory / job.directory
     if job.kind in ("explain", "replay"):  # neither runs an advisor, whose copy may be large
-        omitted_names = COPIES_DIRECTORY, CHECKPOINTS_DIRECTORY
+        omitted_names = COPIES_DIRECTORY, TRIALS_DIRECTORY
         yield from (path for path in directory.iterdir() if path.name not in omitted_names)
     elif job.kind == "trials":
         yield from (directory / name for name in (MANIFEST_FILE, ARM_SUMMARY_FILE))

@@ -3,18 +3,16 @@
 from collections.abc import Sequence
 from math import ceil
 
-import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
 from gact.campaign.estimates import costs
 from gact.campaign.estimates.spill import estimate_spill
-from gact.cgroups import list_available_memory_bytes
 from gact.evidence.forks import ForkId
 from gact.faults.episodes import estimate_fork_duration_s
 from gact.faults.fork_times import index_episodes
 from gact.spec.experiment import ExperimentSpec, Runtime
-from gact.system import count_available_cores
+from gact.system import count_available_cores, measure_available_memory_bytes
 
 _MEGABYTE = 1_000_000
 _COPY_BYTES_PER_S = 200 * _MEGABYTE  # hashed, written and synced
@@ -56,10 +54,7 @@ class Estimate(Struct, frozen=True, kw_only=True):
 
 def measure_local_capacity() -> Capacity:
     """Respect the CPU affinity, and the limits of a container or of a Slurm job."""
-    return Capacity(
-        count_available_cores(),
-        min([psutil.virtual_memory().available, *list_available_memory_bytes()]),
-    )
+    return Capacity(count_available_cores(), measure_available_memory_bytes())
 
 
 def can_overlap_runs(spec: ExperimentSpec, runtime: Runtime) -> bool:

@@ -14,7 +14,6 @@ class JobGraph:
         self.finished_ids: set[str] = set()
         self.failures: dict[str, JobFailure] = {}
         self.path_lengths_s: dict[str, float] = {}  # estimated, from its start to the last verdict
-        self.held_ids = {job.replay_id for job in jobs}  # a replay waits for its run's last trial
         self._dependent_ids: dict[str, set[str]] = defaultdict(set)
         self._speculative_ids: dict[str, set[str]] = {}  # by the id of the verdict job
         for job in reversed(jobs):
@@ -26,8 +25,7 @@ class JobGraph:
     def is_ready(self, job: Job) -> bool:
         """A verdict job does not wait for its replay while it may request further runs."""
         waited_ids = set(job.dependency_ids).difference([job.replay_id])
-        is_waiting = job.id in self.unfinished and job.id not in self.held_ids
-        return is_waiting and self.unfinished.keys().isdisjoint(waited_ids)
+        return job.id in self.unfinished and self.unfinished.keys().isdisjoint(waited_ids)
 
     def finish_job(self, job_id: str) -> list[Job]:
         """Return the jobs that depend on it and are now ready."""

@@ -116,6 +116,14 @@ class HostSet:
         limit = _SLOW_HOST_FACTOR * self.typical_slowdown
         self._slow_hosts = {host for host in workers if host.slowdown > limit}
 
+    def count_cores(self) -> tuple[int, int]:
+        """Return how many jobs may use, and how many of those are idle."""
+        hosts = [x for x in self.by_id.values() if x.state.is_worker and not x.state.is_silent]
+        core_count = sum(host.state.capacity.core_count for host in hosts)
+        if self._worker_count and (self._worker_count < core_count or not self.is_distributed):
+            core_count = self._worker_count
+        return core_count, max(0, int(core_count - fsum(host.core_count for host in hosts)))
+
     def is_slow(self, host: Host) -> bool:
         return host in self._slow_hosts
 

@@ -18,6 +18,9 @@ from gact.campaign.scheduling.hosts import LOCAL_HOST_ID, Attempt, Host, HostSet
 # An attempt is late if it needs so much longer than a new one would.
 _LATENESS_FACTOR = 1.25
 _LATENESS_MARGIN_S = 3
+# Speculative pairs leave these cores to the short jobs, which therefore need not preempt them.
+_RESERVED_CORE_FRACTION = 0.25
+_SHORT_KINDS = ("trials", "verdict")
 
 
 class _Rank(IntEnum):
@@ -70,7 +73,9 @@ class Scheduler:
         self._max_wall_s = inf
         self._sequence = count()
         self._pair_orders: dict[str, int] = {}  # by job id; pairs with a lower index come first
-        self._priorities: dict[str, tuple[_Rank, float]] = {}  # of the jobs that verdicts request
+        # Of the replays, and of the jobs that verdicts request.
+        replay_priority = _Rank.CONFIRMATION if deadline else _Rank.PAIR, 0.0
+        self._priorities = {job.id: replay_priority for job in jobs if job.kind == "replay"}
         ranks, lengths_s = deadline.seed_ranks if deadline else {}, self.graph.path_lengths_s
         self._orders = {key: (ranks.get(key, 0), -length_s) for key, length_s in lengths_s.items()}
         self._group_runs(jobs)
@@ -107,6 +112,12 @@ class Scheduler:
                     return job
             heapq.heappop(self._heap)
         return None
+
+    def count_idle_cores(self) -> int:
+        """Return 0 while any job other than a speculative pair waits."""
+        if self.get_next_job() and self._heap[0].rank != _Rank.SPECULATIVE_PAIR:
+            return 0
+        return self.hosts.count_cores()[1]
 
     def start_attempt(self, free_disk_bytes: float) -> Attempt | None:
         if (job := self.get_next_job()) is None:
@@ -187,7 +198,7 @@ class Scheduler:
     ) -> None:
         """Queue `job` in place of the job of `attempt`, after `required`.
 
-        If only the latter has a `replay_id`, that replay starts, and `job` waits for it too.
+        If only the latter has a `replay_id`, `job` waits for that replay too.
         `bound` is the one that `required` would tighten, if no difference needs them.
         """
         self._remove_attempt(attempt)
@@ -210,10 +221,6 @@ class Scheduler:
             self._priorities[item.id] = min(priority, self._priorities.get(item.id, priority))
             if item.id not in self.attempts and self._get_job(item.id):
                 self._queue_job(item)
-        if job.replay_id is None and (replay := self._get_job(attempt.job.replay_id or "")):
-            self.graph.held_ids.remove(replay.id)
-            self._priorities[replay.id] = priority
-            self._queue_job(replay)
         if self.graph.is_ready(job):
             self._queue_job(job)
 
@@ -297,16 +304,20 @@ class Scheduler:
                 disk_bytes = self._reserved_disk_bytes + _get_disk_bytes(job, host)
             return host if disk_bytes <= free_disk_bytes else None
 
-        host = find_host(False)
-        if host is None and rank != _Rank.SPECULATIVE_PAIR:
+        if rank == _Rank.SPECULATIVE_PAIR:
+            core_count, idle_count = self.hosts.count_cores()
+            has_idle_core = idle_count > int(_RESERVED_CORE_FRACTION * core_count)
+            return find_host(False) if has_idle_core else None
+        if (host := find_host(False)) is None:
             victims = self._list_preemptible_attempts(None if job.is_live_run else set(hosts))
+            running = (item.job for other in hosts for item in other.attempts)
+            if job.kind in _SHORT_KINDS and any(item.kind in _SHORT_KINDS for item in running):
+                victims = [item for item in victims if item.job.id not in self.graph.speculative]
             while host is None and victims:
                 self._preempt_attempt(victims.pop())
                 host = find_host(False)
         is_only_attempt = all(item.state.is_silent for item in used_hosts)
-        if host is None and is_only_attempt and rank != _Rank.SPECULATIVE_PAIR:
-            return find_host(True)
-        return host
+        return find_host(True) if host is None and is_only_attempt else host
 
     def _list_preemptible_attempts(self, hosts: set[Host] | None) -> list[Attempt]:
         """The last one is the least likely to be needed."""

@@ -222,7 +222,8 @@ class Supervisor:
                 previous, pair_request=request, trial_requests=trials, replay_id=replay_id
             )
             required, speculative = self._pairs.list_missing_runs(job)
-            required += self._trials.list_jobs(job)
+            idle_count = self._scheduler.count_idle_cores() + 1 - len(required)  # with its own
+            required += self._trials.list_jobs(job, idle_count)
             bound = None
             if self._scheduler.deadline and (verdict := result.provisional_verdict):
                 bound = find_tightened_bound(verdict)

@@ -19,7 +19,9 @@ from gact.system import suppress_read_only
 
 
 def replay_run(
-    run_directory: Path, report_progress: Callable[[float], None] | None = None
+    run_directory: Path,
+    report_progress: Callable[[float], None] | None = None,
+    includes_trials: bool = True,
 ) -> ReplayResult:
     """Verify the evidence, re-execute the run, and store the result in `run_directory`.
 
@@ -45,7 +47,8 @@ def replay_run(
     if manifest.runtime == "live":
         _require_matching_keys(run_directory)
     try:
-        checked_count, difference = _execute_run(run_directory, manifest, report_progress)
+        arguments = run_directory, manifest, report_progress, includes_trials
+        checked_count, difference = _execute_run(*arguments)
     except Exception as error:
         _require_versions(run_directory, manifest.versions, repr(error))
         raise
@@ -70,12 +73,15 @@ def _require_matching_keys(run_directory: Path) -> None:
 
 
 def _execute_run(
-    run_directory: Path, manifest: Manifest, report_progress: Callable[[float], None] | None
+    run_directory: Path,
+    manifest: Manifest,
+    report_progress: Callable[[float], None] | None,
+    includes_trials: bool,
 ) -> tuple[int, str | None]:
     if manifest.runtime == "sim":
         from gact.runtime.sim.replay import replay_sim
 
-        result = replay_sim(run_directory, report_progress)
+        result = replay_sim(run_directory, report_progress, includes_trials)
         return result.checked_count, result.difference
     from gact.runtime.replay.workers import replay_live
 

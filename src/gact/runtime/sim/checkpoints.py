@@ -10,6 +10,7 @@ import pickle
 import secrets
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -28,6 +29,7 @@ from gact.runtime.sim.kernel.machine import load_entry_point
 from gact.runtime.sim.serialization import dump_graph, load_graph
 from gact.runtime.sim.simulation import Simulation
 from gact.spec.experiment import ExperimentSpec
+from gact.system import measure_free_bytes
 from gact.trace.archive import ArchiveRecorder
 
 MAX_TOTAL_BYTES = 400 << 20  # of one run's checkpoints
@@ -35,6 +37,9 @@ MAX_TOTAL_BYTES = 400 << 20  # of one run's checkpoints
 LIKELY_COST_RATIO, UNLIKELY_COST_RATIO = 5, 40
 
 _INITIAL_COST_S = 0.1
+# A checkpoint precedes its forks by this time, in which the restored process rebuilds its caches.
+_WARM_UP_US = 1_000_000
+_MIN_FREE_BYTES = 4 << 30  # of the disk, which the results need more
 _logger = logging.getLogger(__name__)
 
 
@@ -57,10 +62,25 @@ class CheckpointWriter:
         """Call this when the simulation's current time has a checkpoint."""
         self._last_cpu_s = time.process_time()
 
-    def offer_simulation(self, simulation: Simulation, cost_ratio: float) -> None:
+    def run_to_fork(
+        self,
+        simulation: Simulation,
+        time_us: int,
+        cost_ratio: float,
+        report_progress: Callable[[float], None] | None = None,
+    ) -> None:
+        """Advance `simulation` to `time_us`, and offer a checkpoint for the forks at that time."""
+        if simulation.now_us < time_us - _WARM_UP_US:
+            simulation.run_steps(time_us - _WARM_UP_US, report_progress)
+            self._offer_simulation(simulation, cost_ratio)
+        simulation.run_steps(time_us, report_progress)
+
+    def _offer_simulation(self, simulation: Simulation, cost_ratio: float) -> None:
         """Store `simulation` if that is worth its cost. A failure only ends the checkpoints."""
         start_cpu_s = time.process_time()
         if self._free_bytes <= 0 or start_cpu_s - self._last_cpu_s < cost_ratio * self._cost_s:
+            return
+        if measure_free_bytes(self._directory) < _MIN_FREE_BYTES:
             return
         path = self._directory / f"{simulation.now_us}{CHECKPOINT_SUFFIX}"
         try:

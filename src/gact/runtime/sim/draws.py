@@ -63,12 +63,14 @@ def redraw_simulation(
 
     The order is indexed from the fork, because the two arms are in different views.
     """
+    if fork_id.is_undelayed:
+        episode = episode._replace(can_delay=False)
     seed, statuses = compute_fork_seed(spec, fork_id), simulation.get_statuses()
     random, node_count, start_us = Random(seed), spec.cluster.node_count, simulation.now_us
     exposures = episode.exposures if fork_id.has_faulty_leader else ()
     exposure = exposures[fork_id.draw_index % len(exposures)] if exposures else None
     simulation.reseed_delays(seed)
-    layout = build_cluster_config(spec).views
+    layout = spec.cluster.views
     lead_count = LEAD_IN_VIEW_COUNT + episode.probe_view_count
     first_view = layout.get_view(max(simulation.find_highest_round(), 1)) + lead_count
     earlier, leaders = (_draw_leaders(spec, episode, exposure, random) for _ in range(2))
@@ -132,7 +134,7 @@ def _delay_episode(
     if not episode.can_delay:
         return 0
     start_us, round_us = simulation.now_us, 1000 * spec.cluster.min_round_interval_ms
-    layout = build_cluster_config(spec).views
+    layout = spec.cluster.views
     cycle_count = RESERVED_VIEW_PERIOD * layout.round_count
     target_round = random.randrange(cycle_count)
     offset_us = random.randrange(round_us)

@@ -4,6 +4,7 @@ import shutil
 import time
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, ExitStack, closing
+from math import inf
 from pathlib import Path
 
 from gact.advisors.hosting.builtin import AnswerFunction
@@ -92,10 +93,10 @@ class SimRun(AbstractContextManager["SimRun"]):
         runner, checkpoints = ForkRunner(spec), CheckpointWriter(spec, self.run_directory)
         episodes = list_episodes(spec) if keeps_checkpoints else []
         for time_us in sorted({*groups, *(1_000_000 * item.fork_time_s for item in episodes)}):
-            simulation.run_steps(time_us, report_progress)
-            if keeps_checkpoints:
-                cost_ratio = LIKELY_COST_RATIO if time_us in groups else UNLIKELY_COST_RATIO
-                checkpoints.offer_simulation(simulation, cost_ratio)
+            cost_ratio = LIKELY_COST_RATIO if time_us in groups else UNLIKELY_COST_RATIO
+            checkpoints.run_to_fork(
+                simulation, time_us, cost_ratio if keeps_checkpoints else inf, report_progress
+            )
             for fork_id in groups.get(time_us, ()):
                 branch = branch_advisor(spec, simulation.advisor, fork_id)
                 directory = fork_id.get_directory(self.run_directory)

@@ -14,7 +14,8 @@ from functools import cached_property, partial
 from pathlib import Path
 from resource import struct_rusage
 
-import numpy.random  # noqa: F401 (otherwise each fork imports it)
+import numpy.ma
+import numpy.random  # noqa: F401 (otherwise each fork imports both)
 from msgspec.structs import replace
 
 from gact.advisors.hosting.sim import SimAdvisor

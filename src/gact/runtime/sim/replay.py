@@ -1,47 +1,57 @@
 """Re-executes a simulated run and its forks from its specification and its recorded hints."""
 
-from collections.abc import Callable
-from contextlib import nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
-from tempfile import TemporaryDirectory
 
-from gact.advisors.hosting.sim import open_sim_advisor
+from gact.advisors.hosting.sim import SavedProcess, open_sim_advisor
+from gact.durable_files import open_unsynced_directory
 from gact.errors import InputError
 from gact.evidence.clients import get_evidence_path
 from gact.evidence.compare import find_first_difference
-from gact.evidence.forks import get_fork_record, read_forks
+from gact.evidence.forks import ForkId, get_fork_record, read_forks
 from gact.evidence.frames import FrameReader
 from gact.evidence.manifest import ReplayResult, read_manifest
 from gact.evidence.summary import TraceSummary
 from gact.faults.fork_times import group_forks_by_time
+from gact.runtime.sim.checkpoints import load_checkpoint
 from gact.runtime.sim.experiment import open_simulation
 from gact.runtime.sim.forks import ForkRunner
 from gact.runtime.sim.simulation import Simulation
+from gact.runtime.sim.trials import continue_run
 from gact.spec.experiment import ExperimentSpec, build_cluster_config
 from gact.trace.archive import ArchiveRecorder
 
 
 def replay_sim(
-    run_directory: Path, report_progress: Callable[[float], None] | None = None
+    run_directory: Path,
+    report_progress: Callable[[float], None] | None = None,
+    includes_trials: bool = True,
 ) -> ReplayResult:
-    manifest, forks = read_manifest(run_directory), read_forks(run_directory)
+    """One fork of each time starts from the run's checkpoint, if it has one, as its trials do."""
+    manifest, forks = read_manifest(run_directory), read_forks(run_directory, includes_trials)
     if get_fork_record(manifest):
         raise InputError(f"{run_directory} is a fork; expected its run, whose replay includes it")
-    spec = manifest.spec
-    with TemporaryDirectory(prefix="gact-replay-") as name:
-        output_directory = Path(name)
+    spec, runner = manifest.spec, ForkRunner(manifest.spec)
+
+    def replay_fork(simulation: Simulation, fork_id: ForkId) -> None:
+        recorded, replayed = map(fork_id.get_directory, (run_directory, output_directory))
+        branch = nullcontext(partial(replay_answers, simulation, spec, recorded))
+        runner.run_fork(simulation, fork_id, replayed, branch)
+
+    with open_unsynced_directory("gact-replay-") as name:
+        output_directory, previous_us = Path(name), 0
         recorder = ArchiveRecorder(output_directory, spec.cluster.node_count)
         with open_simulation(spec, output_directory, recorder, run_directory) as simulation:
-            runner, fork_ids = ForkRunner(spec), (record.id for record, _ in forks)
-            for time_us, group in group_forks_by_time(spec, fork_ids).items():
+            groups = group_forks_by_time(spec, (record.id for record, _ in forks))
+            for time_us, (first_id, *other_ids) in groups.items():
                 simulation.run_steps(time_us, report_progress)
-                for fork_id in group:
-                    recorded, replayed = map(
-                        fork_id.get_directory, (run_directory, output_directory)
-                    )
-                    branch = nullcontext(partial(replay_answers, simulation, spec, recorded))
-                    runner.run_fork(simulation, fork_id, replayed, branch)
+                with _restore_run(spec, run_directory, previous_us, time_us) as restored:
+                    replay_fork(restored or simulation, first_id)
+                for fork_id in other_ids:
+                    replay_fork(simulation, fork_id)
+                previous_us = time_us
             simulation.run_until_drained(report_progress)
         trace = recorder.close()
         difference = _compare_evidence(run_directory, manifest.trace, output_directory, trace)
@@ -62,6 +72,22 @@ def replay_answers(simulation: Simulation, spec: ExperimentSpec, run_directory: 
     recorded = open_sim_advisor(spec, build_cluster_config(spec), run_directory, is_replay=True)
     if simulation.advisor and recorded:
         simulation.advisor.source = recorded.source
+
+
+@contextmanager
+def _restore_run(
+    spec: ExperimentSpec, run_directory: Path, after_us: int, time_us: int
+) -> Iterator[Simulation | None]:
+    """Yield the run at `time_us`, or None if it has no checkpoint after `after_us`."""
+    if (checkpoint := load_checkpoint(spec, run_directory, after_us, time_us)) is None:
+        yield None
+        return
+    if checkpoint.process:  # the recorded answers replace it
+        checkpoint = checkpoint._replace(process=SavedProcess(None))
+    with open_unsynced_directory("gact-replay-") as name, ExitStack() as resources:
+        simulation = continue_run(spec, run_directory, checkpoint, Path(name), resources)
+        simulation.run_steps(time_us)
+        yield simulation
 
 
 def _compare_evidence(

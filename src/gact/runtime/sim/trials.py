@@ -47,19 +47,30 @@ def iterate_trials(
                 checkpoint, has_advisor = checkpoint._replace(process=SavedProcess(None)), False
             if checkpoint or simulation is None:
                 stack.close()
-                simulation = _open_simulation(spec, Path(mkdtemp(dir=name)), checkpoint, stack)
-                is_computed = not spec.advisor.is_external and spec.advisor.latency != "measured"
-                if simulation.advisor and not is_computed:
-                    simulation.advisor.follow_recording(run_directory)
+                scratch = Path(mkdtemp(dir=name))
+                simulation = continue_run(spec, run_directory, checkpoint, scratch, stack)
                 checkpoints.restart_interval()
-            if simulation.now_us < max(time_us, 1):  # no fork precedes the first step
-                simulation.run_steps(time_us)
-                checkpoints.offer_simulation(simulation, LIKELY_COST_RATIO if has_advisor else inf)
+            checkpoints.run_to_fork(simulation, time_us, LIKELY_COST_RATIO if has_advisor else inf)
             for fork_id in group:
                 directory = output_directory / TRIALS_DIRECTORY / fork_id.name
                 branch = branch_advisor(spec, simulation.advisor, fork_id)
                 runner.run_fork(simulation, fork_id, directory, branch)
                 yield directory
+
+
+def continue_run(
+    spec: ExperimentSpec,
+    run_directory: Path,
+    checkpoint: Checkpoint | None,
+    scratch_directory: Path,
+    resources: ExitStack,
+) -> Simulation:
+    """Return a simulation that repeats the run from `checkpoint`, or else from time zero."""
+    simulation = _open_simulation(spec, scratch_directory, checkpoint, resources)
+    is_computed = not spec.advisor.is_external and spec.advisor.latency != "measured"
+    if simulation.advisor and not is_computed:
+        simulation.advisor.follow_recording(run_directory)
+    return simulation
 
 
 def _open_simulation(
