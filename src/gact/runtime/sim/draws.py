@@ -73,7 +73,9 @@ def redraw_simulation(
     layout = spec.cluster.views
     lead_count = LEAD_IN_VIEW_COUNT + episode.probe_view_count
     first_view = layout.get_view(max(simulation.find_highest_round(), 1)) + lead_count
-    earlier, leaders = (_draw_leaders(spec, episode, exposure, random) for _ in range(2))
+    # Only the screened draw omits further faulty leaders: advised ones remain, which biases a test.
+    omitted = exposure if fork_id.draw_index < len(exposures) else None
+    earlier, leaders = (_draw_leaders(spec, episode, omitted, random) for _ in range(2))
     simulation.replace_leaders(first_view, tuple(earlier))  # for the views of the delay
     delay_us = _delay_episode(simulation, spec, episode, exposure, random)
     round_number = max(simulation.find_highest_round(), 1)
